@@ -1,0 +1,17 @@
+// Command hypermesh runs and operates a relay of the mesh, publishes epochs, and sends and reads messages.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
+	return root
+}

@@ -1,0 +1,65 @@
+// Package cli holds what the hypermesh and meshlab commands share: the --json convention,
+// signal handling and error reporting.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	jsonFlag          = "json"
+	printedAnnotation = "result-printed"
+)
+
+// NewRoot returns a root command whose subcommands all take --json.
+func NewRoot(name, summary string) *cobra.Command {
+	root := &cobra.Command{
+		Use: name, Short: summary, SilenceUsage: true, SilenceErrors: true,
+		Annotations: map[string]string{},
+	}
+	root.PersistentFlags().Bool(jsonFlag, false, "print one JSON value on standard output")
+	return root
+}
+
+// Execute runs root with a context that SIGINT and SIGTERM cancel, and returns the exit status.
+// Under --json, a command that fails before it prints a result prints {"error": {"message"}}.
+func Execute(root *cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal terminates the process
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
+	if IsJSON(command) && root.Annotations[printedAnnotation] == "" {
+		_ = PrintResult(command, map[string]any{"error": map[string]string{"message": err.Error()}}, nil)
+	}
+	return 1
+}
+
+// IsJSON reports whether the user passed --json.
+func IsJSON(command *cobra.Command) bool {
+	enabled, _ := command.Flags().GetBool(jsonFlag)
+	return enabled
+}
+
+// PrintResult writes result to standard output as JSON under --json, and otherwise calls writeText.
+func PrintResult(command *cobra.Command, result any, writeText func(io.Writer)) error {
+	command.Root().Annotations[printedAnnotation] = "true"
+	if !IsJSON(command) {
+		writeText(command.OutOrStdout())
+		return nil
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(result)
+}

@@ -1,0 +1,33 @@
+package identity
+
+import "encoding/binary"
+
+// Account is an account as its home relay holds it.
+type Account struct {
+	ID          AccountID
+	Key         *PrivateKey
+	MoveCounter uint32 // rises each time the account moves to another relay
+}
+
+// HostingClaim is an account's signed statement that a relay is its home.
+// Of two valid claims for one account, the higher MoveCounter wins.
+type HostingClaim struct {
+	MoveCounter uint32
+	Signature   Signature
+}
+
+// SignHostingClaim states that home hosts the account.
+func (a Account) SignHostingClaim(home RelayID) HostingClaim {
+	return HostingClaim{a.MoveCounter, a.Key.Sign(encodeHostingStatement(a.ID, home, a.MoveCounter))}
+}
+
+// Verify reports whether the owner of accountKey stated that home hosts account.
+func (c HostingClaim) Verify(account AccountID, accountKey PublicKey, home RelayID) bool {
+	return accountKey.Verify(encodeHostingStatement(account, home, c.MoveCounter), c.Signature)
+}
+
+func encodeHostingStatement(account AccountID, home RelayID, moveCounter uint32) []byte {
+	statement := append(make([]byte, 0, 96), "hypermesh hosting claim v1\x00"...)
+	statement = append(append(statement, account[:]...), home[:]...)
+	return binary.LittleEndian.AppendUint32(statement, moveCounter)
+}

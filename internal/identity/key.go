@@ -1,0 +1,108 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/hex"
+	"errors"
+
+	"filippo.io/edwards25519/field"
+	"github.com/cloudflare/circl/dh/x25519"
+)
+
+// ErrLowOrderKey reports a public key with which key agreement would yield a known secret.
+var ErrLowOrderKey = errors.New("public key is a point of low order")
+
+// PublicKey is an Ed25519 public key. The zero value means "no key".
+type PublicKey [ed25519.PublicKeySize]byte
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+// Seed is the secret from which a PrivateKey is derived.
+type Seed [ed25519.SeedSize]byte
+
+// IsZero reports whether k is the absent key.
+func (k PublicKey) IsZero() bool { return k == PublicKey{} }
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText encodes the key as hexadecimal.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText decodes a hexadecimal key.
+func (k *PublicKey) UnmarshalText(text []byte) error { return DecodeHex(k[:], text, "public key") }
+
+// Verify reports whether signature is k's signature of message.
+func (k PublicKey) Verify(message []byte, signature Signature) bool {
+	return !k.IsZero() && ed25519.Verify(k[:], message, signature[:])
+}
+
+// X25519 returns the Montgomery form of k, u = (1 + y) / (1 - y), as in RFC 7748, section 4.1.
+// The point is not decompressed, because X25519 is safe for every u.
+func (k PublicKey) X25519() [32]byte {
+	var y, one, numerator, denominator field.Element
+	_, _ = y.SetBytes(k[:]) // fails only for a length other than 32
+	one.One()
+	numerator.Add(&one, &y)
+	denominator.Invert(denominator.Subtract(&one, &y))
+	return [32]byte(numerator.Multiply(&numerator, &denominator).Bytes())
+}
+
+// PrivateKey signs with Ed25519 and agrees on secrets with X25519. It is immutable, and so
+// safe for concurrent use.
+type PrivateKey struct {
+	signing   [ed25519.PrivateKeySize]byte
+	agreement x25519.Key
+}
+
+// NewPrivateKey derives the key for seed.
+func NewPrivateKey(seed Seed) *PrivateKey {
+	scalar := sha512.Sum512(seed[:])
+	return &PrivateKey{
+		signing:   [ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:])),
+		agreement: x25519.Key(scalar[:x25519.Size]),
+	}
+}
+
+// GeneratePrivateKey returns a new key from the operating system's random source.
+func GeneratePrivateKey() *PrivateKey {
+	var seed Seed
+	_, _ = rand.Read(seed[:]) // documented never to fail
+	return NewPrivateKey(seed)
+}
+
+// DeriveTestSeed returns the publicly known seed of an account in a test network.
+func DeriveTestSeed(id AccountID) Seed {
+	return sha256.Sum256(append([]byte("hypermesh test key v1\x00"), id[:]...))
+}
+
+// Seed returns the secret to store.
+func (k *PrivateKey) Seed() Seed { return Seed(k.signing[:ed25519.SeedSize]) }
+
+// Public returns the public half of k.
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k.signing[ed25519.SeedSize:]) }
+
+// Ed25519 returns k in the form that crypto/tls and crypto/x509 take.
+func (k *PrivateKey) Ed25519() ed25519.PrivateKey { return k.signing[:] }
+
+// X25519 returns the scalar whose public key is k.Public().X25519().
+func (k *PrivateKey) X25519() [32]byte { return k.agreement }
+
+// Sign signs message, which must start with a string that is unique to its purpose.
+func (k *PrivateKey) Sign(message []byte) Signature {
+	return Signature(ed25519.Sign(k.Ed25519(), message))
+}
+
+// AgreeSecret returns the X25519 secret that k shares with the owner of peer.
+// The caller must pass it through a key derivation function.
+func (k *PrivateKey) AgreeSecret(peer PublicKey) ([32]byte, error) {
+	var secret x25519.Key
+	public := x25519.Key(peer.X25519())
+	if !x25519.Shared(&secret, &k.agreement, &public) {
+		return [32]byte{}, ErrLowOrderKey
+	}
+	return secret, nil
+}

@@ -1,0 +1,100 @@
+// Package link is the contract between the transport and the protocols above it.
+//
+// A link is an authenticated, encrypted session with one relay. It carries frames, whose first
+// byte is a Protocol. Frames passed to Send arrive once and in order for as long as the session
+// lasts. A peer that restarts appears as HandlePeerDown followed by HandlePeerUp.
+//
+// No Links method calls a Handler, so a protocol may call Links from anywhere, handlers included.
+package link
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// MaxFrameSize is the size limit of a frame passed to Links.Send, in bytes.
+const MaxFrameSize = 64 << 10
+
+// MaxUnreliableFrameSize is the size limit of a frame passed to Links.SendUnreliable, in bytes.
+const MaxUnreliableFrameSize = 1024
+
+// Peer is a small dense handle of an established link, suitable as a slice index. It is valid
+// from HandlePeerUp until HandlePeerDown returns, and is reused afterwards.
+type Peer uint32
+
+// NoPeer is never the handle of a link.
+const NoPeer Peer = 0
+
+// Protocol is the first byte of a frame. It selects the Handler that receives the frame.
+type Protocol uint8
+
+// The protocols of wire version 1.
+const (
+	ProtocolForward Protocol = iota + 1
+	ProtocolOverlay
+	ProtocolReplica
+	ProtocolEpoch
+	ProtocolLimit // one above the highest protocol
+)
+
+// Info describes an established link.
+type Info struct {
+	Relay     identity.RelayID
+	Endpoint  netip.AddrPort // where the peer's authenticated datagrams last came from
+	RoundTrip time.Duration  // smoothed; measured from the handshake onwards
+	LastHeard clock.Instant
+	Inbound   bool // the peer started the handshake
+	Silent    bool // a frame or keepalive is overdue for acknowledgement
+}
+
+// Links is the service that the transport offers to protocols.
+type Links interface {
+	// Connect starts a handshake, unless one is running or the link exists. A zero expected
+	// accepts any relay, as bootstrap endpoints require. Success is reported by HandlePeerUp.
+	// Failure is not reported: the handshake is abandoned after a few seconds.
+	Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID)
+	// Close ends a link and tells the peer. If ban is positive, the relay is refused that long.
+	Close(now clock.Instant, peer Peer, ban time.Duration)
+	// Hold keeps a link open for holder. A link that neither end holds is closed once idle.
+	// If keepalive is positive, the link is probed whenever it has been quiet that long.
+	Hold(now clock.Instant, peer Peer, holder Protocol, keepalive time.Duration)
+	// Release undoes Hold.
+	Release(now clock.Instant, peer Peer, holder Protocol)
+
+	// Send copies frame into the link's reliable stream. It returns false, and sends nothing,
+	// if the link's send buffer or the relay's total of send buffers is full.
+	Send(now clock.Instant, peer Peer, frame []byte) bool
+	// SendUnreliable sends frame at most once, unordered, and elicits no acknowledgement.
+	SendUnreliable(now clock.Instant, peer Peer, frame []byte)
+	// Backlog returns the number of bytes passed to Send that peer has not acknowledged.
+	Backlog(peer Peer) int
+	// Unacknowledged yields those frames, oldest first, each with its position in the link's
+	// sequence of frames, which starts at 1. The caller may send to other peers meanwhile.
+	Unacknowledged(peer Peer) iter.Seq2[uint64, []byte]
+
+	// Info describes a link.
+	Info(peer Peer) Info
+	// FindByTag returns the link to the relay with that tag, or NoPeer.
+	FindByTag(tag identity.RelayTag) Peer
+	// FindByEndpoint returns the link to the relay at endpoint, or NoPeer.
+	FindByEndpoint(endpoint netip.AddrPort) Peer
+	// Peers yields every established link in ascending order of handle.
+	Peers() iter.Seq[Peer]
+}
+
+// Handler receives the transport's events. Every protocol receives every peer event.
+type Handler interface {
+	// HandlePeerUp reports a new link, whichever end started it.
+	HandlePeerUp(now clock.Instant, peer Peer)
+	// HandlePeerSilent reports that an acknowledgement is overdue by about two round trips
+	// (silent is true), or that acknowledgements resumed. The transport keeps retransmitting.
+	HandlePeerSilent(now clock.Instant, peer Peer, silent bool)
+	// HandlePeerDown reports the end of a link. Info and Unacknowledged work during the call.
+	HandlePeerDown(now clock.Instant, peer Peer)
+	// HandleFrame delivers a frame, Protocol byte included. It is valid only during the call.
+	HandleFrame(now clock.Instant, peer Peer, frame []byte)
+}

@@ -1,0 +1,42 @@
+package message
+
+import "time"
+
+// EventType distinguishes the entries of an account's event stream.
+type EventType string
+
+// The event types.
+const (
+	EventMessage   EventType = "message"   // another account's message arrived
+	EventSent      EventType = "sent"      // the account's own message was saved
+	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
+	EventFailed    EventType = "failed"    // the relay gave up on it
+	EventSettled   EventType = "settled"   // an unknown outcome became known
+)
+
+// Cursor is an opaque, URL-safe position in an account's event stream.
+// The empty cursor means "after the last event that this token acknowledged".
+type Cursor string
+
+// Event is one entry of an account's event stream.
+type Event struct {
+	Cursor  Cursor
+	Type    EventType
+	ID      ID
+	Peer    string    // handle of the sender in EventMessage, otherwise of the recipient
+	SentAt  time.Time // EventMessage, EventSent
+	Epoch   uint64    // EventMessage, EventSent
+	Hops    int       // EventMessage
+	Reason  string    // EventFailed
+	Outcome Outcome   // EventFailed, EventSettled
+	Content           // EventMessage, EventSent
+}
+
+// Page receives the result of Service.ReadEvents. Reusing one Page avoids allocation.
+type Page struct {
+	Events []Event
+	Buffer []byte // backs the bodies of Events
+}
+
+// Reset empties the page and invalidates the bodies of its events.
+func (p *Page) Reset() { p.Events, p.Buffer = p.Events[:0], p.Buffer[:0] }

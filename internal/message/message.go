@@ -1,0 +1,83 @@
+// Package message defines what clients exchange with their home relay: submissions, events and
+// refusals. It is the contract between the delivery state machine and its drivers, which are
+// the HTTP API and the simulator.
+package message
+
+import (
+	"encoding/hex"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Size limits of a Submission, in bytes.
+const (
+	MaxBodySize           = 16384
+	MaxContentTypeSize    = 128
+	MaxIdempotencyKeySize = 128
+)
+
+// ID is a hash of a message's sender, recipient, idempotency key and content.
+type ID [16]byte
+
+// IsZero reports whether id is absent.
+func (id ID) IsZero() bool { return id == ID{} }
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText encodes the ID as hexadecimal.
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText decodes a hexadecimal ID.
+func (id *ID) UnmarshalText(text []byte) error { return identity.DecodeHex(id[:], text, "message ID") }
+
+// Content is the part of a message that its sender writes.
+type Content struct {
+	Body        []byte
+	Binary      bool // the sender used body_base64; otherwise Body is valid UTF-8
+	ContentType string
+	ReplyTo     ID
+}
+
+// Submission asks a relay to send a message.
+type Submission struct {
+	To             string // the recipient's handle in the active epoch
+	IdempotencyKey string // if empty, the message is distinct from every other
+	Content
+}
+
+// Saved confirms that a message is durable.
+type Saved struct {
+	ID       ID
+	Epoch    uint64
+	Deadline time.Time // by then the sender has a delivered or failed event
+}
+
+// State is the stage of a saved message.
+type State string
+
+// The states of a saved message.
+const (
+	StatePending   State = "pending"
+	StateDelivered State = "delivered"
+	StateFailed    State = "failed"
+)
+
+// Outcome says whether a failed message reached its recipient's mailbox.
+type Outcome string
+
+// The outcomes in failed and settled events.
+const (
+	OutcomeNo      Outcome = "no"
+	OutcomeUnknown Outcome = "unknown"
+	OutcomeYes     Outcome = "yes"
+)
+
+// Status describes a saved message to its sender.
+type Status struct {
+	State    State
+	Attempts int
+	Reason   string  // why it is waiting or why it failed, as a snake_case code
+	Outcome  Outcome // set in StateFailed
+	Saved
+}

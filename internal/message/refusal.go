@@ -1,0 +1,40 @@
+package message
+
+import (
+	"fmt"
+	"time"
+)
+
+// Code is the machine-readable cause of a Refusal.
+type Code string
+
+// The refusal codes. A refused submission was not and will not be sent, except after
+// CodeUnavailable.
+const (
+	CodeInvalid          Code = "invalid_request"
+	CodeUnauthorized     Code = "unauthorized"
+	CodeForbidden        Code = "forbidden"
+	CodeUnknownRecipient Code = "unknown_recipient"
+	CodeNotEnrolled      Code = "not_enrolled"
+	CodeNotFound         Code = "not_found"
+	CodeConflict         Code = "conflict"
+	CodeCursorExpired    Code = "cursor_expired"
+	CodeTooLarge         Code = "too_large"
+	CodeOverloaded       Code = "overloaded"
+	CodeNotReady         Code = "not_ready"   // the relay is recovering, isolated or lacks an epoch
+	CodeUnavailable      Code = "unavailable" // the write started, and its outcome is unknown
+)
+
+// Refusal is the type of every error that a Service returns.
+type Refusal struct {
+	Code       Code
+	Detail     string
+	RetryAfter time.Duration // positive if the same request can succeed later
+}
+
+// Refuse returns a Refusal with a formatted Detail.
+func Refuse(code Code, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (r *Refusal) Error() string { return r.Detail }

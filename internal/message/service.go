@@ -1,0 +1,59 @@
+package message
+
+import (
+	"crypto/sha256"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// TokenHash identifies a bearer token. Relays store hashes and never tokens.
+type TokenHash [sha256.Size]byte
+
+// HashToken returns the hash of a bearer token.
+func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
+
+// Session is the result of authentication. Every call checks it again, so revoking a token also
+// ends its open streams.
+type Session struct {
+	Account identity.AccountID
+	Token   TokenHash
+}
+
+// Service is what a relay does for its accounts' clients.
+//
+// It is not safe for concurrent use: the driver serialises calls with all other input of the
+// relay. Each done callback is called exactly once, during the call or later, with a nil error
+// only if the change is durable. Callbacks run inside the state machine, so they must neither
+// block nor call the Service. Arguments are not retained.
+type Service interface {
+	// Authenticate checks that token opens the account with that handle.
+	Authenticate(handle string, token TokenHash) (Session, error)
+
+	// Submit saves and sends a message. Submissions of one pair are delivered in call order.
+	Submit(now clock.Instant, session Session, submission *Submission, done func(Saved, error))
+	// Retry sends a failed message again under the same ID.
+	Retry(now clock.Instant, session Session, id ID, done func(Saved, error))
+	// GetStatus describes a message that the session's account sent.
+	GetStatus(session Session, id ID) (Status, error)
+
+	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
+	// to continue from. It appends fewer than limit only if no more events are visible.
+	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)
+	// Watch calls notify whenever the account has new visible events or the session ends.
+	Watch(session Session, notify func()) (cancel func(), err error)
+	// Acknowledge records that the session's token has processed every event up to cursor.
+	Acknowledge(now clock.Instant, session Session, cursor Cursor, done func(error))
+
+	// SetBlocked adds the account with that handle to the session's block list, or removes it.
+	SetBlocked(now clock.Instant, session Session, handle string, blocked bool, done func(error))
+	// ListBlocked returns the handles in the session's block list.
+	ListBlocked(session Session) ([]string, error)
+
+	// AddToken lets token open account. The caller must have authenticated the operator.
+	AddToken(now clock.Instant, account identity.AccountID, token TokenHash, done func(error))
+	// RevokeToken undoes AddToken. The caller must have authenticated the operator.
+	RevokeToken(now clock.Instant, account identity.AccountID, token TokenHash, done func(error))
+	// ListTokens returns the tokens of account. The caller must have authenticated the operator.
+	ListTokens(account identity.AccountID) ([]TokenHash, error)
+}
