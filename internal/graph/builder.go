@@ -1,0 +1,183 @@
+package graph
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Account holds the attributes of one account.
+type Account struct {
+	ID        identity.AccountID
+	Handle    string
+	PublicKey identity.PublicKey // zero until the account enrols
+	Stake     uint64
+}
+
+// ValidateHandle checks that handle is 1 to MaxHandleSize bytes of UTF-8 without control characters.
+func ValidateHandle(handle string) error {
+	switch {
+	case handle == "":
+		return errors.New("handle is empty")
+	case len(handle) > MaxHandleSize:
+		return fmt.Errorf("handle %.20q... has %d bytes, the limit is %d", handle, len(handle), MaxHandleSize)
+	case !utf8.ValidString(handle):
+		return fmt.Errorf("handle %q is not valid UTF-8", handle)
+	case strings.ContainsFunc(handle, unicode.IsControl):
+		return fmt.Errorf("handle %q contains a control character", handle)
+	}
+	return nil
+}
+
+// followChunkLength bounds one allocation of a Builder, which so never copies its follows.
+const followChunkLength = 1 << 16
+
+type follow struct{ follower, followee uint32 }
+
+// Builder collects accounts and follows in any order. The zero value is an empty graph.
+// It refers to an account by ordinal: the number of accounts added before it. An ordinal is not
+// an Index; use Snapshot.FindID or FindHandle on the result.
+type Builder struct {
+	// TestKeys gives every account without a key the key of identity.DeriveTestSeed, and marks
+	// the snapshot so that only a test network accepts it.
+	TestKeys bool
+
+	accounts []Account
+	chunks   [][]follow
+}
+
+// AddAccount adds an account and returns its ordinal. A zero ID is derived from the handle.
+func (b *Builder) AddAccount(account Account) int {
+	if account.ID == (identity.AccountID{}) {
+		account.ID = identity.DeriveAccountID(account.Handle)
+	}
+	b.accounts = append(b.accounts, account)
+	return len(b.accounts) - 1
+}
+
+// Accounts returns the added accounts by ordinal. The caller may modify the elements.
+func (b *Builder) Accounts() []Account { return b.accounts }
+
+// AddFollow adds a follow between two ordinals. Self-follows and repeated follows have no effect.
+func (b *Builder) AddFollow(follower, followee int) {
+	if follower == followee {
+		return
+	}
+	if len(b.chunks) == 0 {
+		b.chunks = append(b.chunks, nil)
+	} else if len(b.chunks[len(b.chunks)-1]) == followChunkLength {
+		b.chunks = append(b.chunks, make([]follow, 0, followChunkLength))
+	}
+	last := &b.chunks[len(b.chunks)-1]
+	*last = append(*last, follow{uint32(follower), uint32(followee)})
+}
+
+// Build returns the snapshot in memory and resets the Builder.
+func (b *Builder) Build() (*Snapshot, error) {
+	source, err := b.takeContent()
+	if err != nil {
+		return nil, err
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, source.header.computeFileSize()))
+	if _, err := writeSnapshot(buffer, source); err != nil {
+		return nil, err
+	}
+	return FromBytes(buffer.Bytes())
+}
+
+// BuildFile atomically writes the snapshot to path, opens it and resets the Builder.
+func (b *Builder) BuildFile(path string) (*Snapshot, error) {
+	source, err := b.takeContent()
+	if err != nil {
+		return nil, err
+	}
+	err = atomicfile.Write(path, 0o644, func(file *os.File) error {
+		_, err := writeSnapshot(file, source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return Open(path)
+}
+
+// takeContent moves the Builder's data into canonical order.
+func (b *Builder) takeContent() (content, error) {
+	header, err := b.checkLimits()
+	if err != nil {
+		return content{}, err
+	}
+	accounts, indexes := sortAccounts(b.accounts)
+	if b.TestKeys {
+		header.flags |= flagTestKeys
+		deriveTestKeys(accounts)
+	}
+	follows := groupPairs(len(accounts), func(yield func(Index, Index) bool) {
+		for _, chunk := range b.chunks {
+			for _, edge := range chunk {
+				if !yield(indexes[edge.follower], indexes[edge.followee]) {
+					return
+				}
+			}
+		}
+	})
+	*b = Builder{}
+	follows.normalizeRows()
+	header.followCount = uint32(len(follows.targets))
+	return content{header, func(index Index) Account { return accounts[index] }, follows.row, follows.transpose().row}, nil
+}
+
+// checkLimits returns a header with accountCount and handleBytes set.
+func (b *Builder) checkLimits() (header, error) {
+	var handleBytes, followCount int64
+	for _, account := range b.accounts {
+		handleBytes += int64(len(account.Handle))
+	}
+	for _, chunk := range b.chunks {
+		followCount += int64(len(chunk))
+		for _, edge := range chunk {
+			if ordinal := max(edge.follower, edge.followee); ordinal >= uint32(len(b.accounts)) {
+				return header{}, fmt.Errorf("a follow names ordinal %d, but there are %d accounts", ordinal, len(b.accounts))
+			}
+		}
+	}
+	if len(b.accounts) > MaxAccounts || followCount > MaxFollows || handleBytes > maxHandleBytes {
+		return header{}, fmt.Errorf("graph has %d accounts, %d follows and %d bytes of handles; the limits are %d, %d and %d",
+			len(b.accounts), followCount, handleBytes, MaxAccounts, MaxFollows, maxHandleBytes)
+	}
+	return header{accountCount: uint32(len(b.accounts)), handleBytes: uint32(handleBytes)}, nil
+}
+
+// sortAccounts returns the accounts in ID order, and the Index of each ordinal.
+func sortAccounts(accounts []Account) ([]Account, []Index) {
+	type sortKey struct {
+		id      identity.AccountID
+		ordinal uint32
+	}
+	keys := make([]sortKey, len(accounts))
+	for ordinal, account := range accounts {
+		keys[ordinal] = sortKey{account.ID, uint32(ordinal)}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int { return compareIDs(a.id, b.id) })
+	sorted, indexes := make([]Account, len(accounts)), make([]Index, len(accounts))
+	for index, key := range keys {
+		sorted[index], indexes[key.ordinal] = accounts[key.ordinal], Index(index)
+	}
+	return sorted, indexes
+}
+
+func deriveTestKeys(accounts []Account) {
+	forEachInParallel(len(accounts), func(index int) {
+		if account := &accounts[index]; account.PublicKey.IsZero() {
+			account.PublicKey = identity.NewPrivateKey(identity.DeriveTestSeed(account.ID)).Public()
+		}
+	})
+}
