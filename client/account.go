@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Account makes requests with one account's token. It is safe for concurrent use.
+type Account struct {
+	client     *Client
+	credential Credential
+}
+
+// Account returns the view of the relay that token gives to the account with that handle.
+func (c *Client) Account(handle, token string) *Account {
+	return &Account{c, Credential{handle, token}}
+}
+
+// newRequest returns a request for a path below the account's own.
+func (a *Account) newRequest(method, subpath string) request {
+	return request{method: method, path: "/v1/accounts/" + escapeSegment(a.credential.Account) + subpath, token: a.credential.Token}
+}
+
+// newSharedRequest returns a request for a path that names its caller in the query.
+func (a *Account) newSharedRequest(method, path string) request {
+	return request{method: method, path: path, query: url.Values{"account": {a.credential.Account}}, token: a.credential.Token}
+}
+
+// SendOnce submits a message in one HTTP request, without retry.
+func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) {
+	return callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, "/messages"), message)
+}
+
+// GetMessageStatus describes a message that the account sent.
+func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatus, error) {
+	return callJSON[MessageStatus](ctx, a.client, a.newRequest(http.MethodGet, "/messages/"+escapeSegment(id)), nil)
+}
+
+// RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
+func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
+	return callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, "/messages/"+escapeSegment(id)+"/retry"), nil)
+}
+
+// ReadEvents returns one page of the account's events.
+func (a *Account) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	r := a.newRequest(http.MethodGet, "/events")
+	r.query = url.Values{"after": {query.After}, "wait": {query.Wait.String()}}
+	if query.Limit != 0 {
+		r.query.Set("limit", strconv.Itoa(query.Limit))
+	}
+	setTypeFilter(r.query, query.Types)
+	return callJSON[EventPage](ctx, a.client, r, nil)
+}
+
+func setTypeFilter(query url.Values, types []EventType) {
+	if len(types) == 0 {
+		return
+	}
+	names := make([]string, len(types))
+	for index, eventType := range types {
+		names[index] = string(eventType)
+	}
+	query.Set("types", strings.Join(names, ","))
+}
+
+// Acknowledge records that this token has processed every event up to cursor.
+func (a *Account) Acknowledge(ctx context.Context, cursor string) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/events/ack"), map[string]string{"cursor": cursor})
+	return err
+}
+
+// AcknowledgeBatch acknowledges for up to 4,096 accounts of this relay, each with its own token.
+// It returns the entries that failed.
+func (a *Account) AcknowledgeBatch(ctx context.Context, cursors []AccountCursor) ([]AcknowledgementFailure, error) {
+	results, err := callJSON[AcknowledgementResults](ctx, a.client, a.newSharedRequest(http.MethodPost, "/v1/acks"), AcknowledgementBatch{cursors})
+	return results.Failures, err
+}
+
+// SetBlocked adds handle to the account's block list, or removes it.
+func (a *Account) SetBlocked(ctx context.Context, handle string, blocked bool) error {
+	method := http.MethodDelete
+	if blocked {
+		method = http.MethodPut
+	}
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(method, "/blocks/"+escapeSegment(handle)), nil)
+	return err
+}
+
+// ListBlocked returns the handles in the account's block list.
+func (a *Account) ListBlocked(ctx context.Context) ([]string, error) {
+	list, err := callJSON[BlockList](ctx, a.client, a.newRequest(http.MethodGet, "/blocks"), nil)
+	return list.Blocked, err
+}
+
+// TraceRoute sends a probe to the home relay of target, and returns its path.
+func (a *Account) TraceRoute(ctx context.Context, target string) (Trace, error) {
+	return callJSON[Trace](ctx, a.client, a.newSharedRequest(http.MethodGet, "/v1/traces/"+escapeSegment(target)), nil)
+}

@@ -1,0 +1,146 @@
+// Package client is the Go client of a hypermesh relay's HTTP API, and defines its JSON types.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// writeBufferSize holds the largest chunk that net/http writes, so a chunk is one system call.
+	writeBufferSize  = 33 << 10
+	maxErrorBodySize = 64 << 10
+)
+
+// Options configures a Client. The zero value is valid.
+type Options struct {
+	// TLS configures connections to an https URL, for example with a private root certificate.
+	TLS *tls.Config
+	// Transport, if it is not nil, replaces the client's own transport, and TLS is ignored.
+	Transport http.RoundTripper
+}
+
+// Client is a connection pool to one relay. It is safe for concurrent use.
+type Client struct {
+	baseURL string
+	http    *http.Client
+}
+
+// New returns a client of the relay at baseURL, such as "http://127.0.0.1:7480". It does not connect.
+func New(baseURL string, options Options) (*Client, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		return nil, fmt.Errorf("relay URL %q must have the form http://HOST:PORT or https://HOST:PORT", baseURL)
+	}
+	transport := options.Transport
+	if transport == nil {
+		transport = &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			TLSClientConfig:     options.TLS,
+			TLSHandshakeTimeout: connectTimeout,
+			MaxIdleConnsPerHost: 256,
+			IdleConnTimeout:     45 * time.Second, // less than the relay's idle timeout
+			DisableCompression:  true,
+			WriteBufferSize:     writeBufferSize,
+		}
+	}
+	// Request bodies can contain tokens, so redirects are not followed.
+	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{strings.TrimRight(baseURL, "/"), &http.Client{Transport: transport, CheckRedirect: stopRedirect}}, nil
+}
+
+// Close closes the idle connections. Open streams are not affected.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// CheckReady returns nil if the relay accepts sends.
+func (c *Client) CheckReady(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/readyz"}, nil)
+	return err
+}
+
+// GetAddress returns any account's address in the relay's active epoch.
+func (c *Client) GetAddress(ctx context.Context, account string) (Address, error) {
+	return callJSON[Address](ctx, c, request{method: http.MethodGet, path: "/v1/addresses/" + escapeSegment(account)}, nil)
+}
+
+// request describes one HTTP request.
+type request struct {
+	method      string
+	path        string // already escaped
+	query       url.Values
+	token       string
+	contentType string
+	body        io.Reader
+}
+
+// escapeSegment escapes one path segment. Dots are escaped too, because "." and ".." are valid handles.
+func escapeSegment(segment string) string {
+	return strings.ReplaceAll(url.PathEscape(segment), ".", "%2E")
+}
+
+// sendRequest returns the body of a 2xx response. Any other status becomes an *Error.
+func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, error) {
+	target := c.baseURL + r.path
+	if len(r.query) > 0 {
+		target += "?" + r.query.Encode()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, target, r.body)
+	if err != nil {
+		return nil, err
+	}
+	if r.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+r.token)
+	}
+	if r.contentType != "" {
+		httpRequest.Header.Set("Content-Type", r.contentType)
+	}
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 == 2 {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var decoded ErrorResponse
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&decoded) != nil || decoded.Error == nil {
+		decoded.Error = &Error{Code: CodeInternal, Message: fmt.Sprintf("%s %s returned %s without a relay error", r.method, r.path, response.Status)}
+	}
+	decoded.Error.Status = response.StatusCode
+	return nil, decoded.Error
+}
+
+// callJSON sends input, unless it is nil, as the JSON body of r, and decodes the response.
+func callJSON[Output any](ctx context.Context, c *Client, r request, input any) (Output, error) {
+	var output Output
+	if input != nil {
+		encoded, err := json.Marshal(input)
+		if err != nil {
+			return output, err
+		}
+		r.body, r.contentType = bytes.NewReader(encoded), "application/json"
+	}
+	body, err := c.sendRequest(ctx, r)
+	if err != nil {
+		return output, err
+	}
+	defer body.Close()
+	encoded, err := io.ReadAll(body)
+	if err == nil {
+		err = json.Unmarshal(encoded, &output)
+	}
+	if err != nil {
+		return output, fmt.Errorf("read response of %s %s: %w", r.method, r.path, err)
+	}
+	return output, nil
+}

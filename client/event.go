@@ -1,0 +1,109 @@
+package client
+
+import "time"
+
+// EventType distinguishes the entries of an event stream.
+type EventType string
+
+// The types of an account's events.
+const (
+	EventMessage   EventType = "message"   // another account's message arrived
+	EventSent      EventType = "sent"      // the account's own message was saved
+	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
+	EventFailed    EventType = "failed"    // the relay stopped retrying it
+	EventSettled   EventType = "settled"   // an unknown delivery became known
+)
+
+// The types of control events, which occur only in streams and pass every filter.
+const (
+	// EventCheckpoint carries the cursor after a run of events that the type filter omitted.
+	// Acknowledging it lets the relay free them.
+	EventCheckpoint EventType = "checkpoint"
+	// EventError ends the subscription of Account. The stream's other subscriptions continue.
+	EventError EventType = "error"
+)
+
+// Event is one entry of an account's event stream.
+type Event struct {
+	Type        EventType `json:"type"`
+	Account     string    `json:"account,omitzero"` // the account whose event this is
+	Cursor      string    `json:"cursor,omitzero"`
+	ID          string    `json:"id,omitzero"`
+	From        string    `json:"from,omitzero"`         // message
+	To          string    `json:"to,omitzero"`           // sent, delivered, failed, settled
+	Body        string    `json:"body,omitzero"`         // message, sent
+	BinaryBody  []byte    `json:"body_base64,omitzero"`  // message, sent; replaces Body if not nil
+	ContentType string    `json:"content_type,omitzero"` // message, sent
+	ReplyTo     string    `json:"reply_to,omitzero"`     // message, sent
+	SentAt      time.Time `json:"sent_at,omitzero"`      // message, sent
+	Epoch       uint64    `json:"epoch,omitzero"`        // message, sent
+	Hops        int       `json:"hops,omitzero"`         // message
+	Reason      string    `json:"reason,omitzero"`       // failed
+	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
+	Error       *Error    `json:"error,omitzero"`        // error
+}
+
+// EventQuery selects a page of events.
+type EventQuery struct {
+	After string        // a cursor; if empty, the last one that the token acknowledged
+	Limit int           // if 0, the relay's default
+	Wait  time.Duration // how long to wait if there is no event yet
+	Types []EventType   // if empty, all types
+}
+
+// EventPage is a page of events and the cursor to continue from.
+type EventPage struct {
+	Events []Event `json:"events"`
+	Cursor string  `json:"cursor"`
+}
+
+// AccountCursor is a position in one account's events, to subscribe after or to acknowledge.
+// In a subscription, an empty Cursor means the last one that Token acknowledged.
+type AccountCursor struct {
+	Account string `json:"account"`
+	Token   string `json:"token,omitzero"`
+	Cursor  string `json:"cursor,omitzero"`
+}
+
+// Operation selects what a StreamCommand does.
+type Operation string
+
+// The operations of an event stream. Only OperationSubscribe needs a token.
+const (
+	OperationSubscribe   Operation = "subscribe"
+	OperationUnsubscribe Operation = "unsubscribe"
+	OperationAcknowledge Operation = "ack"
+)
+
+// StreamCommand is one request line of an event stream.
+type StreamCommand struct {
+	Operation Operation `json:"op"`
+	AccountCursor
+}
+
+// AcknowledgementBatch is the request body of a batched acknowledgement.
+type AcknowledgementBatch struct {
+	Acknowledgements []AccountCursor `json:"acks"`
+}
+
+// AcknowledgementResults lists the entries of an AcknowledgementBatch that failed.
+type AcknowledgementResults struct {
+	Failures []AcknowledgementFailure `json:"failures"`
+}
+
+// AcknowledgementFailure is the error of the batch entry at Index.
+type AcknowledgementFailure struct {
+	Index int    `json:"index"`
+	Error *Error `json:"error"`
+}
+
+// Ticket lets a browser's EventSource, which cannot set headers, read one account's events.
+type Ticket struct {
+	Ticket    string    `json:"ticket"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// BlockList holds the handles whose messages an account refuses.
+type BlockList struct {
+	Blocked []string `json:"blocked"`
+}

@@ -1,0 +1,76 @@
+package client
+
+import "time"
+
+// Credential is an account's handle and a bearer token that opens it.
+type Credential struct {
+	Account string `json:"account"`
+	Token   string `json:"token"`
+}
+
+// Message is what a sender writes.
+type Message struct {
+	To   string `json:"to"`
+	Body string `json:"body,omitzero"` // UTF-8 text of at most 16,384 bytes
+	// BinaryBody, if it is not nil, replaces Body.
+	BinaryBody  []byte `json:"body_base64,omitzero"`
+	ContentType string `json:"content_type,omitzero"`
+	ReplyTo     string `json:"reply_to,omitzero"` // the ID of an earlier message
+	// IdempotencyKey makes a send repeatable: the same key and content yield the same message.
+	IdempotencyKey string `json:"idempotency_key,omitzero"`
+}
+
+// Saved confirms that a message is durable. By Deadline it has a delivered or failed event.
+type Saved struct {
+	ID       string    `json:"id,omitzero"`
+	Epoch    uint64    `json:"epoch,omitzero"`
+	Deadline time.Time `json:"deadline,omitzero"`
+}
+
+// SendRequest is one request line of a send stream.
+type SendRequest struct {
+	// From and Token name the sender. If both are empty, it is the account that opened the stream.
+	From  string `json:"from,omitzero"`
+	Token string `json:"token,omitzero"`
+	Message
+	// Resume accepts this line even if the stream's previous line from From to To got a temporary
+	// refusal. Without it the line is refused with CodePredecessorRefused, so that the client can
+	// resend both in order. A client that never resends a refused line sets Resume on every line.
+	Resume bool `json:"resume,omitzero"`
+}
+
+// SendResult is one response line of a send stream: either Saved or Error is set.
+type SendResult struct {
+	Index uint64 `json:"index"` // counts the stream's requests from 0
+	Saved
+	Error *Error `json:"error,omitzero"`
+}
+
+// State is the stage of a saved message.
+type State string
+
+// The states of a saved message.
+const (
+	StatePending   State = "pending"
+	StateDelivered State = "delivered"
+	StateFailed    State = "failed"
+)
+
+// Delivery says whether a failed message reached its recipient's mailbox.
+type Delivery string
+
+// The values of Delivery.
+const (
+	DeliveryNo      Delivery = "no"
+	DeliveryUnknown Delivery = "unknown"
+	DeliveryYes     Delivery = "yes"
+)
+
+// MessageStatus describes a saved message to its sender.
+type MessageStatus struct {
+	Saved
+	State    State    `json:"state"`
+	Attempts int      `json:"attempts"`
+	Reason   string   `json:"reason,omitzero"`   // why the message is waiting, or why it failed
+	Delivery Delivery `json:"delivery,omitzero"` // set in StateFailed
+}

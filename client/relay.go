@@ -1,0 +1,119 @@
+package client
+
+// RelayStatus is what a relay reports to its operator.
+type RelayStatus struct {
+	RelayID       string  `json:"relay_id"`
+	Version       string  `json:"version"`
+	Endpoint      string  `json:"endpoint"` // the address that peers connect to
+	UptimeSeconds float64 `json:"uptime_seconds"`
+
+	Ready    bool     `json:"ready"`    // whether the relay accepts sends
+	Problems []string `json:"problems"` // one sentence for each condition that needs attention
+
+	Epoch      uint64      `json:"epoch"`  // number of the active epoch
+	Digest     string      `json:"digest"` // digest of its address table
+	HeldEpochs []HeldEpoch `json:"held_epochs"`
+
+	Peers        int       `json:"peers"`
+	RouteEntries int       `json:"route_entries"` // in the active epoch
+	Accounts     int       `json:"accounts"`      // hosted here
+	Replicas     []Replica `json:"replicas"`
+
+	PendingMessages      int    `json:"pending_messages"`      // saved, and neither delivered nor failed
+	UnsettledMessages    int    `json:"unsettled_messages"`    // failed, with unknown delivery
+	UnacknowledgedEvents int    `json:"unacknowledged_events"` // in all mailboxes
+	LogBytes             uint64 `json:"log_bytes"`
+
+	Counters map[string]uint64 `json:"counters"` // keyed by "name" or "name.cause"
+}
+
+// HeldEpoch is an epoch in which a relay can route.
+type HeldEpoch struct {
+	Number       uint64 `json:"number"`
+	Hash         string `json:"hash"`   // of the manifest
+	Digest       string `json:"digest"` // of the address table
+	Active       bool   `json:"active"`
+	Accounts     int    `json:"accounts"` // in the snapshot
+	RouteEntries int    `json:"route_entries"`
+}
+
+// Replica is a peer that stores a copy of a relay's log.
+type Replica struct {
+	RelayID  string `json:"relay_id"`
+	Endpoint string `json:"endpoint"`
+	State    string `json:"state"`
+	LagBytes uint64 `json:"lag_bytes"` // log bytes that it has not confirmed
+}
+
+// Peer is one link of a relay.
+type Peer struct {
+	RelayID         string  `json:"relay_id"`
+	Endpoint        string  `json:"endpoint"`
+	State           string  `json:"state"`
+	RoundTripMillis float64 `json:"round_trip_ms"` // 0 if not measured
+	RouteEntries    int     `json:"route_entries"` // in the active epoch
+}
+
+// PeerList is the response body that lists a relay's links.
+type PeerList struct {
+	Peers []Peer `json:"peers"`
+}
+
+// Address is an account's position in the hyperbolic disk in one epoch.
+type Address struct {
+	Account string  `json:"account"`
+	Epoch   uint64  `json:"epoch"`
+	Radius  float64 `json:"radius"`
+	Angle   float64 `json:"angle"` // radians
+}
+
+// RouteKind says why a route table holds an entry.
+type RouteKind string
+
+// The kinds of route entry. An entry that qualifies for several has the first of them.
+const (
+	RouteHosted     RouteKind = "hosted"
+	RouteRing       RouteKind = "ring"
+	RouteFollow     RouteKind = "follow"
+	RouteAdvertised RouteKind = "advertised"
+)
+
+// Route is one entry of a route table.
+type Route struct {
+	Address
+	Kind    RouteKind `json:"kind"`
+	RelayID string    `json:"relay_id"`
+}
+
+// RouteTable is the active epoch's route table, or an evenly spaced sample of it.
+type RouteTable struct {
+	Total  int     `json:"total"` // entries in the whole table
+	Routes []Route `json:"routes"`
+}
+
+// Trace is the path of a probe from a relay to an account's home relay.
+type Trace struct {
+	Target  Address `json:"target"`
+	Hops    []Hop   `json:"hops"` // Hops[0] is the origin
+	Reached bool    `json:"reached"`
+	Failure string  `json:"failure,omitzero"` // a snake_case cause, if not Reached
+}
+
+// Hop is one relay on a traced path.
+type Hop struct {
+	RelayID string `json:"relay_id"` // empty if this relay's reply was lost
+	// Address is that of the relay's hosted account that is closest to the target.
+	Address
+	Mode              string  `json:"mode"`               // "greedy" or "recovery"
+	RemainingDistance float64 `json:"remaining_distance"` // hyperbolic, from Address to the target
+	ElapsedMillis     float64 `json:"elapsed_ms"`         // until the origin had this relay's reply
+}
+
+// HostedAccount is an account whose private key a relay holds.
+type HostedAccount struct {
+	Account     string `json:"account"` // the handle
+	ID          string `json:"id"`
+	PublicKey   string `json:"public_key"`
+	Enrolled    bool   `json:"enrolled"` // whether the active epoch lists PublicKey for it
+	MoveCounter uint32 `json:"move_counter"`
+}

@@ -1,0 +1,54 @@
+// Package api serves a relay's HTTP API. It parses and authenticates requests, passes them to a
+// Backend in batches, and encodes the results. JSON and socket I/O never run under the relay's mutex.
+package api
+
+import (
+	"context"
+	"log/slog"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// Backend is the relay behind the API. Its methods are safe for concurrent use. An error that is
+// a *message.Refusal selects the HTTP status; any other becomes a 500.
+type Backend interface {
+	// Do calls work under the relay's mutex before it returns, then flushes packets and log writes.
+	Do(work func(now clock.Instant, service message.Service))
+	// CheckReady returns nil if the relay accepts sends, and otherwise the reason.
+	CheckReady() error
+	// GetStatus returns the relay's status. It is also the source of /metrics.
+	GetStatus() client.RelayStatus
+	// ListPeers returns the relay's links.
+	ListPeers() []client.Peer
+	// ListRoutes returns at most limit entries of the active route table, evenly spaced in ring order.
+	ListRoutes(limit int) client.RouteTable
+	// GetAddress returns the address of any account in the active epoch.
+	GetAddress(handle string) (client.Address, error)
+	// TraceRoute probes the path to an account's home relay. If ctx expires first, it returns
+	// the hops so far with Failure set, and a nil error.
+	TraceRoute(ctx context.Context, handle string) (client.Trace, error)
+}
+
+// Config holds the dependencies and settings of the API.
+type Config struct {
+	Backend    Backend
+	AdminToken string // if empty, no request is an operator's
+	Logger     *slog.Logger
+	Settings
+}
+
+// Settings is the operator's part of Config. The zero value selects the defaults.
+type Settings struct {
+	// AllowedOrigins lists the web origins, such as "https://app.example", whose pages may call the API.
+	AllowedOrigins []string `json:"allowed_origins,omitzero"`
+	// AllowedHosts lists the DNS names that a plain HTTP request may have in its Host header,
+	// besides localhost and IP addresses.
+	AllowedHosts []string `json:"allowed_hosts,omitzero"`
+	// TLSCertificateFile and TLSKeyFile are PEM files. With them, the API serves only HTTPS.
+	TLSCertificateFile string `json:"tls_certificate_file,omitzero"`
+	TLSKeyFile         string `json:"tls_key_file,omitzero"`
+	// MaxConnections limits the open client connections; the default is 4,096.
+	MaxConnections int `json:"max_connections,omitzero"`
+}
