@@ -68,3 +68,12 @@ func sumTaylorTerms(x uint64) (sums [4]uint64) {
 	}
 	return sums
 }
+
+// Hash returns the first output of the SplitMix64 generator seeded with value. It is a bijection
+// with good avalanche, for reproducible pseudo-random choices; it is not cryptographic.
+func Hash(value uint64) uint64 {
+	value += 0x9e3779b97f4a7c15
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
