@@ -1,0 +1,64 @@
+package route
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	maxChunkSize = 64
+	// chunkGrowth replaces append's doubling, which would leave a third of a table's memory unused.
+	chunkGrowth = 8
+	flagBits    = 8
+)
+
+// packedEntry is an Entry in 16 bytes.
+type packedEntry struct {
+	address      geometry.Address
+	account      graph.Index
+	peerAndFlags uint32
+}
+
+func packEntry(entry Entry) packedEntry {
+	return packedEntry{entry.Address, entry.Account, uint32(entry.Peer)<<flagBits | uint32(entry.Flags)}
+}
+
+func (e packedEntry) peer() link.Peer { return link.Peer(e.peerAndFlags >> flagBits) }
+
+func (e packedEntry) unpack() Entry {
+	return Entry{Account: e.account, Address: e.address, Peer: e.peer(), Flags: Flags(e.peerAndFlags)}
+}
+
+// chunk is a run of entries that are adjacent in a Table.
+type chunk struct {
+	entries   []packedEntry   // ascending by angle
+	minRadius geometry.Radius // at most the radius of every entry
+}
+
+func newChunk(entries []packedEntry) chunk {
+	minRadius := entries[0].address.Radius
+	for _, entry := range entries {
+		minRadius = min(minRadius, entry.address.Radius)
+	}
+	return chunk{entries, minRadius}
+}
+
+// locate returns the offset of the first entry at or after angle.
+func (c *chunk) locate(angle geometry.Angle) (offset int, found bool) {
+	for offset := range c.entries {
+		if current := c.entries[offset].address.Angle; current >= angle {
+			return offset, current == angle
+		}
+	}
+	return len(c.entries), false
+}
+
+func (c *chunk) insert(offset int, entry packedEntry) {
+	if len(c.entries) == cap(c.entries) {
+		c.entries = append(make([]packedEntry, 0, len(c.entries)+chunkGrowth), c.entries...)
+	}
+	c.entries = slices.Insert(c.entries, offset, entry)
+}

@@ -1,0 +1,162 @@
+package route
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// drawAddress draws a uniform angle and the radius of a power-law follower count.
+func drawAddress(random *rand.Rand) geometry.Address {
+	followers := min(math.Pow(1-random.Float64(), -1/1.3)*8, 1e6)
+	return geometry.Address{
+		Radius: geometry.DiskRadius - geometry.Radius(0.5*math.Log(followers)*float64(geometry.RadiusUnit)),
+		Angle:  geometry.Angle(random.Uint32()),
+	}
+}
+
+func drawEntry(random *rand.Rand, peerCount int) Entry {
+	return Entry{graph.Index(random.Uint32()), drawAddress(random), link.Peer(random.IntN(peerCount)), Flags(random.IntN(16))}
+}
+
+func buildTable(random *rand.Rand, entryCount, peerCount int) *Table {
+	table := &Table{}
+	for range entryCount {
+		table.Put(drawEntry(random, peerCount))
+	}
+	return table
+}
+
+func TestTableMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	table, model := &Table{}, map[geometry.Angle]Entry{}
+	var addresses []geometry.Address
+	for step := range 20000 {
+		switch choice := random.IntN(1000); {
+		case choice < 700 || len(addresses) == 0:
+			entry := drawEntry(random, 4)
+			table.Put(entry)
+			model[entry.Address.Angle], addresses = entry, append(addresses, entry.Address)
+		case choice < 997:
+			address := addresses[len(addresses)-1-random.IntN(min(len(addresses), 500))]
+			actual, found := table.Get(address)
+			if expected, exists := model[address.Angle]; actual != expected || found != exists {
+				t.Fatalf("step %d: Get = %v, %t, expected %v, %t", step, actual, found, expected, exists)
+			}
+			table.Delete(address)
+			delete(model, address.Angle)
+		default:
+			limit := link.Peer(random.IntN(4))
+			table.DeleteFunc(func(entry Entry) bool { return entry.Peer <= limit })
+			maps.DeleteFunc(model, func(_ geometry.Angle, entry Entry) bool { return entry.Peer <= limit })
+		}
+		if step%50 == 0 {
+			checkRingOrder(t, table, model, geometry.Angle(random.Uint32()))
+			checkRingOrder(t, table, model, addresses[len(addresses)-1].Angle)
+		}
+	}
+}
+
+func checkRingOrder(t *testing.T, table *Table, model map[geometry.Angle]Entry, start geometry.Angle) {
+	t.Helper()
+	rising := slices.SortedFunc(maps.Values(model), func(a, b Entry) int {
+		return cmp.Compare(a.Address.Angle-start, b.Address.Angle-start)
+	})
+	falling := slices.SortedFunc(maps.Values(model), func(a, b Entry) int {
+		return cmp.Compare(start-a.Address.Angle, start-b.Address.Angle)
+	})
+	if table.Len() != len(model) || !slices.Equal(slices.Collect(table.Clockwise(start)), rising) ||
+		!slices.Equal(slices.Collect(table.Counterclockwise(start)), falling) {
+		t.Fatalf("ring order from angle %d differs from the model's %d entries", start, len(model))
+	}
+}
+
+// scanNextHop is the forwarding rule written as a scan of every entry.
+func scanNextHop(entries []Entry, address geometry.Address, progress Progress) (Entry, Progress, bool) {
+	target := geometry.NewTarget(address)
+	measureDistance := func(entry Entry) uint64 { return uint64(target.DistanceFrom(entry.Address)) }
+	measureGap := func(entry Entry) uint64 { return uint64(geometry.AngularGap(entry.Address.Angle, address.Angle)) }
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
+	if progress.Mode == Greedy {
+		if len(entries) > 0 && entries[0].Peer != link.NoPeer && measureDistance(entries[0]) < progress.Bound {
+			return entries[0], Progress{Greedy, measureDistance(entries[0])}, true
+		}
+		progress = Start(Recovery)
+	}
+	for _, entry := range entries {
+		if entry.Peer == link.NoPeer {
+			progress.Bound = min(progress.Bound, measureGap(entry))
+		}
+	}
+	for _, entry := range entries {
+		if measureGap(entry) < progress.Bound {
+			return entry, Progress{Recovery, measureGap(entry)}, true
+		}
+	}
+	return Entry{}, progress, false
+}
+
+func TestNextHopMatchesScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	usable := func(peer link.Peer) bool { return peer%3 != 2 }
+	type outcome struct {
+		mode  Mode
+		found bool
+	}
+	outcomes := map[outcome]int{}
+	for _, entryCount := range []int{0, 1, 2, 5, 64, 65, 1000} {
+		table := buildTable(random, entryCount, 8)
+		entries := slices.DeleteFunc(slices.Collect(table.All()), func(entry Entry) bool { return !usable(entry.Peer) })
+		for range 400 {
+			target := drawAddress(random)
+			if len(entries) > 0 && random.IntN(10) == 0 {
+				target = entries[random.IntN(len(entries))].Address
+			}
+			progress := Start(Mode(random.IntN(2)))
+			for found := true; found; {
+				expected, expectedProgress, expectedFound := scanNextHop(entries, target, progress)
+				var actual Entry
+				actual, progress, found = table.NextHop(target, progress, usable)
+				if actual != expected || progress != expectedProgress || found != expectedFound {
+					t.Fatalf("%d entries, target %v: got %v %v, expected %v %v", entryCount, target, actual, progress, expected, expectedProgress)
+				}
+				outcomes[outcome{progress.Mode, found}]++
+			}
+		}
+	}
+	if len(outcomes) != 3 {
+		t.Errorf("outcomes = %v, expected greedy hops, recovery hops and dead ends", outcomes)
+	}
+}
+
+func TestNextHopDoesNotAllocate(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	table := buildTable(random, 1000, 4)
+	excluded := link.Peer(3)
+	allocations := testing.AllocsPerRun(100, func() {
+		table.NextHop(drawAddress(random), Start(Greedy), func(peer link.Peer) bool { return peer != excluded })
+	})
+	if allocations != 0 {
+		t.Errorf("allocations = %v, expected 0", allocations)
+	}
+}
+
+func BenchmarkNextHopInFullTable(b *testing.B) {
+	random := rand.New(rand.NewPCG(4, 4))
+	table := buildTable(random, 500+8192+32768, 2300)
+	targets := make([]geometry.Address, 1<<16)
+	for index := range targets {
+		targets[index] = drawAddress(random)
+	}
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		table.NextHop(targets[index%len(targets)], Start(Greedy), func(link.Peer) bool { return true })
+	}
+}

@@ -1,0 +1,190 @@
+// Package route holds a relay's route table for one epoch and the rule that picks the next hop.
+package route
+
+import (
+	"iter"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// Flags say why an entry is in the table and whether its hosting claim was checked.
+type Flags uint8
+
+// The flags of an Entry.
+const (
+	Ring Flags = 1 << iota
+	Follow
+	Advertised
+	Verified
+)
+
+// Entry says which link leads to the relay that hosts an account.
+type Entry struct {
+	Account graph.Index
+	Address geometry.Address
+	Peer    link.Peer // link.NoPeer if this relay hosts the account; below 2^24
+	Flags   Flags
+}
+
+// Table is a set of entries in ring order. Angles are unique within an epoch, so the angle is
+// the key. The zero value is an empty table.
+//
+// Entries are kept in short sorted chunks. An update moves at most one chunk, and a search
+// skips every chunk whose innermost radius cannot make up for its angular gap.
+type Table struct {
+	chunks      []chunk          // none is empty
+	firstAngles []geometry.Angle // of each chunk; separate, so that a search touches few cache lines
+	minRadius   geometry.Radius  // at most the radius of every entry
+	entryCount  int
+}
+
+// position addresses one entry.
+type position struct{ chunk, offset int }
+
+// Len returns the number of entries, hosted accounts included.
+func (t *Table) Len() int { return t.entryCount }
+
+// locate returns the position at which angle is or would be inserted.
+func (t *Table) locate(angle geometry.Angle) (position, bool) {
+	index, found := slices.BinarySearch(t.firstAngles, angle)
+	if found || index == 0 {
+		return position{index, 0}, found
+	}
+	offset, found := t.chunks[index-1].locate(angle)
+	return position{index - 1, offset}, found
+}
+
+// Get returns the entry with that address.
+func (t *Table) Get(address geometry.Address) (Entry, bool) {
+	if at, found := t.locate(address.Angle); found {
+		return t.chunks[at.chunk].entries[at.offset].unpack(), true
+	}
+	return Entry{}, false
+}
+
+// Put inserts entry, or replaces the entry with the same address.
+// Replacing is safe during iteration; inserting is not.
+func (t *Table) Put(entry Entry) {
+	if t.entryCount == 0 {
+		*t = Table{
+			chunks:      []chunk{newChunk([]packedEntry{packEntry(entry)})},
+			firstAngles: []geometry.Angle{entry.Address.Angle},
+			minRadius:   entry.Address.Radius,
+			entryCount:  1,
+		}
+		return
+	}
+	at, found := t.locate(entry.Address.Angle)
+	current := &t.chunks[at.chunk]
+	current.minRadius = min(current.minRadius, entry.Address.Radius)
+	t.minRadius = min(t.minRadius, entry.Address.Radius)
+	switch {
+	case found:
+		current.entries[at.offset] = packEntry(entry)
+	case len(current.entries) == maxChunkSize:
+		t.splitChunk(at.chunk)
+		t.Put(entry)
+	default:
+		current.insert(at.offset, packEntry(entry))
+		t.firstAngles[at.chunk] = current.entries[0].address.Angle
+		t.entryCount++
+	}
+}
+
+func (t *Table) splitChunk(index int) {
+	entries := t.chunks[index].entries
+	lower, upper := slices.Clone(entries[:len(entries)/2]), slices.Clone(entries[len(entries)/2:])
+	t.chunks[index] = newChunk(lower)
+	t.chunks = slices.Insert(t.chunks, index+1, newChunk(upper))
+	t.firstAngles = slices.Insert(t.firstAngles, index+1, upper[0].address.Angle)
+}
+
+// Delete removes the entry with that address, if there is one.
+func (t *Table) Delete(address geometry.Address) {
+	at, found := t.locate(address.Angle)
+	if !found {
+		return
+	}
+	t.entryCount--
+	remaining := slices.Delete(t.chunks[at.chunk].entries, at.offset, at.offset+1)
+	if len(remaining) == 0 {
+		t.chunks = slices.Delete(t.chunks, at.chunk, at.chunk+1)
+		t.firstAngles = slices.Delete(t.firstAngles, at.chunk, at.chunk+1)
+		return
+	}
+	t.chunks[at.chunk], t.firstAngles[at.chunk] = newChunk(remaining), remaining[0].address.Angle
+}
+
+// DeleteFunc removes every entry for which shouldDelete returns true, and merges sparse chunks
+// to release their memory. shouldDelete must not use the table.
+func (t *Table) DeleteFunc(shouldDelete func(Entry) bool) {
+	chunks := t.chunks
+	*t = Table{chunks: chunks[:0], firstAngles: t.firstAngles[:0], minRadius: t.minRadius}
+	for _, current := range chunks {
+		remaining := slices.DeleteFunc(current.entries, func(entry packedEntry) bool { return shouldDelete(entry.unpack()) })
+		if len(remaining) == 0 {
+			continue
+		}
+		t.entryCount += len(remaining)
+		if last := len(t.chunks) - 1; last >= 0 && len(t.chunks[last].entries)+len(remaining) <= maxChunkSize*3/4 {
+			t.chunks[last] = newChunk(slices.Concat(t.chunks[last].entries, remaining))
+			continue
+		}
+		t.chunks = append(t.chunks, chunk{remaining, current.minRadius})
+		t.firstAngles = append(t.firstAngles, remaining[0].address.Angle)
+	}
+	clear(chunks[len(t.chunks):])
+}
+
+// All yields the entries in ascending order of angle.
+func (t *Table) All() iter.Seq[Entry] { return t.Clockwise(0) }
+
+// Clockwise yields every entry once in order of rising angle, starting at start inclusive.
+func (t *Table) Clockwise(start geometry.Angle) iter.Seq[Entry] { return t.walk(start, clockwise) }
+
+// Counterclockwise yields every entry once in order of falling angle, starting at start inclusive.
+func (t *Table) Counterclockwise(start geometry.Angle) iter.Seq[Entry] {
+	return t.walk(start, counterclockwise)
+}
+
+// direction is the step between consecutive positions of a walk round the ring.
+type direction int
+
+const (
+	clockwise        direction = 1
+	counterclockwise direction = -1
+)
+
+func (t *Table) walk(start geometry.Angle, step direction) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if t.entryCount == 0 {
+			return
+		}
+		at, found := t.locate(start)
+		if !found && step == counterclockwise {
+			at.offset--
+		}
+		for range t.entryCount {
+			at = t.wrap(at)
+			if !yield(t.chunks[at.chunk].entries[at.offset].unpack()) {
+				return
+			}
+			at.offset += int(step)
+		}
+	}
+}
+
+// wrap moves a position that is just outside its chunk to the adjacent chunk on the ring.
+func (t *Table) wrap(at position) position {
+	if at.offset < 0 {
+		previous := (at.chunk + len(t.chunks) - 1) % len(t.chunks)
+		return position{previous, len(t.chunks[previous].entries) - 1}
+	}
+	if at.offset >= len(t.chunks[at.chunk].entries) {
+		return position{(at.chunk + 1) % len(t.chunks), 0}
+	}
+	return at
+}
