@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
@@ -30,6 +31,20 @@ func (g *Graph) Stake(account uint32) uint64 { return g.stakes[account] }
 
 // Follows returns the accounts that account follows, in increasing order. The caller must not modify them.
 func (g *Graph) Follows(account uint32) []uint32 { return g.follows[account] }
+
+// BuildSnapshot returns the graph as an in-memory snapshot. Without testKeys no account is enrolled.
+func (g *Graph) BuildSnapshot(testKeys bool) (*graph.Snapshot, error) {
+	builder := graph.Builder{TestKeys: testKeys}
+	for account, stake := range g.stakes {
+		builder.AddAccount(graph.Account{Handle: g.Handle(uint32(account)), Stake: stake})
+	}
+	for follower, followees := range g.follows {
+		for _, followee := range followees {
+			builder.AddFollow(follower, int(followee))
+		}
+	}
+	return builder.Build()
+}
 
 // assembleGraph groups batches by follower and removes repeated follows.
 func assembleGraph(stakes []uint64, batches [][]follow) *Graph {

@@ -1,0 +1,167 @@
+package embed
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// A table file is little-endian:
+//
+//	magic[8] formatVersion:u32 embeddingVersion:u32 accountCount:u64 snapshotHash[32] digest[32]
+//	(radius:u32 angle:u32) by account, rank:u32 by account, account:u32 by rank
+const (
+	tableMagic         = "HMADDRES"
+	tableFormatVersion = 1
+	tableHeaderSize    = 88
+	bytesPerAccount    = 16
+)
+
+// ErrCorruptTable reports bytes that are not an address table.
+var ErrCorruptTable = errors.New("corrupt address table")
+
+// Digest is the SHA-256 of all addresses in account order, as a table file stores them.
+type Digest = graph.Hash
+
+// Table holds the address of every account of one snapshot. Angles are unique, so they order the
+// accounts on a ring. A Table is immutable and safe for concurrent use until Close.
+type Table struct {
+	data         []byte
+	mapping      mmap.Region // nil unless OpenTable created the table
+	snapshotHash graph.Hash
+	digest       Digest
+	addresses    []geometry.Address
+	ranks        []uint32
+	ring         []graph.Index
+}
+
+// NewTable returns the table of addresses, which are in account order and must have unique angles.
+func NewTable(snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
+	t := &Table{snapshotHash: snapshotHash, digest: computeDigest(addresses)}
+	t.mapSections(mmap.CastSlice[byte](make([]uint64, tableHeaderSize/8+bytesPerAccount/8*len(addresses))))
+	header := append(t.data[:0], tableMagic...)
+	header = binary.LittleEndian.AppendUint32(header, tableFormatVersion)
+	header = binary.LittleEndian.AppendUint32(header, Version)
+	header = binary.LittleEndian.AppendUint64(header, uint64(len(addresses)))
+	copy(t.data[len(header):], append(snapshotHash[:], t.digest[:]...))
+	copy(t.addresses, addresses)
+
+	keys := make([]sortKey, len(addresses))
+	for account, address := range addresses {
+		keys[account] = newSortKey(uint32(address.Angle), uint32(account))
+	}
+	sortKeys(keys)
+	for rank, key := range keys {
+		t.ring[rank], t.ranks[key.payload()] = graph.Index(key.payload()), uint32(rank)
+	}
+	if err := t.verifyRing(); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+// OpenTable maps the table file at path in constant time. It checks only the header and the size:
+// call Verify before reading a file that may be damaged.
+func OpenTable(path string) (*Table, error) {
+	mapping, err := mmap.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	t, err := decodeTable(mapping)
+	if err != nil {
+		_ = mapping.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	t.mapping = mapping
+	return t, nil
+}
+
+func decodeTable(data []byte) (*Table, error) {
+	reader := wire.NewReader(data)
+	if len(data) < tableHeaderSize || string(reader.Next(len(tableMagic))) != tableMagic {
+		return nil, fmt.Errorf("%w: no header", ErrCorruptTable)
+	}
+	if format, embedding := reader.Uint32(), reader.Uint32(); format != tableFormatVersion || embedding != Version {
+		return nil, fmt.Errorf("address table has format version %d and embedding version %d, expected %d and %d",
+			format, embedding, tableFormatVersion, Version)
+	}
+	if count := reader.Uint64(); count > graph.MaxAccounts || uint64(len(data)) != tableHeaderSize+bytesPerAccount*count {
+		return nil, fmt.Errorf("%w: size %d does not match account count %d", ErrCorruptTable, len(data), count)
+	}
+	t := &Table{snapshotHash: graph.Hash(reader.Next(sha256.Size)), digest: Digest(reader.Next(sha256.Size))}
+	t.mapSections(data)
+	return t, nil
+}
+
+func (t *Table) mapSections(data []byte) {
+	body := data[tableHeaderSize:]
+	count := len(body) / bytesPerAccount
+	t.data = data
+	t.addresses = mmap.CastSlice[geometry.Address](body[:8*count])
+	t.ranks = mmap.CastSlice[uint32](body[8*count : 12*count])
+	t.ring = mmap.CastSlice[graph.Index](body[12*count:])
+}
+
+func computeDigest(addresses []geometry.Address) Digest {
+	return sha256.Sum256(mmap.CastSlice[byte](addresses))
+}
+
+// Verify detects accidental damage: it checks the digest and the ring order against the addresses.
+func (t *Table) Verify() error {
+	if digest := computeDigest(t.addresses); digest != t.digest {
+		return fmt.Errorf("%w: addresses have digest %s, expected %s", ErrCorruptTable, digest, t.digest)
+	}
+	return t.verifyRing()
+}
+
+func (t *Table) verifyRing() error {
+	for rank, account := range t.ring {
+		if account >= graph.Index(len(t.ranks)) || t.ranks[account] != uint32(rank) {
+			return fmt.Errorf("%w: rank %d does not belong to account %d", ErrCorruptTable, rank, account)
+		}
+		if rank > 0 && t.addresses[account].Angle <= t.addresses[t.ring[rank-1]].Angle {
+			return fmt.Errorf("%w: angle does not increase at rank %d", ErrCorruptTable, rank)
+		}
+	}
+	return nil
+}
+
+// Len returns the number of accounts.
+func (t *Table) Len() int { return len(t.addresses) }
+
+// Address returns the address of account.
+func (t *Table) Address(account graph.Index) geometry.Address { return t.addresses[account] }
+
+// Rank returns the number of accounts whose angle is smaller than that of account.
+func (t *Table) Rank(account graph.Index) int { return int(t.ranks[account]) }
+
+// AccountAtRank is the inverse of Rank.
+func (t *Table) AccountAtRank(rank int) graph.Index { return t.ring[rank] }
+
+// Digest returns the stored digest, which peers compare to confirm that they computed the same bits.
+func (t *Table) Digest() Digest { return t.digest }
+
+// SnapshotHash returns the hash of the snapshot that the table belongs to.
+func (t *Table) SnapshotHash() graph.Hash { return t.snapshotHash }
+
+// WriteTo writes the table's file content to output.
+func (t *Table) WriteTo(output io.Writer) (int64, error) {
+	written, err := output.Write(t.data)
+	return int64(written), err
+}
+
+// Close unmaps a table that OpenTable returned. It has no effect on any other table.
+func (t *Table) Close() error {
+	mapping := t.mapping
+	if mapping != nil {
+		*t = Table{}
+	}
+	return mapping.Close()
+}
