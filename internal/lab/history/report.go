@@ -1,0 +1,249 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+)
+
+// windowSeconds is the length of the sliding window of Report.WorstWindowP99.
+const windowSeconds = 10
+
+// Report is the verdict on a run. Sent = Saved + Refused, and Saved = Delivered + Failed + Lost.
+type Report struct {
+	Sent        int `json:"sent"`        // rows of the trace
+	Saved       int `json:"saved"`       // confirmed by a reply or an event
+	Refused     int `json:"refused"`     // the rest, including sends to a relay that was down
+	Unconfirmed int `json:"unconfirmed"` // the part of Refused that got no definite reply
+	Delivered   int `json:"delivered"`   // seen by the recipient's client
+	Failed      int `json:"failed"`      // not seen, and reported to the sender as failed
+	Unsettled   int `json:"unsettled"`   // failure notices whose outcome was still unknown at the end
+	Violations
+	RefusalCauses map[string]int `json:"refusal_causes"`
+
+	// Latency runs from the scheduled send to the recipient's client, over the Eligible messages:
+	// those whose home relays were up and connected.
+	Eligible          int          `json:"eligible"`
+	InfiniteLatencies int          `json:"infinite_latencies"`
+	P50               Milliseconds `json:"p50_ms"`
+	P99               Milliseconds `json:"p99_ms"`
+	P999              Milliseconds `json:"p999_ms"`
+	Max               Milliseconds `json:"max_ms"`
+	WorstWindowP99    Milliseconds `json:"worst_window_p99_ms"`
+	WorstWindowStart  int          `json:"worst_window_start_s"`
+	SaveP50           Milliseconds `json:"save_p50_ms"` // from the scheduled send to the reply
+	SaveP99           Milliseconds `json:"save_p99_ms"`
+	BesideHotP99      Milliseconds `json:"beside_hot_p99_ms"` // for the other accounts of the busiest recipient's relay
+
+	MeanHops           float64        `json:"mean_hops"`
+	StrangerMeanHops   float64        `json:"stranger_mean_hops"`
+	Hops               Counts         `json:"hop_histogram"`
+	StrangerHops       Counts         `json:"stranger_hop_histogram"`
+	DeliveredByEpoch   map[uint32]int `json:"delivered_by_epoch"`
+	DeliveredPerSecond float64        `json:"delivered_per_second"` // from the start of the trace to the last delivery
+	LastDeliverySecond float64        `json:"last_delivery_s"`
+
+	Timeline []TimelinePoint `json:"timeline"`
+}
+
+// TimelinePoint describes the messages that were scheduled in one second of the trace.
+type TimelinePoint struct {
+	Second    int          `json:"second"`
+	Sent      int          `json:"sent"`
+	Delivered int          `json:"delivered"`
+	Eligible  int          `json:"eligible"`
+	P50       Milliseconds `json:"p50_ms"`
+	P99       Milliseconds `json:"p99_ms"`
+}
+
+// Merge joins the summaries of all the shards of a run, given in any order.
+func Merge(summaries []*Summary) (*Report, error) {
+	summaries = slices.SortedFunc(slices.Values(summaries), func(a, b *Summary) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
+	if err := checkComplete(summaries); err != nil {
+		return nil, err
+	}
+	report := &Report{RefusalCauses: map[string]int{}, DeliveredByEpoch: map[uint32]int{}, Hops: Counts{}, StrangerHops: Counts{}}
+	for _, summary := range summaries {
+		report.merge(&summary.Violations)
+		report.Hops.merge(summary.Hops)
+		report.StrangerHops.merge(summary.StrangerHops)
+		addCounts(report.RefusalCauses, summary.RefusalCauses)
+		addCounts(report.DeliveredByEpoch, summary.Epochs)
+		report.LastDeliverySecond = max(report.LastDeliverySecond, summary.LastReceive.Seconds())
+	}
+	for _, source := range summaries {
+		for _, destination := range summaries {
+			if err := report.joinFlow(source, destination); err != nil {
+				return nil, err
+			}
+		}
+	}
+	report.MeanHops, report.StrangerMeanHops = report.Hops.Mean(), report.StrangerHops.Mean()
+	report.DeliveredPerSecond = float64(report.Delivered) / max(report.LastDeliverySecond, time.Millisecond.Seconds())
+	report.addLatency(summaries)
+	return report, nil
+}
+
+func addCounts[K comparable](total, part map[K]int) {
+	for key, count := range part {
+		total[key] += count
+	}
+}
+
+// checkComplete verifies that the sorted summaries hold each shard exactly once.
+func checkComplete(summaries []*Summary) error {
+	if len(summaries) == 0 {
+		return errors.New("no summary to merge")
+	}
+	count := max(summaries[0].Shard.Count, 1)
+	for index, summary := range summaries {
+		switch {
+		case max(summary.Shard.Count, 1) != count || len(summary.Outgoing) != count || len(summary.Incoming) != count || summary.Shard.Index >= count:
+			return fmt.Errorf("the summary of shard %d is not from a run of %d shards", summary.Shard.Index, count)
+		case summary.Shard.Index < index:
+			return fmt.Errorf("shard %d has two summaries", summary.Shard.Index)
+		case summary.Shard.Index > index:
+			return fmt.Errorf("shard %d of %d has no summary", index, count)
+		}
+	}
+	if len(summaries) < count {
+		return fmt.Errorf("shard %d of %d has no summary", len(summaries), count)
+	}
+	return nil
+}
+
+// flowMessage names one message of a flow. It is formatted only for a violation's example.
+type flowMessage struct {
+	source, destination *Summary
+	offset              int
+}
+
+func (m *flowMessage) String() string {
+	if m.source.describe != nil {
+		return m.source.describe(m.offset)
+	}
+	return fmt.Sprintf("message %d of those from shard %d to shard %d", m.offset, m.source.Shard.Index, m.destination.Shard.Index)
+}
+
+// joinFlow compares what the senders of one shard were told with what the recipients of another saw.
+func (r *Report) joinFlow(source, destination *Summary) error {
+	sent, received := source.Outgoing[destination.Shard.Index], destination.Incoming[source.Shard.Index]
+	if len(sent.States) != len(received.States) {
+		return fmt.Errorf("shard %d lists %d messages for shard %d, which expects %d: they replayed different traces",
+			source.Shard.Index, len(sent.States), destination.Shard.Index, len(received.States))
+	}
+	current := &flowMessage{source: source, destination: destination}
+	isSameSet := true
+	for ; current.offset < len(sent.States); current.offset++ {
+		state, isReceived := sent.States[current.offset], received.States[current.offset] == stateReceived
+		isSameSet = isSameSet && isReceived == (state == stateDelivered)
+		r.Sent++
+		if state == stateFailed {
+			r.Unsettled++
+		}
+		if isReceived {
+			r.countReceived(state, current)
+		} else {
+			r.countAbsent(state, current)
+		}
+	}
+	r.Saved = r.Sent - r.Refused
+	if source != destination && isSameSet && sent.Checksum != received.Checksum {
+		r.add(&r.Corrupted, "a message from shard %d to shard %d changed its ID or epoch", source.Shard.Index, destination.Shard.Index)
+	}
+	return nil
+}
+
+func (r *Report) countReceived(senderState byte, name fmt.Stringer) {
+	r.Delivered++
+	switch senderState {
+	case stateRefused:
+		r.add(&r.RefusedDelivered, "%s was refused but delivered", name)
+	case stateFailedNo:
+		r.add(&r.FalseNo, "%s was delivered despite a notice with delivery \"no\"", name)
+	case stateSaved:
+		r.add(&r.MissingNotices, "%s was delivered, but its sender got no notice", name)
+	}
+}
+
+func (r *Report) countAbsent(senderState byte, name fmt.Stringer) {
+	switch senderState {
+	case stateUnconfirmed:
+		r.Unconfirmed++
+		r.Refused++
+	case stateRefused:
+		r.Refused++
+	case stateFailed, stateFailedNo:
+		r.Failed++
+	case stateDelivered:
+		r.Lost++
+		r.add(&r.FalseDelivered, "%s was reported as delivered but never received", name)
+	default:
+		r.add(&r.Lost, "%s was saved, then neither received nor reported as failed", name)
+	}
+}
+
+// MergeLatency returns the latency of the eligible messages that were scheduled from second start
+// up to, but excluding, second end.
+func MergeLatency(summaries []*Summary, start, end int) *Histogram {
+	total := &Histogram{}
+	for _, summary := range summaries {
+		for index := start; index < min(end, len(summary.Seconds)); index++ {
+			total.merge(&summary.Seconds[index].Latency)
+		}
+	}
+	return total
+}
+
+func (r *Report) addLatency(summaries []*Summary) {
+	merged := &Summary{}
+	for _, summary := range summaries {
+		merged.SaveLatency.merge(&summary.SaveLatency)
+		if summary.HotMessages > merged.HotMessages {
+			merged.HotMessages, merged.BesideHot = summary.HotMessages, summary.BesideHot
+		}
+		for index := range summary.Seconds {
+			if index == len(merged.Seconds) {
+				merged.Seconds = append(merged.Seconds, Second{})
+			}
+			total, part := &merged.Seconds[index], &summary.Seconds[index]
+			total.Sent += part.Sent
+			total.Received += part.Received
+			total.Latency.merge(&part.Latency)
+		}
+	}
+	whole := MergeLatency([]*Summary{merged}, 0, len(merged.Seconds))
+	r.Eligible, r.InfiniteLatencies = whole.Total(), whole.Infinite
+	r.P50, r.P99, r.P999, r.Max = whole.Quantile(500), whole.Quantile(990), whole.Quantile(999), whole.Quantile(1000)
+	r.SaveP50, r.SaveP99, r.BesideHotP99 = merged.SaveLatency.Quantile(500), merged.SaveLatency.Quantile(990), merged.BesideHot.Quantile(990)
+	for start := range max(len(merged.Seconds)-windowSeconds, 0) + 1 {
+		if p99 := MergeLatency([]*Summary{merged}, start, start+windowSeconds).Quantile(990); p99 > r.WorstWindowP99 {
+			r.WorstWindowP99, r.WorstWindowStart = p99, start
+		}
+	}
+	r.Timeline = make([]TimelinePoint, len(merged.Seconds))
+	for index, second := range merged.Seconds {
+		r.Timeline[index] = TimelinePoint{
+			Second: index, Sent: second.Sent, Delivered: second.Received, Eligible: second.Latency.Total(),
+			P50: second.Latency.Quantile(500), P99: second.Latency.Quantile(990),
+		}
+	}
+}
+
+// WriteText writes the main figures for a terminal.
+func (r *Report) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "messages    %d sent, %d saved, %d refused, %d delivered, %d failed\n", r.Sent, r.Saved, r.Refused, r.Delivered, r.Failed)
+	for _, cause := range slices.Sorted(maps.Keys(r.RefusalCauses)) {
+		fmt.Fprintf(output, "send errors %d %q\n", r.RefusalCauses[cause], cause)
+	}
+	fmt.Fprintf(output, "promises    %d lost, %d duplicates, %d reordered, %d loops\n", r.Lost, r.Duplicates, r.Reordered, r.Loops)
+	fmt.Fprintf(output, "latency     p50 %v, p99 %v, p99.9 %v over %d eligible messages; worst %d s window p99 %v from %d s\n",
+		r.P50, r.P99, r.P999, r.Eligible, windowSeconds, r.WorstWindowP99, r.WorstWindowStart)
+	fmt.Fprintf(output, "save        p50 %v, p99 %v\n", r.SaveP50, r.SaveP99)
+	fmt.Fprintf(output, "hops        mean %.2f %v; strangers %.2f %v\n", r.MeanHops, r.Hops, r.StrangerMeanHops, r.StrangerHops)
+	fmt.Fprintf(output, "throughput  %.0f delivered/s\n", r.DeliveredPerSecond)
+}

@@ -1,0 +1,243 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+const (
+	// NoticeDeadline is the time within which a saved message is delivered or reported as failed.
+	NoticeDeadline = 5 * time.Minute
+
+	// noticeWindow is the end of NoticeDeadline during which a relay issues failure notices. If it
+	// is down then, its client takes the passed deadline as the notice.
+	noticeWindow = 30 * time.Second
+
+	// eligibilityHorizon limits which faults excuse a slow message. A message counts toward latency
+	// unless one of its home relays was down or cut off from the other between its scheduled send
+	// and its outcome. A fault that starts later than this after the send is no excuse.
+	eligibilityHorizon = time.Second
+)
+
+// What a sender knows about a message, as one byte of Flow.States.
+const (
+	stateRefused     = 'r' // certainly not sent
+	stateUnconfirmed = 'u' // no definite reply and no notice
+	stateSaved       = 's' // saved, without a notice
+	stateFailed      = 'f' // failed with an unknown outcome
+	stateFailedNo    = 'n' // certainly not delivered
+	stateDelivered   = 'd'
+)
+
+// What a recipient knows about a message.
+const (
+	stateAbsent   = '0'
+	stateReceived = '1'
+)
+
+// Flow is one end's view of all the messages from one shard to another, in trace order. Both ends
+// know that list from the trace, so one byte a message is enough to join their views exactly.
+type Flow struct {
+	States   string `json:"states"`
+	Checksum uint64 `json:"checksum"` // of the IDs and epochs of the delivered or received messages
+}
+
+// Second describes the messages that were scheduled in one second of the trace.
+type Second struct {
+	Sent     int       `json:"sent"`
+	Received int       `json:"received"`
+	Latency  Histogram `json:"latency"` // of the eligible messages
+}
+
+// Summary is the part of a report that one shard can compute. Each message's latency and hops
+// are in the summary of its recipient's shard.
+type Summary struct {
+	Shard         workload.Shard `json:"shard"`
+	Outgoing      []Flow         `json:"outgoing"` // by the recipient's shard
+	Incoming      []Flow         `json:"incoming"` // by the sender's shard
+	Violations    Violations     `json:"violations"`
+	RefusalCauses map[string]int `json:"refusal_causes"`
+	Seconds       []Second       `json:"seconds"`
+	SaveLatency   Histogram      `json:"save_latency"`
+	Hops          Counts         `json:"hops"`
+	StrangerHops  Counts         `json:"stranger_hops"`
+	Epochs        map[uint32]int `json:"epochs"`
+	LastReceive   time.Duration  `json:"last_receive_ns"`
+
+	// HotMessages is the number of messages for the shard's busiest recipient, and BesideHot the
+	// latency of the messages for the other accounts of its relay.
+	HotMessages int       `json:"hot_messages"`
+	BesideHot   Histogram `json:"beside_hot"`
+
+	// describe names the message at an offset of the flow inside this shard. It is not stored.
+	describe func(offset int) string
+}
+
+func (l *ledger) summarize() *Summary {
+	summary := &Summary{
+		Shard: l.header.Shard, RefusalCauses: l.refusalCauses, Epochs: map[uint32]int{}, LastReceive: l.lastReceive,
+	}
+	if l.header.Shard.Count <= 1 {
+		summary.describe = func(offset int) string { return l.describe(Number(offset)) }
+	}
+	hot := l.findBusiestRecipient(summary)
+	shardCount := max(l.header.Shard.Count, 1)
+	outgoing, incoming := make([]flowBuilder, shardCount), make([]flowBuilder, shardCount)
+	for number := range Number(l.entryCount) {
+		e := l.getEntry(number)
+		if l.header.isObserved(e.sender) {
+			l.claimUnmatched(e, noticeKey{e.id, e.sender})
+			l.checkSenderView(number, e)
+			state := e.getSenderState()
+			outgoing[l.locateShard(e.recipient)].add(e, state, state == stateDelivered)
+			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.scheduled(), e.scheduled()+eligibilityHorizon) {
+				summary.SaveLatency.add(e.replyDelay, true)
+			}
+		}
+		if l.header.isObserved(e.recipient) {
+			incoming[l.locateShard(e.sender)].add(e, e.getRecipientState(), e.has(flagReceived))
+			l.measure(summary, e, hot)
+		}
+	}
+	for shard := range shardCount {
+		summary.Outgoing = append(summary.Outgoing, outgoing[shard].build())
+		summary.Incoming = append(summary.Incoming, incoming[shard].build())
+	}
+	l.checkOrder()
+	summary.Violations = l.violations
+	return summary
+}
+
+func (l *ledger) locateShard(account workload.Account) int {
+	return l.header.Shard.Locate(int(l.header.Homes[account]))
+}
+
+func (l *ledger) findBusiestRecipient(summary *Summary) workload.Account {
+	counts := make([]int, len(l.header.Homes)+1) // one more, so that there is always a maximum
+	for number := range Number(l.entryCount) {
+		if recipient := l.getEntry(number).recipient; l.header.isObserved(recipient) {
+			counts[recipient]++
+		}
+	}
+	summary.HotMessages = slices.Max(counts)
+	return workload.Account(slices.Index(counts, summary.HotMessages))
+}
+
+type flowBuilder struct {
+	states   []byte
+	checksum uint64
+}
+
+func (b *flowBuilder) add(e *entry, state byte, isDelivered bool) {
+	b.states = append(b.states, state)
+	if isDelivered {
+		b.checksum += (uint64(e.id) + uint64(len(b.states))) * (2*uint64(e.epoch) + 1)
+	}
+}
+
+func (b *flowBuilder) build() Flow { return Flow{States: string(b.states), Checksum: b.checksum} }
+
+func (e *entry) getSenderState() byte {
+	switch {
+	case e.notices&noticeYes != 0:
+		return stateDelivered
+	case e.notices&noticeNo != 0:
+		return stateFailedNo
+	case e.notices&noticeFailed != 0:
+		return stateFailed
+	case e.has(flagSaved):
+		return stateSaved
+	case e.has(flagRefused):
+		return stateRefused
+	default:
+		return stateUnconfirmed
+	}
+}
+
+func (e *entry) getRecipientState() byte {
+	if e.has(flagReceived) {
+		return stateReceived
+	}
+	return stateAbsent
+}
+
+// checkSenderView counts the violations that the sender's observations alone prove.
+func (l *ledger) checkSenderView(number Number, e *entry) {
+	v := &l.violations
+	if e.notices&noticeYes != 0 && e.notices&noticeNo != 0 {
+		v.add(&v.FalseNo, "%s was reported both as delivered and as not delivered", l.describe(number))
+	}
+	if e.has(flagRefused) && e.getSenderState() != stateRefused {
+		v.add(&v.RefusedDelivered, "%s was refused and also saved", l.describe(number))
+	}
+	limit := e.replyDelay.duration() + NoticeDeadline
+	if !e.has(flagSaved) || e.notices == 0 || e.noticeDelay.duration() <= limit {
+		return
+	}
+	deadline := e.scheduled() + limit
+	if !(e.has(flagReceived) && e.receiveDelay.duration() <= limit) &&
+		l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
+		v.add(&v.LateNotices, "%s got its first notice after %v", l.describe(number), e.noticeDelay.duration())
+	}
+}
+
+// measure adds the latency and the hops of a message to summary.
+func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
+	index := int(e.scheduledMS / 1000)
+	for len(summary.Seconds) <= index {
+		summary.Seconds = append(summary.Seconds, Second{})
+	}
+	second := &summary.Seconds[index]
+	second.Sent++
+	if e.has(flagReceived) {
+		second.Received++
+		summary.Epochs[e.epoch]++
+		summary.Hops.add(int(e.hops), 1)
+		if e.has(flagStranger) {
+			summary.StrangerHops.add(int(e.hops), 1)
+		}
+	}
+	isFinite := e.has(flagReceived) && e.notices&noticeFailed == 0
+	exposure := eligibilityHorizon
+	if isFinite {
+		exposure = min(exposure, e.receiveDelay.duration())
+	} else if e.has(flagRefused) {
+		exposure = min(exposure, e.replyDelay.duration())
+	}
+	homes := l.header.Homes
+	if l.availability.areConnected(homes[e.sender], homes[e.recipient], e.scheduled(), e.scheduled()+exposure) {
+		second.Latency.add(e.receiveDelay, isFinite)
+		if e.recipient != hot && homes[e.recipient] == homes[hot] {
+			summary.BesideHot.add(e.receiveDelay, isFinite)
+		}
+	}
+}
+
+// checkOrder counts the messages that arrived after a later message of the same pair. It links each
+// recipient's messages from last to first, which takes 4 bytes a message and no map of pairs.
+func (l *ledger) checkOrder() {
+	latest := slices.Repeat([]Number{NoNumber}, len(l.header.Homes))
+	previous := make([]Number, l.entryCount)
+	for number := range Number(l.entryCount) {
+		if e := l.getEntry(number); e.has(flagReceived) {
+			previous[number], latest[e.recipient] = latest[e.recipient], number
+		}
+	}
+	type pairState struct {
+		recipient     workload.Account
+		earliestOrder uint32 // among the pair's later messages
+	}
+	bySender := slices.Repeat([]pairState{{recipient: workload.NoAccount}}, len(l.header.Homes))
+	for _, number := range latest {
+		for ; number != NoNumber; number = previous[number] {
+			e := l.getEntry(number)
+			if pair := &bySender[e.sender]; pair.recipient == e.recipient && e.receiveOrder > pair.earliestOrder {
+				l.violations.add(&l.violations.Reordered, "%s arrived after a later message of its pair", l.describe(number))
+			} else {
+				*pair = pairState{e.recipient, e.receiveOrder}
+			}
+		}
+	}
+}

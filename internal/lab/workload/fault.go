@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Action is what a Fault does. An action that would not change a relay's state, such as killing a
+// relay that is down, does nothing.
+type Action string
+
+// The actions. All but Heal and Epoch take relays.
+const (
+	Kill            Action = "kill"
+	Restart         Action = "restart" // a relay that is running or paused is killed first
+	Pause           Action = "pause"
+	Resume          Action = "resume"
+	Wipe            Action = "wipe"              // kill, and erase the data directory
+	Partition       Action = "partition"         // cut the relays off from all others; replaces an earlier partition
+	PartitionOneWay Action = "partition_one_way" // like Partition, but the relays still hear the others
+	Heal            Action = "heal"
+	Epoch           Action = "epoch" // publish the follows in File as the next epoch
+
+	// Outage announces a fault that something else injects, such as a machine's power loss. The
+	// relays count as down until their Resume.
+	Outage Action = "outage"
+)
+
+var relayActions = []Action{Kill, Restart, Pause, Resume, Wipe, Partition, PartitionOneWay, Outage}
+
+// Fault is one row of the fault schedule.
+type Fault struct {
+	Offset time.Duration
+	Action Action
+	Relays []int  // sorted and distinct
+	File   string // as written in the schedule; see Workload.GetPath
+}
+
+var faultColumns = []string{"offset_ms", "action", "target"}
+
+// readFaults also raises RelayCount to cover the relays that host no account but have a fault.
+func (w *Workload) readFaults(path string) error {
+	err := readTable(path, faultColumns, func(fields []string) error {
+		offset, err := parseOffset(fields[0])
+		if err != nil {
+			return err
+		}
+		fault := Fault{Offset: time.Duration(offset) * time.Millisecond, Action: Action(strings.ToLower(fields[1]))}
+		if err := w.parseTarget(&fault, fields[2]); err != nil {
+			return err
+		}
+		w.Faults = append(w.Faults, fault)
+		return nil
+	})
+	sortFaults(w.Faults)
+	return err
+}
+
+func sortFaults(faults []Fault) {
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Offset, b.Offset) })
+}
+
+func (w *Workload) parseTarget(fault *Fault, target string) error {
+	switch {
+	case fault.Action == Heal:
+		if target != "" {
+			return fmt.Errorf("heal takes no target, but has %.40q", target)
+		}
+	case fault.Action == Epoch:
+		if info, err := os.Stat(w.GetPath(target)); err != nil || info.IsDir() {
+			return fmt.Errorf("the target %q of epoch is not a file", target)
+		}
+		fault.File = target
+	case slices.Contains(relayActions, fault.Action):
+		for field := range strings.FieldsSeq(target) {
+			relay, err := parseBounded("relay", field, MaxRelays-1)
+			if err != nil {
+				return err
+			}
+			fault.Relays, w.RelayCount = append(fault.Relays, relay), max(w.RelayCount, relay+1)
+		}
+		slices.Sort(fault.Relays)
+		fault.Relays = slices.Compact(fault.Relays)
+	default:
+		return fmt.Errorf("unknown action %.40q; expected %s, %s or one of %v", fault.Action, Heal, Epoch, relayActions)
+	}
+	return nil
+}
+
+func writeFaults(path string, faults []Fault) error {
+	return writeTable(path, faultColumns, func(yield func([]string) bool) {
+		for _, fault := range faults {
+			target := cmp.Or(fault.File, strings.Trim(fmt.Sprint(fault.Relays), "[]"))
+			if !yield([]string{strconv.FormatInt(fault.Offset.Milliseconds(), 10), string(fault.Action), target}) {
+				return
+			}
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package workload
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Shard is the part of a network that one machine runs: the relays whose index is Index modulo
+// Count. The zero value is the whole network. A *Shard is a command-line flag value.
+type Shard struct {
+	Index int `json:"index"`
+	Count int `json:"count"`
+}
+
+// Locate returns the index of the shard that runs relay. NoRelay belongs to shard 0, so that
+// exactly one shard accounts for the messages of accounts that are hosted nowhere.
+func (s *Shard) Locate(relay int) int {
+	if s.Count <= 1 {
+		return 0
+	}
+	return max(relay, 0) % s.Count
+}
+
+// Contains reports whether this shard runs relay.
+func (s *Shard) Contains(relay int) bool { return s.Locate(relay) == s.Index }
+
+func (s *Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// Type names the flag's syntax.
+func (s *Shard) Type() string { return "INDEX/COUNT" }
+
+// Set parses INDEX/COUNT.
+func (s *Shard) Set(text string) error {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count || count > MaxRelays {
+		return fmt.Errorf("shard %q is not INDEX/COUNT with 0 <= INDEX < COUNT <= %d", text, MaxRelays)
+	}
+	*s = Shard{index, count}
+	return nil
+}
