@@ -1,0 +1,35 @@
+//go:build !linux
+
+package udp
+
+import "net"
+
+type batchSender struct{ connection *net.UDPConn }
+
+func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
+	return &batchSender{connection}, nil
+}
+
+// send returns the number of datagrams that were refused.
+func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
+	for _, datagram := range datagrams {
+		if _, err := s.connection.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
+			refusedCount++
+		}
+	}
+	return refusedCount
+}
+
+// Receive passes batches of datagrams to handle until the socket is closed.
+// A batch is valid only during the call.
+func (s *Socket) Receive(handle func([]Datagram)) error {
+	buffer, batch := make([]byte, MaxDatagramSize), make([]Datagram, 1)
+	for {
+		size, source, err := s.connection.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return err
+		}
+		batch[0] = Datagram{unmapEndpoint(source), buffer[:size]}
+		handle(batch)
+	}
+}

@@ -1,0 +1,84 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	receiveBatchSize = 32
+	// maxCoalescedSize holds the datagrams that the kernel merges into one message (GRO).
+	maxCoalescedSize = 64 << 10
+)
+
+type batchReceiver struct {
+	headers   [receiveBatchSize]messageHeader
+	slots     [receiveBatchSize]messageSlot
+	memory    []byte
+	datagrams []Datagram
+}
+
+// Receive passes batches of datagrams to handle until the socket is closed.
+// A batch is valid only during the call.
+func (s *Socket) Receive(handle func([]Datagram)) error {
+	// Mapped outside the heap, the buffers cost only the pages that datagrams touch.
+	memory, err := unix.Mmap(-1, 0, receiveBatchSize*maxCoalescedSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	receiver := &batchReceiver{memory: memory}
+	receiver.prepareHeaders(receiveBatchSize)
+	err = s.sender.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // absent before Linux 5.0
+	})
+	var errno unix.Errno
+	// Returning false waits for the poller. A short batch emptied the socket, so no further call
+	// is spent on learning that.
+	receiveBatch := func(descriptor uintptr) (more bool) {
+		var count int
+		if count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, receiver.headers[:]); errno != 0 {
+			return errno != unix.EAGAIN
+		}
+		handle(receiver.splitMessages(count))
+		receiver.prepareHeaders(count)
+		return count == receiveBatchSize
+	}
+	for err == nil {
+		if err = s.sender.raw.Read(receiveBatch); err == nil && errno != 0 {
+			err = &net.OpError{Op: "recvmmsg", Net: "udp", Err: errno}
+		}
+	}
+	return err
+}
+
+func (r *batchReceiver) getBuffer(index int) []byte {
+	return r.memory[index*maxCoalescedSize:][:maxCoalescedSize]
+}
+
+// prepareHeaders resets the first count headers, whose lengths the kernel overwrites.
+func (r *batchReceiver) prepareHeaders(count int) {
+	for index := range count {
+		r.headers[index] = r.slots[index].makeHeader(r.getBuffer(index))
+		r.headers[index].SetControllen(unix.CmsgSpace(4))
+	}
+}
+
+func (r *batchReceiver) splitMessages(count int) []Datagram {
+	r.datagrams = r.datagrams[:0]
+	for index, header := range r.headers[:count] {
+		slot, segmentSize := &r.slots[index], header.size
+		if header.Controllen > 0 && slot.control.Level == unix.SOL_UDP && slot.control.Type == unix.UDP_GRO {
+			segmentSize = binary.NativeEndian.Uint32(slot.control.segmentSize[:])
+		}
+		source := slot.address.decode()
+		for payload := range slices.Chunk(r.getBuffer(index)[:header.size], max(int(segmentSize), 1)) {
+			r.datagrams = append(r.datagrams, Datagram{source, payload})
+		}
+	}
+	return r.datagrams
+}
