@@ -2,11 +2,13 @@ package graph
 
 import (
 	"iter"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
+
+	"mosaiccommons.example/hypermesh/internal/parallel"
 )
+
+// accountsPerTask is the unit of work of parallel loops.
+const accountsPerTask = 256
 
 // adjacency is a list of index lists in compressed sparse row form.
 type adjacency struct {
@@ -54,7 +56,11 @@ func (a adjacency) transpose() adjacency {
 
 // normalizeRows sorts each row and removes its duplicates, in place.
 func (a *adjacency) normalizeRows() {
-	forEachInParallel(int(a.rowCount()), func(row int) { slices.Sort(a.row(Index(row))) })
+	parallel.ForEachChunk(0, int(a.rowCount()), accountsPerTask, func(_, start, end int) {
+		for row := start; row < end; row++ {
+			slices.Sort(a.row(Index(row)))
+		}
+	})
 	var start, length uint32
 	for row := range a.rowCount() {
 		end := a.offsets[row+1]
@@ -62,22 +68,4 @@ func (a *adjacency) normalizeRows() {
 		start, a.offsets[row+1] = end, length
 	}
 	a.targets = a.targets[:length]
-}
-
-// forEachInParallel calls visit once for each index below count, on all available cores.
-func forEachInParallel(count int, visit func(index int)) {
-	const batchSize = 256
-	var claimed atomic.Int64
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), 1+count/batchSize) {
-		workers.Go(func() {
-			for end := 0; end < count; {
-				end = int(claimed.Add(batchSize))
-				for index := end - batchSize; index < min(end, count); index++ {
-					visit(index)
-				}
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -12,6 +12,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
 // Account holds the attributes of one account.
@@ -175,9 +176,11 @@ func sortAccounts(accounts []Account) ([]Account, []Index) {
 }
 
 func deriveTestKeys(accounts []Account) {
-	forEachInParallel(len(accounts), func(index int) {
-		if account := &accounts[index]; account.PublicKey.IsZero() {
-			account.PublicKey = identity.NewPrivateKey(identity.DeriveTestSeed(account.ID)).Public()
+	parallel.ForEachChunk(0, len(accounts), accountsPerTask, func(_, start, end int) {
+		for index := start; index < end; index++ {
+			if account := &accounts[index]; account.PublicKey.IsZero() {
+				account.PublicKey = identity.NewPrivateKey(identity.DeriveTestSeed(account.ID)).Public()
+			}
 		}
 	})
 }

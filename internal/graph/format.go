@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -136,18 +135,6 @@ func (b bucketing) locateID(id identity.AccountID) Index {
 
 func (b bucketing) locateHandle(handle string) Index {
 	return Index(xxhash.Sum64String(handle) >> (64 - b))
-}
-
-// castSlice reinterprets the memory of values. The format is little-endian, like every platform
-// that requireLittleEndian admits.
-func castSlice[To, From any](values []From) []To {
-	var to To
-	var from From
-	if len(values) == 0 {
-		return nil
-	}
-	length := uintptr(len(values)) * unsafe.Sizeof(from) / unsafe.Sizeof(to)
-	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(values))), length)
 }
 
 func requireLittleEndian() error {

@@ -63,7 +63,7 @@ func FromBytes(data []byte) (*Snapshot, error) {
 		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrCorrupt, len(data), expected)
 	}
 	if uintptr(unsafe.Pointer(&data[0]))%sectionAlignment != 0 {
-		data = append(castSlice[byte](make([]uint64, len(data)/8))[:0], data...)
+		data = append(mmap.CastSlice[byte](make([]uint64, len(data)/8))[:0], data...)
 	}
 	var sections [sectionCount][]byte
 	rest := data[headerSize:]
@@ -71,18 +71,18 @@ func FromBytes(data []byte) (*Snapshot, error) {
 		sections[section], rest = rest[:size], rest[size+computePadding(size):]
 	}
 	mapAdjacency := func(offsets, targets int) adjacency {
-		return adjacency{castSlice[uint32](sections[offsets]), castSlice[Index](sections[targets])}
+		return adjacency{mmap.CastSlice[uint32](sections[offsets]), mmap.CastSlice[Index](sections[targets])}
 	}
 	return &Snapshot{
 		header:        header,
 		data:          data,
-		ids:           castSlice[identity.AccountID](sections[sectionIDs]),
-		keys:          castSlice[identity.PublicKey](sections[sectionKeys]),
-		stakes:        castSlice[uint64](sections[sectionStakes]),
+		ids:           mmap.CastSlice[identity.AccountID](sections[sectionIDs]),
+		keys:          mmap.CastSlice[identity.PublicKey](sections[sectionKeys]),
+		stakes:        mmap.CastSlice[uint64](sections[sectionStakes]),
 		handles:       sections[sectionHandles],
-		handleOffsets: castSlice[uint32](sections[sectionHandleOffsets]),
+		handleOffsets: mmap.CastSlice[uint32](sections[sectionHandleOffsets]),
 		bucketing:     newBucketing(int(header.accountCount)),
-		idBuckets:     castSlice[uint32](sections[sectionIDBuckets]),
+		idBuckets:     mmap.CastSlice[uint32](sections[sectionIDBuckets]),
 		handleBuckets: mapAdjacency(sectionHandleBuckets, sectionHandleOrder),
 		follows:       mapAdjacency(sectionFollowOffsets, sectionFollows),
 		followers:     mapAdjacency(sectionFollowerOffsets, sectionFollowers),

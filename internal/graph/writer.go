@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 // content is what writeSnapshot encodes. A row is valid until the next call of its function.
@@ -42,11 +44,11 @@ func writeSnapshot(output io.Writer, source content) (Hash, error) {
 		return handle
 	})
 	idBuckets := source.groupAccounts(func(b bucketing, a Account) Index { return b.locateID(a.ID) })
-	w.writeSection(castSlice[byte](idBuckets.offsets))
-	w.writeSection(castSlice[byte](handleBuckets.targets))
-	w.writeSection(castSlice[byte](handleBuckets.offsets))
-	w.writeRows(4, func(index Index) []byte { return castSlice[byte](source.follows(index)) })
-	w.writeRows(4, func(index Index) []byte { return castSlice[byte](source.followers(index)) })
+	w.writeSection(mmap.CastSlice[byte](idBuckets.offsets))
+	w.writeSection(mmap.CastSlice[byte](handleBuckets.targets))
+	w.writeSection(mmap.CastSlice[byte](handleBuckets.offsets))
+	w.writeRows(4, func(index Index) []byte { return mmap.CastSlice[byte](source.follows(index)) })
+	w.writeRows(4, func(index Index) []byte { return mmap.CastSlice[byte](source.followers(index)) })
 	if err := w.output.Flush(); err != nil {
 		return Hash{}, err
 	}
@@ -139,5 +141,5 @@ func (w *sectionWriter) writeRows(elementSize int, encodeRow func(Index) []byte)
 		offsets[index+1] = offsets[index] + uint32(len(row)/elementSize)
 	}
 	w.writeSection(nil)
-	w.writeSection(castSlice[byte](offsets))
+	w.writeSection(mmap.CastSlice[byte](offsets))
 }
