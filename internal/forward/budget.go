@@ -1,0 +1,45 @@
+package forward
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	busyPeriod     = time.Second // how long one busy notice holds
+	minRequestCost = 512         // bytes; stands for the processing cost of a small request
+)
+
+// computeTransitBurst returns one second of budget, or enough for a few of the largest requests.
+func computeTransitBurst(limits Limits) float64 {
+	return float64(max(limits.TransitBytesPerSecond, 4*MaxPayloadSize))
+}
+
+// admitTransit charges a request from peer to the transit budget. Once half of the burst is
+// spent, peers are asked to route around this relay while the other half carries what is in flight.
+func (f *Forwarder) admitTransit(now clock.Instant, peer link.Peer, payloadSize int) bool {
+	state := f.getPeerState(peer)
+	if f.transitBudget.Available(now) < computeTransitBurst(f.config.Limits)/2 && now >= state.nextBusyNotice {
+		state.nextBusyNotice = now.Add(busyPeriod / 2)
+		f.counters.busyNotices.Increment()
+		f.links.SendUnreliable(now, peer, []byte{byte(link.ProtocolForward), byte(kindBusy)})
+	}
+	return f.transitBudget.Take(now, float64(max(payloadSize, minRequestCost)))
+}
+
+// admitResponse charges a response to the transit budget. Dropping one wastes the work already
+// done for its request, so responses may overdraw the budget by one burst.
+func (f *Forwarder) admitResponse(now clock.Instant, size int) bool {
+	if f.transitBudget.Available(now) < -computeTransitBurst(f.config.Limits) {
+		f.counters.responseOverBudget.Increment()
+		return false
+	}
+	f.transitBudget.Charge(now, float64(size))
+	return true
+}
+
+func (f *Forwarder) isBusy(now clock.Instant, peer link.Peer) bool {
+	return now < f.getPeerState(peer).busyUntil
+}

@@ -1,0 +1,45 @@
+package forward
+
+import (
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+func (s Service) String() string { return [serviceLimit]string{"delivery", "lookup", "trace"}[s] }
+
+func (f Failure) String() string {
+	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit"}[f]
+}
+
+type counters struct {
+	originated, transits           [serviceLimit]*counter.Counter
+	arrivals                       [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
+	failures                       [failureLimit]*counter.Counter
+	detours, busyNotices, revisits *counter.Counter
+
+	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
+}
+
+func registerCounters(set *counter.Set) counters {
+	registered := counters{
+		detours:            set.Register("forward_detours"),
+		busyNotices:        set.Register("forward_busy_notices"),
+		revisits:           set.Register("forward_revisits"),
+		malformed:          set.RegisterCause("forward_dropped", "malformed"),
+		forgedPath:         set.RegisterCause("forward_dropped", "forged_path"),
+		repeatedAttempt:    set.RegisterCause("forward_dropped", "repeated_attempt"),
+		brokenReturnPath:   set.RegisterCause("forward_dropped", "broken_return_path"),
+		responseOverBudget: set.RegisterCause("forward_dropped", "response_over_budget"),
+	}
+	for service := range serviceLimit {
+		registered.originated[service] = set.RegisterCause("forward_originated", service.String())
+		registered.transits[service] = set.RegisterCause("forward_transits", service.String())
+	}
+	for mode := range route.Recovery + 1 {
+		registered.arrivals[mode] = set.RegisterCause("forward_arrivals", mode.String())
+	}
+	for failure := FailureNoRoute; failure < failureLimit; failure++ {
+		registered.failures[failure] = set.RegisterCause("forward_failures", failure.String())
+	}
+	return registered
+}

@@ -1,0 +1,82 @@
+package forward
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// maxDetoursPerSilence keeps a stall on a busy link from doubling that link's load elsewhere.
+// The link retransmits the remaining requests, and their origins retry them.
+const maxDetoursPerSilence = 256
+
+// detourUnacknowledged sends the requests that peer has not acknowledged to the next-best neighbour.
+func (f *Forwarder) detourUnacknowledged(now clock.Instant, peer link.Peer, down bool) {
+	var packets []requestPacket
+	for position, frame := range f.links.Unacknowledged(peer) {
+		kind, body := splitFrame(frame)
+		if kind != kindRequest || position <= f.getPeerState(peer).detouredThrough {
+			continue
+		}
+		f.getPeerState(peer).detouredThrough = position
+		var packet requestPacket
+		if packet.decode(slices.Clone(body)) == nil {
+			packet.path = packet.path.withoutLast()
+			packets = append(packets, packet)
+		}
+		if len(packets) == maxDetoursPerSilence && !down {
+			break
+		}
+	}
+	for index := range packets {
+		if held := f.findEpoch(packets[index].epochTag); held != nil {
+			f.detourRequest(now, held, peer, down, &packets[index])
+		}
+	}
+}
+
+func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer link.Peer, down bool, packet *requestPacket) {
+	lastHop := packet.progress.Bound == 0 && packet.service != ServiceLookup
+	switch {
+	case lastHop && down:
+		f.fail(now, packet, FailureNoRoute)
+	case lastHop: // peer hosts the target, so only the link's retransmissions can help
+	case packet.excluded.count() == maxExcluded:
+		f.fail(now, packet, FailureHopLimit)
+	default:
+		// The frame holds the bound that peer's entry set, which no other entry beats. The bound
+		// that the request arrived with is not needed: it is the measure of an account hosted
+		// here, and the next hop must beat every such account anyway.
+		packet.progress = route.Start(packet.progress.Mode)
+		packet.excluded = appendTag(packet.excluded, f.links.Info(peer).Relay.Tag())
+		f.counters.detours.Increment()
+		f.forwardOrEnd(now, held, packet)
+	}
+}
+
+// attemptsPerGeneration covers minutes of a typical relay's traffic, and several round trips of
+// a busy one's. A copy that arrives later is forwarded again and deduplicated by its recipient.
+const attemptsPerGeneration = 7000
+
+// attemptSet remembers recent attempts, so that the copies that a detour makes stop where they meet.
+type attemptSet struct{ current, previous map[uint64]struct{} }
+
+// add inserts attempt and reports whether it was new.
+func (s *attemptSet) add(attempt uint64) bool {
+	_, inCurrent := s.current[attempt]
+	if _, inPrevious := s.previous[attempt]; inCurrent || inPrevious {
+		return false
+	}
+	if len(s.current) == attemptsPerGeneration {
+		clear(s.previous)
+		s.current, s.previous = s.previous, s.current
+	}
+	if s.current == nil {
+		s.current = map[uint64]struct{}{}
+	}
+	s.current[attempt] = struct{}{}
+	return true
+}

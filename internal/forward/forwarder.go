@@ -1,0 +1,161 @@
+package forward
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// Topology is what a Forwarder needs from the overlay.
+type Topology interface {
+	// Table returns the route table of a held epoch, hosted accounts included.
+	Table(held *epoch.Epoch) *route.Table
+	// VerifyEntry reports the use of an entry whose hosting claim has not been checked.
+	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry)
+	// ReportDeadEnd reports that a delivery to target found no next hop.
+	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
+}
+
+// Limits bound the work that a relay does for other relays' accounts.
+type Limits struct {
+	// TransitBytesPerSecond is the transit budget. A request counts as at least 512 bytes.
+	TransitBytesPerSecond int `json:"transit_bytes_per_second"`
+}
+
+// DefaultLimits returns a budget several hundred times a typical relay's transit traffic.
+func DefaultLimits() Limits { return Limits{TransitBytesPerSecond: 16 << 20} }
+
+// Config holds the dependencies of a Forwarder.
+type Config struct {
+	Self     identity.RelayID
+	Links    link.Links
+	Limits   Limits
+	Random   *rand.ChaCha8
+	Counters *counter.Set
+	// ReportEpochMismatch, if set, is called when peer and this relay hold different epochs.
+	ReportEpochMismatch func(now clock.Instant, peer link.Peer)
+}
+
+// Forwarder is the state machine that routes requests and responses.
+//
+// It keeps no record of a packet in flight. The header holds the return path, and the link's
+// send buffer holds each request until the next hop acknowledges it.
+type Forwarder struct {
+	config   Config
+	links    link.Links
+	selfTag  identity.RelayTag
+	topology Topology
+	handlers [serviceLimit]Handler
+	counters counters
+
+	epochs        []*epoch.Epoch // oldest first
+	peers         []peerState    // indexed by link.Peer
+	seenAttempts  attemptSet
+	transitBudget ratelimit.Bucket
+	loopback      loopbackQueue
+	frameBuffer   []byte
+	pathBuffer    []byte
+}
+
+type peerState struct {
+	busyUntil       clock.Instant // the peer asked to be routed around
+	nextBusyNotice  clock.Instant // when this relay may ask the same of the peer again
+	detouredThrough uint64        // position of the last unacknowledged frame already detoured
+}
+
+// New returns a Forwarder. SetTopology must be called before any other method.
+func New(config Config) *Forwarder {
+	rate := float64(config.Limits.TransitBytesPerSecond)
+	return &Forwarder{
+		config: config, links: config.Links, selfTag: config.Self.Tag(),
+		counters:      registerCounters(config.Counters),
+		transitBudget: ratelimit.NewBucket(rate, computeTransitBurst(config.Limits)),
+	}
+}
+
+// SetTopology completes construction. The overlay cannot be part of Config, because it sends
+// its lookups through the Forwarder.
+func (f *Forwarder) SetTopology(topology Topology) { f.topology = topology }
+
+// Register sets the Handler of service. Traffic of a service without one is dropped.
+func (f *Forwarder) Register(service Service, handler Handler) { f.handlers[service] = handler }
+
+// AddEpoch implements epoch.Observer.
+func (f *Forwarder) AddEpoch(_ clock.Instant, added *epoch.Epoch) { f.epochs = append(f.epochs, added) }
+
+// ActivateEpoch implements epoch.Observer. Requests are forwarded in every held epoch.
+func (f *Forwarder) ActivateEpoch(clock.Instant, *epoch.Epoch) {}
+
+// RemoveEpoch implements epoch.Observer.
+func (f *Forwarder) RemoveEpoch(_ clock.Instant, removed *epoch.Epoch) {
+	f.epochs = slices.DeleteFunc(f.epochs, func(held *epoch.Epoch) bool { return held == removed })
+}
+
+func (f *Forwarder) findEpoch(tag epoch.Tag) *epoch.Epoch {
+	for _, held := range slices.Backward(f.epochs) {
+		if held.Tag == tag {
+			return held
+		}
+	}
+	return nil
+}
+
+func (f *Forwarder) reportEpochMismatch(now clock.Instant, peer link.Peer) {
+	if f.config.ReportEpochMismatch != nil && peer != link.NoPeer {
+		f.config.ReportEpochMismatch(now, peer)
+	}
+}
+
+// getPeerState does not wait for HandlePeerUp, which other protocols may receive first.
+func (f *Forwarder) getPeerState(peer link.Peer) *peerState {
+	if missing := int(peer) + 1 - len(f.peers); missing > 0 {
+		f.peers = append(f.peers, make([]peerState, missing)...)
+	}
+	return &f.peers[peer]
+}
+
+// HandlePeerUp implements link.Handler.
+func (f *Forwarder) HandlePeerUp(clock.Instant, link.Peer) {}
+
+// HandlePeerSilent implements link.Handler.
+func (f *Forwarder) HandlePeerSilent(now clock.Instant, peer link.Peer, silent bool) {
+	if silent {
+		f.detourUnacknowledged(now, peer, false)
+	}
+}
+
+// HandlePeerDown implements link.Handler.
+func (f *Forwarder) HandlePeerDown(now clock.Instant, peer link.Peer) {
+	f.detourUnacknowledged(now, peer, true)
+	*f.getPeerState(peer) = peerState{}
+}
+
+// HandleFrame implements link.Handler.
+func (f *Forwarder) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
+	switch kind, body := splitFrame(frame); kind {
+	case kindRequest:
+		f.receiveRequest(now, peer, body)
+	case kindResponse:
+		f.receiveResponse(now, peer, body)
+	case kindBusy:
+		f.getPeerState(peer).busyUntil = now.Add(busyPeriod)
+	default:
+		f.counters.malformed.Increment()
+	}
+}
+
+// splitFrame returns kind 0 for a frame that is too short or belongs to another protocol.
+func splitFrame(frame []byte) (frameKind, []byte) {
+	if len(frame) < 2 || link.Protocol(frame[0]) != link.ProtocolForward {
+		return 0, nil
+	}
+	return frameKind(frame[1]), frame[2:]
+}

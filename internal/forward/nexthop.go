@@ -1,0 +1,76 @@
+package forward
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// forward sends packet to its next hop. It returns 0, or the reason why there is none.
+func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet requestPacket) Failure {
+	entry, progress, found := f.chooseNextHop(now, held, &packet)
+	if !found {
+		if packet.service == ServiceDelivery {
+			f.topology.ReportDeadEnd(now, held, packet.target)
+		}
+		return FailureNoRoute
+	}
+	packet.progress = progress
+	if !f.transmit(now, entry.Peer, &packet) {
+		f.getPeerState(entry.Peer).busyUntil = now.Add(busyPeriod)
+		return FailureOverloaded
+	}
+	if entry.Flags&route.Verified == 0 {
+		f.topology.VerifyEntry(now, held, entry)
+	}
+	return 0
+}
+
+// chooseNextHop applies the routing rule to the responsive peers. A busy peer is passed over
+// unless it hosts the target or nothing else makes progress. As a last resort a delivery is
+// queued for a silent host of the target, because the link retransmits and no other relay can
+// take its place.
+func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *requestPacket) (route.Entry, route.Progress, bool) {
+	table, target := f.topology.Table(held), held.Addresses.Address(packet.target)
+	entry, progress, found := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
+		return f.isUsable(peer, packet)
+	})
+	if found && entry.Account != packet.target && f.isBusy(now, entry.Peer) {
+		alternative, alternativeProgress, exists := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
+			return f.isUsable(peer, packet) && !f.isBusy(now, peer)
+		})
+		if exists {
+			return alternative, alternativeProgress, true
+		}
+	}
+	if !found && packet.service != ServiceLookup {
+		if host, exists := table.Get(target); exists && host.Peer != link.NoPeer && !packet.rulesOut(f.links.Info(host.Peer)) {
+			return host, route.Progress{Mode: packet.progress.Mode}, true
+		}
+	}
+	return entry, progress, found
+}
+
+func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
+	if peer == link.NoPeer { // hosted accounts do not count at the origin of a lookup
+		return packet.service != ServiceLookup || len(packet.path) > 0
+	}
+	info := f.links.Info(peer)
+	return !info.Silent && !packet.rulesOut(info)
+}
+
+func (p *requestPacket) rulesOut(peer link.Info) bool {
+	return p.path.contains(peer.Relay.Tag()) || p.excluded.contains(peer.Relay.Tag())
+}
+
+// pickRandomPeer returns the first usable peer from a random angle onwards, or link.NoPeer.
+func (f *Forwarder) pickRandomPeer(now clock.Instant, held *epoch.Epoch, packet *requestPacket) link.Peer {
+	for entry := range f.topology.Table(held).Clockwise(geometry.Angle(f.config.Random.Uint64())) {
+		if entry.Peer != link.NoPeer && f.isUsable(entry.Peer, packet) && !f.isBusy(now, entry.Peer) {
+			return entry.Peer
+		}
+	}
+	return link.NoPeer
+}

@@ -1,0 +1,138 @@
+package forward
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// frameKind is the second byte of a frame. docs/forwarding.md gives the layouts.
+type frameKind uint8
+
+const (
+	kindRequest frameKind = iota + 1
+	kindResponse
+	kindBusy
+)
+
+// Protocol limits of one attempt.
+const (
+	maxHops     = 64
+	maxDetours  = 6
+	maxExcluded = MaxAvoided + maxDetours
+)
+
+const tagSize = 8
+
+// tagList is a sequence of relay tags in wire form.
+type tagList []byte
+
+func (l tagList) count() int { return len(l) / tagSize }
+
+func (l tagList) last() identity.RelayTag {
+	return identity.RelayTag(binary.LittleEndian.Uint64(l[len(l)-tagSize:]))
+}
+
+func (l tagList) withoutLast() tagList { return l[:len(l)-tagSize] }
+
+func (l tagList) contains(tag identity.RelayTag) bool {
+	for ; len(l) > 0; l = l.withoutLast() {
+		if l.last() == tag {
+			return true
+		}
+	}
+	return false
+}
+
+func appendTag(buffer []byte, tag identity.RelayTag) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, uint64(tag))
+}
+
+func appendTagList(buffer []byte, list tagList) []byte {
+	return append(append(buffer, byte(list.count())), list...)
+}
+
+func readTagList(reader *wire.Reader, maxCount int) tagList {
+	count := int(reader.Uint8())
+	if count > maxCount {
+		reader.Fail()
+	}
+	return reader.Next(count * tagSize)
+}
+
+// requestPacket is an attempt on its way to the target.
+type requestPacket struct {
+	service  Service
+	epochTag epoch.Tag
+	target   graph.Index
+	attempt  uint64 // random; shared by the copies that detours make
+	token    uint64
+	progress route.Progress
+	excluded tagList // relays that the origin avoids or that fell silent
+	path     tagList // relays before this one, origin first
+	payload  []byte
+}
+
+// appendFrame encodes the packet as sender forwards it, with sender at the end of the path.
+func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []byte {
+	buffer = append(buffer, byte(link.ProtocolForward), byte(kindRequest), byte(p.service), byte(p.progress.Mode))
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.progress.Bound)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.epochTag))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.target))
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.attempt)
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.token)
+	buffer = appendTagList(buffer, p.excluded)
+	buffer = appendTag(append(append(buffer, byte(p.path.count()+1)), p.path...), sender)
+	return append(buffer, p.payload...)
+}
+
+// decode reads the fields that follow the frame kind. The path of a valid packet is not empty.
+func (p *requestPacket) decode(body []byte) error {
+	reader := wire.NewReader(body)
+	p.service = Service(reader.Uint8())
+	p.progress = route.Progress{Mode: route.Mode(reader.Uint8()), Bound: reader.Uint64()}
+	p.epochTag = epoch.Tag(reader.Uint64())
+	p.target = graph.Index(reader.Uint32())
+	p.attempt, p.token = reader.Uint64(), reader.Uint64()
+	p.excluded, p.path = readTagList(&reader, maxExcluded), readTagList(&reader, maxHops)
+	p.payload = reader.Rest()
+	if p.service >= serviceLimit || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
+		reader.Fail()
+	}
+	return reader.Err()
+}
+
+// responsePacket is a reply or a failure on its way back to the origin.
+type responsePacket struct {
+	service Service
+	failure Failure // 0 for a reply
+	token   uint64
+	path    tagList // relays still to visit, origin first; empty at the origin
+	payload []byte
+}
+
+func (p *responsePacket) appendFrame(buffer []byte) []byte {
+	buffer = append(buffer, byte(link.ProtocolForward), byte(kindResponse))
+	return p.appendBody(buffer)
+}
+
+func (p *responsePacket) appendBody(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(p.service), byte(p.failure)), p.token)
+	return append(appendTagList(buffer, p.path), p.payload...)
+}
+
+func (p *responsePacket) decode(body []byte) error {
+	reader := wire.NewReader(body)
+	p.service, p.failure, p.token = Service(reader.Uint8()), Failure(reader.Uint8()), reader.Uint64()
+	p.path = readTagList(&reader, maxHops)
+	p.payload = reader.Rest()
+	if p.service >= serviceLimit || p.failure >= failureLimit || len(p.payload) > MaxPayloadSize {
+		reader.Fail()
+	}
+	return reader.Err()
+}

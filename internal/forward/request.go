@@ -1,0 +1,113 @@
+package forward
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// Send implements Sender.
+func (f *Forwarder) Send(now clock.Instant, request Request) bool {
+	packet := requestPacket{
+		service: request.Service, epochTag: request.Epoch.Tag, target: request.Target,
+		attempt: f.config.Random.Uint64(), token: request.Token,
+		progress: route.Start(route.Greedy), payload: request.Payload,
+	}
+	if request.Recovery {
+		packet.progress = route.Start(route.Recovery)
+	}
+	for _, tag := range request.Avoid[:min(len(request.Avoid), MaxAvoided)] {
+		packet.excluded = appendTag(packet.excluded, tag)
+	}
+	f.counters.originated[request.Service].Increment()
+	if request.Service != ServiceLookup && f.isHosted(request.Epoch, request.Target) {
+		f.frameBuffer = packet.appendFrame(f.frameBuffer[:0], f.selfTag)
+		f.loopback.push(f.frameBuffer)
+		return true
+	}
+	if request.Via != link.NoPeer {
+		return f.transmit(now, request.Via, &packet)
+	}
+	if request.Scatter {
+		if peer := f.pickRandomPeer(now, request.Epoch, &packet); peer != link.NoPeer && f.transmit(now, peer, &packet) {
+			return true
+		}
+	}
+	return f.forward(now, request.Epoch, packet) == 0
+}
+
+func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
+	entry, found := f.topology.Table(held).Get(held.Addresses.Address(account))
+	return found && entry.Peer == link.NoPeer
+}
+
+func (f *Forwarder) transmit(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
+	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0], f.selfTag)
+	return f.links.Send(now, peer, f.frameBuffer)
+}
+
+func (f *Forwarder) receiveRequest(now clock.Instant, peer link.Peer, body []byte) {
+	var packet requestPacket
+	switch {
+	case packet.decode(body) != nil:
+		f.counters.malformed.Increment()
+	case packet.path.last() != f.links.Info(peer).Relay.Tag():
+		f.counters.forgedPath.Increment()
+	case packet.path.contains(f.selfTag):
+		f.counters.revisits.Increment()
+	case !f.seenAttempts.add(packet.attempt):
+		f.counters.repeatedAttempt.Increment()
+	default:
+		f.routeRequest(now, peer, &packet)
+	}
+}
+
+// routeRequest delivers, forwards or fails a valid request from peer.
+func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requestPacket) {
+	held := f.findEpoch(packet.epochTag)
+	switch {
+	case held == nil:
+		f.reportEpochMismatch(now, peer)
+		f.fail(now, packet, FailureUnknownEpoch)
+	case uint64(packet.target) >= uint64(held.Addresses.Len()):
+		f.counters.malformed.Increment()
+	case f.isHosted(held, packet.target):
+		f.arrive(now, held, packet)
+	case packet.path.count() == maxHops:
+		f.fail(now, packet, FailureHopLimit)
+	case !f.admitTransit(now, peer, len(packet.payload)):
+		f.fail(now, packet, FailureOverloaded)
+	default:
+		f.counters.transits[packet.service].Increment()
+		if packet.service == ServiceTrace {
+			f.replyToTrace(now, held, packet)
+		}
+		f.forwardOrEnd(now, held, packet)
+	}
+}
+
+// forwardOrEnd passes a request on. Where it cannot, a lookup has arrived and any other request has failed.
+func (f *Forwarder) forwardOrEnd(now clock.Instant, held *epoch.Epoch, packet *requestPacket) {
+	switch failure := f.forward(now, held, *packet); {
+	case failure == FailureNoRoute && packet.service == ServiceLookup && len(packet.path) > 0:
+		f.arrive(now, held, packet)
+	case failure != 0:
+		f.fail(now, packet, failure)
+	}
+}
+
+func (f *Forwarder) arrive(now clock.Instant, held *epoch.Epoch, packet *requestPacket) {
+	if packet.service == ServiceDelivery {
+		f.counters.arrivals[packet.progress.Mode].Increment()
+	}
+	if packet.service == ServiceTrace {
+		f.replyToTrace(now, held, packet)
+	} else if handler := f.handlers[packet.service]; handler != nil {
+		handler.HandleRequest(now, Arrival{
+			Epoch: held, Target: packet.target, Hops: packet.path.count(),
+			Return: f.makeReturnPath(packet), Payload: packet.payload,
+		})
+	}
+}

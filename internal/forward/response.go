@@ -1,0 +1,75 @@
+package forward
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// Reply implements Sender.
+func (f *Forwarder) Reply(now clock.Instant, path ReturnPath, payload []byte) {
+	f.pathBuffer = append(f.pathBuffer[:0], path...)
+	var packet responsePacket
+	if packet.decode(f.pathBuffer) == nil {
+		packet.payload = payload
+		f.sendResponse(now, packet)
+	}
+}
+
+// makeReturnPath encodes the header of the response to packet.
+func (f *Forwarder) makeReturnPath(packet *requestPacket) ReturnPath {
+	response := responsePacket{service: packet.service, token: packet.token, path: packet.path}
+	f.pathBuffer = response.appendBody(f.pathBuffer[:0])
+	return ReturnPath(f.pathBuffer)
+}
+
+func (f *Forwarder) fail(now clock.Instant, packet *requestPacket, failure Failure) {
+	f.counters.failures[failure].Increment()
+	f.sendResponse(now, responsePacket{service: packet.service, failure: failure, token: packet.token, path: packet.path})
+}
+
+// sendResponse moves a response one hop towards the origin. It is not acknowledged: a lost
+// response costs one retry, whereas an acknowledgement would cost a packet on every hop.
+func (f *Forwarder) sendResponse(now clock.Instant, packet responsePacket) {
+	if len(packet.path) == 0 {
+		f.frameBuffer = packet.appendFrame(f.frameBuffer[:0])
+		f.loopback.push(f.frameBuffer)
+		return
+	}
+	peer := f.links.FindByTag(packet.path.last())
+	if peer == link.NoPeer {
+		f.counters.brokenReturnPath.Increment()
+		return
+	}
+	packet.path = packet.path.withoutLast()
+	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0])
+	if len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
+		f.links.SendUnreliable(now, peer, f.frameBuffer)
+	} else if !f.links.Send(now, peer, f.frameBuffer) {
+		f.counters.brokenReturnPath.Increment()
+	}
+}
+
+// receiveResponse handles a response from peer, or from this relay if peer is link.NoPeer.
+func (f *Forwarder) receiveResponse(now clock.Instant, peer link.Peer, body []byte) {
+	var packet responsePacket
+	if packet.decode(body) != nil {
+		f.counters.malformed.Increment()
+		return
+	}
+	if packet.failure == FailureUnknownEpoch {
+		f.reportEpochMismatch(now, peer)
+	}
+	switch handler := f.handlers[packet.service]; {
+	case packet.path.contains(f.selfTag):
+		f.counters.forgedPath.Increment()
+	case len(packet.path) > 0:
+		if f.admitResponse(now, len(body)) {
+			f.sendResponse(now, packet)
+		}
+	case handler == nil:
+	case packet.failure != 0:
+		handler.HandleFailure(now, packet.token, packet.failure)
+	default:
+		handler.HandleReply(now, packet.token, packet.payload)
+	}
+}
