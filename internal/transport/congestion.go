@@ -1,0 +1,80 @@
+package transport
+
+import "time"
+
+const (
+	// maxAckDelay is how long an acknowledgement waits for a datagram to share. It waits only on
+	// links whose round trip is below shortRoundTrip, where a reply can come in that time.
+	maxAckDelay    = 25 * time.Millisecond
+	shortRoundTrip = 12 * time.Millisecond
+	// ackThreshold is the count of stream bytes that is acknowledged without delay. It is below
+	// minWindow, so a sender with a full window never waits for a delayed acknowledgement.
+	ackThreshold = 8 << 10
+
+	minWindow     = 8 * MaxDatagramSize
+	initialWindow = 32 * MaxDatagramSize
+	// maxWindow also bounds the distance from the first unacknowledged byte to the last byte sent,
+	// and so a receiver's reassembly buffer.
+	maxWindow = 1<<21 - 1<<17
+	// windowLifetime is the idle time after which a congestion window is out of date.
+	windowLifetime = 2 * time.Second
+
+	// reorderThreshold is how many later packets must arrive before a packet counts as lost.
+	reorderThreshold = 3
+	minTimerMargin   = 10 * time.Millisecond
+	// maxRoundTrip caps samples, which include the time for which either process was paused.
+	maxRoundTrip = 2 * time.Second
+)
+
+// roundTripEstimator smooths samples with the gains of RFC 6298.
+type roundTripEstimator struct {
+	smoothed, deviation, minimum time.Duration
+	hasSample                    bool // the estimate no longer comes from the handshake
+}
+
+func newRoundTripEstimator(sample time.Duration) roundTripEstimator {
+	sample = min(max(sample, time.Microsecond), maxRoundTrip)
+	return roundTripEstimator{smoothed: sample, deviation: sample / 16, minimum: sample}
+}
+
+func (e *roundTripEstimator) addSample(sample time.Duration) {
+	fresh := newRoundTripEstimator(sample)
+	if !e.hasSample { // the handshake's sample includes key agreement and retransmissions
+		*e = fresh
+		e.hasSample = true
+		return
+	}
+	difference := fresh.smoothed - e.smoothed
+	e.deviation += (difference.Abs() - e.deviation) / 4
+	e.smoothed += difference / 8
+	e.minimum = min(e.minimum, fresh.minimum)
+}
+
+func (e *roundTripEstimator) getUpperBound() time.Duration {
+	return e.smoothed + max(4*e.deviation, minTimerMargin)
+}
+
+// congestionWindow limits the bytes in flight. It doubles each round trip until the first loss,
+// shrinks to 70% once per round trip with loss, and otherwise grows by one datagram or 1/32 a
+// round trip, whichever is more.
+type congestionWindow struct {
+	size, slowStartLimit int32
+	recoveryNumber       uint64 // losses up to this packet number belong to the last reduction
+}
+
+func newCongestionWindow() congestionWindow {
+	return congestionWindow{size: initialWindow, slowStartLimit: maxWindow}
+}
+
+func (w *congestionWindow) grow(ackedBytes int) {
+	increase := int64(ackedBytes)
+	if w.size >= w.slowStartLimit {
+		increase = max(increase*MaxDatagramSize/int64(w.size), increase/32)
+	}
+	w.size = int32(min(int64(w.size)+increase, maxWindow))
+}
+
+func (w *congestionWindow) shrink(sentNumber uint64) {
+	w.size = max(w.size/10*7, minWindow)
+	w.slowStartLimit, w.recoveryNumber = w.size, sentNumber
+}

@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	// The nth timeout of a handshake lasts n times handshakeRetryStep: 6 s in all.
+	handshakeRetryStep    = 400 * time.Millisecond
+	maxHandshakeTimeouts  = 5
+	maxHandshakeDatagrams = 12
+	// hintInterval is the least time between handshakes that hints start for one link.
+	hintInterval = time.Second
+)
+
+// dialer holds the handshakes that this relay initiates.
+type dialer struct {
+	queue   []dialTarget
+	running []*session
+	targets map[dialTarget]struct{} // queued or running
+	rate    rateLimiter
+}
+
+// dialTarget holds the arguments of Connect.
+type dialTarget struct {
+	endpoint netip.AddrPort
+	relay    identity.RelayID // zero accepts any relay
+}
+
+type dialState struct {
+	target       dialTarget
+	handshake    *noise.HandshakeState // nil until the responder's key is known
+	message      []byte
+	cookie       [cookieSize]byte
+	sentAt       []clock.Instant // indexed by the attempt number that a response echoes
+	timeoutCount int
+}
+
+func (d *dialer) find(relay identity.RelayID) *session {
+	for _, s := range d.running {
+		if s.relay == relay {
+			return s
+		}
+	}
+	return nil
+}
+
+func (d *dialer) remove(s *session) {
+	index := slices.Index(d.running, s)
+	d.running = slices.Delete(d.running, index, index+1)
+	delete(d.targets, s.dial.target)
+}
+
+// Connect implements link.Links.
+func (t *Transport) Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID) {
+	target := dialTarget{unmapEndpoint(endpoint), expected}
+	if _, exists := t.dialer.targets[target]; exists || !t.needsHandshake(now, target) {
+		return
+	}
+	if len(t.dialer.queue) >= t.limits.MaxQueuedConnects {
+		t.counters.refusedConnectQueue.Increment()
+		return
+	}
+	t.dialer.targets[target] = struct{}{}
+	t.dialer.queue = append(t.dialer.queue, target)
+}
+
+func (t *Transport) needsHandshake(now clock.Instant, target dialTarget) bool {
+	address := target.endpoint.Addr()
+	if !address.IsValid() || address.IsUnspecified() || address.IsMulticast() || target.endpoint.Port() == 0 {
+		t.counters.refusedEndpoint.Increment()
+		return false
+	}
+	if target.relay == (identity.RelayID{}) {
+		return t.byEndpoint[target.endpoint] == link.NoPeer
+	}
+	return t.findLink(target.relay) == nil && t.admitLink(now, target.relay, false)
+}
+
+func (t *Transport) getDialDeadline() clock.Instant {
+	if len(t.dialer.queue) == 0 || len(t.dialer.running) >= t.limits.MaxHandshakes {
+		return clock.Never
+	}
+	return t.dialer.rate.nextAt
+}
+
+func (t *Transport) startQueuedHandshakes(now clock.Instant) {
+	for t.getDialDeadline() <= now {
+		target := t.dialer.queue[0]
+		if t.dialer.queue = t.dialer.queue[1:]; len(t.dialer.queue) == 0 {
+			t.dialer.queue = nil
+		}
+		delete(t.dialer.targets, target)
+		if t.needsHandshake(now, target) {
+			t.startHandshake(now, target)
+		}
+	}
+}
+
+func (t *Transport) startHandshake(now clock.Instant, target dialTarget) {
+	t.counters.handshakesStarted.Increment()
+	t.dialer.rate.consume(now, t.limits.HandshakesPerSecond)
+	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, dial: &dialState{target: target}})
+	t.dialer.targets[target] = struct{}{}
+	t.dialer.running = append(t.dialer.running, s)
+	if target.relay == (identity.RelayID{}) || t.prepareInitiation(now, s, target.relay) {
+		t.retryHandshake(now, s)
+	}
+}
+
+// prepareInitiation computes the first Noise message for relay. On failure it removes s.
+func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay identity.RelayID) bool {
+	if !t.admitLink(now, relay, false) {
+		t.removeSession(s)
+		return false
+	}
+	responderKey := identity.PublicKey(relay).X25519()
+	handshake := t.noise.newHandshake(responderKey[:])
+	payload := binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex))
+	message, _, _, err := handshake.WriteMessage(nil, payload)
+	if err != nil {
+		t.counters.rejectedIdentity.Increment()
+		t.removeSession(s)
+		return false
+	}
+	s.relay, s.dial.handshake, s.dial.message = relay, handshake, message
+	return true
+}
+
+func (t *Transport) retryHandshake(now clock.Instant, s *session) {
+	if s.dial.timeoutCount == maxHandshakeTimeouts {
+		t.counters.handshakesAbandoned.Increment()
+		t.removeSession(s)
+		return
+	}
+	s.dial.timeoutCount++
+	t.timers.schedule(s, now.Add(time.Duration(s.dial.timeoutCount)*handshakeRetryStep))
+	if s.dial.handshake != nil {
+		t.sendInitiation(now, s, s.endpoint)
+		return
+	}
+	hello := binary.LittleEndian.AppendUint64(t.beginDatagram(kindHello, s.localIndex), t.noise.networkTag)
+	t.commitDatagram(s.endpoint, padWithZeros(hello, helloSize))
+}
+
+func (t *Transport) sendInitiation(now clock.Instant, s *session, to netip.AddrPort) {
+	attempt := len(s.dial.sentAt)
+	if attempt == maxHandshakeDatagrams {
+		return
+	}
+	s.dial.sentAt = append(s.dial.sentAt, now)
+	datagram := binary.LittleEndian.AppendUint64(t.beginDatagram(kindInitiation, s.localIndex), t.noise.networkTag)
+	datagram = binary.LittleEndian.AppendUint64(datagram, uint64(s.relay.Tag()))
+	datagram = append(append(datagram, byte(attempt)), s.dial.cookie[:]...)
+	t.commitDatagram(to, append(datagram, s.dial.message...))
+}
+
+// handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
+func (t *Transport) handleCookie(now clock.Instant, index sessionIndex, reader *wire.Reader) {
+	s := t.sessions[index]
+	if s == nil || s.state != stateDialing {
+		t.counters.rejectedUnknownSession.Increment()
+		return
+	}
+	relay, cookie := identity.RelayID(reader.Next(keySize)), [cookieSize]byte(reader.Rest())
+	if s.dial.handshake == nil {
+		if relay == t.self || t.findLink(relay) != nil {
+			t.removeSession(s)
+			return
+		}
+		if !t.prepareInitiation(now, s, relay) {
+			return
+		}
+	}
+	if cookie != s.dial.cookie {
+		s.dial.cookie = cookie
+		t.sendInitiation(now, s, s.endpoint)
+	}
+}
+
+func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+	s, attempt := t.sessions[index], int(reader.Uint8())
+	if s == nil || s.state != stateDialing || attempt >= len(s.dial.sentAt) {
+		t.counters.rejectedUnknownSession.Increment()
+		return
+	}
+	payload, send, receive, err := s.dial.handshake.ReadMessage(nil, reader.Rest())
+	if err != nil {
+		t.counters.rejectedAuthentication.Increment()
+		return
+	}
+	fields := wire.NewReader(payload)
+	s.remoteIndex = sessionIndex(fields.Uint32())
+	// The responder names its open link to this relay. If this end has that session too, then the
+	// handshake came from a false hint or a simultaneous open, and the link stays.
+	if shared := t.sessions[sessionIndex(fields.Uint32())]; shared != nil && shared.relay == s.relay && shared.state != stateClosing {
+		t.counters.rejectedSuperseded.Increment()
+		t.removeSession(s)
+		return
+	}
+	if !t.admitLink(now, s.relay, false) {
+		t.removeSession(s)
+		return
+	}
+	s.keys.send.secret, s.keys.receive.secret = send.UnsafeKey(), receive.UnsafeKey()
+	s.endpoint = from
+	s.pendingFlags = flagPing // confirms the session to the responder
+	t.openLink(now, s, now.Sub(s.dial.sentAt[attempt]))
+}
+
+// handleUnknownSession takes the unauthenticated hint that a peer has lost a session. Only the
+// handshake that it starts can replace the link.
+func (t *Transport) handleUnknownSession(now clock.Instant, from netip.AddrPort, index sessionIndex) {
+	s := t.peers[t.byEndpoint[from]]
+	if s == nil || s.remoteIndex != index {
+		t.counters.rejectedFalseHint.Increment()
+		return
+	}
+	target := dialTarget{from, s.relay}
+	if _, exists := t.dialer.targets[target]; !exists && now >= s.nextHintAt && len(t.dialer.running) < t.limits.MaxHandshakes {
+		s.nextHintAt = now.Add(hintInterval)
+		t.startHandshake(now, target)
+	}
+}

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// getLink returns the open or closing link of peer, or nil.
+func (t *Transport) getLink(peer link.Peer) *session {
+	if uint64(peer) >= uint64(len(t.peers)) {
+		return nil
+	}
+	return t.peers[peer]
+}
+
+func (t *Transport) getOpenLink(peer link.Peer) *session {
+	if s := t.getLink(peer); s != nil && s.state == stateOpen {
+		return s
+	}
+	return nil
+}
+
+// Close implements link.Links. HandlePeerDown follows in the next Advance.
+func (t *Transport) Close(now clock.Instant, peer link.Peer, ban time.Duration) {
+	if s := t.getLink(peer); s != nil {
+		if ban > 0 {
+			t.banRelay(s.relay, now.Add(ban))
+		}
+		t.closeLink(s, t.counters.closedLocally)
+	}
+}
+
+// Hold implements link.Links. Keepalives are rounded up to whole seconds of the clock.
+func (t *Transport) Hold(_ clock.Instant, peer link.Peer, holder link.Protocol, keepalive time.Duration) {
+	if s := t.getOpenLink(peer); s != nil {
+		s.holders |= 1 << holder
+		s.keepalives[holder] = keepalive
+		t.scheduleLink(s)
+	}
+}
+
+// Release implements link.Links.
+func (t *Transport) Release(now clock.Instant, peer link.Peer, holder link.Protocol) {
+	if s := t.getOpenLink(peer); s != nil && s.holders&(1<<holder) != 0 {
+		s.holders &^= 1 << holder
+		s.keepalives[holder] = 0
+		s.lastUsed, s.isHeldByPeer = now, false // the peer may have released it without sending a packet
+		t.scheduleLink(s)
+	}
+}
+
+// Send implements link.Links.
+func (t *Transport) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
+	s := t.admitFrame(peer, len(frame), link.MaxFrameSize)
+	if s != nil {
+		t.queueFrame(now, s, &t.acquireSender(s).stream, frame)
+	}
+	return s != nil
+}
+
+// SendUnreliable implements link.Links.
+func (t *Transport) SendUnreliable(now clock.Instant, peer link.Peer, frame []byte) {
+	if s := t.admitFrame(peer, len(frame), link.MaxUnreliableFrameSize); s != nil {
+		t.queueFrame(now, s, &t.acquireSender(s).unreliable, frame)
+	}
+}
+
+// admitFrame returns the link of peer if it can queue size bytes, and otherwise counts the cause.
+// The last quarter of the total is reserved for links with short queues, so that a few slow peers
+// cannot block all others.
+func (t *Transport) admitFrame(peer link.Peer, size, maxSize int) *session {
+	s := t.getOpenLink(peer)
+	switch {
+	case s == nil:
+		t.counters.refusedNoLink.Increment()
+	case size == 0 || size > maxSize:
+		t.counters.refusedFrameSize.Increment()
+	case s.getQueuedSize()+size > t.limits.LinkSendBytes,
+		t.sendBytes+size > t.limits.TotalSendBytes,
+		t.sendBytes+size > t.limits.TotalSendBytes/4*3 && s.getQueuedSize() > link.MaxFrameSize:
+		t.counters.refusedSendBuffer.Increment()
+	default:
+		return s
+	}
+	return nil
+}
+
+// Backlog implements link.Links. It includes a size prefix of 1 to 3 bytes per frame.
+func (t *Transport) Backlog(peer link.Peer) int {
+	if s := t.getLink(peer); s != nil && s.sender != nil {
+		return s.sender.stream.getSize()
+	}
+	return 0
+}
+
+// Unacknowledged implements link.Links.
+func (t *Transport) Unacknowledged(peer link.Peer) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		s := t.getLink(peer)
+		if s == nil || s.sender == nil {
+			return
+		}
+		frame, rest := splitFrame(s.sender.stream.getBytes())
+		for position := s.ackedFrames + 1; frame != nil && yield(position, frame); position++ {
+			frame, rest = splitFrame(rest)
+		}
+	}
+}
+
+// Info implements link.Links. It returns the zero Info for a handle that is not in use.
+func (t *Transport) Info(peer link.Peer) link.Info {
+	s := t.getLink(peer)
+	if s == nil {
+		return link.Info{}
+	}
+	return link.Info{
+		Relay: s.relay, Endpoint: s.endpoint, RoundTrip: s.roundTrip.smoothed,
+		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent,
+	}
+}
+
+// FindByTag implements link.Links.
+func (t *Transport) FindByTag(tag identity.RelayTag) link.Peer { return t.byTag[tag] }
+
+// FindByEndpoint implements link.Links.
+func (t *Transport) FindByEndpoint(endpoint netip.AddrPort) link.Peer {
+	return t.byEndpoint[unmapEndpoint(endpoint)]
+}
+
+// Peers implements link.Links.
+func (t *Transport) Peers() iter.Seq[link.Peer] {
+	return func(yield func(link.Peer) bool) {
+		for _, s := range t.peers {
+			if s != nil && s.state == stateOpen && !yield(s.peer) {
+				return
+			}
+		}
+	}
+}
+
+// PeerCount returns the number of established links.
+func (t *Transport) PeerCount() int { return len(t.byTag) }

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	confirmTimeout = 8 * time.Second
+	cookiePeriod   = time.Minute // a cookie is valid in its own period and the next
+)
+
+// listener holds the handshakes that other relays initiate.
+type listener struct {
+	unconfirmed map[initiationKey]*session
+	rate        rateLimiter
+	cookieMAC   hash.Hash
+}
+
+// initiationKey identifies the retransmissions of one initiation.
+type initiationKey struct {
+	from      netip.AddrPort
+	ephemeral [keySize]byte
+}
+
+type acceptState struct {
+	key         initiationKey
+	message     []byte
+	respondedAt clock.Instant
+}
+
+func newListener(random *rand.ChaCha8) listener {
+	var secret [keySize]byte
+	_, _ = random.Read(secret[:]) // documented never to fail
+	return listener{unconfirmed: map[initiationKey]*session{}, cookieMAC: hmac.New(sha256.New, secret[:])}
+}
+
+// computeCookie returns the value that proves that its bearer receives datagrams at endpoint.
+func (l *listener) computeCookie(now clock.Instant, endpoint netip.AddrPort) []byte {
+	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), uint64(now/clock.Instant(cookiePeriod)))
+	l.cookieMAC.Reset()
+	l.cookieMAC.Write(endpoint.AppendTo(input))
+	return l.cookieMAC.Sum(input[:0])[:cookieSize]
+}
+
+func (l *listener) isValidCookie(now clock.Instant, endpoint netip.AddrPort, cookie []byte) bool {
+	return hmac.Equal(cookie, l.computeCookie(now, endpoint)) ||
+		hmac.Equal(cookie, l.computeCookie(now.Add(-cookiePeriod), endpoint))
+}
+
+func (t *Transport) handleHello(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+	if reader.Uint64() != t.noise.networkTag {
+		t.counters.rejectedNetwork.Increment()
+		return
+	}
+	t.sendCookie(now, from, index)
+}
+
+func (t *Transport) sendCookie(now clock.Instant, to netip.AddrPort, index sessionIndex) {
+	t.counters.cookiesSent.Increment()
+	datagram := append(t.beginDatagram(kindCookie, index), t.self[:]...)
+	t.commitDatagram(to, append(datagram, t.listener.computeCookie(now, to)...))
+}
+
+// handleInitiation makes the checks that need no key agreement. Initiations without a cookie can
+// use only half of the handshake budget, so forged source addresses cannot exhaust it.
+func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
+	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
+	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
+	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.isHalfConsumed(now)
+	switch {
+	case network != t.noise.networkTag:
+		t.counters.rejectedNetwork.Increment()
+	case recipient != t.self.Tag():
+		t.counters.rejectedRecipient.Increment()
+	case l.unconfirmed[key] != nil:
+		t.sendResponse(now, l.unconfirmed[key], attempt)
+	case isLoaded && !l.isValidCookie(now, from, cookie):
+		t.sendCookie(now, from, index)
+	case len(l.unconfirmed) >= t.limits.MaxHandshakes || l.rate.nextAt > now:
+		t.counters.rejectedHandshakeLimit.Increment()
+	default:
+		l.rate.consume(now, t.limits.HandshakesPerSecond)
+		t.answerInitiation(now, key, attempt, message)
+	}
+}
+
+func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, message []byte) {
+	handshake := t.noise.newHandshake(nil)
+	payload, _, _, err := handshake.ReadMessage(nil, message)
+	if err != nil || identity.PublicKey(payload).X25519() != [keySize]byte(handshake.PeerStatic()) {
+		t.counters.rejectedAuthentication.Increment()
+		return
+	}
+	relay := identity.RelayID(payload)
+	if own := t.dialer.find(relay); own != nil && isLowerID(t.self, relay) {
+		// In a simultaneous open the lower ID initiates. Its own attempt may have used a stale endpoint.
+		t.sendInitiation(now, own, key.from)
+		return
+	}
+	if !t.admitLink(now, relay, t.dialer.find(relay) == nil) {
+		return
+	}
+	s := t.addSession(&session{
+		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from, openedAt: now,
+		remoteIndex: sessionIndex(binary.LittleEndian.Uint32(payload[keySize:])),
+		accept:      &acceptState{key: key},
+	})
+	if err := t.prepareResponse(s, handshake); err != nil {
+		t.counters.rejectedAuthentication.Increment()
+		t.removeSession(s)
+		return
+	}
+	t.listener.unconfirmed[key] = s
+	t.timers.schedule(s, roundUpToSecond(now.Add(confirmTimeout)))
+	t.sendResponse(now, s, attempt)
+}
+
+func (t *Transport) prepareResponse(s *session, handshake *noise.HandshakeState) error {
+	var openIndex sessionIndex
+	if open := t.findLink(s.relay); open != nil {
+		openIndex = open.remoteIndex
+	}
+	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
+	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
+	message, receive, send, err := handshake.WriteMessage(nil, payload)
+	if err != nil {
+		return err
+	}
+	s.accept.message, s.keys.send.secret, s.keys.receive.secret = message, send.UnsafeKey(), receive.UnsafeKey()
+	return nil
+}
+
+func (t *Transport) sendResponse(now clock.Instant, s *session, attempt uint8) {
+	s.accept.respondedAt = now
+	datagram := append(t.beginDatagram(kindResponse, s.remoteIndex), attempt)
+	t.commitDatagram(s.endpoint, append(datagram, s.accept.message...))
+}
+
+// confirmSession opens the link of an unconfirmed session whose first packet arrived, or removes
+// the session. A link that opened during the handshake stays, unless the two handshakes crossed
+// and the peer has the lower ID; both ends then choose the same session.
+func (t *Transport) confirmSession(now clock.Instant, s *session) {
+	open := t.findLink(s.relay)
+	switch {
+	case open != nil && open.openedAt >= s.openedAt && (open.isInbound || isLowerID(t.self, s.relay)):
+		t.counters.rejectedSuperseded.Increment()
+		t.removeSession(s)
+	case t.admitLink(now, s.relay, t.dialer.find(s.relay) == nil):
+		t.openLink(now, s, now.Sub(s.accept.respondedAt))
+	default:
+		t.removeSession(s)
+	}
+}

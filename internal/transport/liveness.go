@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	// A link ends after downTimeout without an acknowledgement, but not before minProbeCount
+	// probes: a relay that was itself paused must not drop its peers on resuming.
+	downTimeout      = 10 * time.Second
+	minProbeCount    = 4
+	maxProbeInterval = 1500 * time.Millisecond
+
+	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
+	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
+	idleTimeout     = time.Minute
+	heldIdleTimeout = 30 * time.Minute
+
+	// keepaliveDeferral lets the initiator's keepalive, rounded up to a second, arrive before the
+	// responder's is due.
+	keepaliveDeferral = 1250 * time.Millisecond
+)
+
+// scheduleLink sets the timer of an open link to its earliest deadline.
+func (t *Transport) scheduleLink(s *session) {
+	var deadline clock.Instant
+	if s.waitingSince != 0 {
+		deadline = min(s.probeAt, t.getSilenceDeadline(s))
+	} else {
+		deadline = min(s.getKeepaliveDeadline(), s.getIdleDeadline())
+	}
+	if s.ackAt != 0 {
+		deadline = min(deadline, s.ackAt)
+	}
+	t.timers.schedule(s, deadline)
+}
+
+// runLinkTimers acts on the deadlines that have passed. The flush that follows sets the next timer.
+func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
+	t.queueFlush(s)
+	switch {
+	case s.waitingSince != 0:
+		if now >= t.getSilenceDeadline(s) {
+			t.counters.silences.Increment()
+			t.setSilent(now, s, true)
+		}
+		if now >= s.probeAt {
+			t.probeLink(now, s)
+		}
+	case now >= s.getKeepaliveDeadline():
+		t.counters.keepalivesSent.Increment()
+		s.pendingFlags |= flagPing
+	case now >= s.getIdleDeadline():
+		s.pendingFlags |= flagPing | flagIdle
+		s.lastUsed = now
+	}
+}
+
+// probeLink handles a retransmission timeout. It resends one segment only: the acknowledgement
+// of the probe shows which others were lost.
+func (t *Transport) probeLink(now clock.Instant, s *session) {
+	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= downTimeout {
+		t.closeLink(s, t.counters.closedTimeout)
+		return
+	}
+	t.counters.probesSent.Increment()
+	timeout := t.getProbeTimeout(s)
+	if s.probeCount == 0 {
+		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
+	}
+	s.probeCount++
+	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxProbeInterval)))
+	s.pendingFlags |= flagPing
+	if s.sender != nil {
+		s.sender.queueProbe()
+	}
+}
+
+func (t *Transport) startWaiting(now clock.Instant, s *session) {
+	s.waitingSince, s.probeAt = now, now.Add(t.getProbeTimeout(s))
+}
+
+func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
+	s.isSilent = isSilent
+	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerSilent(now, s.peer, isSilent) })
+}
+
+func (t *Transport) getMinSilence() time.Duration {
+	return time.Duration(t.limits.MinSilenceMillis) * time.Millisecond
+}
+
+func (t *Transport) getProbeTimeout(s *session) time.Duration {
+	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.getMinSilence()/2)
+}
+
+// getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.
+func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
+	if s.isSilent || s.probeCount == 0 {
+		return clock.Never
+	}
+	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.smoothed+minTimerMargin, t.getMinSilence()))
+}
+
+func (s *session) getKeepaliveDeadline() clock.Instant {
+	var interval time.Duration
+	for _, requested := range s.keepalives {
+		if requested > 0 && (interval == 0 || requested < interval) {
+			interval = requested
+		}
+	}
+	switch {
+	case interval == 0:
+		return clock.Never
+	case s.isInbound && s.wasPinged:
+		interval += keepaliveDeferral
+	}
+	return roundUpToSecond(s.lastHeard.Add(interval))
+}
+
+func (s *session) getIdleDeadline() clock.Instant {
+	switch {
+	case s.holders != 0:
+		return clock.Never
+	case s.isHeldByPeer:
+		return roundUpToSecond(s.lastUsed.Add(heldIdleTimeout))
+	}
+	return roundUpToSecond(s.lastUsed.Add(idleTimeout))
+}

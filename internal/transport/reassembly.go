@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// reassembly holds the stream bytes that cannot be delivered yet: an incomplete frame, and
+// whatever arrived after a gap. It has no buffer while there are none.
+type reassembly struct {
+	queue      byteQueue
+	offset     uint64        // of the first undelivered byte, which is the first in queue
+	ranges     []byteRange   // received beyond the first gap; ascending, not adjacent
+	progressAt clock.Instant // when the buffer was acquired or last yielded a frame
+}
+
+// handleSegment takes stream bytes and delivers the frames that they complete.
+func (t *Transport) handleSegment(now clock.Instant, s *session, offset uint64, data []byte) {
+	r, end := &s.reassembly, offset+uint64(len(data))
+	switch {
+	case end <= s.receivedOffset:
+		return
+	case offset > s.receivedOffset:
+		// Bytes after a gap may use half of the budget. The sender retransmits what is dropped.
+		needsMemory := int(end-r.offset) > cap(r.queue.buffer)
+		if needsMemory && t.receiveBytes+int(end-r.offset) > t.limits.TotalReceiveBytes/2 || !r.addRange(byteRange{offset, end}) {
+			t.counters.rejectedReceiveBuffer.Increment()
+			return
+		}
+		t.storeSegment(now, r, offset, data)
+	case r.queue.getSize() == 0: // whole frames are delivered from the datagram, without a copy
+		rest := t.deliverFrames(now, s, data[s.receivedOffset-offset:])
+		s.receivedOffset, r.offset = end, end-uint64(len(rest))
+		t.storeSegment(now, r, r.offset, rest)
+	default:
+		t.storeSegment(now, r, s.receivedOffset, data[s.receivedOffset-offset:])
+		s.receivedOffset = r.absorbRanges(end)
+		t.deliverBufferedFrames(now, s)
+	}
+	if t.receiveBytes > t.limits.TotalReceiveBytes {
+		t.closeStalledLink()
+	}
+}
+
+func (t *Transport) storeSegment(now clock.Instant, r *reassembly, offset uint64, data []byte) {
+	start := int(offset - r.offset)
+	if missing := start + len(data) - r.queue.getSize(); missing > 0 {
+		previousCapacity := cap(r.queue.buffer)
+		if previousCapacity == 0 {
+			r.progressAt = now
+		}
+		r.queue.extend(&t.buffers, missing)
+		t.receiveBytes += cap(r.queue.buffer) - previousCapacity
+	}
+	copy(r.queue.getBytes()[start:], data)
+}
+
+func (t *Transport) deliverBufferedFrames(now clock.Instant, s *session) {
+	r := &s.reassembly
+	contiguous := r.queue.getBytes()[:s.receivedOffset-r.offset]
+	if size := len(contiguous) - len(t.deliverFrames(now, s, contiguous)); size > 0 {
+		r.queue.discard(size)
+		r.offset, r.progressAt = r.offset+uint64(size), now
+	}
+	if r.queue.getSize() == 0 {
+		t.releaseReassembly(s)
+	}
+}
+
+// deliverFrames delivers the complete frames at the start of data and returns the remainder.
+func (t *Transport) deliverFrames(now clock.Instant, s *session, data []byte) []byte {
+	for s.state == stateOpen {
+		if size, prefixLength := binary.Uvarint(data); size > link.MaxFrameSize || prefixLength < 0 {
+			t.closeLink(s, t.counters.closedViolation)
+			break
+		}
+		frame, rest := splitFrame(data)
+		if frame == nil {
+			break
+		}
+		t.deliverFrame(now, s, frame)
+		data = rest
+	}
+	return data
+}
+
+// addRange merges received into r.ranges. It returns false if that needs too many ranges.
+func (r *reassembly) addRange(received byteRange) bool {
+	first := len(r.ranges)
+	for first > 0 && r.ranges[first-1].end >= received.start {
+		first--
+	}
+	last := first
+	for ; last < len(r.ranges) && r.ranges[last].start <= received.end; last++ {
+		received = byteRange{min(received.start, r.ranges[last].start), max(received.end, r.ranges[last].end)}
+	}
+	if first == last && len(r.ranges) == maxAckRanges {
+		return false
+	}
+	r.ranges = slices.Replace(r.ranges, first, last, received)
+	return true
+}
+
+// absorbRanges removes the ranges that contiguous bytes up to end reach, and returns the new end.
+func (r *reassembly) absorbRanges(end uint64) uint64 {
+	count := 0
+	for ; count < len(r.ranges) && r.ranges[count].start <= end; count++ {
+		end = max(end, r.ranges[count].end)
+	}
+	r.ranges = slices.Delete(r.ranges, 0, count)
+	return end
+}
+
+func (t *Transport) releaseReassembly(s *session) {
+	t.receiveBytes -= cap(s.reassembly.queue.buffer)
+	t.buffers.put(s.reassembly.queue.buffer)
+	s.reassembly = reassembly{offset: s.receivedOffset}
+}
+
+// closeStalledLink frees the buffer that has gone longest without yielding a frame, so peers that
+// never finish their frames cannot exhaust the budget of the others.
+func (t *Transport) closeStalledLink() {
+	var stalled *session
+	for _, s := range t.peers {
+		if s != nil && s.reassembly.queue.buffer != nil && (stalled == nil || s.reassembly.progressAt < stalled.reassembly.progressAt) {
+			stalled = s
+		}
+	}
+	if stalled != nil {
+		t.closeLink(stalled, t.counters.closedStalled)
+		t.releaseReassembly(stalled)
+	}
+}

@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+type sessionState uint8
+
+const (
+	stateDialing     sessionState = iota // the initiator awaits a cookie or a response
+	stateUnconfirmed                     // the responder awaits a packet, which a replayer cannot seal
+	stateOpen
+	stateClosing // HandlePeerDown has not returned yet
+	stateRemoved
+)
+
+// session is one handshake and the link that results from it. State that only a busy link needs
+// is behind pointers that are nil while the link is idle.
+type session struct {
+	relay       identity.RelayID
+	endpoint    netip.AddrPort
+	localIndex  sessionIndex
+	remoteIndex sessionIndex
+	peer        link.Peer
+	timerSlot   int32 // index in the timer heap plus one; 0 if absent
+
+	state         sessionState
+	holders       uint8       // bit set of link.Protocol
+	pendingFlags  packetFlags // force a packet in the next flush
+	probeCount    uint8       // timeouts since the last acknowledgement
+	isInbound     bool
+	isSilent      bool
+	isHeldByPeer  bool
+	wasPinged     bool // the latest packet from the peer was a ping
+	isFlushQueued bool
+
+	keys         sessionKeys
+	replay       replayWindow
+	roundTrip    roundTripEstimator
+	congestion   congestionWindow
+	sentNumber   uint64 // of the latest packet; the first is 1
+	ackedNumber  uint64 // the highest that the peer acknowledged
+	sentOffset   uint64 // end of the stream bytes sent at least once
+	ackedFrames  uint64
+	lastEliciter packetStamp // the latest sent packet that elicits an acknowledgement
+
+	receivedOffset   uint64      // end of the contiguous stream bytes received
+	receivedEliciter packetStamp // the highest received packet that elicits an acknowledgement
+	bytesSinceAck    int
+
+	openedAt     clock.Instant // while unconfirmed, when the initiation arrived
+	lastHeard    clock.Instant
+	lastUsed     clock.Instant // the idle timeout starts here
+	nextHintAt   clock.Instant // unknown-session hints are ignored until then
+	ackAt        clock.Instant // when the delayed acknowledgement is due; 0 if none is owed
+	waitingSince clock.Instant // start of the wait for an acknowledgement; 0 if none is awaited
+	probeAt      clock.Instant // valid while waitingSince is set
+	keepalives   [link.ProtocolLimit]time.Duration
+
+	dial       *dialState
+	accept     *acceptState
+	sender     *sender
+	reassembly reassembly
+}
+
+// packetStamp records when a packet was sent or received.
+type packetStamp struct {
+	number uint64
+	at     clock.Instant
+}
+
+func (t *Transport) addSession(s *session) *session {
+	for s.localIndex == 0 || t.sessions[s.localIndex] != nil {
+		s.localIndex = sessionIndex(t.random.Uint64())
+	}
+	t.sessions[s.localIndex] = s
+	return s
+}
+
+func (t *Transport) removeSession(s *session) {
+	t.endHandshake(s)
+	t.timers.remove(s)
+	delete(t.sessions, s.localIndex)
+	s.state, s.keys = stateRemoved, sessionKeys{}
+}
+
+func (t *Transport) endHandshake(s *session) {
+	if s.dial != nil {
+		t.dialer.remove(s)
+	}
+	if s.accept != nil {
+		delete(t.listener.unconfirmed, s.accept.key)
+	}
+	s.dial, s.accept = nil, nil
+}
+
+// findLink returns the open link to relay, or nil.
+func (t *Transport) findLink(relay identity.RelayID) *session {
+	if s := t.peers[t.byTag[relay.Tag()]]; s != nil && s.relay == relay {
+		return s
+	}
+	return nil
+}
+
+// admitLink reports whether a link to relay may open, and counts the cause if not.
+func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsolicited bool) bool {
+	existing := t.peers[t.byTag[relay.Tag()]]
+	isFull := len(t.byTag) >= t.limits.MaxLinks || isUnsolicited && t.inboundCount >= t.limits.MaxInboundLinks
+	switch {
+	case relay.Tag() == t.self.Tag() || existing != nil && existing.relay != relay:
+		t.counters.rejectedIdentity.Increment()
+	case t.bans[relay] > now:
+		t.counters.rejectedBanned.Increment()
+	case existing == nil && isFull:
+		t.counters.rejectedLinkLimit.Increment()
+	default:
+		return true
+	}
+	return false
+}
+
+// openLink makes an authenticated session the link to its relay, in place of any earlier one.
+func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Duration) {
+	if previous := t.findLink(s.relay); previous != nil {
+		t.closeLink(previous, t.counters.closedReplaced)
+	}
+	// Handlers must see the end of an earlier link to this relay before the start of the new one.
+	for _, queued := range t.flushQueue {
+		if queued.state == stateClosing && queued.relay == s.relay {
+			t.removeLink(now, queued)
+		}
+	}
+	t.endHandshake(s)
+	for redundant := t.dialer.find(s.relay); redundant != nil; redundant = t.dialer.find(s.relay) {
+		t.removeSession(redundant)
+	}
+
+	if last := len(t.freePeers) - 1; last >= 0 {
+		s.peer, t.freePeers = t.freePeers[last], t.freePeers[:last]
+	} else {
+		s.peer, t.peers = link.Peer(len(t.peers)), append(t.peers, nil)
+	}
+	t.peers[s.peer], t.byTag[s.relay.Tag()], t.byEndpoint[s.endpoint] = s, s.peer, s.peer
+	if s.isInbound {
+		t.inboundCount++
+	}
+	s.state, s.openedAt, s.lastHeard, s.lastUsed = stateOpen, now, now, now
+	s.roundTrip, s.congestion = newRoundTripEstimator(roundTrip), newCongestionWindow()
+	t.counters.opened.Increment()
+	t.queueFlush(s)
+	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerUp(now, s.peer) })
+}
+
+// closeLink takes an open link out of service. The next Advance tells the peer and the handlers.
+func (t *Transport) closeLink(s *session, cause *counter.Counter) {
+	if s.state != stateOpen {
+		return
+	}
+	cause.Increment()
+	s.state = stateClosing
+	s.pendingFlags |= flagClose
+	delete(t.byTag, s.relay.Tag())
+	t.unindexEndpoint(s)
+	if s.isInbound {
+		t.inboundCount--
+	}
+	t.queueFlush(s)
+}
+
+// removeLink reports the end of a closing link and frees its handle and buffers.
+func (t *Transport) removeLink(now clock.Instant, s *session) {
+	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerDown(now, s.peer) })
+	t.releaseSender(s)
+	t.releaseReassembly(s)
+	t.peers[s.peer] = nil
+	t.freePeers = append(t.freePeers, s.peer)
+	t.removeSession(s)
+}
+
+// changeEndpoint follows a peer to a new address. The capacity of the new path is unknown.
+func (t *Transport) changeEndpoint(s *session, endpoint netip.AddrPort) {
+	t.counters.endpointChanges.Increment()
+	t.unindexEndpoint(s)
+	s.endpoint, s.congestion = endpoint, newCongestionWindow()
+	t.byEndpoint[endpoint] = s.peer
+}
+
+func (t *Transport) unindexEndpoint(s *session) {
+	if t.byEndpoint[s.endpoint] == s.peer {
+		delete(t.byEndpoint, s.endpoint)
+	}
+}
+
+func (t *Transport) queueFlush(s *session) {
+	if !s.isFlushQueued {
+		s.isFlushQueued = true
+		t.flushQueue = append(t.flushQueue, s)
+	}
+}
+
+func (t *Transport) notifyHandlers(notify func(link.Handler)) {
+	for _, handler := range t.handlers {
+		if handler != nil {
+			notify(handler)
+		}
+	}
+}
+
+// banRelay refuses relay until expiry. A full table drops the ban that expires first.
+func (t *Transport) banRelay(relay identity.RelayID, expiry clock.Instant) {
+	t.bans[relay] = max(t.bans[relay], expiry)
+	if len(t.bans) <= t.limits.MaxBans {
+		return
+	}
+	first, firstExpiry := relay, clock.Never
+	for banned, bannedUntil := range t.bans {
+		if bannedUntil < firstExpiry || bannedUntil == firstExpiry && isLowerID(banned, first) {
+			first, firstExpiry = banned, bannedUntil
+		}
+	}
+	delete(t.bans, first)
+}
+
+func isLowerID(a, b identity.RelayID) bool { return bytes.Compare(a[:], b[:]) < 0 }

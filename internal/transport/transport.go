@@ -1,0 +1,168 @@
+// Package transport implements link.Links over datagrams: Noise IK handshakes, AES-GCM packets
+// and one reliable, congestion-controlled stream of frames per link. It is a state machine without
+// I/O, clock or goroutines. docs/transport.md describes the protocol.
+package transport
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Transport holds all links of one relay. It is not safe for concurrent use.
+type Transport struct {
+	self     identity.RelayID
+	limits   Limits
+	random   *rand.ChaCha8
+	output   Output
+	counters counters
+	handlers [link.ProtocolLimit]link.Handler
+
+	sessions     map[sessionIndex]*session // in every state
+	peers        []*session                // indexed by link.Peer; nil where free
+	freePeers    []link.Peer
+	byTag        map[identity.RelayTag]link.Peer // open links only
+	byEndpoint   map[netip.AddrPort]link.Peer    // open links only
+	inboundCount int
+	bans         map[identity.RelayID]clock.Instant // expiry
+
+	noise    noiseParameters
+	dialer   dialer
+	listener listener
+
+	timers     timerHeap
+	flushQueue []*session // sessions with something to send in the next Advance
+
+	ciphers      cipherCache
+	buffers      bufferPool
+	freeSenders  []*sender
+	sendBytes    int // queued and unacknowledged bytes of all links
+	receiveBytes int // capacity of all reassembly buffers
+	ackRanges    [maxAckRanges]byteRange
+}
+
+var _ link.Links = (*Transport)(nil)
+
+// New returns a Transport without links.
+func New(config Config) *Transport {
+	return &Transport{
+		self:       identity.RelayID(config.Key.Public()),
+		limits:     config.Limits,
+		random:     config.Random,
+		output:     config.Output,
+		counters:   registerCounters(config.Counters),
+		sessions:   map[sessionIndex]*session{},
+		peers:      []*session{link.NoPeer: nil},
+		byTag:      map[identity.RelayTag]link.Peer{},
+		byEndpoint: map[netip.AddrPort]link.Peer{},
+		bans:       map[identity.RelayID]clock.Instant{},
+		noise:      newNoiseParameters(config),
+		dialer:     dialer{targets: map[dialTarget]struct{}{}},
+		listener:   newListener(config.Random),
+	}
+}
+
+// Register sets the handler of a protocol. Handlers receive peer events in protocol order.
+func (t *Transport) Register(protocol link.Protocol, handler link.Handler) {
+	t.handlers[protocol] = handler
+}
+
+// HandleDatagram processes one datagram, which it overwrites and does not retain.
+func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
+	t.counters.datagramsReceived.Increment()
+	t.counters.bytesReceived.Add(len(datagram))
+	from = unmapEndpoint(from)
+	reader := wire.NewReader(datagram)
+	kind, index := reader.Uint8(), sessionIndex(reader.Uint32())
+	switch {
+	case kind>>4 != wireVersion:
+		t.counters.rejectedVersion.Increment()
+	case !hasValidSize(kind, len(datagram)):
+		t.counters.rejectedMalformed.Increment()
+	case kind == kindData:
+		t.handleData(now, from, index, reader.Uint64(), datagram)
+	case kind == kindHello:
+		t.handleHello(now, from, index, &reader)
+	case kind == kindCookie:
+		t.handleCookie(now, index, &reader)
+	case kind == kindInitiation:
+		t.handleInitiation(now, from, index, &reader)
+	case kind == kindResponse:
+		t.handleResponse(now, from, index, &reader)
+	case kind == kindUnknown:
+		t.handleUnknownSession(now, from, index)
+	}
+}
+
+// Advance runs due timers, sends queued frames and acknowledgements, and starts queued handshakes.
+func (t *Transport) Advance(now clock.Instant) {
+	for t.timers.getEarliest() <= now {
+		s := t.timers[0].session
+		t.timers.schedule(s, clock.Never)
+		switch s.state {
+		case stateDialing:
+			t.retryHandshake(now, s)
+		case stateUnconfirmed:
+			t.removeSession(s)
+		case stateOpen:
+			t.runLinkTimers(now, s)
+		}
+	}
+	for i := 0; i < len(t.flushQueue); i++ { // HandlePeerDown can extend the queue
+		s := t.flushQueue[i]
+		t.flushQueue[i], s.isFlushQueued = nil, false
+		switch s.state {
+		case stateOpen:
+			t.flushLink(now, s)
+			t.scheduleLink(s)
+		case stateClosing:
+			t.flushLink(now, s)
+			t.removeLink(now, s)
+		}
+	}
+	t.flushQueue = t.flushQueue[:0]
+	t.startQueuedHandshakes(now)
+}
+
+// Deadline returns when Advance is next needed.
+func (t *Transport) Deadline() clock.Instant {
+	if len(t.flushQueue) > 0 {
+		return 0
+	}
+	return min(t.timers.getEarliest(), t.getDialDeadline())
+}
+
+// CloseAll sends what the congestion windows allow, tells every peer that its link is closed and
+// abandons all handshakes. It calls no Handler: the Transport must not be used afterwards.
+func (t *Transport) CloseAll(now clock.Instant) {
+	clear(t.handlers[:])
+	t.dialer.queue = nil
+	for len(t.dialer.running) > 0 {
+		t.removeSession(t.dialer.running[0])
+	}
+	for peer := range t.Peers() {
+		t.Close(now, peer, 0)
+	}
+	t.Advance(now)
+}
+
+// beginDatagram reserves output space and writes the prefix that all kinds share.
+func (t *Transport) beginDatagram(kind byte, index sessionIndex) []byte {
+	return binary.LittleEndian.AppendUint32(append(t.output.Reserve()[:0], kind), uint32(index))
+}
+
+func (t *Transport) commitDatagram(to netip.AddrPort, datagram []byte) {
+	t.counters.datagramsSent.Increment()
+	t.counters.bytesSent.Add(len(datagram))
+	t.output.Commit(to, len(datagram))
+}
+
+// unmapEndpoint gives an IPv4 endpoint one form, whether or not the socket is dual-stack.
+func unmapEndpoint(endpoint netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())
+}
