@@ -1,0 +1,144 @@
+// Package config reads and writes a relay's keys directory: the small set of files that an
+// operator backs up. Messages live elsewhere, in the data directory.
+package config
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// formatVersion is the "version" member of every JSON file that this package writes.
+const formatVersion = 1
+
+// The files of a keys directory.
+const (
+	SettingsFile   = "relay.json"
+	NetworkFile    = "network.json"
+	KeyFile        = "relay.key"
+	AdminTokenFile = "admin.token"
+	AccountsFile   = "accounts.json"
+	ConditionsFile = "conditions.json"
+	LockFile       = "lock"
+)
+
+const privateMode = 0o600
+
+// Directory is the path of a keys directory.
+type Directory string
+
+// Resolve returns path, taking a relative one from the directory.
+func (d Directory) Resolve(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(string(d), path)
+}
+
+type keyFile struct {
+	Version int        `json:"version"`
+	Seed    SecretSeed `json:"seed"`
+}
+
+// Create initialises the directory with a new relay key and admin token. network is the content
+// of the network file. Create refuses a directory that already holds a key.
+func (d Directory) Create(settings Settings, network []byte) error {
+	if _, err := os.Stat(d.Resolve(KeyFile)); err == nil {
+		return fmt.Errorf("%s already holds a relay key; edit %s to change the relay's settings", d, SettingsFile)
+	}
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(
+		d.WriteSettings(settings),
+		atomicfile.WriteBytes(d.Resolve(NetworkFile), network, privateMode),
+		atomicfile.WriteBytes(d.Resolve(AdminTokenFile), []byte(GenerateToken()+"\n"), privateMode),
+	); err != nil {
+		return err
+	}
+	// The key comes last, so that an interrupted Create can be repeated.
+	return d.writeJSON(KeyFile, keyFile{formatVersion, SecretSeed(identity.GeneratePrivateKey().Seed())})
+}
+
+// ReadKey returns the relay's private key.
+func (d Directory) ReadKey() (*identity.PrivateKey, error) {
+	var file keyFile
+	if err := d.readJSON(KeyFile, &file); err != nil {
+		return nil, err
+	}
+	if file.Seed == (SecretSeed{}) {
+		return nil, fmt.Errorf("%s has no seed", d.Resolve(KeyFile))
+	}
+	return identity.NewPrivateKey(identity.Seed(file.Seed)), nil
+}
+
+// ReadAdminToken returns the bearer token of the relay's operator.
+func (d Directory) ReadAdminToken() (string, error) {
+	text, err := d.readText(AdminTokenFile)
+	return strings.TrimSpace(string(text)), err
+}
+
+// GenerateToken returns a new bearer token with at least 128 random bits.
+func GenerateToken() string { return "hm_" + rand.Text() }
+
+func (d Directory) readText(name string) ([]byte, error) {
+	data, err := os.ReadFile(d.Resolve(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w (\"hypermesh init\" creates a relay directory)", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return unicode.UTF8BOM.NewDecoder().Bytes(data)
+}
+
+// readJSON decodes a versioned file. It rejects unknown members, so that a misspelt setting is
+// not ignored.
+func (d Directory) readJSON(name string, value any) error {
+	text, err := d.readText(name)
+	if err != nil {
+		return err
+	}
+	var header struct{ Version int }
+	if err = json.Unmarshal(text, &header); err == nil && header.Version != formatVersion {
+		err = fmt.Errorf("format version is %d, and this program reads version %d", header.Version, formatVersion)
+	}
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		err = fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntaxError.Offset], []byte("\n")), err)
+	}
+	if err == nil {
+		err = DecodeStrict(text, value)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.Resolve(name), err)
+	}
+	return nil
+}
+
+// DecodeStrict is json.Unmarshal, except that an unknown member is an error.
+func DecodeStrict(text []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}
+
+func (d Directory) writeJSON(name string, value any) error {
+	return atomicfile.Write(d.Resolve(name), privateMode, func(file *os.File) error {
+		encoder := json.NewEncoder(file)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	})
+}
