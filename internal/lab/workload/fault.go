@@ -33,6 +33,10 @@ const (
 
 var relayActions = []Action{Kill, Restart, Pause, Resume, Wipe, Partition, PartitionOneWay, Outage}
 
+func newActionError(action Action) error {
+	return fmt.Errorf("unknown action %.40q; expected %s, %s or one of %v", action, Heal, Epoch, relayActions)
+}
+
 // Fault is one row of the fault schedule.
 type Fault struct {
 	Offset time.Duration
@@ -87,7 +91,7 @@ func (w *Workload) parseTarget(fault *Fault, target string) error {
 		slices.Sort(fault.Relays)
 		fault.Relays = slices.Compact(fault.Relays)
 	default:
-		return fmt.Errorf("unknown action %.40q; expected %s, %s or one of %v", fault.Action, Heal, Epoch, relayActions)
+		return newActionError(fault.Action)
 	}
 	return nil
 }

@@ -41,3 +41,21 @@ func (s *Shard) Set(text string) error {
 	*s = Shard{index, count}
 	return nil
 }
+
+func (w *Workload) isInShard(send Send) bool {
+	return w.Shard.Contains(int(w.Homes[send.Sender])) || w.Shard.Contains(int(w.Homes[send.Recipient]))
+}
+
+// Restrict reduces the trace of a whole workload to the rows that concern shard.
+func (w *Workload) Restrict(shard Shard) {
+	if w.Shard = shard; shard.Count <= 1 {
+		return
+	}
+	var kept []Send
+	for row, send := range w.Trace {
+		if w.isInShard(send) {
+			kept, w.Rows = append(kept, send), append(w.Rows, uint32(row))
+		}
+	}
+	w.Trace = kept
+}

@@ -1,0 +1,188 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+// Scenario determines a workload's placement, trace and faults for a given graph. The result does
+// not depend on the machine or its number of cores, so each shard can generate its own part.
+type Scenario struct {
+	Seed        uint64  `json:"seed"`
+	RelayCount  int     `json:"relays"`
+	Skewed      bool    `json:"skewed"`       // put 80% of the accounts on 1% of the relays
+	HostedShare float64 `json:"hosted_share"` // the other accounts are hosted nowhere
+
+	Phases        []Phase `json:"phases"`
+	StrangerShare float64 `json:"stranger_share"` // of messages, to an account with no follow either way
+	HotShare      float64 `json:"hot_share"`      // of messages, to the most followed account
+	HotNewSenders bool    `json:"hot_new_senders"`
+	UnhostedShare float64 `json:"unhosted_share"` // of messages, to accounts that are hosted nowhere
+	OnePair       bool    `json:"one_pair"`       // send everything between two strangers on different relays
+	BodySize      int     `json:"body_bytes"`     // or MixedBodySizes
+
+	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
+	DeparturesPerSecond float64     `json:"departures_per_second"`
+	Faults              []FaultRule `json:"faults"`
+}
+
+// MixedBodySizes selects bodies of 100 to 400 bytes, with a tail of 1% up to 16 KiB.
+const MixedBodySizes = -1
+
+// Phase is a period with a constant mean rate, in messages a second.
+type Phase struct {
+	Rate     float64       `json:"rate"`
+	Duration time.Duration `json:"duration_ns"`
+}
+
+// NewScenario returns the default scenario: even placement, uneven traffic and no faults.
+func NewScenario(seed uint64, relayCount int, phases ...Phase) Scenario {
+	return Scenario{
+		Seed: seed, RelayCount: relayCount, HostedShare: 1, Phases: phases,
+		StrangerShare: 0.36, HotShare: 0.05, BodySize: MixedBodySizes,
+	}
+}
+
+func isShare(value float64) bool { return value >= 0 && value <= 1 }
+
+// Validate checks what does not depend on the graph.
+func (s *Scenario) Validate() error {
+	if s.RelayCount < 1 || s.RelayCount > MaxRelays {
+		return fmt.Errorf("relay count %d is not from 1 to %d", s.RelayCount, MaxRelays)
+	}
+	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.UnhostedShare, s.OfflineShare} {
+		if !isShare(share) {
+			return fmt.Errorf("share %v is not a fraction from 0 to 1", share)
+		}
+	}
+	if s.BodySize < MixedBodySizes || s.BodySize > MaxBodySize {
+		return fmt.Errorf("body size %d is not from 0 to %d", s.BodySize, MaxBodySize)
+	}
+	if !isShare(s.DeparturesPerSecond / 1000) {
+		return fmt.Errorf("%v departures a second is not from 0 to 1000", s.DeparturesPerSecond)
+	}
+	rowCount := 0.0
+	for _, phase := range s.Phases {
+		if math.IsNaN(phase.Rate) || phase.Rate < 0 || phase.Duration < time.Millisecond || phase.Duration > MaxOffset {
+			return fmt.Errorf("rate %v for %v: the rate must not be negative, and the duration must be from 1ms to %v", phase.Rate, phase.Duration, MaxOffset)
+		}
+		rowCount += phase.Rate * phase.Duration.Seconds()
+	}
+	if rowCount > MaxRows || s.duration() > MaxOffset {
+		return fmt.Errorf("a trace of %.0f rows over %v exceeds the limits of %d rows and %v", rowCount, s.duration(), MaxRows, MaxOffset)
+	}
+	return nil
+}
+
+func (s *Scenario) duration() time.Duration {
+	var total time.Duration
+	for _, phase := range s.Phases {
+		total += phase.Duration
+	}
+	return total
+}
+
+// The random streams. Each has its own seed, so that changing one option leaves the rest alone.
+const (
+	streamPlacement = iota
+	streamSenders
+	streamTrace
+	streamFaults
+	streamChurn
+)
+
+func (s *Scenario) newRandom(stream, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(fixed.Hash(s.Seed), fixed.Hash(uint64(stream)<<32|uint64(index))))
+}
+
+// generator builds a workload whose Account values equal the indexes of snapshot.
+type generator struct {
+	*Scenario
+	snapshot         *graph.Snapshot
+	load             *Workload
+	hosted, unhosted []Account // in random order
+}
+
+// Generate returns the given shard's part of the workload. Its accounts are the indexes of
+// snapshot. The follow graphs of Epoch faults are the caller's to make; see EpochRules.
+func (s *Scenario) Generate(snapshot *graph.Snapshot, shard Shard) (*Workload, error) {
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	g := &generator{Scenario: s, snapshot: snapshot, load: &Workload{Shard: shard}}
+	g.placeAccounts()
+	if len(g.hosted) == 0 {
+		return nil, errors.New("no account is hosted: the graph is empty or the hosted share is 0")
+	}
+	if err := g.generateFaults(); err != nil {
+		return nil, err
+	}
+	return g.load, g.generateTrace()
+}
+
+func shuffle[T any](random *rand.Rand, values []T) {
+	random.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
+}
+
+// countShare returns share of total, rounded to the nearest integer but not down to 0.
+func countShare(share float64, total int) int {
+	return max(int(math.Round(share*float64(total))), min(int(math.Ceil(share)), total))
+}
+
+func (g *generator) placeAccounts() {
+	placement := &g.load.Placement
+	placement.RelayCount, placement.byHandle = g.RelayCount, make(map[string]Account, g.snapshot.AccountCount())
+	accounts := make([]Account, g.snapshot.AccountCount())
+	for index := range accounts {
+		accounts[index] = placement.AddAccount(g.snapshot.Handle(graph.Index(index)))
+	}
+	shuffle(g.newRandom(streamPlacement, 0), accounts)
+	hostedCount := countShare(g.HostedShare, len(accounts))
+	g.hosted, g.unhosted = accounts[:hostedCount], accounts[hostedCount:]
+
+	largeRelayCount, concentratedCount := 0, 0
+	if g.Skewed && g.RelayCount > 1 {
+		largeRelayCount, concentratedCount = countShare(0.01, g.RelayCount), countShare(0.8, hostedCount)
+	}
+	for index, account := range g.hosted {
+		if index < concentratedCount {
+			placement.Homes[account] = int32(index % largeRelayCount)
+		} else {
+			placement.Homes[account] = int32(largeRelayCount + index%(g.RelayCount-largeRelayCount))
+		}
+	}
+	// A placement file implies the relay count by its highest index, so the last relay hosts someone.
+	if !slices.Contains(placement.Homes, int32(g.RelayCount-1)) && hostedCount > 0 {
+		placement.Homes[g.hosted[hostedCount-1]] = int32(g.RelayCount - 1)
+	}
+	shuffle(g.newRandom(streamSenders, 0), g.hosted)
+}
+
+// findHubs returns the count hosted accounts with the most followers.
+func (g *generator) findHubs(count int) []Account {
+	compare := func(a, b Account) int {
+		return cmp.Or(cmp.Compare(len(g.snapshot.Followers(graph.Index(b))), len(g.snapshot.Followers(graph.Index(a)))), cmp.Compare(a, b))
+	}
+	var hubs []Account
+	for _, account := range g.hosted {
+		if len(hubs) < count || (count > 0 && compare(account, hubs[count-1]) < 0) {
+			index, _ := slices.BinarySearchFunc(hubs, account, compare)
+			hubs = slices.Insert(hubs[:min(len(hubs), count-1)], index, account)
+		}
+	}
+	return hubs
+}
+
+// CountRows returns the length of the whole trace.
+func (s *Scenario) CountRows() int {
+	_, rowCount := s.planBlocks()
+	return rowCount
+}
