@@ -1,0 +1,86 @@
+// Package disk is the file system as state machines see it: one flat directory with synchronous
+// reads and asynchronous durable writes. OS is the real implementation; Memory is a seeded one
+// with fault injection for tests and the simulator.
+//
+// Every method must be called under the driver's mutex. Completions run later under that mutex,
+// never inside the call that started the operation.
+package disk
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+const (
+	// BlockSize is the alignment of the offset, length and memory address of every write.
+	BlockSize = 4096
+	// SectorSize is the unit that a power loss leaves either wholly old or wholly new.
+	SectorSize = 512
+)
+
+// ErrFull reports that the device or the quota has no space. The operation may be repeated.
+// After any other write error the contents of the file are unknown.
+var ErrFull = errors.New("disk is full")
+
+// Completion receives the result of an asynchronous operation.
+type Completion func(now clock.Instant, err error)
+
+// Directory is a set of named files.
+type Directory interface {
+	// List returns the names of the regular files in ascending order.
+	List() ([]string, error)
+	// Open opens an existing file, or returns an error that matches fs.ErrNotExist.
+	// Everything that the file contains at that moment is durable.
+	Open(name string) (File, error)
+	// Create durably creates or overwrites a file of size zero bytes, with their space reserved.
+	Create(name string, size int64, done func(now clock.Instant, file File, err error))
+	// Remove deletes a file. A power loss before the next Create completes may undo it.
+	Remove(name string) error
+	// FreeBytes returns the space that is available to new files.
+	FreeBytes() (int64, error)
+	// BootID changes whenever the machine restarts. It is zero if the platform has none.
+	BootID() uint64
+}
+
+// File is an open file. At most one Write may be in progress.
+type File interface {
+	io.ReaderAt
+	// Write durably writes data, which comes from NewBuffer, at offset. The offset and the length
+	// are multiples of BlockSize. The caller must not modify data until done runs.
+	Write(data []byte, offset int64, done Completion)
+	// Info describes the file as it was when it was opened or created.
+	Info() Info
+	// Close releases the file. A Write in progress still completes, possibly with an error.
+	Close()
+}
+
+// Info holds a file's size and two values that no file-level copy can preserve.
+type Info struct {
+	Size int64
+	// CreationID is constant for the life of a file, and differs in a copy of it.
+	CreationID uint64
+	// ChangeID differs in a copy too, and also changes when the file is overwritten in place.
+	ChangeID uint64
+}
+
+// NewBuffer returns size zero bytes whose address is a multiple of BlockSize.
+func NewBuffer(size int) []byte {
+	if buffer := make([]byte, size); getMisalignment(buffer) == 0 {
+		return buffer
+	}
+	buffer := make([]byte, size+BlockSize)
+	return buffer[BlockSize-getMisalignment(buffer):][:size:size]
+}
+
+func getMisalignment(buffer []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % BlockSize)
+}
+
+// AlignDown rounds value down to a multiple of BlockSize.
+func AlignDown[T ~int | ~int64 | ~uint64](value T) T { return value &^ (BlockSize - 1) }
+
+// AlignUp rounds value up to a multiple of BlockSize.
+func AlignUp[T ~int | ~int64 | ~uint64](value T) T { return AlignDown(value + BlockSize - 1) }

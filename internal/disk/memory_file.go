@@ -1,0 +1,92 @@
+package disk
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+type memoryFile struct {
+	directory *Memory
+	// blocks maps a block's offset to its bytes without trailing zeros. The slices are immutable,
+	// because backups share them.
+	blocks map[int64][]byte
+	info   Info
+}
+
+type memoryWrite struct {
+	file   *memoryFile
+	data   []byte
+	offset int64
+}
+
+func (f *memoryFile) Info() Info { return f.info }
+
+func (f *memoryFile) Close() {}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	size := int(max(0, min(int64(len(buffer)), f.info.Size-offset)))
+	f.loadBytes(buffer[:size], offset)
+	if size < len(buffer) {
+		return size, io.EOF
+	}
+	return size, nil
+}
+
+func (f *memoryFile) Write(data []byte, offset int64, done Completion) {
+	if offset%BlockSize != 0 || len(data)%BlockSize != 0 || getMisalignment(data) != 0 {
+		panic(fmt.Sprintf("disk: write of %d bytes at offset %d is not aligned", len(data), offset))
+	}
+	m, write := f.directory, &memoryWrite{f, data, offset}
+	m.writes = append(m.writes, write)
+	m.scheduleCompletion(func(now clock.Instant) {
+		m.writes = slices.DeleteFunc(m.writes, func(other *memoryWrite) bool { return other == write })
+		err := m.WriteError
+		if growth := offset + int64(len(data)) - f.info.Size; growth > 0 && growth > m.countFreeBytes() {
+			err = ErrFull
+		}
+		if err == nil {
+			f.storeBytes(data, offset)
+			m.WriteCount++
+		}
+		done(now, err)
+	})
+}
+
+func (f *memoryFile) loadBytes(buffer []byte, offset int64) {
+	clear(buffer)
+	for start := AlignDown(offset); start < offset+int64(len(buffer)); start += BlockSize {
+		block := f.blocks[start]
+		skipped := min(max(0, offset-start), int64(len(block)))
+		copy(buffer[max(0, start-offset):], block[skipped:])
+	}
+}
+
+func (f *memoryFile) storeBytes(data []byte, offset int64) {
+	for len(data) > 0 {
+		var block [BlockSize]byte
+		start := AlignDown(offset)
+		copy(block[:], f.blocks[start])
+		size := copy(block[offset-start:], data)
+		if used := TrimZeros(block[:]); len(used) > 0 {
+			f.blocks[start] = bytes.Clone(used)
+		} else {
+			delete(f.blocks, start)
+		}
+		data, offset = data[size:], offset+int64(size)
+		f.info.Size = max(f.info.Size, offset)
+		f.info.ChangeID++
+	}
+}
+
+// TrimZeros returns data without its trailing zero bytes.
+func TrimZeros(data []byte) []byte {
+	var zeros [128]byte
+	for bytes.HasSuffix(data, zeros[:]) {
+		data = data[:len(data)-len(zeros)]
+	}
+	return bytes.TrimRight(data, "\x00")
+}

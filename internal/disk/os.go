@@ -1,0 +1,168 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// Post runs completion under the driver's mutex, and then advances the state machines that are
+// due. OS calls it from its own goroutines, never from inside one of its methods.
+type Post func(completion func(now clock.Instant))
+
+// OS is a Directory of the operating system.
+type OS struct {
+	path string
+	post Post
+}
+
+// OpenOS opens the directory at path, and creates it if it does not exist.
+func OpenOS(path string, post Post) (*OS, error) {
+	if _, err := os.Stat(path); err != nil {
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return nil, err
+		}
+		if err := syncDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
+			return nil, err
+		}
+	}
+	return &OS{path: path, post: post}, nil
+}
+
+// Close releases the directory's resources. Call it after closing its files.
+func (d *OS) Close() {}
+
+// List implements Directory.
+func (d *OS) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	var names []string
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Open implements Directory.
+func (d *OS) Open(name string) (File, error) {
+	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	return d.wrapFile(file)
+}
+
+// wrapFile syncs file, because a killed process may have written to it without syncing.
+// It closes file on failure.
+func (d *OS) wrapFile(file *os.File) (File, error) {
+	info, err := readInfo(file)
+	if err = errors.Join(err, file.Sync()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &osFile{directory: d, file: file, info: info}, nil
+}
+
+// Create implements Directory.
+func (d *OS) Create(name string, size int64, done func(clock.Instant, File, error)) {
+	go func() {
+		file, err := d.createFile(filepath.Join(d.path, name), size)
+		d.post(func(now clock.Instant) { done(now, file, classifyError(err)) })
+	}()
+}
+
+func (d *OS) createFile(path string, size int64) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(allocateSpace(file, size), syncDirectory(d.path)); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return d.wrapFile(file)
+}
+
+// Remove implements Directory.
+func (d *OS) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+// FreeBytes implements Directory.
+func (d *OS) FreeBytes() (int64, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(d.path, &status); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	return int64(status.Bavail * uint64(status.Bsize)), nil
+}
+
+// BootID implements Directory.
+func (d *OS) BootID() uint64 {
+	text, err := readBootID()
+	if err != nil {
+		return 0
+	}
+	return hashValues(text)
+}
+
+type osFile struct {
+	directory *OS
+	file      *os.File
+	info      Info
+}
+
+func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.file.ReadAt(buffer, offset)
+}
+
+func (f *osFile) Write(data []byte, offset int64, done Completion) {
+	go func() {
+		_, err := f.file.WriteAt(data, offset)
+		if err == nil {
+			err = syncData(f.file)
+		}
+		f.directory.post(func(now clock.Instant) { done(now, classifyError(err)) })
+	}()
+}
+
+func (f *osFile) Info() Info { return f.info }
+
+func (f *osFile) Close() { f.file.Close() }
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}
+
+// writeZeros reserves size bytes on file systems that have no call for it.
+func writeZeros(file *os.File, size int64) error {
+	zeros := make([]byte, min(size, 1<<20))
+	for offset := int64(0); offset < size; offset += int64(len(zeros)) {
+		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), size-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func classifyError(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func hashValues(values ...any) uint64 {
+	hash := fnv.New64a()
+	_, _ = fmt.Fprintln(hash, values...) // a hash.Hash never returns an error
+	return hash.Sum64()
+}

@@ -1,0 +1,24 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// syncData relies on os.File.Sync, which uses F_FULLFSYNC to flush the drive's cache.
+func syncData(file *os.File) error { return file.Sync() }
+
+func allocateSpace(file *os.File, size int64) error { return writeZeros(file, size) }
+
+func readInfo(file *os.File) (Info, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &status)
+	return Info{
+		Size:       status.Size,
+		CreationID: hashValues(status.Ino, status.Btim.Nano()),
+		ChangeID:   hashValues(status.Ino, status.Ctim.Nano()),
+	}, os.NewSyscallError("fstat", err)
+}
+
+func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
