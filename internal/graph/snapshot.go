@@ -180,3 +180,22 @@ func (s *Snapshot) viewAccount(account Index) Account {
 }
 
 func compareIDs(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) }
+
+// Summary holds the totals of a snapshot.
+type Summary struct {
+	Hash          Hash `json:"hash"`
+	AccountCount  int  `json:"accounts"`
+	EnrolledCount int  `json:"enrolled"` // accounts with a public key
+	FollowCount   int  `json:"follows"`
+}
+
+// Summarize reads every account's key to compute the totals.
+func (s *Snapshot) Summarize() Summary {
+	summary := Summary{Hash: s.Hash(), AccountCount: s.AccountCount(), FollowCount: s.FollowCount()}
+	for _, key := range s.keys {
+		if !key.IsZero() {
+			summary.EnrolledCount++
+		}
+	}
+	return summary
+}

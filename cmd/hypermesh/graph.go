@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/graph/importer"
+)
+
+func newGraphCommand() *cobra.Command {
+	command := &cobra.Command{Use: "graph", Short: "Build snapshots of the follow graph"}
+	command.AddCommand(newGraphImportCommand())
+	return command
+}
+
+func newGraphImportCommand() *cobra.Command {
+	var options importer.Options
+	command := &cobra.Command{
+		Use:   "import --follows FILE --out SNAPSHOT",
+		Short: "Build a snapshot from CSV, TSV or SNAP edge lists",
+		Long: `Build a snapshot from exported text files. The result is identical for any row order.
+A file may be gzip-compressed, and "-" reads standard input.`,
+		Example: `  hypermesh graph import --follows follows.csv --accounts accounts.csv --out graph.snapshot
+  hypermesh graph import --follows edges.txt.gz --undirected --test-keys --out test.snapshot`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.StandardInput, options.Log = command.InOrStdin(), command.ErrOrStderr()
+			snapshot, err := importer.Import(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			defer snapshot.Close()
+			summary := snapshot.Summarize()
+			return cli.PrintResult(command, summary, func(output io.Writer) { printSnapshotSummary(output, summary) })
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.FollowsPath, "follows", "", "`file` with the columns follower,followee")
+	flags.StringVar(&options.AccountsPath, "accounts", "", "`file` with the columns account,stake and optionally public_key,id")
+	flags.StringVar(&options.EnrolmentsPath, "enrolments", "", "`file` with the columns account,enrolment")
+	flags.BoolVar(&options.Undirected, "undirected", false, "read each row as a follow in both directions")
+	flags.BoolVar(&options.TestKeys, "test-keys", false, "derive missing keys from public data; only a test network accepts the snapshot")
+	flags.StringVar(&options.OutputPath, "out", "", "snapshot `file` to write")
+	_ = command.MarkFlagRequired("follows")
+	_ = command.MarkFlagRequired("out")
+	return command
+}
+
+func printSnapshotSummary(output io.Writer, summary graph.Summary) {
+	fmt.Fprintf(output, "snapshot %s\n%d accounts (%d enrolled), %d follows\n",
+		summary.Hash, summary.AccountCount, summary.EnrolledCount, summary.FollowCount)
+}

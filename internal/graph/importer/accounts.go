@@ -1,0 +1,96 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// The columns of accountSchema.
+const (
+	handleColumn = iota
+	stakeColumn
+	publicKeyColumn
+	idColumn
+)
+
+var accountColumn = column{"account", []string{"handle", "username"}}
+
+var accountSchema = schema{
+	columns: []column{
+		handleColumn:    accountColumn,
+		stakeColumn:     {"stake", []string{"stakes"}},
+		publicKeyColumn: {"public_key", []string{"pubkey"}},
+		idColumn:        {"id", []string{"accountid"}},
+	},
+	requiredCount: 1,
+}
+
+// groupedInteger matches digit grouping that cannot be read as a decimal fraction.
+var groupedInteger = regexp.MustCompile(`^\d{1,3}((,\d{3}){2,}|(\.\d{3}){2,}|([ '_\x{a0}\x{202f}]\d{3})+)$`)
+
+func (m *importer) readAccounts(ctx context.Context) error {
+	if m.options.AccountsPath == "" {
+		return nil
+	}
+	lineNumbers := map[identity.AccountID]int{}
+	return m.readTable(ctx, m.options.AccountsPath, accountSchema, func(row row) error {
+		account, err := parseAccount(row)
+		if err != nil {
+			return err
+		}
+		if row.positions[stakeColumn] != absent {
+			m.unlistedStake = 0
+		}
+		if ordinal, found := m.ordinals[account.Handle]; found {
+			if first := m.builder.Accounts()[ordinal]; first != account {
+				return fmt.Errorf("account %q has other values in line %d", account.Handle, lineNumbers[first.ID])
+			}
+			return nil
+		}
+		if first, found := lineNumbers[account.ID]; found {
+			return fmt.Errorf("account %q has the same id as the account in line %d", account.Handle, first)
+		}
+		lineNumbers[account.ID] = row.lineNumber
+		_, err = m.addAccount(account)
+		return err
+	})
+}
+
+func parseAccount(row row) (account graph.Account, err error) {
+	account.Handle, account.Stake = string(row.values[handleColumn]), defaultStake
+	account.ID = identity.DeriveAccountID(cmp.Or(string(row.values[idColumn]), account.Handle))
+	if key := row.values[publicKeyColumn]; len(key) > 0 {
+		err = account.PublicKey.UnmarshalText(key)
+	}
+	if err == nil && row.positions[stakeColumn] != absent {
+		account.Stake, err = parseStake(string(row.values[stakeColumn]))
+	}
+	return account, err
+}
+
+// parseStake accepts only spellings with one meaning. "1,000" and "1.000" depend on the locale,
+// and a spreadsheet's "1.2E+15" has lost digits.
+func parseStake(text string) (uint64, error) {
+	digits := text
+	for _, zeroFraction := range []string{".0", ".00", ",0", ",00"} {
+		if integer, found := strings.CutSuffix(text, zeroFraction); found {
+			digits = integer
+		}
+	}
+	stake, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil && groupedInteger.MatchString(digits) {
+		stake, err = strconv.ParseUint(normalizeName(digits), 10, 64)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("stake %.40q is not an integer from 0 to %d written with digits only", text, uint64(math.MaxUint64))
+	}
+	return stake, nil
+}

@@ -1,0 +1,203 @@
+// Package importer builds a snapshot from exported text files: CSV, TSV or SNAP edge lists, plain
+// or gzip-compressed. The result does not depend on the order of rows.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+// StandardInputPath is the path that selects Options.StandardInput.
+const StandardInputPath = "-"
+
+const (
+	defaultStake        = 1
+	rowsPerContextCheck = 1 << 16
+	rowsPerProgressLine = 10_000_000
+)
+
+// Options selects the input and output of Import.
+type Options struct {
+	FollowsPath    string
+	AccountsPath   string // optional
+	EnrolmentsPath string // optional
+	OutputPath     string // if empty, the snapshot is built in memory
+	Undirected     bool   // each row is a follow in both directions
+	TestKeys       bool   // see graph.Builder.TestKeys
+
+	StandardInput io.Reader // default os.Stdin
+	Log           io.Writer // receives progress and warnings; default io.Discard
+}
+
+var followSchema = schema{
+	columns: []column{
+		{"follower", []string{"followerid", "followerhandle", "source", "sourceid", "src", "from", "fromid", "fromnodeid", "node1", "id1"}},
+		{"followee", []string{"followeeid", "followeehandle", "followed", "followedid", "following", "followingid",
+			"target", "targetid", "dst", "dest", "destination", "to", "toid", "tonodeid", "node2", "id2"}},
+	},
+	requiredCount:  2,
+	headerOptional: true,
+}
+
+type importer struct {
+	options  Options
+	builder  graph.Builder
+	ordinals map[string]int32 // by handle
+	// unlistedStake is the stake of an account that appears only in the follows.
+	unlistedStake uint64
+	// commentedWords maps the words of tableReader.commentedWords to their locations.
+	commentedWords map[string]string
+}
+
+// Import reads the input files and returns their snapshot, which the caller must close.
+// An error in the input names the file, the line and the cause, and leaves OutputPath unchanged.
+func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
+	if err := options.checkPaths(); err != nil {
+		return nil, err
+	}
+	if options.StandardInput == nil {
+		options.StandardInput = os.Stdin
+	}
+	if options.Log == nil {
+		options.Log = io.Discard
+	}
+	m := &importer{options: options, ordinals: map[string]int32{}, unlistedStake: defaultStake, commentedWords: map[string]string{}}
+	m.builder.TestKeys = options.TestKeys
+	for _, readInput := range []func(context.Context) error{m.readAccounts, m.readFollows, m.readEnrolments} {
+		if err := readInput(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for _, account := range m.builder.Accounts() {
+		if location, found := m.commentedWords[account.Handle]; found {
+			return nil, fmt.Errorf("%s: ambiguous comment: %q is also a handle; put it in quotation marks, or delete the line", location, account.Handle)
+		}
+	}
+	m.ordinals = nil
+	if options.OutputPath == "" {
+		return m.builder.Build()
+	}
+	return m.builder.BuildFile(options.OutputPath)
+}
+
+func (o Options) checkPaths() error {
+	if o.FollowsPath == "" {
+		return errors.New("the path of the follows file is empty")
+	}
+	output, _ := os.Stat(o.OutputPath)
+	if output != nil && !output.Mode().IsRegular() {
+		return fmt.Errorf("output %s is not a regular file", o.OutputPath)
+	}
+	standardInputCount := 0
+	for _, path := range []string{o.FollowsPath, o.AccountsPath, o.EnrolmentsPath} {
+		if path == StandardInputPath {
+			standardInputCount++
+		} else if input, _ := os.Stat(path); os.SameFile(input, output) {
+			return fmt.Errorf("output %s would overwrite an input file", o.OutputPath)
+		}
+	}
+	if standardInputCount > 1 {
+		return errors.New("only one input can be standard input")
+	}
+	return nil
+}
+
+func (m *importer) readFollows(ctx context.Context) error {
+	listedCount := len(m.ordinals)
+	err := m.readTable(ctx, m.options.FollowsPath, followSchema, func(row row) error {
+		follower, err := m.internHandle(row.values[0])
+		if err != nil {
+			return err
+		}
+		followee, err := m.internHandle(row.values[1])
+		if err != nil {
+			return err
+		}
+		m.builder.AddFollow(follower, followee)
+		if m.options.Undirected {
+			m.builder.AddFollow(followee, follower)
+		}
+		return nil
+	})
+	if unlisted := m.builder.Accounts()[listedCount:]; err == nil && len(unlisted) > 0 && m.options.AccountsPath != "" {
+		m.logf(m.options.AccountsPath, "%d accounts with follows are not listed and get stake %d, such as %q",
+			len(unlisted), m.unlistedStake, unlisted[0].Handle)
+	}
+	return err
+}
+
+// internHandle returns the ordinal of the account with that handle, which it adds if necessary.
+func (m *importer) internHandle(handle []byte) (int, error) {
+	if ordinal, found := m.ordinals[string(handle)]; found {
+		return int(ordinal), nil
+	}
+	return m.addAccount(graph.Account{Handle: string(handle), Stake: m.unlistedStake})
+}
+
+func (m *importer) addAccount(account graph.Account) (int, error) {
+	if err := graph.ValidateHandle(account.Handle); err != nil {
+		return 0, err
+	}
+	ordinal := m.builder.AddAccount(account)
+	m.ordinals[account.Handle] = int32(ordinal)
+	return ordinal, nil
+}
+
+// row is a data row, valid during one call of readTable's callback.
+type row struct {
+	lineNumber int
+	values     [][]byte // in the schema's column order
+	positions  []int    // absent for the columns that the file does not have
+}
+
+func (m *importer) readTable(ctx context.Context, path string, schema schema, visit func(row) error) error {
+	input := m.options.StandardInput
+	if path != StandardInputPath {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
+	}
+	table, err := newTableReader(input, schema)
+	if err != nil {
+		return fmt.Errorf("%s: %w", describePath(path), err)
+	}
+	for _, warning := range table.layout.warnings {
+		m.logf(path, "%s", warning)
+	}
+	rowCount := 0
+	err = table.forEachRow(func(lineNumber int, values [][]byte) error {
+		if rowCount%rowsPerContextCheck == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if rowCount++; rowCount%rowsPerProgressLine == 0 {
+			m.logf(path, "read %d rows", rowCount)
+		}
+		return visit(row{lineNumber, values, table.layout.positions})
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", describePath(path), err)
+	}
+	for word, lineNumber := range table.commentedWords {
+		m.commentedWords[word] = fmt.Sprintf("%s: line %d", describePath(path), lineNumber)
+	}
+	return nil
+}
+
+func (m *importer) logf(path, format string, arguments ...any) {
+	fmt.Fprintf(m.options.Log, "%s: %s\n", describePath(path), fmt.Sprintf(format, arguments...))
+}
+
+func describePath(path string) string {
+	if path == StandardInputPath {
+		return "standard input"
+	}
+	return path
+}

@@ -1,0 +1,120 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf8"
+)
+
+// sampleRowCount is the number of rows from which a file's layout is detected.
+const sampleRowCount = 32
+
+// tableReader yields the rows of a delimited text file in the column order of a schema.
+type tableReader struct {
+	schema   schema
+	layout   layout
+	lines    *lineReader
+	sample   []line // lines that were read ahead and not yielded yet
+	splitter *fieldSplitter
+	values   [][]byte
+	// commentedWords maps the first field of each comment such as "#go,alice" to its line number.
+	// If that field turns out to be a handle, the comment was meant as data.
+	commentedWords map[string]int
+}
+
+func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
+	lines, err := newLineReader(input)
+	if err != nil {
+		return nil, err
+	}
+	r := &tableReader{schema: schema, lines: lines, values: make([][]byte, len(schema.columns)), commentedWords: map[string]int{}}
+	var rows, comments []line
+	for len(rows) < sampleRowCount {
+		current, err := lines.readLine()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, lineError{current.number, err}
+		}
+		current.text = bytes.Clone(current.text)
+		r.sample = append(r.sample, current)
+		if current.isComment() {
+			comments = append(comments, current)
+		} else if len(bytes.Trim(current.text, string(separators)+`"`)) > 0 {
+			rows = append(rows, current)
+		}
+	}
+	r.layout.separator = whitespace
+	if len(rows) > 0 {
+		if r.layout, err = schema.detectLayout(rows, comments); err != nil {
+			return nil, err
+		}
+	}
+	r.splitter = newFieldSplitter(r.layout.separator)
+	return r, nil
+}
+
+// forEachRow calls visit with each row's line number and values, which are valid during the call.
+// A value is empty if its column is optional and absent.
+func (r *tableReader) forEachRow(visit func(lineNumber int, values [][]byte) error) error {
+	for {
+		current, err := r.readLine()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		isData := false
+		if err == nil {
+			isData, err = r.parseRow(current)
+		}
+		if isData {
+			err = visit(current.number, r.values)
+		}
+		if err != nil {
+			return lineError{current.number, err}
+		}
+	}
+}
+
+func (r *tableReader) readLine() (line, error) {
+	if len(r.sample) == 0 {
+		return r.lines.readLine()
+	}
+	current := r.sample[0]
+	r.sample = r.sample[1:]
+	return current, nil
+}
+
+// parseRow fills r.values if current is a data row.
+func (r *tableReader) parseRow(current line) (isData bool, err error) {
+	if current.isComment() {
+		if fields := trySplit(current.text, r.layout.separator); len(fields) > 0 && len(fields) <= r.layout.fieldCount {
+			r.commentedWords[string(fields[0])] = current.number
+		}
+		return false, nil
+	}
+	if current.number < r.layout.firstDataLine || bytes.Equal(current.text, r.layout.header) {
+		return false, nil
+	}
+	fields, err := r.splitter.splitFields(current.text)
+	if len(fields) == 0 {
+		return false, err
+	}
+	if len(fields) > r.layout.fieldCount || len(fields) < r.layout.fieldCount && r.layout.header == nil {
+		return false, fmt.Errorf("row %.80q has %d fields separated by %q, expected %d", current.text, len(fields), r.layout.separator, r.layout.fieldCount)
+	}
+	for column, position := range r.layout.positions {
+		var value []byte
+		if position != absent && position < len(fields) {
+			value = fields[position]
+		}
+		if name := r.schema.columns[column].name; len(value) == 0 && column < r.schema.requiredCount {
+			return false, fmt.Errorf("row %.80q has no %s", current.text, name)
+		} else if !utf8.Valid(value) {
+			return false, fmt.Errorf("%s %.80q is not valid UTF-8; save the file as UTF-8", name, value)
+		}
+		r.values[column] = value
+	}
+	return true, nil
+}
