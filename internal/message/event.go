@@ -12,6 +12,7 @@ const (
 	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
 	EventFailed    EventType = "failed"    // the relay gave up on it
 	EventSettled   EventType = "settled"   // an unknown outcome became known
+	EventDataLoss  EventType = "data_loss" // the operator restarted the relay without its newest data
 )
 
 // Cursor is an opaque, URL-safe position in an account's event stream.

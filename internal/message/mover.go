@@ -1,0 +1,35 @@
+package message
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// MaxExportPieceSize is the size limit of a piece of an export, in bytes.
+const MaxExportPieceSize = 256 << 10
+
+// Export describes an account that its home relay has retired.
+type Export struct {
+	MoveCounter uint32 // the account's move counter at its new home
+}
+
+// Mover moves an account's events, watermarks, pending sends, tokens and block list between
+// relays. Private keys travel separately. The caller must have authenticated the operator, and
+// the rules for calls and callbacks are those of Service.
+type Mover interface {
+	// BeginExport durably retires account on this relay. It can be repeated until DiscardExport.
+	BeginExport(now clock.Instant, account identity.AccountID, done func(Export, error))
+	// ReadExport returns the piece at offset, which starts at 0, and the offset of the next
+	// piece. An empty piece marks the end. After a restart, begin again with BeginExport.
+	ReadExport(account identity.AccountID, offset uint64) (piece []byte, next uint64, err error)
+	// DiscardExport deletes a retired account's events, pending sends, tokens and block list.
+	DiscardExport(now clock.Instant, account identity.AccountID, done func(error))
+
+	// BeginImport starts or restarts an import. It returns CodeConflict if the account has
+	// already reached moveCounter on this relay.
+	BeginImport(now clock.Instant, account identity.AccountID, moveCounter uint32) error
+	// ImportPiece stores the next piece of the export.
+	ImportPiece(now clock.Instant, account identity.AccountID, piece []byte, done func(error))
+	// FinishImport activates the account. It fails unless every piece has been imported.
+	FinishImport(now clock.Instant, account identity.AccountID, done func(error))
+}
