@@ -176,9 +176,8 @@ func (l *ledger) checkSenderView(number Number, e *entry) {
 	if !e.has(flagSaved) || e.notices == 0 || e.noticeDelay.duration() <= limit {
 		return
 	}
-	deadline := e.scheduled() + limit
-	if !(e.has(flagReceived) && e.receiveDelay.duration() <= limit) &&
-		l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
+	deadline, isReceivedInTime := e.scheduled()+limit, e.has(flagReceived) && e.receiveDelay.duration() <= limit
+	if !isReceivedInTime && l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
 		v.add(&v.LateNotices, "%s got its first notice after %v", l.describe(number), e.noticeDelay.duration())
 	}
 }
