@@ -1,0 +1,128 @@
+package forward
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// diamond has two routes from relay 0 to relay 7. The one through relay 5 is preferred.
+var diamond = [][2]int{{0, 5}, {0, 4}, {5, 7}, {4, 7}}
+
+func assertEqual[T comparable](t *testing.T, name string, actual []T, expected ...T) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Errorf("%s = %v, expected %v", name, actual, expected)
+	}
+}
+
+func TestRequestTakesGreedyPathAndReplyReturns(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.sendRequest(0, Request{Target: 7})
+	assertEqual(t, "hops", mesh.relays[7].arrivalHops, 2)
+	assertEqual(t, "replies", mesh.relays[0].replies, "payload")
+	assertEqual(t, "transits of relays 4 and 5",
+		[]uint64{mesh.getCount(4, "forward_transits.delivery"), mesh.getCount(5, "forward_transits.delivery")}, 0, 1)
+}
+
+func TestRequestToHostedAccountStaysLocal(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits())
+	mesh.sendRequest(3, Request{Target: 3})
+	assertEqual(t, "hops", mesh.relays[3].arrivalHops, 0)
+	assertEqual(t, "replies", mesh.relays[3].replies, "payload")
+	if mesh.sendRequest(3, Request{Target: 4}) {
+		t.Error("Send succeeded on a relay without links")
+	}
+}
+
+func TestDeadEndFailsDeliveryAndEndsLookup(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 5}, [2]int{5, 1}, [2]int{1, 7})
+	mesh.sendRequest(0, Request{Target: 7})
+	assertEqual(t, "failures", mesh.relays[0].failures, FailureNoRoute)
+	assertEqual(t, "dead ends", []int{mesh.relays[5].deadEndCount}, 1)
+	mesh.sendRequest(0, Request{Service: ServiceLookup, Target: 0})
+	assertEqual(t, "hops to the origin's ring neighbour", mesh.relays[1].arrivalHops, 2)
+}
+
+func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[5].Pause()
+	mesh.sendRequest(0, Request{Target: 7})
+	assertEqual(t, "replies", mesh.relays[0].replies, "payload")
+	mesh.relays[5].Resume()
+	mesh.RunFor(5 * time.Second)
+	assertEqual(t, "hops", mesh.relays[7].arrivalHops, 2)
+	assertEqual(t, "dropped copies", []uint64{mesh.getCount(7, "forward_dropped.repeated_attempt")}, 1)
+}
+
+func TestUnknownEpochIsReported(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[5].forwarder.RemoveEpoch(mesh.Now(), mesh.epoch)
+	mesh.sendRequest(0, Request{Target: 7})
+	assertEqual(t, "failures", mesh.relays[0].failures, FailureUnknownEpoch)
+}
+
+func TestRelayOverItsTransitBudgetIsBypassed(t *testing.T) {
+	mesh := newTestMesh(t, Limits{TransitBytesPerSecond: 128 << 10}, diamond...)
+	const requestCount = 1800 // 180 KiB a second for 10 s, which neither transit relay can carry alone
+	for range requestCount {
+		mesh.relays[0].forwarder.Send(mesh.Now(), Request{Epoch: mesh.epoch, Target: 7, Payload: make([]byte, 512)})
+		mesh.RunFor(10 * time.Second / requestCount)
+	}
+	mesh.RunFor(time.Second)
+	if replyCount, bypassed := len(mesh.relays[0].replies), mesh.getCount(4, "forward_transits.delivery"); replyCount != requestCount || bypassed == 0 {
+		t.Errorf("%d of %d requests were answered, %d through relay 4", replyCount, requestCount, bypassed)
+	}
+}
+
+func TestForgedPathsAreDropped(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	sender, receiver := mesh.relays[5], mesh.relays[7]
+	packet := requestPacket{epochTag: mesh.epoch.Tag, target: 7}
+	receiver.forwarder.HandleFrame(mesh.Now(), receiver.FindPeer(sender.Relay), packet.appendFrame(nil, identity.RelayTag(1)))
+	packet.path = appendTag(nil, receiver.ID.Tag())
+	receiver.forwarder.HandleFrame(mesh.Now(), receiver.FindPeer(sender.Relay), packet.appendFrame(nil, sender.ID.Tag()))
+	assertEqual(t, "hops", receiver.arrivalHops)
+	assertEqual(t, "forged paths and revisits",
+		[]uint64{mesh.getCount(7, "forward_dropped.forged_path"), mesh.getCount(7, "forward_revisits")}, 1, 1)
+}
+
+func TestTraceListsEveryHop(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	var trace Trace
+	mesh.relays[0].tracer.Start(mesh.Now(), mesh.epoch, 7, func(result Trace) { trace = result })
+	mesh.RunFor(time.Second)
+	var relays []identity.RelayID
+	for index, hop := range trace.Hops {
+		relays = append(relays, hop.Relay)
+		if index > 0 && (hop.Distance >= trace.Hops[index-1].Distance || hop.Elapsed <= trace.Hops[index-1].Elapsed) {
+			t.Errorf("hop %d = %+v does not advance on %+v", index, hop, trace.Hops[index-1])
+		}
+	}
+	assertEqual(t, "relays", relays, mesh.relays[0].ID, mesh.relays[5].ID, mesh.relays[7].ID)
+	assertEqual(t, "arrived", []bool{trace.Arrived}, true)
+}
+
+func FuzzHandleFrame(f *testing.F) {
+	seedMesh := newTestMesh(f, DefaultLimits(), diamond...)
+	for service := range serviceLimit {
+		request := requestPacket{service: service, epochTag: seedMesh.epoch.Tag, target: 7, progress: route.Start(route.Greedy)}
+		f.Add(request.appendFrame(nil, seedMesh.relays[0].ID.Tag()))
+		response := responsePacket{service: service, payload: seedMesh.relays[0].forwarder.describeHop(seedMesh.epoch, 7, 1, route.Greedy)}
+		f.Add(response.appendFrame(nil))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		mesh := newTestMesh(t, DefaultLimits(), diamond...)
+		receiver := mesh.relays[5]
+		receiver.tracer.Start(mesh.Now(), mesh.epoch, 7, func(Trace) {})
+		receiver.tracer.running[0].token = 0 // the token of the seed responses
+		receiver.forwarder.HandleFrame(mesh.Now(), receiver.FindPeer(mesh.relays[0].Relay), frame)
+		mesh.RunFor(time.Second)
+		mesh.relays[0].replies = nil
+		mesh.sendRequest(0, Request{Target: 7})
+		assertEqual(t, "replies", mesh.relays[0].replies, "payload")
+	})
+}
