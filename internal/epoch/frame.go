@@ -1,0 +1,92 @@
+package epoch
+
+import (
+	"encoding/binary"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// frameKind is the second byte of a frame.
+type frameKind uint8
+
+const (
+	// frameInventoryRequest holds an inventory. The receiver answers with the manifests that it
+	// lacks and a frameInventoryReply.
+	frameInventoryRequest frameKind = iota + 1
+	// frameInventoryReply holds an inventory. The receiver answers with the manifests that it lacks.
+	frameInventoryReply
+	// frameManifest holds an age and a signed manifest.
+	frameManifest
+)
+
+// inventory lists what a relay knows:
+//
+//	keyGeneration:u32 count:varint (number:varint tag:u64 stage:u8 [digest[32] if held])*
+type inventory struct {
+	keyGeneration uint32
+	entries       []inventoryEntry
+}
+
+type inventoryEntry struct {
+	number uint64
+	tag    Tag
+	stage  stage
+	digest embed.Digest
+}
+
+const minInventoryEntrySize = 10
+
+func newFrame(kind frameKind) []byte {
+	return append(make([]byte, 0, 256), byte(link.ProtocolEpoch), byte(kind))
+}
+
+func (m *Manager) encodeInventory(kind frameKind) []byte {
+	frame := binary.LittleEndian.AppendUint32(newFrame(kind), m.trust.keyGeneration())
+	frame = binary.AppendUvarint(frame, uint64(len(m.records)))
+	for _, r := range m.records {
+		frame = binary.AppendUvarint(frame, r.manifest.Number)
+		frame = append(binary.LittleEndian.AppendUint64(frame, uint64(r.hash.Tag())), byte(r.stage))
+		if r.stage == stageHeld {
+			digest := r.epoch.Addresses.Digest()
+			frame = append(frame, digest[:]...)
+		}
+	}
+	return frame
+}
+
+func readInventory(reader *wire.Reader) inventory {
+	result := inventory{keyGeneration: reader.Uint32()}
+	result.entries = make([]inventoryEntry, reader.Count(minInventoryEntrySize))
+	for index := range result.entries {
+		entry := &result.entries[index]
+		entry.number, entry.tag, entry.stage = reader.Uvarint(), Tag(reader.Uint64()), stage(reader.Uint8())
+		if entry.stage == stageHeld {
+			reader.Fill(entry.digest[:])
+		} else if entry.stage > stageHeld {
+			reader.Fail()
+		}
+	}
+	return result
+}
+
+// agedManifest is a manifest with the time that it has been in the mesh:
+//
+//	ageMilliseconds:varint hasSnapshot:u8 manifest
+type agedManifest struct {
+	age         time.Duration
+	hasSnapshot bool // the sender can serve the snapshot
+	manifest    *SignedManifest
+}
+
+func (a agedManifest) appendEncoding(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(a.age.Milliseconds()))
+	return a.manifest.AppendEncoding(wire.AppendBool(buffer, a.hasSnapshot))
+}
+
+func readAgedManifest(reader *wire.Reader) agedManifest {
+	milliseconds := min(reader.Uvarint(), uint64(maxTimeDifference.Milliseconds()))
+	return agedManifest{time.Duration(milliseconds) * time.Millisecond, reader.Bool(), ReadSignedManifest(reader)}
+}

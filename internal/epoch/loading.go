@@ -1,0 +1,149 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// MaxBases is the length limit of FetchRequest.Bases.
+const MaxBases = 4
+
+const (
+	maxSources    = 4
+	maxRetryDelay = time.Minute
+	// failuresPerSecondOfDelay slows fetch retries gently: sources are often just busy for a while.
+	failuresPerSecondOfDelay = 30
+)
+
+// selectRecord returns the record in the given stage to work on next, or nil. The epoch that should
+// be active comes first, then future epochs in order, then superseded ones, newest first.
+func (m *Manager) selectRecord(now clock.Instant, current stage) *record {
+	isReady := func(r *record) bool { return r.stage == current && r.supported && m.isDue(now, r.retryAt) }
+	newestDue := max(0, m.findNewestDue(now))
+	if index := slices.IndexFunc(m.records[newestDue:], isReady); index >= 0 {
+		return m.records[newestDue+index]
+	}
+	for _, r := range slices.Backward(m.records[:newestDue]) {
+		if isReady(r) {
+			return r
+		}
+	}
+	return nil
+}
+
+// findNewestDue returns the index of the record that should be active, or -1.
+func (m *Manager) findNewestDue(now clock.Instant) int {
+	index := len(m.records) - 1
+	for index >= 0 && m.records[index].activatesAt > now {
+		index--
+	}
+	return index
+}
+
+func (m *Manager) startFetch(now clock.Instant) {
+	if m.fetching {
+		return
+	}
+	r := m.selectRecord(now, stageManifest)
+	if r == nil {
+		return
+	}
+	request := FetchRequest{Manifest: &r.manifest.Manifest, Sources: r.sources, Bases: m.listBases(r)}
+	m.fetching, r.busy, r.sources = true, true, nil
+	m.config.Loader.FetchSnapshot(request, func(now clock.Instant, err error) {
+		m.fetching, r.busy, m.scheduleAt = false, false, now
+		if err == nil {
+			r.stage, r.sources, r.lastError = stageSnapshot, nil, nil
+			m.gossip.restartRounds(now, 1)
+			return
+		}
+		r.failureCount++
+		r.awaitsSource = len(request.Sources) == 0
+		if !r.awaitsSource {
+			m.counters.fetchFailures.Increment()
+		}
+		if !r.awaitsSource || r.lastError == nil {
+			r.lastError = err
+		}
+		if !r.awaitsSource || len(r.sources) == 0 {
+			r.retryAt = roundUpToSecond(now.Add(min(maxRetryDelay, time.Duration(r.failureCount)*time.Second/failuresPerSecondOfDelay)))
+		}
+	})
+}
+
+// listBases returns the snapshots of the records nearest to target, earlier ones first.
+func (m *Manager) listBases(target *record) []graph.Hash {
+	var bases []graph.Hash
+	center, _ := m.searchRecords(target.manifest.Number)
+	for distance := 1; distance < len(m.records); distance++ {
+		for _, index := range []int{center - distance, center + distance} {
+			if index >= 0 && index < len(m.records) && m.records[index].stage >= stageSnapshot && len(bases) < MaxBases {
+				bases = append(bases, m.records[index].manifest.Snapshot)
+			}
+		}
+	}
+	return bases
+}
+
+func (m *Manager) addSource(now clock.Instant, r *record, peer link.Peer) {
+	info := m.config.Links.Info(peer)
+	source := Source{info.Relay, info.Endpoint}
+	if len(r.sources) < maxSources && !slices.Contains(r.sources, source) {
+		r.sources = append(r.sources, source)
+	}
+	if r.awaitsSource {
+		r.retryAt, m.scheduleAt = now, now
+	}
+}
+
+func (m *Manager) startLoad(now clock.Instant) {
+	if m.loading || m.countHeld() >= m.config.Limits.MaxEpochs {
+		return
+	}
+	r := m.selectRecord(now, stageSnapshot)
+	if r == nil {
+		return
+	}
+	m.loading, r.busy = true, true
+	m.config.Loader.LoadEpoch(&r.manifest.Manifest, func(now clock.Instant, loaded *Epoch, err error) {
+		m.loading, r.busy, m.scheduleAt, r.lastError = false, false, now, err
+		if err == nil {
+			m.addEpoch(now, r, loaded)
+			return
+		}
+		m.counters.loadFailures.Increment()
+		m.config.Logger.Warn("cannot load epoch", "epoch", r.manifest.Number, "error", err)
+		// The snapshot may be damaged or gone, so it is fetched again.
+		r.failureCount++
+		r.stage, r.awaitsSource = stageManifest, false
+		r.retryAt = roundUpToSecond(now.Add(min(maxRetryDelay, time.Duration(r.failureCount)*time.Second)))
+	})
+}
+
+func (m *Manager) addEpoch(now clock.Instant, r *record, loaded *Epoch) {
+	r.stage, r.epoch, r.graceEndsAt = stageHeld, loaded, now.Add(m.config.Limits.ActivationGrace.Duration)
+	m.gossip.restartRounds(now, pushRoundCount-1) // one round compares the new digest
+	for _, observer := range m.config.Observers {
+		observer.AddEpoch(now, loaded)
+	}
+}
+
+func (m *Manager) countHeld() int {
+	count := 0
+	for _, r := range m.records {
+		if r.stage == stageHeld {
+			count++
+		}
+	}
+	return count
+}
+
+// roundUpToSecond makes slow timers coincide. The result is after instant.
+func roundUpToSecond(instant clock.Instant) clock.Instant {
+	const second = clock.Instant(time.Second)
+	return (instant/second + 1) * second
+}

@@ -1,0 +1,183 @@
+package epoch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// Manager is the state machine that learns manifests from peers, has their epochs loaded, and
+// activates and removes them. It is the link.Handler of link.ProtocolEpoch.
+type Manager struct {
+	config   Config
+	random   *rand.Rand
+	counters counters
+	trust    trustChain
+	gossip   gossipState
+
+	records           []*record // the recent manifests by ascending number
+	active            *record
+	fetching, loading bool
+	reloaded          bool
+	stateChanged      bool
+	conflictNumber    uint64        // the highest number with two authorized manifests
+	scheduleAt        clock.Instant // when runSchedule is next needed
+}
+
+// NewManager returns a Manager that starts to reload the epochs of config.State in its first Advance.
+func NewManager(now clock.Instant, config Config) (*Manager, error) {
+	if err := errors.Join(config.Network.Validate(), config.Limits.validate()); err != nil {
+		return nil, err
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	m := &Manager{
+		config: config, random: rand.New(config.Random), counters: registerCounters(config.Counters),
+		trust: trustChain{network: config.Network}, gossip: newGossipState(now), scheduleAt: now,
+	}
+	if err := m.restoreState(now, config.State); err != nil {
+		m.counters.damagedStates.Increment()
+		config.Logger.Warn("saved manifests are damaged; requesting them from peers", "error", err)
+	}
+	m.config.State, m.stateChanged = nil, false
+	return m, nil
+}
+
+// Deadline returns when Advance is next needed.
+func (m *Manager) Deadline() clock.Instant { return min(m.scheduleAt, m.gossip.nextRoundAt) }
+
+// Advance runs due timers. Observers are called from here and from the Loader's completions.
+func (m *Manager) Advance(now clock.Instant) {
+	if m.scheduleAt <= now {
+		m.runSchedule(now)
+	}
+	if m.stateChanged && m.config.SaveState != nil {
+		m.config.SaveState(m.encodeState(now))
+	}
+	m.stateChanged = false
+	if m.gossip.nextRoundAt <= now {
+		m.runGossipRound(now)
+	}
+}
+
+// Active returns the epoch to which new messages are pinned, or nil.
+func (m *Manager) Active() *Epoch {
+	if m.active == nil {
+		return nil
+	}
+	return m.active.epoch
+}
+
+// IsReloaded reports whether an epoch is active and every earlier one that is still retained has
+// been loaded or has repeatedly failed to load. Once true, it stays true.
+func (m *Manager) IsReloaded() bool { return m.reloaded }
+
+// IsRetired reports whether peers may drop the active epoch before a message sent now expires.
+// The relay must refuse sends meanwhile. It takes constant time.
+func (m *Manager) IsRetired(now clock.Instant) bool {
+	return m.active != nil && now.Add(m.config.Limits.MessageLifetime.Duration) > m.active.expiresAt
+}
+
+// CheckManifest returns the error that Publish would return.
+func (m *Manager) CheckManifest(now clock.Instant, manifest *SignedManifest) error {
+	if err := m.checkManifest(now, manifest); !errors.Is(err, errAlreadyStored) {
+		return err
+	}
+	return nil
+}
+
+// Publish accepts a manifest from outside the mesh and spreads it. The Manager retains manifest.
+// Publishing a known manifest again succeeds.
+func (m *Manager) Publish(now clock.Instant, manifest *SignedManifest) error {
+	if err := m.acceptManifest(now, manifest, 0); !errors.Is(err, errAlreadyStored) {
+		return err
+	}
+	// The publisher may have supplied a snapshot that was missing.
+	m.findRecord(manifest.Number).retryAt, m.scheduleAt = now, now
+	return nil
+}
+
+// checkManifest verifies manifest and counts a rejection.
+func (m *Manager) checkManifest(now clock.Instant, manifest *SignedManifest) error {
+	err := m.findRejection(now, manifest)
+	for _, rejected := range m.counters.rejected {
+		if errors.Is(err, rejected.cause) {
+			rejected.Increment()
+		}
+	}
+	if errors.Is(err, ErrConflict) {
+		m.conflictNumber = max(m.conflictNumber, manifest.Number)
+	}
+	return err
+}
+
+// findRejection makes its cheap checks first, so that replayed manifests cost no signature verification.
+func (m *Manager) findRejection(now clock.Instant, manifest *SignedManifest) error {
+	index, exists := m.searchRecords(manifest.Number)
+	if exists && m.records[index].hash == manifest.Hash() {
+		return errAlreadyStored
+	}
+	if !exists && !m.trust.isNextRotation(manifest) && m.computeExpiry(manifest.Number, m.records[index:]) <= now {
+		return fmt.Errorf("%w: the newest epoch is %d", ErrEpochTooOld, m.records[len(m.records)-1].manifest.Number)
+	}
+	if err := m.trust.verifyManifest(manifest); err != nil {
+		return err
+	}
+	if exists {
+		return fmt.Errorf("%w: epoch %d is %s", ErrConflict, manifest.Number, m.records[index].hash)
+	}
+	return nil
+}
+
+// acceptManifest stores a manifest that its sender says has been in the mesh for claimedAge.
+func (m *Manager) acceptManifest(now clock.Instant, manifest *SignedManifest, claimedAge time.Duration) error {
+	if err := m.checkManifest(now, manifest); err != nil {
+		return err
+	}
+	if m.trust.isNextRotation(manifest) {
+		m.trust.rotations = append(m.trust.rotations, manifest)
+	}
+	// A fork is followed all the same: that is how relays converge after conflicting manifests.
+	if previous := m.findRecord(manifest.Number - 1); previous != nil && previous.hash != manifest.Previous {
+		m.counters.forks.Increment()
+	}
+	index, _ := m.searchRecords(manifest.Number)
+	m.records = slices.Insert(m.records, index, newRecord(now, m.config.Wall(now), manifest, claimedAge))
+	for index, r := range m.records {
+		r.expiresAt = min(r.expiresAt, m.computeExpiry(r.manifest.Number, m.records[index+1:]))
+	}
+	m.dropExcessRecord()
+	m.counters.accepted.Increment()
+	m.config.Logger.Debug("accepted manifest", "epoch", manifest.Number, "activates_at", manifest.ActivatesAt)
+	m.stateChanged, m.scheduleAt = true, now
+	m.gossip.restartRounds(now, 0)
+	return nil
+}
+
+// dropExcessRecord bounds the records by forgetting the oldest one whose epoch is not held.
+func (m *Manager) dropExcessRecord() {
+	if len(m.records) > 2*m.config.Limits.MaxEpochs+2 {
+		index := slices.IndexFunc(m.records, func(r *record) bool { return r.epoch == nil && !r.busy })
+		m.records = slices.Delete(m.records, index, index+1)
+	}
+}
+
+func (m *Manager) searchRecords(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(m.records, number, func(r *record, number uint64) int {
+		return cmp.Compare(r.manifest.Number, number)
+	})
+}
+
+func (m *Manager) findRecord(number uint64) *record {
+	if index, found := m.searchRecords(number); found {
+		return m.records[index]
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package epoch
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+const (
+	// maxClockSkew is how far ahead this relay's calendar clock may be without shortening retention.
+	maxClockSkew = 10 * time.Minute
+	// maxTimeDifference clamps calendar differences, so that instants cannot overflow.
+	maxTimeDifference = 2 * MaxLeadTime
+)
+
+// stage says how much of an epoch a relay has.
+type stage uint8
+
+const (
+	stageManifest stage = iota
+	stageSnapshot
+	stageHeld
+)
+
+// record is a Manager's state for one accepted manifest.
+type record struct {
+	manifest *SignedManifest
+	hash     Hash
+
+	publishedAt clock.Instant // when the manifest entered the mesh; errs late
+	dueAt       clock.Instant // the true activation time; errs late
+	activatesAt clock.Instant // when this relay activates it; never after dueAt, grace aside
+	expiresAt   clock.Instant // when peers may drop it; clock.Never while it has no successor
+	pinnedUntil clock.Instant // when this relay's last message in it expires
+	graceEndsAt clock.Instant
+
+	stage        stage
+	epoch        *Epoch // set in stageHeld
+	busy         bool   // the Loader is working on it
+	supported    bool
+	sources      []Source // not tried yet
+	awaitsSource bool     // the last fetch failed for lack of sources, so a new source ends the retry delay
+	retryAt      clock.Instant
+	failureCount int
+	lastError    error
+}
+
+// newRecord converts the manifest's calendar times to instants without relying on either the
+// calendar clock or the sender alone:
+//
+//   - The manifest counts as old only as far as both agree that it is.
+//   - It was published after it was issued, so its lead time, counted from publication, is an upper
+//     bound on the time to activation. A relay with a slow clock activates by that bound.
+func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, claimedAge time.Duration) *record {
+	age := max(0, min(claimedAge, wall.Sub(manifest.IssuedAt), maxTimeDifference))
+	r := &record{
+		manifest: manifest, hash: manifest.Hash(), supported: manifest.CheckSupport() == nil,
+		publishedAt: now.Add(-age), expiresAt: clock.Never,
+	}
+	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
+	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))
+	r.dueAt = max(r.publishedAt, min(byLeadTime, byCalendar.Add(maxClockSkew)))
+	r.activatesAt = min(byCalendar, r.dueAt)
+	return r
+}
+
+// removesAt returns when the record may be removed, unless it is active or busy.
+func (r *record) removesAt() clock.Instant { return max(r.expiresAt, r.pinnedUntil) }
+
+// computeExpiry returns when relays drop the epoch with that number, given the records that follow it.
+func (m *Manager) computeExpiry(number uint64, later []*record) clock.Instant {
+	supersededAt, evictedAt := clock.Never, clock.Never
+	for _, r := range later {
+		supersededAt = min(supersededAt, r.dueAt)
+		if r.manifest.Number-number >= uint64(m.config.Limits.MaxEpochs) {
+			evictedAt = supersededAt.Add(m.config.Limits.MessageLifetime.Duration)
+		}
+	}
+	if supersededAt == clock.Never {
+		return clock.Never
+	}
+	return min(evictedAt, supersededAt.Add(m.config.Limits.Retention.Duration))
+}

@@ -1,0 +1,106 @@
+package epoch
+
+import (
+	"fmt"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/embed"
+)
+
+// State says what a relay is doing with an epoch.
+type State string
+
+// The states of an epoch, in the order in which it passes through them.
+const (
+	StateUnsupported State = "unsupported" // it needs other software
+	StateFetching    State = "fetching"
+	StateEmbedding   State = "embedding"
+	StateReady       State = "ready" // held, not active yet
+	StateActive      State = "active"
+	StateSuperseded  State = "superseded" // held for the messages pinned to it
+)
+
+// Info describes one epoch that a relay knows of.
+type Info struct {
+	Number      uint64       `json:"number"`
+	Hash        Hash         `json:"hash"`
+	State       State        `json:"state"`
+	ActivatesAt time.Time    `json:"activates_at"`
+	Digest      embed.Digest `json:"digest,omitzero"` // set if the epoch is held
+	Error       string       `json:"error,omitzero"`  // of the last attempt to fetch or load it
+}
+
+// Status describes a Manager to operators.
+type Status struct {
+	Active        uint64       `json:"active"` // 0 if no epoch is active
+	Digest        embed.Digest `json:"digest,omitzero"`
+	Late          bool         `json:"late"` // an epoch is due and not held
+	Retired       bool         `json:"retired"`
+	UpgradeNeeded bool         `json:"upgrade_needed"`
+	Problems      []string     `json:"problems,omitzero"` // one sentence each
+	Epochs        []Info       `json:"epochs"`
+}
+
+// Status returns the current status.
+func (m *Manager) Status(now clock.Instant) Status {
+	status := Status{Retired: m.IsRetired(now), Epochs: []Info{}}
+	addProblem := func(format string, arguments ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, arguments...))
+	}
+	if len(m.records) == 0 {
+		addProblem("No epoch is known: none has been published, or no peer that has one is reachable.")
+		return status
+	}
+	for _, r := range m.records {
+		status.Epochs = append(status.Epochs, m.describeRecord(r))
+	}
+	if m.active != nil {
+		status.Active, status.Digest = m.active.epoch.Number, m.active.epoch.Addresses.Digest()
+	}
+	newest := m.records[len(m.records)-1].manifest
+	if err := newest.CheckSupport(); err != nil {
+		status.UpgradeNeeded = true
+		addProblem("Upgrade hypermesh: %v.", err)
+	}
+	if index := m.findNewestDue(now); index >= 0 && m.records[index].stage != stageHeld {
+		status.Late = true
+		due, cause := status.Epochs[index], ""
+		if due.Error != "" {
+			cause = " (" + due.Error + ")"
+		}
+		addProblem("Epoch %d is due, but its state is still %q%s.", due.Number, due.State, cause)
+	}
+	if status.Retired {
+		addProblem("Epoch %d is retired, so sends are refused until a newer epoch is active.", status.Active)
+	}
+	if m.conflictNumber == newest.Number {
+		addProblem("The publishers signed two manifests for epoch %d; the mesh is split until they publish another epoch.", newest.Number)
+	}
+	return status
+}
+
+func (m *Manager) describeRecord(r *record) Info {
+	info := Info{Number: r.manifest.Number, Hash: r.hash, ActivatesAt: r.manifest.ActivatesAt}
+	switch {
+	case !r.supported:
+		info.State = StateUnsupported
+	case r.stage == stageManifest:
+		info.State = StateFetching
+	case r.stage == stageSnapshot:
+		info.State = StateEmbedding
+	case r == m.active:
+		info.State = StateActive
+	case m.active != nil && r.manifest.Number < m.active.manifest.Number:
+		info.State = StateSuperseded
+	default:
+		info.State = StateReady
+	}
+	if r.epoch != nil {
+		info.Digest = r.epoch.Addresses.Digest()
+	}
+	if r.lastError != nil {
+		info.Error = r.lastError.Error()
+	}
+	return info
+}
