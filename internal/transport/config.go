@@ -1,13 +1,18 @@
 package transport
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"github.com/flynn/noise"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 // Output takes the datagrams that HandleDatagram, Advance and CloseAll produce. Advance commits a
@@ -33,7 +38,7 @@ type Config struct {
 	KeyAgreement noise.DHFunc
 }
 
-// Limits bounds a Transport's memory and handshake work. Every value must be positive.
+// Limits bounds a Transport's memory and handshake work.
 type Limits struct {
 	MaxLinks            int `json:"max_links"`
 	MaxInboundLinks     int `json:"max_inbound_links"`
@@ -44,9 +49,9 @@ type Limits struct {
 	LinkSendBytes       int `json:"link_send_bytes"`     // unacknowledged bytes of one link
 	TotalSendBytes      int `json:"total_send_bytes"`    // the same for all links together
 	TotalReceiveBytes   int `json:"total_receive_bytes"` // reassembly buffers of all links
-	// MinSilenceMillis is the least time after which a peer is reported silent. The first
+	// MinSilence is the least time after which a peer is reported silent. The first
 	// retransmission timeout is at least half of it.
-	MinSilenceMillis int `json:"min_silence_ms"`
+	MinSilence clock.Duration `json:"min_silence"`
 }
 
 // DefaultLimits returns the limits of a typical relay.
@@ -61,6 +66,39 @@ func DefaultLimits() Limits {
 		LinkSendBytes:       4 << 20,
 		TotalSendBytes:      64 << 20,
 		TotalReceiveBytes:   32 << 20,
-		MinSilenceMillis:    200,
+		MinSilence:          clock.Duration{Duration: 200 * time.Millisecond},
 	}
+}
+
+// Validate reports the first limit with which links cannot work.
+func (l Limits) Validate() error {
+	for _, limit := range []struct {
+		name           string
+		value, minimum int
+	}{
+		{"max_links", l.MaxLinks, 1},
+		{"max_inbound_links", l.MaxInboundLinks, 1},
+		{"max_handshakes", l.MaxHandshakes, 1},
+		{"handshakes_per_second", l.HandshakesPerSecond, 1},
+		{"max_queued_connects", l.MaxQueuedConnects, 1},
+		{"max_bans", l.MaxBans, 1},
+		{"link_send_bytes", l.LinkSendBytes, link.MaxFrameSize},
+		{"total_send_bytes", l.TotalSendBytes, link.MaxFrameSize},
+		{"total_receive_bytes", l.TotalReceiveBytes, 4 * link.MaxFrameSize},
+	} {
+		if limit.value < limit.minimum {
+			return fmt.Errorf("%s is %d, expected at least %d", limit.name, limit.value, limit.minimum)
+		}
+	}
+	if l.MinSilence.Duration < 0 || l.MinSilence.Duration >= downTimeout {
+		return fmt.Errorf("min_silence is %v, expected at least 0s and less than %v", l.MinSilence, downTimeout)
+	}
+	return nil
+}
+
+// getHandshakeBurst returns how many handshakes may start at one instant, in each direction.
+func (l Limits) getHandshakeBurst() float64 { return max(float64(l.HandshakesPerSecond)/8, 2) }
+
+func (l Limits) newHandshakeBucket() ratelimit.Bucket {
+	return ratelimit.NewBucket(float64(l.HandshakesPerSecond), l.getHandshakeBurst())
 }

@@ -1,10 +1,14 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
 
 const (
-	// maxAckDelay is how long an acknowledgement waits for a datagram to share. It waits only on
-	// links whose round trip is below shortRoundTrip, where a reply can come in that time.
+	// maxAckDelay is how long an acknowledgement waits for a datagram to share. It waits on links
+	// whose round trip is below shortRoundTrip, and on others only if a reply is likely in that time.
 	maxAckDelay    = 25 * time.Millisecond
 	shortRoundTrip = 12 * time.Millisecond
 	// ackThreshold is the count of stream bytes that is acknowledged without delay. It is below
@@ -77,4 +81,29 @@ func (w *congestionWindow) grow(ackedBytes int) {
 func (w *congestionWindow) shrink(sentNumber uint64) {
 	w.size = max(w.size/10*7, minWindow)
 	w.slowStartLimit, w.recoveryNumber = w.size, sentNumber
+}
+
+// replyPredictor learns whether this end answers a link's frames within maxAckDelay, as a replica
+// does however long the link is.
+type replyPredictor struct {
+	expectedBy clock.Instant // 0 unless a frame is unanswered
+	score      int8          // saturating, from 0 to 3
+}
+
+func (p *replyPredictor) isReplyLikely() bool { return p.score >= 2 }
+
+func (p *replyPredictor) recordArrival(now clock.Instant) {
+	if now > p.expectedBy {
+		p.recordSend(now)
+		p.expectedBy = now.Add(maxAckDelay)
+	}
+}
+
+func (p *replyPredictor) recordSend(now clock.Instant) {
+	if now <= p.expectedBy {
+		p.score = min(p.score+1, 3)
+	} else if p.expectedBy != 0 {
+		p.score = max(p.score-1, 0)
+	}
+	p.expectedBy = 0
 }

@@ -37,7 +37,7 @@ const (
 	prefixSize     = 1 + 4
 	helloSize      = prefixSize + keySize + cookieSize
 	initiationSize = prefixSize + 8 + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + tagSize)
-	responseSize   = prefixSize + 1 + keySize + (4 + 4 + tagSize)
+	responseSize   = prefixSize + 1 + keySize + (3*4 + tagSize)
 	dataHeaderSize = prefixSize + 8
 	minDataSize    = dataHeaderSize + 1 + tagSize
 	maxPacketSize  = MaxDatagramSize - dataHeaderSize - tagSize

@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -28,7 +29,7 @@ type dialer struct {
 	queue   []dialTarget
 	running []*session
 	targets map[dialTarget]struct{} // queued or running
-	rate    rateLimiter
+	rate    ratelimit.Bucket
 }
 
 // dialTarget holds the arguments of Connect.
@@ -91,7 +92,7 @@ func (t *Transport) getDialDeadline() clock.Instant {
 	if len(t.dialer.queue) == 0 || len(t.dialer.running) >= t.limits.MaxHandshakes {
 		return clock.Never
 	}
-	return t.dialer.rate.nextAt
+	return t.dialer.rate.ReadyAt(1)
 }
 
 func (t *Transport) startQueuedHandshakes(now clock.Instant) {
@@ -109,7 +110,7 @@ func (t *Transport) startQueuedHandshakes(now clock.Instant) {
 
 func (t *Transport) startHandshake(now clock.Instant, target dialTarget) {
 	t.counters.handshakesStarted.Increment()
-	t.dialer.rate.consume(now, t.limits.HandshakesPerSecond)
+	t.dialer.rate.Charge(now, 1)
 	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, dial: &dialState{target: target}})
 	t.dialer.targets[target] = struct{}{}
 	t.dialer.running = append(t.dialer.running, s)
@@ -201,9 +202,7 @@ func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index
 	}
 	fields := wire.NewReader(payload)
 	s.remoteIndex = sessionIndex(fields.Uint32())
-	// The responder names its open link to this relay. If this end has that session too, then the
-	// handshake came from a false hint or a simultaneous open, and the link stays.
-	if shared := t.sessions[sessionIndex(fields.Uint32())]; shared != nil && shared.relay == s.relay && shared.state != stateClosing {
+	if t.isSuperseded(s, sessionIndex(fields.Uint32()), sessionIndex(fields.Uint32())) {
 		t.counters.rejectedSuperseded.Increment()
 		t.removeSession(s)
 		return
@@ -216,6 +215,14 @@ func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index
 	s.endpoint = from
 	s.pendingFlags = flagPing // confirms the session to the responder
 	t.openLink(now, s, now.Sub(s.dial.sentAt[attempt]))
+}
+
+// isSuperseded reports whether both ends already share another session, after a false hint or a
+// simultaneous open. A response names the responder's open link and its own running handshake.
+func (t *Transport) isSuperseded(s *session, openIndex, dialingIndex sessionIndex) bool {
+	shared := t.sessions[openIndex]
+	return shared != nil && shared.relay == s.relay && shared.state != stateClosing ||
+		dialingIndex != 0 && t.listener.hasAnswered(s.relay, dialingIndex)
 }
 
 // handleUnknownSession takes the unauthenticated hint that a peer has lost a session. Only the

@@ -97,6 +97,7 @@ func (t *Transport) queueFrame(now clock.Instant, s *session, queue *byteQueue, 
 	t.sendBytes += len(space)
 	t.counters.framesSent.Increment()
 	s.lastUsed = now
+	s.replies.recordSend(now)
 	t.queueFlush(s)
 }
 

@@ -96,3 +96,22 @@ func makeFrame(number, size int) []byte {
 	}
 	return frame[:size]
 }
+
+// fillSendBuffer sends frame until it is refused, and returns how often it was accepted.
+func (r *testRelay) fillSendBuffer(other *testRelay, frame []byte) (acceptedCount int) {
+	for r.sendTo(other, frame) {
+		acceptedCount++
+	}
+	return acceptedCount
+}
+
+// expectExchange checks that a frame crosses the link in each direction.
+func expectExchange(t *testing.T, network *simnet.Network, a, b *testRelay) {
+	t.Helper()
+	a.frames, b.frames = nil, nil
+	a.sendTo(b, makeFrame(1, 100))
+	b.sendTo(a, makeFrame(2, 100))
+	if !network.RunUntil(5*time.Second, func() bool { return len(a.frames) == 1 && len(b.frames) == 1 }) {
+		t.Fatalf("the link does not carry frames; events: %v and %v", a.events, b.events)
+	}
+}

@@ -105,9 +105,12 @@ func (t *Transport) Unacknowledged(peer link.Peer) iter.Seq2[uint64, []byte] {
 		if s == nil || s.sender == nil {
 			return
 		}
-		frame, rest := splitFrame(s.sender.stream.getBytes())
-		for position := s.ackedFrames + 1; frame != nil && yield(position, frame); position++ {
-			frame, rest = splitFrame(rest)
+		for position, start, end := s.ackedFrames+1, 0, s.sender.stream.getSize(); start < end; position++ {
+			frame, rest := splitFrame(s.sender.stream.getBytes()[start:end]) // a Send can move the buffer
+			if !yield(position, frame) {
+				return
+			}
+			start = end - len(rest)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 // listener holds the handshakes that other relays initiate.
 type listener struct {
 	unconfirmed map[initiationKey]*session
-	rate        rateLimiter
+	rate        ratelimit.Bucket
 	cookieMAC   hash.Hash
 }
 
@@ -40,10 +41,10 @@ type acceptState struct {
 	respondedAt clock.Instant
 }
 
-func newListener(random *rand.ChaCha8) listener {
+func newListener(random *rand.ChaCha8, rate ratelimit.Bucket) listener {
 	var secret [keySize]byte
 	_, _ = random.Read(secret[:]) // documented never to fail
-	return listener{unconfirmed: map[initiationKey]*session{}, cookieMAC: hmac.New(sha256.New, secret[:])}
+	return listener{unconfirmed: map[initiationKey]*session{}, rate: rate, cookieMAC: hmac.New(sha256.New, secret[:])}
 }
 
 // computeCookie returns the value that proves that its bearer receives datagrams at endpoint.
@@ -57,6 +58,16 @@ func (l *listener) computeCookie(now clock.Instant, endpoint netip.AddrPort) []b
 func (l *listener) isValidCookie(now clock.Instant, endpoint netip.AddrPort, cookie []byte) bool {
 	return hmac.Equal(cookie, l.computeCookie(now, endpoint)) ||
 		hmac.Equal(cookie, l.computeCookie(now.Add(-cookiePeriod), endpoint))
+}
+
+// hasAnswered reports whether an unconfirmed session answers the initiation that relay calls index.
+func (l *listener) hasAnswered(relay identity.RelayID, index sessionIndex) bool {
+	for _, s := range l.unconfirmed {
+		if s.remoteIndex == index && s.relay == relay {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Transport) handleHello(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
@@ -79,7 +90,7 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.isHalfConsumed(now)
+	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()
@@ -89,10 +100,9 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 		t.sendResponse(now, l.unconfirmed[key], attempt)
 	case isLoaded && !l.isValidCookie(now, from, cookie):
 		t.sendCookie(now, from, index)
-	case len(l.unconfirmed) >= t.limits.MaxHandshakes || l.rate.nextAt > now:
+	case len(l.unconfirmed) >= t.limits.MaxHandshakes || !l.rate.Take(now, 1):
 		t.counters.rejectedHandshakeLimit.Increment()
 	default:
-		l.rate.consume(now, t.limits.HandshakesPerSecond)
 		t.answerInitiation(now, key, attempt, message)
 	}
 }
@@ -129,12 +139,16 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 }
 
 func (t *Transport) prepareResponse(s *session, handshake *noise.HandshakeState) error {
-	var openIndex sessionIndex
+	var openIndex, dialingIndex sessionIndex
 	if open := t.findLink(s.relay); open != nil {
 		openIndex = open.remoteIndex
 	}
+	if own := t.dialer.find(s.relay); own != nil {
+		dialingIndex = own.localIndex
+	}
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
+	payload = binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex))
 	message, receive, send, err := handshake.WriteMessage(nil, payload)
 	if err != nil {
 		return err

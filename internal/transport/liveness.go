@@ -88,12 +88,8 @@ func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerSilent(now, s.peer, isSilent) })
 }
 
-func (t *Transport) getMinSilence() time.Duration {
-	return time.Duration(t.limits.MinSilenceMillis) * time.Millisecond
-}
-
 func (t *Transport) getProbeTimeout(s *session) time.Duration {
-	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.getMinSilence()/2)
+	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.limits.MinSilence.Duration/2)
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.
@@ -101,7 +97,7 @@ func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
 	if s.isSilent || s.probeCount == 0 {
 		return clock.Never
 	}
-	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.smoothed+minTimerMargin, t.getMinSilence()))
+	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.smoothed+minTimerMargin, t.limits.MinSilence.Duration))
 }
 
 func (s *session) getKeepaliveDeadline() clock.Instant {

@@ -88,6 +88,7 @@ func (t *Transport) handleRecords(stamp packetStamp, s *session, reader *wire.Re
 				reader.Fail()
 				return
 			}
+			s.replies.recordArrival(stamp.at)
 			s.bytesSinceAck += len(data)
 			isOutOfOrder := offset != s.receivedOffset || len(s.reassembly.ranges) > 0
 			s.scheduleAck(stamp, isOutOfOrder || s.bytesSinceAck >= ackThreshold)
@@ -103,7 +104,7 @@ func (s *session) scheduleAck(stamp packetStamp, isUrgent bool) {
 	if stamp.number > s.receivedEliciter.number {
 		s.receivedEliciter = stamp
 	}
-	if isUrgent || s.roundTrip.minimum >= shortRoundTrip {
+	if isUrgent || s.roundTrip.minimum >= shortRoundTrip && !s.replies.isReplyLikely() {
 		s.ackAt = stamp.at
 	} else if s.ackAt == 0 {
 		s.ackAt = stamp.at.Add(maxAckDelay)

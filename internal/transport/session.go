@@ -53,6 +53,7 @@ type session struct {
 
 	receivedOffset   uint64      // end of the contiguous stream bytes received
 	receivedEliciter packetStamp // the highest received packet that elicits an acknowledgement
+	replies          replyPredictor
 	bytesSinceAck    int
 
 	openedAt     clock.Instant // while unconfirmed, when the initiation arrived

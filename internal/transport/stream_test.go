@@ -2,12 +2,14 @@ package transport_test
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 func TestFramesArriveOnceAndInOrderOnFaultyPaths(t *testing.T) {
@@ -39,4 +41,122 @@ func TestFramesArriveOnceAndInOrderOnFaultyPaths(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLargeFrameCrossesAnIdleLinkInOneFlight(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, 80*time.Millisecond)
+	a.sendTo(b, makeFrame(0, 17<<10))
+	network.RunFor(40 * time.Millisecond)
+	b.expectCount(t, "frames_received", 1)
+}
+
+func TestFlushFillsEveryDatagramButTheLast(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, time.Millisecond)
+	var sizes []int
+	network.Filter = func(_ *simnet.Host, _ netip.AddrPort, datagram []byte) bool {
+		sizes = append(sizes, len(datagram))
+		return true
+	}
+	for number := range 20 {
+		a.sendTo(b, makeFrame(number, 400))
+		a.Transport.SendUnreliable(a.Now(), 1, makeFrame(number, 170))
+	}
+	network.RunFor(0)
+	if len(sizes) != 10 || slices.Min(sizes[:9]) != transport.MaxDatagramSize {
+		t.Fatalf("datagram sizes = %v, expected 9 full datagrams and one more", sizes)
+	}
+	network.RunFor(time.Second)
+	b.expectCount(t, "frames_received", 40)
+}
+
+func TestAcknowledgementSharesTheDatagramOfAPromptReply(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip, replyDelay time.Duration
+		expectedDatagrams     int
+	}{
+		{time.Millisecond, 15 * time.Millisecond, 10},
+		{80 * time.Millisecond, 15 * time.Millisecond, 12}, // two exchanges train the predictor
+		{80 * time.Millisecond, 200 * time.Millisecond, 20},
+	} {
+		network, a, b := newLinkedPair(t, 1, test.roundTrip)
+		b.onFrame = func(peer link.Peer, _ []byte) {
+			b.After(test.replyDelay, func() { b.Transport.SendUnreliable(b.Now(), peer, makeFrame(0, 50)) })
+		}
+		initialCount := b.getCount("datagrams_sent")
+		for number := range 10 {
+			a.sendTo(b, makeFrame(number, 400))
+			network.RunFor(time.Second)
+		}
+		b.expectCount(t, "datagrams_sent", initialCount+test.expectedDatagrams)
+		a.expectCount(t, "probes_sent", 0)
+		if wait := a.Transport.Deadline().Sub(a.Now()); wait < 50*time.Second {
+			t.Fatalf("an idle link has a timer in %v", wait)
+		}
+	}
+}
+
+func TestGoodputInVirtualTime(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip         time.Duration
+		lossRate          float64
+		minBytesPerSecond int
+	}{
+		{80 * time.Millisecond, 0, 15e6},
+		{80 * time.Millisecond, 0.0001, 5e6},
+		{250 * time.Millisecond, 0.01, 50e3},
+	} {
+		network, a, b := newLinkedPair(t, 1, test.roundTrip)
+		network.Conditions.LossRate = test.lossRate
+		receivedBytes, frame := 0, makeFrame(0, 4000)
+		b.onFrame = func(_ link.Peer, frame []byte) { receivedBytes += len(frame) }
+		for range 1000 {
+			a.fillSendBuffer(b, frame)
+			network.RunFor(10 * time.Millisecond)
+		}
+		t.Logf("round trip %v, loss %v: %d bytes/s", test.roundTrip, test.lossRate, receivedBytes/10)
+		if receivedBytes/10 < test.minBytesPerSecond {
+			t.Errorf("expected at least %d bytes/s", test.minBytesPerSecond)
+		}
+	}
+}
+
+func TestSendRefusesInvalidAndExcessFrames(t *testing.T) {
+	network, a, b := newPair(1, time.Millisecond)
+	c := addRelay(network)
+	a.Limits.TotalSendBytes = 1 << 20
+	a.Restart()
+	a.ConnectTo(b.Relay)
+	a.ConnectTo(c.Relay)
+	frame := makeFrame(0, 1000)
+	if a.sendTo(b, nil) || a.sendTo(b, makeFrame(0, link.MaxFrameSize+1)) || a.Transport.Send(a.Now(), 99, frame) {
+		t.Fatal("Send accepted an empty frame, an oversized frame or an unknown peer")
+	}
+	acceptedCount := a.fillSendBuffer(b, frame)
+	if acceptedCount*len(frame) > a.Limits.TotalSendBytes || !a.sendTo(c, frame) {
+		t.Fatalf("%d frames on one link exhausted the buffers of all links", acceptedCount)
+	}
+	network.RunFor(time.Second)
+	b.expectCount(t, "frames_received", acceptedCount)
+	if actual := a.fillSendBuffer(b, frame); actual != acceptedCount {
+		t.Fatalf("the drained buffer accepted %d frames, expected %d", actual, acceptedCount)
+	}
+}
+
+func TestIncompleteFramesCannotExhaustReceiveBuffers(t *testing.T) {
+	network, a, b := newPair(1, time.Millisecond)
+	b.Limits.TotalReceiveBytes = 4 * link.MaxFrameSize
+	b.Restart()
+	frame := makeFrame(0, 60<<10)
+	for range 10 {
+		stalled := addRelay(network)
+		stalled.ConnectTo(b.Relay)
+		stalled.sendTo(b, frame)
+		network.RunFor(0)
+		stalled.Kill()
+	}
+	a.ConnectTo(b.Relay)
+	a.sendTo(b, frame)
+	network.RunFor(time.Second)
+	b.expectCount(t, "frames_received", 1)
+	b.expectCount(t, "closed.stalled", 7)
 }

@@ -65,15 +65,3 @@ func roundUpToSecond(instant clock.Instant) clock.Instant {
 	const second = clock.Instant(time.Second)
 	return (instant + second - 1) / second * second
 }
-
-// rateBurst is the period whose unused events a rateLimiter accumulates.
-const rateBurst = 250 * time.Millisecond
-
-// rateLimiter is a token bucket, stored as the time from which the next event is allowed.
-type rateLimiter struct{ nextAt clock.Instant }
-
-func (r *rateLimiter) consume(now clock.Instant, eventsPerSecond int) {
-	r.nextAt = max(r.nextAt, now.Add(-rateBurst)).Add(time.Second / time.Duration(max(eventsPerSecond, 1)))
-}
-
-func (r *rateLimiter) isHalfConsumed(now clock.Instant) bool { return r.nextAt > now.Add(-rateBurst/2) }

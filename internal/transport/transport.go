@@ -62,8 +62,8 @@ func New(config Config) *Transport {
 		byEndpoint: map[netip.AddrPort]link.Peer{},
 		bans:       map[identity.RelayID]clock.Instant{},
 		noise:      newNoiseParameters(config),
-		dialer:     dialer{targets: map[dialTarget]struct{}{}},
-		listener:   newListener(config.Random),
+		dialer:     dialer{targets: map[dialTarget]struct{}{}, rate: config.Limits.newHandshakeBucket()},
+		listener:   newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
 }
 
