@@ -76,7 +76,7 @@ type ledger struct {
 	awaitingNotice map[noticeKey]Number
 	unmatched      map[noticeKey]unmatchedNotice // notices that overtook the reply, or follow a final one
 	refusalCauses  map[string]int
-	cursors        map[uint64]string
+	cursors        map[workload.Account]string
 	availability   availability
 	violations     Violations
 }
@@ -87,7 +87,7 @@ func newLedger(header Header) *ledger {
 		awaitingNotice: map[noticeKey]Number{},
 		unmatched:      map[noticeKey]unmatchedNotice{},
 		refusalCauses:  map[string]int{},
-		cursors:        map[uint64]string{},
+		cursors:        map[workload.Account]string{},
 		availability:   availability{outages: map[int32][]interval{}},
 	}
 }
@@ -142,7 +142,7 @@ func (l *ledger) apply(record *Record) error {
 	case KindPartition:
 		l.availability.setPartition(record.Time, record.Relays)
 	case KindCursor:
-		l.cursors[record.Value] = record.Text
+		l.cursors[record.Account] = record.Text
 	case KindEnd:
 		l.violations.Loops = int(min(record.Value, math.MaxInt32))
 	}

@@ -39,7 +39,7 @@ const (
 	KindNotice                       // Account saw the notice Value about ID
 	KindAvailability                 // relay Value went down, or up if Flag
 	KindPartition                    // Relays are cut off from all others, replacing any earlier partition
-	KindCursor                       // the event stream Value was read up to the cursor Text
+	KindCursor                       // Account's events were read up to the cursor Text
 	KindEnd                          // the run is complete; the relays counted Value loops
 )
 

@@ -170,13 +170,22 @@ func (r *Recorder) RecordPartition(now time.Duration, relays []int) {
 	r.add(&Record{Kind: KindPartition, Time: now, Relays: relays})
 }
 
-// RecordCursor records the position of an event stream, for GetCursor after ResumeRecorder.
-func (r *Recorder) RecordCursor(now time.Duration, stream uint64, cursor string) {
-	r.add(&Record{Kind: KindCursor, Time: now, Value: stream, Text: cursor})
+// RecordCursor records the position in account's events, for GetCursor after ResumeRecorder.
+func (r *Recorder) RecordCursor(now time.Duration, account workload.Account, cursor string) {
+	r.add(&Record{Kind: KindCursor, Time: now, Account: account, Text: cursor})
 }
 
-// GetCursor returns the last recorded cursor of stream, or "".
-func (r *Recorder) GetCursor(stream uint64) string { return r.ledger.cursors[stream] }
+// GetCursor returns the last recorded cursor of account, or "".
+func (r *Recorder) GetCursor(account workload.Account) string { return r.ledger.cursors[account] }
+
+// AbandonUnanswered records every observed send that has no reply yet as unconfirmed.
+func (r *Recorder) AbandonUnanswered(now time.Duration, cause string) {
+	for number := range Number(r.SendCount()) {
+		if e := r.ledger.getEntry(number); r.ledger.header.isObserved(e.sender) && !e.has(flagSaved|flagRefused|flagUnconfirmed) {
+			r.RecordUnconfirmed(now, number, cause)
+		}
+	}
+}
 
 // SendCount returns the number of trace rows recorded.
 func (r *Recorder) SendCount() int { return r.ledger.entryCount }

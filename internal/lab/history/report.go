@@ -71,8 +71,8 @@ func Merge(summaries []*Summary) (*Report, error) {
 		report.merge(&summary.Violations)
 		report.Hops.merge(summary.Hops)
 		report.StrangerHops.merge(summary.StrangerHops)
-		addCounts(report.RefusalCauses, summary.RefusalCauses)
-		addCounts(report.DeliveredByEpoch, summary.Epochs)
+		AddCounts(report.RefusalCauses, summary.RefusalCauses)
+		AddCounts(report.DeliveredByEpoch, summary.Epochs)
 		report.LastDeliverySecond = max(report.LastDeliverySecond, summary.LastReceive.Seconds())
 	}
 	for _, source := range summaries {
@@ -88,7 +88,8 @@ func Merge(summaries []*Summary) (*Report, error) {
 	return report, nil
 }
 
-func addCounts[K comparable](total, part map[K]int) {
+// AddCounts adds each count in part to total.
+func AddCounts[K comparable, V int | uint64](total, part map[K]V) {
 	for key, count := range part {
 		total[key] += count
 	}

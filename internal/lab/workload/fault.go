@@ -106,3 +106,39 @@ func writeFaults(path string, faults []Fault) error {
 		}
 	})
 }
+
+// ChangesPartition reports whether the action concerns the network rather than processes.
+func (a Action) ChangesPartition() bool { return a == Partition || a == PartitionOneWay || a == Heal }
+
+// ListFaultsWithRecovery returns the faults, followed by those that undo whatever is still in force
+// just after the last send or fault, so that every message can reach an outcome.
+func (w *Workload) ListFaultsWithRecovery() []Fault {
+	isPartitioned, undo := false, make([]Action, w.RelayCount)
+	for _, fault := range w.Faults {
+		if fault.Action.ChangesPartition() {
+			isPartitioned = fault.Action != Heal
+			continue
+		}
+		for _, relay := range fault.Relays {
+			if undo[relay] != Restart || fault.Action == Restart {
+				undo[relay] = undoActions[fault.Action]
+			}
+		}
+	}
+	faults, end := slices.Clone(w.Faults), w.Duration()+time.Millisecond
+	if isPartitioned {
+		faults = append(faults, Fault{Offset: end, Action: Heal})
+	}
+	for _, action := range []Action{Resume, Restart} {
+		recovery := Fault{Offset: end, Action: action}
+		for relay := range undo {
+			if undo[relay] == action {
+				recovery.Relays = append(recovery.Relays, relay)
+			}
+		}
+		if len(recovery.Relays) > 0 {
+			faults = append(faults, recovery)
+		}
+	}
+	return faults
+}

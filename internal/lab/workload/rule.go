@@ -73,7 +73,7 @@ func (r *FaultRule) validate() error {
 		return newActionError(r.Action)
 	case r.At < 0 || r.Duration < 0 || r.At > MaxOffset-r.Duration:
 		return fmt.Errorf("at and for must not be negative, and their sum is at most %v", MaxOffset)
-	case !isShare(r.Share):
+	case !IsShare(r.Share):
 		return fmt.Errorf("share %v is not a fraction from 0 to 1", r.Share)
 	case r.Duration > 0 && undoActions[r.Action] == "":
 		return fmt.Errorf("action %s cannot be undone, so it takes no duration", r.Action)
@@ -139,7 +139,7 @@ func (g *generator) generateChurn() {
 	isExempt[g.load.Homes[g.findHubs(1)[0]]] = g.HotShare > 0
 	for _, fault := range g.load.Faults {
 		for _, relay := range fault.Relays {
-			isExempt[relay] = isExempt[relay] || undoActions[fault.Action] != Heal
+			isExempt[relay] = isExempt[relay] || !fault.Action.ChangesPartition()
 		}
 	}
 	random := g.newRandom(streamChurn, 0)

@@ -51,7 +51,8 @@ func NewScenario(seed uint64, relayCount int, phases ...Phase) Scenario {
 	}
 }
 
-func isShare(value float64) bool { return value >= 0 && value <= 1 }
+// IsShare reports whether value is from 0 to 1, which NaN is not.
+func IsShare(value float64) bool { return value >= 0 && value <= 1 }
 
 // Validate checks what does not depend on the graph.
 func (s *Scenario) Validate() error {
@@ -59,14 +60,14 @@ func (s *Scenario) Validate() error {
 		return fmt.Errorf("relay count %d is not from 1 to %d", s.RelayCount, MaxRelays)
 	}
 	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.UnhostedShare, s.OfflineShare} {
-		if !isShare(share) {
+		if !IsShare(share) {
 			return fmt.Errorf("share %v is not a fraction from 0 to 1", share)
 		}
 	}
 	if s.BodySize < MixedBodySizes || s.BodySize > MaxBodySize {
 		return fmt.Errorf("body size %d is not from 0 to %d", s.BodySize, MaxBodySize)
 	}
-	if !isShare(s.DeparturesPerSecond / 1000) {
+	if !IsShare(s.DeparturesPerSecond / 1000) {
 		return fmt.Errorf("%v departures a second is not from 0 to 1000", s.DeparturesPerSecond)
 	}
 	rowCount := 0.0
