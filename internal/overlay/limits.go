@@ -1,0 +1,92 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Limits bound the route table of one epoch and the background work that fills it.
+type Limits struct {
+	// RingOffsets says which live accounts on each side of a hosted account become ring entries.
+	// It is strictly ascending and starts with 1.
+	RingOffsets []int `json:"ring_offsets"`
+	// MinRingEntries extends RingOffsets by factors of 4 on a relay with few accounts, whose peers
+	// may advertise too few accounts for a route across the ring.
+	MinRingEntries int `json:"min_ring_entries"`
+	// MaxRingEntries truncates RingOffsets on a relay with many accounts. Offset 1 is always kept.
+	MaxRingEntries int `json:"max_ring_entries"`
+	// FollowEntries bounds the entries for accounts that hosted accounts follow or are followed by.
+	FollowEntries int `json:"follow_entries"`
+	// AdvertisedEntries bounds the entries for other accounts of ring peers and anchors.
+	AdvertisedEntries int `json:"advertised_entries"`
+	// ReducedAdvertisedEntries lowers AdvertisedEntries in a reduced epoch: any but the active
+	// epoch, its predecessor and its successor.
+	ReducedAdvertisedEntries int `json:"reduced_advertised_entries"`
+	// FollowLookupsPerSecond is the rate at which missing follow entries are looked up.
+	FollowLookupsPerSecond int `json:"follow_lookups_per_second"`
+}
+
+// DefaultLimits returns the limits for a network of 2,000,000 accounts on 40,000 relays.
+func DefaultLimits() Limits {
+	return Limits{
+		RingOffsets:              []int{1, 2, 4, 16, 64},
+		MinRingEntries:           96,
+		MaxRingEntries:           65536,
+		FollowEntries:            8192,
+		AdvertisedEntries:        32768,
+		ReducedAdvertisedEntries: 4096,
+		FollowLookupsPerSecond:   4,
+	}
+}
+
+const (
+	maxRingLevels = 12 // length limit of the result of ListRingOffsets
+	maxRingOffset = 1 << 24
+)
+
+// Validate returns an error that names the first invalid field.
+func (l Limits) Validate() error {
+	offsets := l.RingOffsets
+	if len(offsets) == 0 || len(offsets) > maxRingLevels || offsets[0] != 1 || offsets[len(offsets)-1] > maxRingOffset ||
+		!slices.IsSorted(offsets) || len(slices.Compact(slices.Clone(offsets))) != len(offsets) {
+		return fmt.Errorf("ring_offsets is %v, expected 1 to %d strictly ascending values from 1 to at most %d",
+			offsets, maxRingLevels, maxRingOffset)
+	}
+	for _, field := range []struct {
+		name  string
+		value int
+	}{
+		{"min_ring_entries", l.MinRingEntries}, {"max_ring_entries", l.MaxRingEntries},
+		{"follow_entries", l.FollowEntries}, {"advertised_entries", l.AdvertisedEntries},
+		{"reduced_advertised_entries", l.ReducedAdvertisedEntries}, {"follow_lookups_per_second", l.FollowLookupsPerSecond},
+	} {
+		if field.value < 0 {
+			return fmt.Errorf("%s is %d, expected 0 or more", field.name, field.value)
+		}
+	}
+	return nil
+}
+
+// ListRingOffsets returns the ring offsets of a relay that hosts hostedCount accounts.
+// Offsets that reach beyond half of the live accounts get no entry.
+func (l Limits) ListRingOffsets(hostedCount int) []int {
+	entriesPerLevel := 2 * max(hostedCount, 1)
+	levelCount := max(len(l.RingOffsets), l.MinRingEntries/entriesPerLevel)
+	levelCount = max(1, min(levelCount, l.MaxRingEntries/entriesPerLevel, maxRingLevels))
+	offsets := slices.Clone(l.RingOffsets[:min(levelCount, len(l.RingOffsets))])
+	for len(offsets) < levelCount && offsets[len(offsets)-1] < maxRingOffset {
+		offsets = append(offsets, 4*offsets[len(offsets)-1])
+	}
+	return offsets
+}
+
+// ComputeAdvertisedShare returns the number of advertised entries that a relay takes from each of
+// its ringPeerCount ring peers. The share is rounded up; AdvertisedEntries still bounds the total.
+func (l Limits) ComputeAdvertisedShare(ringPeerCount int) int {
+	return computeShare(l.AdvertisedEntries, ringPeerCount)
+}
+
+func computeShare(total, peerCount int) int {
+	peerCount = max(peerCount, 1)
+	return (total + peerCount - 1) / peerCount
+}
