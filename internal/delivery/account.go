@@ -1,0 +1,182 @@
+package delivery
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// account is an account that the relay hosts, or whose data is in the log. Removing an account's
+// keys never deletes its data.
+type account struct {
+	id            identity.AccountID
+	index         uint32 // in accountTable.all
+	home          record.Home
+	keys          []*identity.PrivateKey // one per public key that the account has had
+	initialTokens []message.TokenHash
+	state         *accountState // nil until the account is first used
+}
+
+type accountState struct {
+	counter  uint64 // of the latest sequence number
+	mailbox  mailbox.Mailbox
+	watchers []*watcher
+	location location
+
+	tokens   []record.Token
+	blocked  []identity.AccountID // sorted
+	absorbed []protocol.Sequence  // see record.Record.Absorbed
+	// The three fields above, home and mailbox.Freed can be rebuilt from the records from
+	// settingsPosition on. It is noPosition if there is no such record.
+	settingsPosition store.Position
+
+	activeCount, waitingCount int   // pending messages
+	receivedBytes, ownBytes   int64 // charges of the events in the mailbox
+	unopenedBytes             int64
+	needsNotification         bool
+	move                      *moveProgress
+}
+
+const noPosition = store.Position(math.MaxUint64)
+
+type accountTable struct {
+	byID        map[identity.AccountID]*account
+	all         []*account
+	hostedCount int
+	// tokenOwners maps a token's prefix to the last account that it was given to. It only selects
+	// the error code for a token that is presented for the wrong account.
+	tokenOwners map[[8]byte]uint32
+}
+
+func newAccountTable() accountTable {
+	return accountTable{byID: map[identity.AccountID]*account{}, tokenOwners: map[[8]byte]uint32{}}
+}
+
+func (t *accountTable) getOrCreate(id identity.AccountID) *account {
+	found := t.byID[id]
+	if found == nil {
+		found = &account{id: id, index: uint32(len(t.all))}
+		t.byID[id], t.all = found, append(t.all, found)
+	}
+	return found
+}
+
+// AddAccount hosts an account that tokens open. For an account that is already hosted, it adds the
+// key, which takes effect in the epochs that list it. It may be called before Recover.
+func (e *Engine) AddAccount(_ clock.Instant, added identity.Account, tokens []message.TokenHash) {
+	hosted := e.accounts.getOrCreate(added.ID)
+	if len(hosted.keys) == 0 {
+		e.accounts.hostedCount++
+	}
+	if hosted.findKey(added.Key.Public()) == nil {
+		hosted.keys = append(hosted.keys, added.Key)
+	}
+	hosted.home.MoveCounter = max(hosted.home.MoveCounter, added.MoveCounter)
+	for _, token := range tokens {
+		if !slices.Contains(hosted.initialTokens, token) {
+			hosted.initialTokens = append(hosted.initialTokens, token)
+			e.accounts.indexToken(hosted, token)
+		}
+	}
+}
+
+// RemoveAccount drops an account's keys and ends its sessions. Its data stays in the log.
+func (e *Engine) RemoveAccount(_ clock.Instant, id identity.AccountID) {
+	if hosted := e.accounts.byID[id]; hosted != nil && len(hosted.keys) > 0 {
+		e.accounts.hostedCount--
+		hosted.keys, hosted.getState().location = nil, location{}
+		hosted.notifyWatchers()
+	}
+}
+
+// IsRetired reports whether an account was exported from this relay, or its import is unfinished.
+// The relay must not claim to host it. The result is false before Recover.
+func (e *Engine) IsRetired(id identity.AccountID) bool {
+	found := e.accounts.byID[id]
+	return found != nil && found.home.Phase != record.PhaseActive
+}
+
+// isServed reports whether this relay is the home of a, which may be nil.
+func (a *account) isServed() bool {
+	return a != nil && len(a.keys) > 0 && a.home.Phase == record.PhaseActive
+}
+
+func (a *account) findKey(public identity.PublicKey) *identity.PrivateKey {
+	for _, key := range a.keys {
+		if key.Public() == public {
+			return key
+		}
+	}
+	return nil
+}
+
+func (a *account) getState() *accountState {
+	if a.state == nil {
+		a.state = &accountState{settingsPosition: noPosition}
+	}
+	return a.state
+}
+
+func (e *Engine) getIncarnation(owner *account) protocol.Incarnation {
+	return protocol.NewIncarnation(owner.home.MoveCounter, e.generation)
+}
+
+func (e *Engine) allocateSequence(owner *account) protocol.Sequence {
+	state := owner.getState()
+	state.counter++
+	return protocol.Sequence{Incarnation: e.getIncarnation(owner), Counter: state.counter}
+}
+
+func refuseTemporarily(code message.Code, format string, arguments ...any) *message.Refusal {
+	refusal := message.Refuse(code, format, arguments...)
+	refusal.RetryAfter = time.Second
+	return refusal
+}
+
+// Refusals are immutable, so the frequent ones are shared.
+var (
+	errRecovering   = refuseTemporarily(message.CodeNotReady, "the relay is recovering its log")
+	errNoEpoch      = refuseTemporarily(message.CodeNotReady, "the relay has no active epoch")
+	errUnauthorized = message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
+)
+
+// findServedAccount returns an account for an operator's request.
+func (e *Engine) findServedAccount(id identity.AccountID) (*account, error) {
+	found := e.accounts.byID[id]
+	switch {
+	case !e.isRecovered():
+		return nil, errRecovering
+	case !found.isServed():
+		return nil, message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id)
+	}
+	return found, nil
+}
+
+// location is a hosted account's index and key in one epoch.
+type location struct {
+	tag   epoch.Tag
+	index graph.Index
+	key   *identity.PrivateKey // nil if the epoch does not list the account with a key that is held
+}
+
+// locate finds the account in an epoch, and caches a successful result.
+func (a *account) locate(held *epoch.Epoch) location {
+	state := a.getState()
+	if state.location.key == nil || state.location.tag != held.Tag {
+		state.location = location{tag: held.Tag}
+		if index, found := held.Snapshot.FindID(a.id); found {
+			state.location.index, state.location.key = index, a.findKey(held.Snapshot.PublicKey(index))
+		}
+	}
+	return state.location
+}

@@ -1,0 +1,62 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+var (
+	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
+	errBacklog     = refuseTemporarily(message.CodeOverloaded, "this account's or recipient's share of the relay's send queue is full")
+	errDestination = refuseTemporarily(message.CodeOverloaded, "too many messages are waiting for this recipient")
+	errOwnEvents   = refuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
+)
+
+// admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
+func (e *Engine) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID) error {
+	if refusal := e.checkAdmission(); refusal != nil {
+		e.counters.refusedNotReady.Increment()
+		return refusal
+	}
+	limits, ownBytes := &e.limits, sender.state.ownBytes
+	if !e.log.HasRoom() || e.outbox.history.Len() >= limits.MaxHistoryMessages {
+		e.expireOutbox(now)
+		e.checkCompaction(now)
+		e.counters.refusedStorage.Increment()
+		return errStorageFull
+	}
+	if ownBytes >= limits.MailboxBytes || exceedsShare(ownBytes, e.inbox.eventBytes, limits.TotalMailboxBytes) {
+		e.counters.refusedMailbox.Increment()
+		return errOwnEvents
+	}
+	return e.checkQueues(now, sender, recipient)
+}
+
+func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
+	limits, box := &e.limits, &e.outbox
+	pendingCount, ownPendingCount := box.activeCount+box.waitingCount, sender.state.activeCount+sender.state.waitingCount
+	ownActiveCount := sender.state.activeCount
+	if target := e.scheduler.destinations[recipient]; target != nil {
+		conversationCount, isStalled := 0, target.isUnreachable
+		if existing := e.scheduler.conversations[conversationKey{sender, target}]; existing != nil {
+			conversationCount, isStalled = existing.queue.Len(), isStalled || existing.isStalled()
+		}
+		// A quarter of the queue is reserved for destinations that are not known to be stalled.
+		if exceedsShare(conversationCount, target.pendingCount, limits.PendingPerDestination) ||
+			isStalled && exceedsShare(max(ownPendingCount, target.pendingCount), pendingCount, limits.PendingMessages/4*3) {
+			e.counters.refusedDestination.Increment()
+			return errDestination
+		}
+		if isStalled {
+			return nil
+		}
+		ownActiveCount = max(ownActiveCount, target.activeCount)
+	}
+	activeLimit := limits.ActiveMessages + 2*box.measureThroughput(now)
+	if pendingCount >= limits.PendingMessages || exceedsShare(ownActiveCount, box.activeCount, activeLimit) {
+		e.counters.refusedBacklog.Increment()
+		return errBacklog
+	}
+	return nil
+}

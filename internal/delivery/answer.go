@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/forward"
+)
+
+// HandleFailure implements forward.Handler.
+func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
+	switch c := e.scheduler.byToken[token]; {
+	case c == nil || c.queue.Len() == 0:
+	case failure == forward.FailureOverloaded: // an early retry would add to the load
+		c.reason = record.ReasonNetworkOverloaded
+	default:
+		e.applyFailureHint(now, c, record.ReasonNoRoute)
+	}
+}
+
+// HandleReply implements forward.Handler.
+func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
+	c := e.scheduler.byToken[token]
+	if c != nil && sealing.IsBusyReply(payload) {
+		c.reason = record.ReasonRecipientBusy
+		return
+	}
+	tag, sealed, err := sealing.ParseReply(payload)
+	if err != nil {
+		e.counters.malformed.Increment()
+		return
+	}
+	held := e.epochs.findByTag(tag)
+	if c == nil || held == nil || e.openChannel(now, c, held) != sendStarted || c.channel.key == nil {
+		e.counters.lateReplies.Increment()
+		return
+	}
+	plaintext, err := e.sealer.OpenReply(c.channel.key, c.channel.binding, sealed)
+	if err != nil {
+		e.counters.unauthentic.Increment()
+		return
+	}
+	reply := &e.buffers.reply
+	if reply.Decode(plaintext) != nil {
+		e.counters.malformed.Increment()
+		return
+	}
+	for index := range reply.Answers {
+		e.applyAnswer(now, c, reply.Watermark, &reply.Answers[index])
+	}
+}
+
+// applyAnswer handles an authenticated answer, which may be repeated or late.
+func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
+	index := c.findPending(answer.Sequence)
+	if index < 0 || c.queue.At(index).ID != answer.ID {
+		e.settleMessage(now, c, answer)
+		return
+	}
+	answered := c.queue.At(index)
+	// An answer to an older attempt may be a replay, so it is no evidence of the present state.
+	if !answer.Verdict.IsFinal() && answer.Attempt != answered.attempts {
+		return
+	}
+	c.peerWatermark.RaiseTo(watermark)
+	switch answer.Verdict {
+	case protocol.VerdictDelivered:
+		e.sampleRoundTrip(now, c, answered, answer.Attempt)
+		c.highestDelivered.RaiseTo(answer.Sequence)
+		if c.pausedUntil <= now {
+			c.deferralCount, c.reason = 0, record.ReasonNone
+		}
+		if answer.Attempt == 1 {
+			e.counters.deliveredFirstAttempt.Increment()
+		}
+		e.completeMessage(now, c, index)
+	case protocol.VerdictBarred:
+		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
+	case protocol.VerdictBlocked:
+		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
+	case protocol.VerdictForgotten:
+		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
+	case protocol.VerdictHeld:
+		answered.isHeld = true
+		c.highestHeld.RaiseTo(answer.Sequence)
+	case protocol.VerdictBusy:
+		e.applyDeferral(now, c, record.ReasonRecipientBusy)
+	case protocol.VerdictFull:
+		e.applyDeferral(now, c, record.ReasonMailboxFull)
+	}
+	if index > 0 && c.sentCount > 0 && c.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
+		// Allow for reordering before the gap counts as a loss.
+		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.getRoundTrip(c).getMean()/8)))
+	}
+	e.markResponsive(now, c, answer.Attempt != 1)
+}
+
+// markResponsive records that the recipient has answered. See resumeDestination for wasLost.
+func (e *Engine) markResponsive(now clock.Instant, c *conversation, wasLost bool) {
+	c.timeoutCount, c.hasFailureHint = 0, false
+	c.cancelAt = min(c.cancelAt, now.Add(minCancelInterval))
+	if c.destination.isUnreachable {
+		e.resumeDestination(now, c.destination, wasLost)
+	}
+	e.scheduler.markReady(c)
+}
+
+func (e *Engine) applyDeferral(now clock.Instant, c *conversation, reason record.Reason) {
+	if c.reason = reason; c.sentCount > 0 || c.pausedUntil <= now {
+		c.rewindWindow()
+		e.deferConversation(now, c)
+	}
+}
+
+func (e *Engine) sampleRoundTrip(now clock.Instant, c *conversation, answered *outgoing, attempt uint32) {
+	const sampleInterval = 100 * time.Millisecond // keeps one hot destination from dominating
+	sentAt := answered.sentAt
+	if attempt == 1 && answered.attempts > 1 {
+		sentAt = answered.firstSentAt
+	} else if attempt != answered.attempts {
+		return
+	}
+	if answered.isHeld || sentAt == 0 {
+		return
+	}
+	target := c.destination
+	if target.roundTrip.addSample(now.Sub(sentAt)); c.channel.local == nil && now.Sub(target.sampledAt) >= sampleInterval {
+		e.scheduler.roundTrip.addSample(now.Sub(sentAt))
+		target.sampledAt = now
+	}
+}

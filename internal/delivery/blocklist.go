@@ -1,0 +1,61 @@
+package delivery
+
+import (
+	"bytes"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+func (s *accountState) searchBlocked(id identity.AccountID) (index int, found bool) {
+	return slices.BinarySearchFunc(s.blocked, id, func(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (s *accountState) isBlocked(id identity.AccountID) bool {
+	_, found := s.searchBlocked(id)
+	return found
+}
+
+func (s *accountState) setBlocked(id identity.AccountID, blocked bool) {
+	switch index, found := s.searchBlocked(id); {
+	case blocked && !found:
+		s.blocked = slices.Insert(s.blocked, index, id)
+	case found && !blocked:
+		s.blocked = slices.Delete(s.blocked, index, index+1)
+	}
+}
+
+// SetBlocked implements message.Service. A blocked sender's messages fail with reason "blocked".
+func (e *Engine) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
+	owner, err := e.checkSession(session)
+	peer, found := e.epochs.resolveName(handle)
+	switch {
+	case err != nil:
+		done(err)
+	case !found:
+		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
+	case blocked && len(owner.state.blocked) >= e.limits.BlockedPerAccount && !owner.state.isBlocked(peer):
+		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", e.limits.BlockedPerAccount))
+	default:
+		owner.state.setBlocked(peer, blocked)
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked})
+		e.awaitCommit(now, completion{done: done})
+	}
+}
+
+// ListBlocked implements message.Service. The result is sorted.
+func (e *Engine) ListBlocked(session message.Session) ([]string, error) {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		return nil, err
+	}
+	handles := make([]string, len(owner.state.blocked))
+	for index, id := range owner.state.blocked {
+		handles[index] = e.epochs.getName(id)
+	}
+	slices.Sort(handles)
+	return handles, nil
+}

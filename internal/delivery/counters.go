@@ -1,0 +1,71 @@
+package delivery
+
+import "mosaiccommons.example/hypermesh/internal/counter"
+
+type counters struct {
+	saved, repeated, delivered, failed, settled, abandoned       *counter.Counter
+	deliveredFirstAttempt                                        *counter.Counter
+	firstAttempts, retransmissions, probes, cancels              *counter.Counter
+	retriesOverBudget, probesOverBudget                          *counter.Counter
+	received, held, earlyExpired                                 *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
+	refusedInvalid, refusedNotReady, refusedBacklog              *counter.Counter
+	refusedDestination, refusedMailbox, refusedStorage           *counter.Counter
+	commitTimeouts                                               *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
+	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull *counter.Counter
+}
+
+func registerCounters(set *counter.Set) counters {
+	registerAttempt := func(cause string) *counter.Counter { return set.RegisterCause("delivery_attempts", cause) }
+	registerRefusal := func(cause string) *counter.Counter { return set.RegisterCause("delivery_sends_refused", cause) }
+	registerRejection := func(cause string) *counter.Counter { return set.RegisterCause("delivery_packets_rejected", cause) }
+	return counters{
+		saved:                 set.Register("delivery_messages_saved"),
+		repeated:              set.Register("delivery_submissions_repeated"),
+		delivered:             set.Register("delivery_messages_delivered"),
+		deliveredFirstAttempt: set.Register("delivery_first_attempts_delivered"),
+		failed:                set.Register("delivery_messages_failed"),
+		settled:               set.Register("delivery_messages_settled"),
+		abandoned:             set.Register("delivery_settlements_abandoned"),
+		received:              set.Register("delivery_messages_received"),
+		held:                  set.Register("delivery_early_messages_held"),
+		earlyExpired:          set.Register("delivery_early_messages_expired"),
+		probes:                set.Register("delivery_probes"),
+		cancels:               set.Register("delivery_cancel_requests"),
+		agreements:            set.Register("delivery_key_agreements"),
+		compactedBytes:        set.Register("delivery_compacted_bytes"),
+		readErrors:            set.Register("delivery_log_read_errors"),
+		lateRecords:           set.Register("delivery_late_messages"),
+		commitTimeouts:        set.Register("delivery_commit_timeouts"),
+
+		firstAttempts:     registerAttempt("first"),
+		retransmissions:   registerAttempt("retransmission"),
+		retriesOverBudget: set.RegisterCause("delivery_attempts_deferred", "retry_budget"),
+		probesOverBudget:  set.RegisterCause("delivery_attempts_deferred", "probe_budget"),
+
+		refusedInvalid:     registerRefusal("invalid"),
+		refusedNotReady:    registerRefusal("not_ready"),
+		refusedBacklog:     registerRefusal("backlog"),
+		refusedDestination: registerRefusal("destination_queue"),
+		refusedMailbox:     registerRefusal("unacknowledged_events"),
+		refusedStorage:     registerRefusal("storage"),
+
+		malformed:     registerRejection("malformed"),
+		unauthentic:   registerRejection("unauthentic"),
+		notHosted:     registerRejection("not_hosted"),
+		notReady:      registerRejection("not_ready"),
+		unopenedFull:  registerRejection("agreement_queue_full"),
+		pairsFull:     registerRejection("pair_table_full"),
+		earlyFull:     registerRejection("early_buffer_full"),
+		answersFull:   registerRejection("answer_queue_full"),
+		lateReplies:   registerRejection("unexpected_reply"),
+		duplicate:     registerRejection("duplicate"),
+		barred:        registerRejection("barred"),
+		blocked:       registerRejection("blocked"),
+		forgotten:     registerRejection("forgotten"),
+		noRoom:        registerRejection("storage_full"),
+		mailboxIsFull: registerRejection("mailbox_full"),
+	}
+}

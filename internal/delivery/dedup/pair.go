@@ -1,0 +1,97 @@
+// Package dedup holds what a recipient's relay remembers about each (sender, recipient) pair, so
+// that it accepts every message once and in order with bounded memory.
+package dedup
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Accepted names a message that is or was in the mailbox.
+type Accepted struct {
+	Sequence protocol.Sequence
+	ID       message.ID
+}
+
+// State is the durable state of a pair, or a change to it. States merge by maximum and union, so
+// replaying them twice or out of order is harmless.
+type State struct {
+	Watermark protocol.Sequence  // nothing at or below it will be accepted any more
+	Floor     protocol.Sequence  // the highest protocol.Message.Floor seen
+	Newest    protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
+	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
+	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
+	// the sender may have crashed before it committed those, and its client may send them again.
+	Accepted []Accepted
+}
+
+// Key names a pair.
+type Key struct {
+	Sender    identity.AccountID
+	Recipient uint32 // the caller's index of a hosted account
+}
+
+// Pair is the state of one sender's messages to one hosted account.
+type Pair struct {
+	Key
+	State
+	Slot        Slot           // 0 while the slot is free
+	Position    store.Position // State can be rebuilt from the log records from here on
+	UnreadBytes int64          // the pair's use of the mailbox; a pair with any is never dropped
+
+	usedAt       clock.Instant
+	incarnatedAt clock.Instant // when the incarnation of Watermark last changed
+}
+
+// CountAcceptedFrom returns the number of remembered messages at or above sequence.
+func (p *Pair) CountAcceptedFrom(sequence protocol.Sequence) int {
+	index, _ := p.searchAccepted(sequence)
+	return len(p.Accepted) - index
+}
+
+func (p *Pair) searchAccepted(sequence protocol.Sequence) (index int, found bool) {
+	count := len(p.Accepted)
+	if count == 0 || p.Accepted[count-1].Sequence.Less(sequence) {
+		return count, false
+	}
+	if sequence.Less(p.Accepted[0].Sequence) {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(p.Accepted, sequence, func(accepted Accepted, target protocol.Sequence) int {
+		return accepted.Sequence.Compare(target)
+	})
+}
+
+// hasAccepted reports whether the message's ID is remembered. Within one incarnation only a retry
+// reuses an ID under a new sequence, so the usual message needs no scan.
+func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
+	if index, found := p.searchAccepted(descriptor.Sequence); found && p.Accepted[index].ID == descriptor.ID {
+		return true
+	}
+	candidates := p.Accepted
+	if !descriptor.IsRetry() {
+		end, _ := p.searchAccepted(protocol.Sequence{Incarnation: descriptor.Sequence.Incarnation})
+		candidates = candidates[:end]
+	}
+	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return accepted.ID == descriptor.ID })
+}
+
+// releaseAccepted forgets the messages from start up to, but excluding, the floor.
+func (p *Pair) releaseAccepted(start protocol.Sequence) {
+	const maxMoved = 8
+	first, _ := p.searchAccepted(start)
+	end, _ := p.searchAccepted(p.Floor)
+	switch remaining := len(p.Accepted) - end; {
+	case first > 0 || cap(p.Accepted) <= maxMoved:
+		p.Accepted = slices.Delete(p.Accepted, first, end)
+	case remaining <= maxMoved: // frees the array that a burst left behind
+		p.Accepted = append([]Accepted(nil), p.Accepted[end:]...)
+	default:
+		p.Accepted = p.Accepted[end:]
+	}
+}

@@ -1,0 +1,133 @@
+package dedup
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const chunkSize = 64
+
+// Slot is the handle of a Pair. It is positive, and is reused after the pair is dropped.
+type Slot = uint32
+
+// Table holds the pairs of one relay.
+type Table struct {
+	// Horizon is at or above the State.Newest of every pair that was dropped.
+	Horizon protocol.Timestamp
+
+	retention     time.Duration
+	slots         map[Key]Slot
+	chunks        []*[chunkSize]Pair
+	slotLimit     Slot
+	freeSlots     []Slot
+	sweepSlot     Slot
+	acceptedCount int
+}
+
+// NewTable returns an empty table that keeps the IDs of a sender's earlier incarnation for retention.
+func NewTable(retention time.Duration) *Table {
+	return &Table{
+		Horizon:   protocol.Timestamp{UnixMicro: math.MinInt64},
+		retention: retention,
+		slots:     map[Key]Slot{},
+		slotLimit: 1,
+	}
+}
+
+// Len returns the number of pairs.
+func (t *Table) Len() int { return len(t.slots) }
+
+// AcceptedCount returns the number of message IDs that all pairs remember.
+func (t *Table) AcceptedCount() int { return t.acceptedCount }
+
+// SlotLimit returns one more than the highest slot that was ever used.
+func (t *Table) SlotLimit() Slot { return t.slotLimit }
+
+// At returns the pair in a slot below SlotLimit. Its Slot field is 0 if the slot is free.
+func (t *Table) At(slot Slot) *Pair { return &t.chunks[slot/chunkSize][slot%chunkSize] }
+
+// FindPair returns the pair for key and marks it as used at now, or returns nil.
+func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
+	slot := t.slots[key]
+	if slot == 0 {
+		return nil
+	}
+	pair := t.At(slot)
+	pair.usedAt = now
+	return pair
+}
+
+// CreatePair adds the pair for a key that is absent. Its records start at position.
+func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) *Pair {
+	slot := t.slotLimit
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+	} else if t.slotLimit++; int(slot/chunkSize) == len(t.chunks) {
+		t.chunks = append(t.chunks, new([chunkSize]Pair))
+	}
+	t.slots[key] = slot
+	pair := t.At(slot)
+	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now}
+	return pair
+}
+
+// Classify returns the final verdict on a message, or 0 if the pair can still accept it.
+func (t *Table) Classify(pair *Pair, descriptor *protocol.Descriptor) protocol.Verdict {
+	switch {
+	case pair.hasAccepted(descriptor):
+		return protocol.VerdictDelivered
+	case descriptor.Origin.Less(pair.Floor) || !t.Horizon.Less(descriptor.SavedAt):
+		return protocol.VerdictForgotten
+	case !pair.Watermark.Less(descriptor.Sequence):
+		return protocol.VerdictBarred
+	}
+	return 0
+}
+
+// Merge applies change to pair, and forgets the IDs that its floor releases.
+func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
+	t.acceptedCount -= len(pair.Accepted)
+	if change.Watermark.Incarnation > pair.Watermark.Incarnation {
+		pair.incarnatedAt = now
+	}
+	pair.Watermark.RaiseTo(change.Watermark)
+	pair.Newest.RaiseTo(change.Newest)
+	if pair.Floor.Less(change.Floor) {
+		pair.Floor = change.Floor
+		start := protocol.Sequence{Incarnation: pair.Floor.Incarnation}
+		if now.Sub(pair.incarnatedAt) >= t.retention {
+			start = protocol.Sequence{}
+		}
+		pair.releaseAccepted(start)
+	}
+	for _, accepted := range change.Accepted {
+		if index, found := pair.searchAccepted(accepted.Sequence); !found {
+			pair.Accepted = slices.Insert(pair.Accepted, index, accepted)
+		}
+	}
+	t.acceptedCount += len(pair.Accepted)
+}
+
+// Sweep examines the next slotCount slots. It drops each pair that has no unread message, was last
+// used before idleSince and has seen no message from cutoff onwards, and raises Horizon over it.
+func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Timestamp) {
+	for range min(slotCount, int(t.slotLimit)-1) {
+		if t.sweepSlot++; t.sweepSlot == t.slotLimit {
+			t.sweepSlot = 1
+		}
+		pair := t.At(t.sweepSlot)
+		if pair.usedAt >= idleSince || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
+			continue
+		}
+		t.Horizon.RaiseTo(pair.Newest)
+		t.acceptedCount -= len(pair.Accepted)
+		t.freeSlots = append(t.freeSlots, pair.Slot)
+		delete(t.slots, pair.Key)
+		*pair = Pair{}
+	}
+}

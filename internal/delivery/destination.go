@@ -1,0 +1,109 @@
+package delivery
+
+import (
+	"cmp"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+const minProbeInterval = 250 * time.Millisecond
+
+// destination is a recipient that at least one conversation sends to. While it is unreachable,
+// its conversations are parked, and it sends one of their messages at a time as a probe.
+type destination struct {
+	id                        identity.AccountID
+	conversationCount         int
+	pendingCount, activeCount int
+	roundTrip                 roundTripEstimator
+	sampledAt                 clock.Instant // when it last contributed to scheduler.roundTrip
+
+	parked        []*conversation // in the order in which they probe; some have ended
+	timer         timer
+	probedAt      clock.Instant
+	probeCount    uint8
+	reason        record.Reason
+	isUnreachable bool
+	isExpedited   bool // the next probe stands in for a new message's first attempt
+}
+
+func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
+	if c.isParked {
+		return
+	}
+	target := c.destination
+	c.isParked, target.parked = true, append(target.parked, c)
+	target.reason = cmp.Or(c.reason, target.reason)
+	e.markWaiting(c)
+	if !target.isUnreachable {
+		target.isUnreachable, target.probeCount, target.probedAt = true, 0, now
+	}
+	if target.timer.heapIndex == 0 {
+		e.scheduleProbe(now, target)
+	}
+}
+
+func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
+	interval := e.computeBackoff(minProbeInterval, target.probeCount)
+	probeAt := now.Add(interval)
+	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.
+	if interval > 2*time.Second && len(e.scheduler.timers) < e.limits.ProbesPerSecond/4 {
+		probeAt = truncateToSecond(probeAt)
+	}
+	e.scheduler.timers.setTimer(&target.timer, probeAt)
+}
+
+func truncateToSecond(instant clock.Instant) clock.Instant {
+	return instant - instant%clock.Instant(time.Second)
+}
+
+// expediteProbe probes soon, so that a new message to a destination that has just returned does
+// not wait for the backoff.
+func (e *Engine) expediteProbe(now clock.Instant, target *destination) {
+	target.isExpedited = true
+	e.scheduler.timers.setTimer(&target.timer, max(now, target.probedAt.Add(minProbeInterval)))
+}
+
+// probeDestination sends the oldest message of the next parked conversation.
+func (e *Engine) probeDestination(now clock.Instant, target *destination) {
+	for len(target.parked) > 0 && target.parked[0].queue.Len() == 0 {
+		target.parked[0].isParked = false
+		target.parked[0].rewindWindow()
+		target.parked = target.parked[1:]
+	}
+	if len(target.parked) == 0 {
+		return
+	}
+	if target.isExpedited || e.scheduler.probeBudget.Take(now, 1) {
+		c := target.parked[0]
+		if len(target.parked) > 1 {
+			target.parked = append(target.parked[1:], c)
+		}
+		e.counters.probes.Increment()
+		e.transmitMessage(now, c, 0)
+		target.probedAt, target.reason = now, cmp.Or(c.reason, target.reason)
+	} else {
+		e.counters.probesOverBudget.Increment()
+	}
+	target.isExpedited, target.probeCount = false, min(target.probeCount+1, maxFailureCount)
+	e.scheduleProbe(now, target)
+}
+
+// resumeDestination unparks the conversations of a destination that has answered. If wasLost, it
+// answered a repeated attempt, so the other messages are sent again at once. Otherwise it was only
+// slow, and their answers are probably on the way.
+func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLost bool) {
+	for _, c := range target.parked {
+		c.isParked, c.timeoutCount, c.reason = false, 0, record.ReasonNone
+		c.retryAt = now.Add(e.getRoundTrip(c).getTimeout())
+		if wasLost {
+			c.rewindWindow()
+		}
+		e.scheduler.markReady(c)
+	}
+	target.parked, target.isUnreachable, target.reason = nil, false, record.ReasonNone
+	e.scheduler.timers.setTimer(&target.timer, clock.Never)
+	e.scheduler.probeBudget.Charge(now, -probesPerSuccess)
+}

@@ -1,0 +1,193 @@
+package delivery
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Log is the relay's replicated log, which is the Engine's only store.
+type Log interface {
+	// Append copies record to the end of the log and returns its position. An urgent record is
+	// committed at once; any other shares a later commit.
+	Append(now clock.Instant, record []byte, urgent bool) store.Position
+	// Read appends the record at position to buffer[:0].
+	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
+	// Trim discards the records that precede before.
+	Trim(now clock.Instant, before store.Position)
+	// Start returns the position of the first record.
+	Start() store.Position
+	// End returns the position of the next record.
+	End() store.Position
+	// Synced returns the position below which records are on the local disk.
+	Synced() store.Position
+	// Committed returns the position below which records are on a replica as well.
+	Committed() store.Position
+	// Generation is 1 on the relay's first start, and rises on every other.
+	Generation() uint64
+	// DataLossGeneration is the latest generation in which the operator accepted a loss of
+	// committed records, or 0.
+	DataLossGeneration() uint64
+	// HasRoom reports whether new messages may be appended. Append works regardless.
+	HasRoom() bool
+}
+
+// Dependencies is everything that an Engine uses.
+type Dependencies struct {
+	Sender   forward.Sender
+	Log      Log
+	Random   *rand.ChaCha8
+	Counters *counter.Set
+	Wall     clock.Wall
+	Logger   *slog.Logger
+	Offload  func(work func(), done func(now clock.Instant))
+	// CheckAdmission returns why the relay accepts no new message at present, or nil.
+	CheckAdmission func() *message.Refusal
+	Limits         Limits
+}
+
+// Engine is the delivery state machine of one relay. It is not safe for concurrent use.
+type Engine struct {
+	network        forward.Sender
+	log            Log
+	random         *rand.Rand
+	wall           clock.Wall
+	logger         *slog.Logger
+	checkAdmission func() *message.Refusal
+	limits         Limits
+	counters       counters
+	sealer         *sealing.Sealer
+	keyring        *sealing.Keyring
+
+	recoveredAt clock.Instant // 0 until Recover has succeeded
+	generation  uint64
+	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
+	notifiedGeneration uint64
+
+	epochs    epochSet
+	accounts  accountTable
+	outbox    outbox
+	scheduler scheduler
+	inbox     inbox
+	commits   commitQueues
+	replies   replyQueues
+	compactor compactor
+	buffers   buffers
+}
+
+// buffers is scratch space. No content is valid across calls of the Engine.
+type buffers struct {
+	content, plaintext, read, write []byte
+	record, emitted                 record.Record
+	request                         protocol.Request
+	reply                           protocol.Reply
+	strings                         stringArena
+}
+
+var (
+	_ message.Service = (*Engine)(nil)
+	_ message.Mover   = (*Engine)(nil)
+	_ forward.Handler = (*Engine)(nil)
+	_ epoch.Observer  = (*Engine)(nil)
+)
+
+// New returns an Engine that refuses clients and defers arrivals until Recover.
+func New(dependencies Dependencies) *Engine {
+	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
+	return &Engine{
+		network:        dependencies.Sender,
+		log:            dependencies.Log,
+		random:         rand.New(dependencies.Random),
+		wall:           dependencies.Wall,
+		logger:         dependencies.Logger,
+		checkAdmission: dependencies.CheckAdmission,
+		limits:         limits,
+		counters:       counters,
+		sealer:         sealing.NewSealer(dependencies.Random),
+		keyring:        sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
+		accounts:       newAccountTable(),
+		outbox:         newOutbox(dependencies.Random.Uint64()),
+		scheduler:      newScheduler(&limits),
+		inbox:          newInbox(&limits),
+		compactor:      compactor{stepAt: clock.Never},
+	}
+}
+
+func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
+
+// Advance sends what is queued and runs the timers that are due.
+func (e *Engine) Advance(now clock.Instant) {
+	e.flushAnswers(now)
+	e.runTimers(now)
+	e.serveConversations(now)
+	e.keyring.StartBatches()
+	e.expireCommitWaits(now)
+	if now >= e.compactor.stepAt {
+		e.stepCompaction(now)
+	}
+}
+
+// Deadline returns when Advance is next needed.
+func (e *Engine) Deadline() clock.Instant {
+	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+		return 0
+	}
+	return min(e.scheduler.timers.getDeadline(), e.commits.getDeadline(), e.compactor.stepAt)
+}
+
+// Status is an operator's view of an Engine.
+type Status struct {
+	Ready           bool  `json:"ready"`
+	Accounts        int   `json:"accounts"`
+	PendingMessages int   `json:"pending_messages"`
+	WaitingMessages int   `json:"waiting_messages"` // pending, with a destination that does not accept them
+	FailedMessages  int   `json:"failed_messages"`  // kept for settlement and retry
+	HistoryMessages int   `json:"history_messages"`
+	Destinations    int   `json:"destinations"`
+	MailboxEvents   int   `json:"mailbox_events"`
+	MailboxBytes    int64 `json:"mailbox_bytes"`
+	Pairs           int   `json:"pairs"`
+	PairKeys        int   `json:"pair_keys"`
+	EarlyBytes      int64 `json:"early_bytes"`
+	LiveLogBytes    int64 `json:"live_log_bytes"`
+
+	RetryTimeout clock.Duration `json:"retry_timeout"`
+}
+
+// Status describes the Engine in constant time.
+func (e *Engine) Status() Status {
+	pendingCount := e.outbox.activeCount + e.outbox.waitingCount
+	return Status{
+		Ready:           e.isRecovered(),
+		Accounts:        e.accounts.hostedCount,
+		PendingMessages: pendingCount,
+		WaitingMessages: e.outbox.waitingCount,
+		FailedMessages:  e.outbox.failedCount,
+		HistoryMessages: e.outbox.history.Len(),
+		Destinations:    len(e.scheduler.destinations),
+		MailboxEvents:   e.inbox.eventCount,
+		MailboxBytes:    e.inbox.eventBytes,
+		Pairs:           e.inbox.pairs.Len(),
+		PairKeys:        e.keyring.Len(),
+		EarlyBytes:      e.inbox.earlyBytes,
+		LiveLogBytes:    e.estimateLiveBytes(),
+		RetryTimeout:    clock.Duration{Duration: e.scheduler.roundTrip.getTimeout().Round(time.Millisecond)},
+	}
+}
+
+// HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
+// about to complete. Messages that wait for an unreachable destination do not count.
+func (e *Engine) HasMessagesInFlight() bool {
+	return e.outbox.activeCount > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+		e.commits.completions.Len() > 0 || e.commits.publications.Len() > 0
+}

@@ -1,0 +1,88 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// epochSet holds the only pointers to epochs, whose memory is unmapped after RemoveEpoch.
+type epochSet struct {
+	held   []*epoch.Epoch
+	active *epoch.Epoch
+}
+
+func (s *epochSet) findByNumber(number uint64) *epoch.Epoch {
+	for _, held := range slices.Backward(s.held) {
+		if held.Number == number {
+			return held
+		}
+	}
+	return nil
+}
+
+func (s *epochSet) findByTag(tag epoch.Tag) *epoch.Epoch {
+	for _, held := range slices.Backward(s.held) {
+		if held.Tag == tag {
+			return held
+		}
+	}
+	return nil
+}
+
+// getOldestNumber returns the number of the oldest held epoch, or 0 if there is none.
+func (s *epochSet) getOldestNumber() (oldest uint64) {
+	for index, held := range s.held {
+		if index == 0 || held.Number < oldest {
+			oldest = held.Number
+		}
+	}
+	return oldest
+}
+
+// AddEpoch lets messages that are pinned to added be sent.
+func (e *Engine) AddEpoch(_ clock.Instant, added *epoch.Epoch) {
+	if !slices.Contains(e.epochs.held, added) {
+		e.epochs.held = append(e.epochs.held, added)
+	}
+}
+
+// ActivateEpoch pins new messages to activated.
+func (e *Engine) ActivateEpoch(now clock.Instant, activated *epoch.Epoch) {
+	e.AddEpoch(now, activated)
+	e.epochs.active = activated
+	e.reportDataLoss(now)
+}
+
+// RemoveEpoch forgets removed. Messages that are still pinned to it fail at their deadlines.
+func (e *Engine) RemoveEpoch(_ clock.Instant, removed *epoch.Epoch) {
+	e.epochs.held = slices.DeleteFunc(e.epochs.held, func(held *epoch.Epoch) bool { return held == removed })
+	if e.epochs.active == removed {
+		e.epochs.active = nil
+	}
+}
+
+// resolveName returns the account that has name as its handle in the active epoch. An account
+// that has left the graph has no handle, and is named by its hexadecimal ID.
+func (s *epochSet) resolveName(name string) (id identity.AccountID, found bool) {
+	if s.active != nil {
+		if index, found := s.active.Snapshot.FindHandle(name); found {
+			return s.active.Snapshot.ID(index), true
+		}
+	}
+	err := id.UnmarshalText([]byte(name))
+	return id, err == nil
+}
+
+// getName is the inverse of resolveName. A former handle is never shown, because it may belong to
+// another account by now.
+func (s *epochSet) getName(id identity.AccountID) string {
+	if s.active != nil {
+		if index, found := s.active.Snapshot.FindID(id); found {
+			return s.active.Snapshot.Handle(index)
+		}
+	}
+	return id.String()
+}

@@ -1,0 +1,195 @@
+package delivery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+type watcher struct{ notify func() }
+
+func (a *account) notifyWatchers() {
+	if a.state != nil {
+		for _, watching := range a.state.watchers {
+			watching.notify()
+		}
+	}
+}
+
+// Watch implements message.Service.
+func (e *Engine) Watch(session message.Session, notify func()) (cancel func(), err error) {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		return nil, err
+	}
+	state, added := owner.state, &watcher{notify}
+	state.watchers = append(state.watchers, added)
+	return func() {
+		state.watchers = slices.DeleteFunc(state.watchers, func(watching *watcher) bool { return watching == added })
+	}, nil
+}
+
+func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {
+	return mailbox.Entry{Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size), IsNotice: event.Type == record.TypeFailed}
+}
+
+// chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
+func (e *Engine) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
+	charge := int64(sign) * computeCharge(int(entry.Size))
+	e.inbox.eventCount += sign
+	e.inbox.eventBytes += charge
+	if entry.Pair == 0 {
+		owner.state.ownBytes += charge
+		return
+	}
+	owner.state.receivedBytes += charge
+	e.inbox.pairs.At(entry.Pair).UnreadBytes += charge
+}
+
+// parseCursor returns the cursor for text, which must not be ahead of the visible events.
+func (e *Engine) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
+	if text == "" {
+		cursor := owner.getToken(token).Acknowledged
+		cursor.Events.RaiseTo(owner.state.mailbox.Freed)
+		return cursor, nil
+	}
+	cursor, err := mailbox.ParseCursor(text, owner.id)
+	if err != nil {
+		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
+	}
+	incarnationStart := protocol.Sequence{Incarnation: e.getIncarnation(owner)}
+	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
+	limit.RaiseTo(owner.state.mailbox.Visible)
+	if limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices) {
+		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
+	}
+	return cursor, nil
+}
+
+// ReadEvents implements message.Service.
+func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit int, page *message.Page) (message.Cursor, error) {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		return "", err
+	}
+	cursor, err := e.parseCursor(owner, session.Token, after)
+	if err != nil {
+		return "", err
+	}
+	if cursor.Events.Less(owner.state.mailbox.Freed) {
+		return "", message.Refuse(message.CodeCursorExpired, "events after cursor %q were acknowledged and deleted; read again without a cursor", after)
+	}
+	firstIndex := len(page.Events)
+	for item := range owner.state.mailbox.ReadAfter(cursor) {
+		if len(page.Events)-firstIndex >= limit {
+			break
+		}
+		after = e.formatCursor(owner, item.Cursor)
+		if err := e.appendToPage(page, &item, after); err != nil {
+			page.Events = page.Events[:firstIndex]
+			return "", refuseTemporarily(message.CodeUnavailable, "%v", err)
+		}
+	}
+	if after == "" {
+		after = e.formatCursor(owner, cursor)
+	}
+	return after, nil
+}
+
+func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
+	stored, err := e.readEvent(item.Position)
+	if err != nil {
+		return err
+	}
+	// A restore can undo a provisional notice and send the message after all, so such a notice
+	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
+	switch {
+	case item.IsProvisional:
+		stored.Outcome = record.OutcomeUnknown
+	case item.IsRepeat && stored.Outcome == record.OutcomeUnknown:
+		return nil
+	case item.IsRepeat:
+		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone
+	}
+	page.Events = append(page.Events, message.Event{
+		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: e.getPeerName(stored),
+		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
+	})
+	if stored.HasContent() {
+		event, start := &page.Events[len(page.Events)-1], len(page.Buffer)
+		page.Buffer = append(page.Buffer, stored.Content...)
+		event.SentAt, event.Epoch = time.UnixMicro(stored.SavedAt.UnixMicro).UTC(), stored.Epoch
+		event.Content, err = protocol.DecodeContent(page.Buffer[start:])
+	}
+	return err
+}
+
+func (e *Engine) getPeerName(stored *record.Event) string {
+	switch active := e.epochs.active; {
+	case stored.Type == record.TypeDataLoss:
+		return ""
+	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
+		return e.buffers.strings.copyString(stored.PeerHandle)
+	}
+	return e.epochs.getName(stored.Peer)
+}
+
+func (e *Engine) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
+	return message.Cursor(e.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id)))
+}
+
+// stringArena makes many short immutable strings with one allocation.
+type stringArena struct{ block strings.Builder }
+
+func (a *stringArena) copyString(text []byte) string {
+	const blockSize = 512 // small, because one retained string retains its block
+	if a.block.Cap()-a.block.Len() < len(text) {
+		a.block.Reset()
+		a.block.Grow(blockSize)
+	}
+	start := a.block.Len()
+	a.block.Write(text)
+	return a.block.String()[start:]
+}
+
+// Acknowledge implements message.Service. Acknowledging an earlier cursor changes nothing.
+func (e *Engine) Acknowledge(now clock.Instant, session message.Session, text message.Cursor, done func(error)) {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		done(err)
+		return
+	}
+	cursor, err := e.parseCursor(owner, session.Token, text)
+	if err != nil {
+		done(err)
+		return
+	}
+	token := owner.getToken(session.Token)
+	if cursor.RaiseTo(token.Acknowledged); cursor == token.Acknowledged {
+		e.awaitCommit(now, completion{done: done})
+		return
+	}
+	token.Acknowledged = cursor
+	e.saveToken(now, owner, token, done)
+}
+
+// freeAcknowledged deletes the events that every token has acknowledged. An account without
+// tokens keeps its events.
+func (e *Engine) freeAcknowledged(owner *account) {
+	var lowest protocol.Sequence
+	isFirst := true
+	for token := range owner.getValidTokens {
+		if isFirst || token.Acknowledged.Events.Less(lowest) {
+			lowest, isFirst = token.Acknowledged.Events, false
+		}
+	}
+	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { e.chargeEntry(owner, entry, -1) })
+}

@@ -1,0 +1,107 @@
+// Package history remembers the messages that a relay's accounts have recently had delivered, to
+// answer status requests and to recognise repeated idempotency keys.
+package history
+
+import (
+	"encoding/binary"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// ChunkSize is the number of entries that are expired and compacted together.
+const ChunkSize = 256
+
+// KeyPrefixSize is the size of the part of a message ID that depends only on the sender and the
+// idempotency key, in bytes.
+const KeyPrefixSize = 8
+
+// Key identifies an idempotency key of one account during one run of a relay.
+type Key uint64
+
+// Entry describes one delivered message. It holds no pointer.
+type Entry struct {
+	ID       message.ID // zero if a later entry with the same Key replaced this one
+	Epoch    uint64
+	Deadline int64  // Unix microseconds
+	Account  uint32 // the caller's index of the sender
+	Attempts uint32
+}
+
+// Chunk is a run of consecutive entries.
+type Chunk struct {
+	Entries  []Entry
+	Position store.Position // Entries can be rebuilt from the log records from here on
+	addedAt  clock.Instant  // of the newest entry
+}
+
+// History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
+type History struct {
+	salt       uint64
+	serials    map[Key]uint64 // chunk number * ChunkSize + index in the chunk
+	chunks     deque.Deque[*Chunk]
+	firstChunk uint64
+}
+
+// New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
+func New(salt uint64) *History { return &History{salt: salt, serials: map[Key]uint64{}} }
+
+// Len returns the number of entries.
+func (h *History) Len() int { return len(h.serials) }
+
+// GetKey returns the Key of a message of account.
+func (h *History) GetKey(account uint32, id message.ID) Key {
+	return Key(binary.LittleEndian.Uint64(id[:KeyPrefixSize]) ^ fixed.Hash(h.salt+uint64(account)))
+}
+
+// Find returns the entry for key, or nil.
+func (h *History) Find(key Key) *Entry {
+	serial, found := h.serials[key]
+	if !found {
+		return nil
+	}
+	return &h.GetChunk(serial / ChunkSize).Entries[serial%ChunkSize]
+}
+
+// Add inserts entry, whose log record is at position, unless it is present.
+func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
+	key := h.GetKey(entry.Account, entry.ID)
+	if existing := h.Find(key); existing != nil {
+		if *existing == entry {
+			return
+		}
+		existing.ID = message.ID{}
+	}
+	if h.chunks.Len() == 0 || len(h.chunks.Back().Entries) == ChunkSize {
+		h.chunks.PushBack(&Chunk{Entries: make([]Entry, 0, ChunkSize), Position: position})
+	}
+	_, end := h.GetChunkRange()
+	chunk := h.chunks.Back()
+	h.serials[key] = (end-1)*ChunkSize + uint64(len(chunk.Entries))
+	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now
+}
+
+// GetChunkRange returns the number of the oldest chunk, and one more than that of the newest.
+func (h *History) GetChunkRange() (first, end uint64) {
+	return h.firstChunk, h.firstChunk + uint64(h.chunks.Len())
+}
+
+// GetChunk returns a chunk in GetChunkRange.
+func (h *History) GetChunk(number uint64) *Chunk { return h.chunks.At(int(number - h.firstChunk)) }
+
+// ExpireChunk drops the oldest chunk if all of its entries were added before cutoff.
+func (h *History) ExpireChunk(cutoff clock.Instant) {
+	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff {
+		return
+	}
+	for _, entry := range h.chunks.PopFront().Entries {
+		if !entry.ID.IsZero() {
+			delete(h.serials, h.GetKey(entry.Account, entry.ID))
+		}
+	}
+	h.firstChunk++
+}

@@ -1,0 +1,128 @@
+package delivery
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// chargeOverhead is added to the size of a message or event wherever bytes are limited, so that a
+// byte limit also bounds the number of small items.
+const chargeOverhead = 512
+
+func computeCharge(size int) int64 { return int64(size) + chargeOverhead }
+
+// exceedsShare implements the dynamic threshold that makes every shared limit fair: one user may
+// hold no more than what remains free. A single user therefore gets half of the limit, and a
+// user that holds little is admitted until the limit is really exhausted.
+func exceedsShare[T int | int64](own, total, limit T) bool { return own >= limit-total }
+
+// Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
+// is used. docs/delivery.md lists the defaults.
+type Limits struct {
+	// MessageTimeout is the time from saving a message to its delivered or failed event.
+	MessageTimeout clock.Duration `json:"message_timeout"`
+	// CommitTimeout is how long a client waits for a commit before it gets CodeUnavailable.
+	CommitTimeout clock.Duration `json:"commit_timeout"`
+	// MaxProbeInterval is the longest pause between attempts to reach one destination.
+	MaxProbeInterval clock.Duration `json:"max_probe_interval"`
+	// Retention is how long statuses, idempotency keys, failed messages and idle pairs are kept.
+	Retention clock.Duration `json:"retention"`
+
+	// ActiveMessages limits the pending messages whose destinations answer. The limit grows by
+	// the number of messages delivered in the last two seconds, which bounds the queueing delay.
+	ActiveMessages int `json:"active_messages"`
+	// PendingMessages limits all pending messages.
+	PendingMessages int `json:"pending_messages"`
+	// PendingPerDestination limits the pending messages to one recipient.
+	PendingPerDestination int `json:"pending_per_destination"`
+	// WindowBytes limits the unanswered messages of one pair.
+	WindowBytes int64 `json:"window_bytes"`
+	// RetriesPerSecond limits retransmissions. Each delivery earns a tenth of one more.
+	RetriesPerSecond int `json:"retries_per_second"`
+	// ProbesPerSecond limits probes of unreachable destinations, and cancel requests.
+	ProbesPerSecond int `json:"probes_per_second"`
+	// FailedMessages limits the failed messages that are kept for settlement and retry.
+	FailedMessages int `json:"failed_messages"`
+	// HistoryMessages is the number of delivered messages above which their statuses and
+	// idempotency keys are kept only for MessageTimeout.
+	HistoryMessages int `json:"history_messages"`
+	// MaxHistoryMessages is the number of delivered messages above which sends are refused.
+	MaxHistoryMessages int `json:"max_history_messages"`
+
+	// MailboxBytes limits an account's unacknowledged received messages, and separately the
+	// unacknowledged events about its own messages.
+	MailboxBytes int64 `json:"mailbox_bytes"`
+	// TotalMailboxBytes limits the unacknowledged events of all accounts.
+	TotalMailboxBytes int64 `json:"total_mailbox_bytes"`
+	// Pairs limits the remembered (sender, hosted recipient) pairs.
+	Pairs int `json:"pairs"`
+	// EarlyBytes limits the messages that wait for their predecessors.
+	EarlyBytes int64 `json:"early_bytes"`
+	// UnopenedBytes limits the requests that wait for a key agreement.
+	UnopenedBytes int64 `json:"unopened_bytes"`
+	// PairKeys limits the cache of pair keys.
+	PairKeys int `json:"pair_keys"`
+	// AgreementWorkers limits the concurrent batches of key agreements.
+	AgreementWorkers int `json:"agreement_workers"`
+
+	// TokensPerAccount limits the valid tokens of one account.
+	TokensPerAccount int `json:"tokens_per_account"`
+	// BlockedPerAccount limits the block list of one account.
+	BlockedPerAccount int `json:"blocked_per_account"`
+	// CompactionSlackBytes is how far the log may exceed twice its live size.
+	CompactionSlackBytes int64 `json:"compaction_slack_bytes"`
+}
+
+// DefaultLimits returns limits that suit a relay of any size up to 100,000 messages a second.
+func DefaultLimits() Limits {
+	return Limits{
+		MessageTimeout:        clock.Duration{Duration: 270 * time.Second},
+		CommitTimeout:         clock.Duration{Duration: 10 * time.Second},
+		MaxProbeInterval:      clock.Duration{Duration: 4 * time.Second},
+		Retention:             clock.Duration{Duration: time.Hour},
+		ActiveMessages:        1 << 13,
+		PendingMessages:       1 << 20,
+		PendingPerDestination: 1 << 17,
+		WindowBytes:           4 << 20,
+		RetriesPerSecond:      200,
+		ProbesPerSecond:       1000,
+		FailedMessages:        1 << 18,
+		HistoryMessages:       1 << 18,
+		MaxHistoryMessages:    1 << 25,
+		MailboxBytes:          4 << 30,
+		TotalMailboxBytes:     16 << 30,
+		Pairs:                 1 << 23,
+		EarlyBytes:            32 << 20,
+		UnopenedBytes:         8 << 20,
+		PairKeys:              1 << 20,
+		AgreementWorkers:      4,
+		TokensPerAccount:      64,
+		BlockedPerAccount:     10000,
+		CompactionSlackBytes:  32 << 20,
+	}
+}
+
+// Validate returns an error that names the first limit that is out of range.
+func (l Limits) Validate() error {
+	for field, value := range reflect.ValueOf(l).Fields() {
+		if value.Kind() == reflect.Struct {
+			value = value.Field(0)
+		}
+		if value.Int() <= 0 {
+			return fmt.Errorf("delivery limit %s is %v, expected a positive value", field.Tag.Get("json"), value)
+		}
+	}
+	if l.Retention.Duration < 2*l.MessageTimeout.Duration {
+		return fmt.Errorf("delivery limit retention is %v, expected at least twice message_timeout (%v)", l.Retention, l.MessageTimeout)
+	}
+	return nil
+}
+
+// getNoticeMargin returns how long before its deadline a message fails, so that the notice is
+// visible by the deadline.
+func (l *Limits) getNoticeMargin() time.Duration {
+	return min(5*time.Second, l.MessageTimeout.Duration/10)
+}

@@ -1,0 +1,115 @@
+// Package mailbox indexes an account's unacknowledged events, whose contents stay in the log, and
+// decides which of them a cursor sees next.
+package mailbox
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// retainedCapacity is the largest array that is reused, not abandoned, when entries are freed.
+const retainedCapacity = 16
+
+// Entry locates one event. It holds no pointer and takes 32 bytes.
+type Entry struct {
+	Stamp    protocol.Sequence
+	Position store.Position
+	Pair     uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
+	Size     uint16 // of the log record, in bytes
+	IsNotice bool   // a failure notice, which may be shown before it is committed
+}
+
+// Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
+type Mailbox struct {
+	entries []Entry
+
+	// Freed is the stamp of the newest event that was deleted.
+	Freed protocol.Sequence
+	// Visible bounds what clients see: Events is the newest committed stamp, and Notices is the
+	// newest overdue failure notice that is on the local disk.
+	Visible Cursor
+}
+
+// Entries returns the index. The caller may change an entry's Position.
+func (m *Mailbox) Entries() []Entry { return m.entries }
+
+// Add appends entry. Unless its stamp is the highest, the caller must then call Sort.
+func (m *Mailbox) Add(entry Entry) { m.entries = append(m.entries, entry) }
+
+// Sort restores the order after a log replay, in which compacted events appear late or twice.
+// It keeps the newest copy of each event, and drops the events up to Freed.
+func (m *Mailbox) Sort() {
+	live := slices.DeleteFunc(m.entries, func(entry Entry) bool { return !m.Freed.Less(entry.Stamp) })
+	slices.SortFunc(live, func(a, b Entry) int {
+		return cmp.Or(a.Stamp.Compare(b.Stamp), cmp.Compare(b.Position, a.Position))
+	})
+	live = slices.CompactFunc(live, func(a, b Entry) bool { return a.Stamp == b.Stamp })
+	m.entries = append([]Entry(nil), live...)
+}
+
+// GetEntriesAfter returns the entries whose stamps follow stamp.
+func (m *Mailbox) GetEntriesAfter(stamp protocol.Sequence) []Entry {
+	// Readers are usually near the end, so search a suffix that doubles until it holds stamp.
+	length := 2
+	for length < len(m.entries) && stamp.Less(m.entries[len(m.entries)-length].Stamp) {
+		length *= 2
+	}
+	suffix := m.entries[max(0, len(m.entries)-length):]
+	return suffix[sort.Search(len(suffix), func(index int) bool { return stamp.Less(suffix[index].Stamp) }):]
+}
+
+// FreeThrough deletes the events up to stamp, and calls release for each.
+func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
+	remaining := m.GetEntriesAfter(stamp)
+	for _, entry := range m.entries[:len(m.entries)-len(remaining)] {
+		m.Freed = entry.Stamp
+		release(entry)
+	}
+	switch {
+	case cap(m.entries) <= retainedCapacity:
+		m.entries = append(m.entries[:0], remaining...)
+	case len(remaining) <= max(retainedCapacity, len(m.entries)/2):
+		m.entries = append([]Entry(nil), remaining...)
+	default:
+		m.entries = remaining
+	}
+}
+
+// Item is an event that a cursor sees next.
+type Item struct {
+	Entry
+	Cursor Cursor // includes this event
+	// IsProvisional marks a notice that overtook uncommitted events. A restore can undo it.
+	IsProvisional bool
+	// IsRepeat marks a committed notice that the cursor has already seen as provisional.
+	IsRepeat bool
+}
+
+// ReadAfter yields the visible events that cursor has not seen: first the committed ones, then
+// provisional notices.
+func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		for _, entry := range m.GetEntriesAfter(cursor.Events) {
+			item := Item{Entry: entry, IsRepeat: entry.IsNotice && !cursor.Notices.Less(entry.Stamp)}
+			switch {
+			case !m.Visible.Events.Less(entry.Stamp):
+				cursor.Events = entry.Stamp
+			case m.Visible.Notices.Less(entry.Stamp):
+				return
+			case entry.IsNotice && !item.IsRepeat:
+				cursor.Notices, item.IsProvisional = entry.Stamp, true
+			default:
+				continue
+			}
+			item.Cursor = cursor
+			if !yield(item) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// outgoing is a message that is pending or has failed. Its content stays in the log.
+type outgoing struct {
+	sender       *account
+	conversation *conversation // nil unless the message is pending or unsettled
+	protocol.Descriptor
+	recipient  identity.AccountID
+	epoch      uint64
+	deadline   int64          // Unix microseconds
+	position   store.Position // of the record with the content
+	outcomeEnd store.Position // outcome is committed once Log.Committed reaches it
+
+	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
+	firstSentAt, sentAt clock.Instant
+	attempts            uint32
+	size                uint16 // of the record
+	outcome             record.Outcome
+	reason              record.Reason
+
+	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
+	awaitsCommit   bool // it must not be sent before its record is committed
+	isWaiting      bool // it is counted in waitingCount, not in activeCount
+	isHeld         bool // the recipient has it in the early buffer
+	isRetained     bool // it is in outbox.messages
+}
+
+func newOutgoing(sender *account, event *record.Event, entry mailbox.Entry) *outgoing {
+	return &outgoing{
+		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
+		deadline: event.Deadline, position: entry.Position, size: entry.Size, attempts: event.Attempts,
+		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true,
+	}
+}
+
+func (m *outgoing) isPending() bool { return m.outcome == record.OutcomePending }
+
+func (m *outgoing) getCharge() int64 { return computeCharge(int(m.size)) }
+
+func (m *outgoing) summarize() history.Entry {
+	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.deadline, Account: m.sender.index, Attempts: m.attempts}
+}
+
+// outbox indexes the messages of all hosted senders, and decides whether there is room for more.
+type outbox struct {
+	messages map[history.Key]*outgoing
+	history  *history.History
+	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
+
+	// A pending message is active until its conversation stalls, and waiting from then on. The
+	// two are limited separately: a long active queue means overload, and calls for prompt
+	// refusals, while a long waiting queue must not affect other conversations.
+	activeCount, waitingCount int
+	failedCount               int
+	recordBytes               int64
+
+	// Deliveries in the current and the previous whole second.
+	throughputSecond                      int64
+	currentDeliveries, previousDeliveries int
+
+	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
+	// an earlier incarnation forwarded but did not commit.
+	uncommittedSendsUntil clock.Instant
+}
+
+func newOutbox(salt uint64) outbox {
+	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt)}
+}
+
+// findMessage returns the pending or failed message with that ID, or nil.
+func (o *outbox) findMessage(sender *account, id message.ID) *outgoing {
+	if found := o.messages[o.history.GetKey(sender.index, id)]; found != nil && found.ID == id {
+		return found
+	}
+	return nil
+}
+
+// findSaved returns the message, in any state, that has the same idempotency key as id.
+func (o *outbox) findSaved(sender *account, id message.ID) (history.Entry, bool) {
+	key := o.history.GetKey(sender.index, id)
+	if retained := o.messages[key]; retained != nil {
+		return retained.summarize(), true
+	}
+	if delivered := o.history.Find(key); delivered != nil {
+		return *delivered, true
+	}
+	return history.Entry{}, false
+}
+
+// listMessages returns the retained messages that satisfy keep, by sender and then by sequence.
+func (o *outbox) listMessages(keep func(*outgoing) bool) (messages []*outgoing) {
+	for _, retained := range o.messages {
+		if keep(retained) {
+			messages = append(messages, retained)
+		}
+	}
+	slices.SortFunc(messages, func(a, b *outgoing) int {
+		return cmp.Or(cmp.Compare(a.sender.index, b.sender.index), a.Sequence.Compare(b.Sequence))
+	})
+	return messages
+}
+
+// retainMessage indexes added, which replaces any message with the same idempotency key.
+func (e *Engine) retainMessage(added *outgoing) {
+	key := e.outbox.history.GetKey(added.sender.index, added.ID)
+	if replaced := e.outbox.messages[key]; replaced != nil {
+		e.forgetMessage(replaced)
+	}
+	e.outbox.messages[key], added.isRetained = added, true
+	e.outbox.recordBytes += int64(added.size)
+	if !added.isPending() {
+		e.outbox.failedCount++
+	}
+}
+
+// forgetMessage removes a retained message that is in no conversation's queue.
+func (e *Engine) forgetMessage(removed *outgoing) {
+	delete(e.outbox.messages, e.outbox.history.GetKey(removed.sender.index, removed.ID))
+	removed.isRetained = false
+	e.outbox.recordBytes -= int64(removed.size)
+	if !removed.isPending() {
+		e.outbox.failedCount--
+		e.stopSettling(removed)
+	}
+}
+
+func (o *outbox) setOutcome(changed *outgoing, outcome record.Outcome) {
+	if changed.isPending() {
+		o.failedCount++
+	}
+	changed.outcome = outcome
+}
+
+// expireOutbox forgets old failed and delivered messages. It runs when a message is resolved, so
+// an idle relay needs no timer for it.
+func (e *Engine) expireOutbox(now clock.Instant) {
+	failures := &e.outbox.failures
+	for failures.Len() > e.limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
+		if expired := failures.PopFront(); expired.isRetained && expired.sender.home.Phase == record.PhaseActive {
+			if expired.conversation != nil {
+				e.counters.abandoned.Increment()
+			}
+			e.forgetMessage(expired)
+		}
+	}
+	retention := e.limits.Retention.Duration
+	if e.outbox.history.Len() > e.limits.HistoryMessages {
+		retention = e.limits.MessageTimeout.Duration
+	}
+	e.outbox.history.ExpireChunk(now.Add(-retention))
+}
+
+// measureThroughput returns the recent number of deliveries per second.
+func (o *outbox) measureThroughput(now clock.Instant) int {
+	if second := int64(now) / int64(time.Second); second != o.throughputSecond {
+		o.previousDeliveries = max(o.previousDeliveries/2, o.currentDeliveries) >> min(31, max(0, second-o.throughputSecond-1))
+		o.throughputSecond, o.currentDeliveries = second, 0
+	}
+	return max(o.currentDeliveries, o.previousDeliveries)
+}

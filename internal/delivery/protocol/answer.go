@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Verdict is what a recipient's relay says about one message.
+type Verdict uint8
+
+// The verdicts. The final ones are sent only after the state that they describe is committed.
+const (
+	VerdictDelivered Verdict = iota + 1 // final: the message is or was in the mailbox
+	VerdictBarred                       // final: it never was, and this send of it never will be
+	VerdictBlocked                      // final: barred, and the sender is on the block list
+	VerdictForgotten                    // final: it will not be accepted, but it may have been
+	VerdictHeld                         // it waits in the early buffer for its predecessor
+	VerdictBusy                         // retry later: the relay has no room
+	VerdictFull                         // retry later: the sender's share of the mailbox is full
+	verdictLimit
+)
+
+// IsFinal reports whether v ends the sender's attempts.
+func (v Verdict) IsFinal() bool { return v <= VerdictForgotten }
+
+// Answer is the verdict on one attempt or cancel request.
+type Answer struct {
+	ID       message.ID
+	Sequence Sequence
+	Attempt  uint32 // 0 in the answer to a cancel request
+	Verdict  Verdict
+}
+
+// Append appends a to a reply, which starts with the encoding of the pair's watermark.
+func (a *Answer) Append(buffer []byte) []byte {
+	buffer = a.Sequence.Append(append(append(buffer, byte(a.Verdict)), a.ID[:]...))
+	return binary.AppendUvarint(buffer, uint64(a.Attempt))
+}
+
+// Reply is a batch of answers for one pair.
+type Reply struct {
+	Watermark Sequence // possibly uncommitted, so only a hint for loss detection
+	Answers   []Answer
+}
+
+// Decode decodes a reply.
+func (r *Reply) Decode(data []byte) error {
+	reader := wire.NewReader(data)
+	r.Watermark, r.Answers = ReadSequence(&reader), r.Answers[:0]
+	for reader.Len() > 0 {
+		answer := Answer{Verdict: Verdict(reader.Uint8())}
+		reader.Fill(answer.ID[:])
+		answer.Sequence, answer.Attempt = ReadSequence(&reader), uint32(reader.Uvarint())
+		if answer.Verdict == 0 || answer.Verdict >= verdictLimit {
+			reader.Fail()
+		}
+		r.Answers = append(r.Answers, answer)
+	}
+	return reader.Err()
+}

@@ -1,0 +1,121 @@
+// Package protocol defines what a sender's relay and a recipient's relay exchange inside sealed
+// packets: messages, cancel requests and answers. docs/delivery.md specifies the encodings.
+package protocol
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const generationBits = 40
+
+// Limits of the two parts of an Incarnation.
+const (
+	MaxGeneration  = 1<<generationBits - 1
+	MaxMoveCounter = 1<<(64-generationBits) - 1
+)
+
+// Incarnation names one run of an account's home relay. It rises on every restart and move.
+type Incarnation uint64
+
+// NewIncarnation combines an account's move counter with its relay's generation.
+func NewIncarnation(moveCounter uint32, generation uint64) Incarnation {
+	return Incarnation(uint64(moveCounter)<<generationBits | generation)
+}
+
+// Sequence orders everything that one account does. A value is never reused, even if the relay
+// loses its newest records. The zero Sequence precedes all others and means "none".
+type Sequence struct {
+	Incarnation Incarnation
+	Counter     uint64
+}
+
+// IsZero reports whether s is absent.
+func (s Sequence) IsZero() bool { return s == Sequence{} }
+
+// Less reports whether s precedes other.
+func (s Sequence) Less(other Sequence) bool {
+	return s.Incarnation < other.Incarnation || s.Incarnation == other.Incarnation && s.Counter < other.Counter
+}
+
+// Compare returns -1, 0 or 1 as s precedes, equals or follows other.
+func (s Sequence) Compare(other Sequence) int {
+	if s.Incarnation != other.Incarnation {
+		return cmp.Compare(s.Incarnation, other.Incarnation)
+	}
+	return cmp.Compare(s.Counter, other.Counter)
+}
+
+// RaiseTo sets s to other if other follows it.
+func (s *Sequence) RaiseTo(other Sequence) {
+	if s.Less(other) {
+		*s = other
+	}
+}
+
+// Append appends the encoding of s.
+func (s Sequence) Append(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(s.Incarnation)), s.Counter)
+}
+
+// ReadSequence decodes a Sequence.
+func ReadSequence(reader *wire.Reader) Sequence {
+	return Sequence{Incarnation(reader.Uvarint()), reader.Uvarint()}
+}
+
+// Timestamp is the epoch and the sender's calendar time at which a message was saved. A recipient
+// compares it with its horizon to learn whether it may have forgotten the message. A wrong clock
+// can make that comparison answer "unknown" needlessly, but never "no" wrongly.
+type Timestamp struct {
+	Epoch     uint64
+	UnixMicro int64
+}
+
+// Less reports whether t precedes other, by epoch and then by time.
+func (t Timestamp) Less(other Timestamp) bool {
+	return t.Epoch < other.Epoch || t.Epoch == other.Epoch && t.UnixMicro < other.UnixMicro
+}
+
+// RaiseTo sets t to other if other follows it.
+func (t *Timestamp) RaiseTo(other Timestamp) {
+	if t.Less(other) {
+		*t = other
+	}
+}
+
+// Append appends the encoding of t.
+func (t Timestamp) Append(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, t.Epoch), uint64(t.UnixMicro))
+}
+
+// ReadTimestamp decodes a Timestamp.
+func ReadTimestamp(reader *wire.Reader) Timestamp {
+	return Timestamp{reader.Uvarint(), int64(reader.Uint64())}
+}
+
+// Descriptor is what a recipient needs to decide whether it has seen a message.
+type Descriptor struct {
+	ID       message.ID
+	Sequence Sequence
+	// Origin and SavedAt belong to the earliest send of ID that may have arrived. Origin differs
+	// from Sequence only when a client retries a message whose outcome is unknown.
+	Origin  Sequence
+	SavedAt Timestamp
+}
+
+// IsRetry reports whether the message may have arrived under an earlier sequence number.
+func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
+
+// Append appends the encoding of d.
+func (d *Descriptor) Append(buffer []byte) []byte {
+	return d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
+}
+
+// Read decodes a Descriptor into d.
+func (d *Descriptor) Read(reader *wire.Reader) {
+	reader.Fill(d.ID[:])
+	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
+}

@@ -1,0 +1,112 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// inbox is the receiving half of the relay.
+type inbox struct {
+	pairs         *dedup.Table
+	eventCount    int
+	eventBytes    int64 // charges of the events in all mailboxes
+	unopenedBytes int64
+	early         map[dedup.Key]*earlyQueue
+	earlyOrder    deque.Deque[*earlyQueue] // by creation; some have been drained
+	earlyBytes    int64
+}
+
+func newInbox(limits *Limits) inbox {
+	return inbox{pairs: dedup.NewTable(limits.Retention.Duration), early: map[dedup.Key]*earlyQueue{}}
+}
+
+// source says who sent a request, and how to answer it.
+type source struct {
+	recipient    *account
+	sender       identity.AccountID
+	senderHandle string
+	epochNumber  uint64
+	hops         int
+	route        replyRoute
+}
+
+// HandleRequest implements forward.Handler.
+func (e *Engine) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+	snapshot := arrival.Epoch.Snapshot
+	senderIndex, sealed, err := sealing.ParseRequest(arrival.Payload)
+	if err != nil || uint64(senderIndex) >= uint64(snapshot.AccountCount()) {
+		e.counters.malformed.Increment()
+		return
+	}
+	recipient := e.accounts.byID[snapshot.ID(arrival.Target)]
+	pair := sealing.Pair{Remote: snapshot.PublicKey(senderIndex)}
+	if recipient.isServed() {
+		pair.Local = recipient.findKey(snapshot.PublicKey(arrival.Target))
+	}
+	switch {
+	case !e.isRecovered():
+		e.replyBusy(now, arrival.Return, e.counters.notReady)
+		return
+	case pair.Local == nil:
+		e.replyBusy(now, arrival.Return, e.counters.notHosted)
+		return
+	case pair.Remote.IsZero():
+		e.counters.unauthentic.Increment()
+		return
+	}
+	key, ready := e.keyring.GetKey(now, pair)
+	binding := sealing.Binding{Epoch: arrival.Epoch.Tag, Sender: senderIndex, Recipient: arrival.Target}
+	from := source{
+		recipient: recipient, sender: snapshot.ID(senderIndex), senderHandle: snapshot.Handle(senderIndex),
+		epochNumber: arrival.Epoch.Number, hops: arrival.Hops, route: replyRoute{binding: binding, key: key, path: arrival.Return},
+	}
+	if ready {
+		e.openRequest(now, &from, sealed)
+	} else {
+		e.queueUnopened(now, from, pair, sealed)
+	}
+}
+
+// queueUnopened keeps a request until a worker has derived its key.
+func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair, sealed sealing.Sealed) {
+	state, charge := from.recipient.getState(), computeCharge(len(sealed))
+	if exceedsShare(state.unopenedBytes, e.inbox.unopenedBytes, e.limits.UnopenedBytes) {
+		e.replyBusy(now, from.route.path, e.counters.unopenedFull)
+		return
+	}
+	state.unopenedBytes += charge
+	e.inbox.unopenedBytes += charge
+	copied := slices.Clone(sealed)
+	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
+		state.unopenedBytes -= charge
+		e.inbox.unopenedBytes -= charge
+		if from.route.key = key; from.recipient.isServed() {
+			e.openRequest(now, &from, copied)
+		}
+	})
+}
+
+func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sealed) {
+	if from.route.key == nil {
+		e.counters.unauthentic.Increment()
+		return
+	}
+	plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
+	switch request := &e.buffers.request; {
+	case err != nil:
+		e.counters.unauthentic.Increment()
+	case request.Decode(plaintext, from.epochNumber) != nil:
+		e.counters.malformed.Increment()
+	case len(request.Cancels) > 0:
+		e.receiveCancels(now, from, request.Cancels)
+	default:
+		e.receiveMessage(now, from, &request.Message)
+	}
+}

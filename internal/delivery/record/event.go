@@ -1,0 +1,142 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Roles says what replaying an Event does. A new event usually has both roles, which makes the
+// event and the change of state one atomic write. Compaction copies each role separately.
+type Roles uint8
+
+// The roles of an Event.
+const (
+	RoleMailbox Roles = 1 << iota // adds the event to the account's mailbox
+	RoleState                     // changes the state of the pair or of the outgoing message
+	roleLimit
+)
+
+// Type is the stored form of a message.EventType.
+type Type uint8
+
+// The types of an Event.
+const (
+	TypeMessage Type = iota
+	TypeSent
+	TypeDelivered
+	TypeFailed
+	TypeSettled
+	TypeDataLoss
+	typeLimit
+)
+
+var eventTypes = [typeLimit]message.EventType{
+	message.EventMessage, message.EventSent, message.EventDelivered,
+	message.EventFailed, message.EventSettled, message.EventDataLoss,
+}
+
+// Name returns the type as clients see it.
+func (t Type) Name() message.EventType { return eventTypes[t] }
+
+// Outcome is the stored form of a message.Outcome.
+type Outcome uint8
+
+// The outcomes of an outgoing message.
+const (
+	OutcomePending Outcome = iota
+	OutcomeUnknown
+	OutcomeNo
+	OutcomeYes
+	outcomeLimit
+)
+
+var outcomes = [outcomeLimit]message.Outcome{"", message.OutcomeUnknown, message.OutcomeNo, message.OutcomeYes}
+
+// Name returns the outcome as clients see it.
+func (o Outcome) Name() message.Outcome { return outcomes[o] }
+
+// Reason says why a message is waiting, or why it failed.
+type Reason uint8
+
+// The reasons. docs/delivery.md explains each.
+const (
+	ReasonNone Reason = iota
+	ReasonNoAnswer
+	ReasonNoRoute
+	ReasonNetworkOverloaded
+	ReasonEpochUnavailable
+	ReasonKeyUnusable
+	ReasonRecipientBusy
+	ReasonMailboxFull
+	ReasonBlocked
+	ReasonSuperseded
+	ReasonForgotten
+	ReasonStorageError
+	ReasonDataLoss
+	reasonLimit
+)
+
+var reasons = [reasonLimit]string{
+	"", "no_answer", "no_route", "network_overloaded", "epoch_unavailable", "key_unusable",
+	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss",
+}
+
+func (r Reason) String() string { return reasons[r] }
+
+// Event is one step in the life of a message. An event of TypeSent whose Outcome is not
+// OutcomePending is the compacted form of a failed message.
+type Event struct {
+	Roles   Roles
+	Type    Type
+	Outcome Outcome
+	Reason  Reason
+	Stamp   protocol.Sequence // orders the event in the mailbox
+	protocol.Descriptor
+	Peer       identity.AccountID
+	PeerHandle []byte // in Epoch; empty if it is not known
+	Epoch      uint64
+	Floor      protocol.Sequence // TypeMessage
+	Hops       uint32            // TypeMessage
+	Deadline   int64             // other types: Unix microseconds
+	Attempts   uint32            // other types
+	Content    []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
+}
+
+// Append appends the record of an event of account.
+func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
+	buffer = append(appendHeader(buffer, KindEvent, account), byte(e.Roles), byte(e.Type), byte(e.Outcome), byte(e.Reason))
+	buffer = append(e.Descriptor.Append(e.Stamp.Append(buffer)), e.Peer[:]...)
+	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, e.PeerHandle), e.Epoch)
+	if e.Type == TypeMessage {
+		buffer = binary.AppendUvarint(e.Floor.Append(buffer), uint64(e.Hops))
+	} else {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(e.Deadline)), uint64(e.Attempts))
+	}
+	return append(buffer, e.Content...)
+}
+
+// HasContent reports whether events of e's type carry Content.
+func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == TypeSent }
+
+func (e *Event) read(reader *wire.Reader) {
+	*e = Event{
+		Roles: readEnum(reader, roleLimit), Type: readEnum(reader, typeLimit),
+		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
+		Stamp: protocol.ReadSequence(reader),
+	}
+	e.Read(reader)
+	reader.Fill(e.Peer[:])
+	e.PeerHandle, e.Epoch = reader.Bytes(), reader.Uvarint()
+	if e.Type == TypeMessage {
+		e.Floor, e.Hops = protocol.ReadSequence(reader), uint32(reader.Uvarint())
+	} else {
+		e.Deadline, e.Attempts = int64(reader.Uint64()), uint32(reader.Uvarint())
+	}
+	if e.HasContent() {
+		e.Content = reader.Rest()
+	}
+}

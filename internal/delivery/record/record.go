@@ -1,0 +1,212 @@
+// Package record defines the log records of the delivery state machine, which are also the
+// contents of an account's export. Each record states a fact without reference to earlier records,
+// so a replay can start wherever the log was trimmed.
+//
+//	version | kind | account ID (16) | fields of the kind
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const version = 1
+
+// MaxSize is the size limit of a record, in bytes.
+const MaxSize = 32 << 10
+
+// MaxAccepted is the limit on the number of message IDs in one record of KindPair.
+const MaxAccepted = 512
+
+// Kind selects the fields of a Record.
+type Kind uint8
+
+// The kinds of record.
+const (
+	KindEvent   Kind = iota // Event
+	KindPair                // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory             // History: delivered messages of any accounts
+	KindHorizon             // Horizon, NotifiedGeneration
+	KindToken               // Token, Freed
+	KindBlock               // Peer, Blocked
+	KindHome                // Home, Freed, Absorbed
+	KindPurge               // deletes the account's events, outgoing messages, tokens and block list
+	kindLimit
+)
+
+// TokenStatus says whether a token opens its account.
+type TokenStatus uint8
+
+// The statuses of a token.
+const (
+	TokenInitial TokenStatus = iota // valid if the keys directory lists it
+	TokenAdded
+	TokenRevoked
+	tokenStatusLimit
+)
+
+// Token is the durable state of one bearer token.
+type Token struct {
+	Hash         message.TokenHash
+	Status       TokenStatus
+	Acknowledged mailbox.Cursor
+}
+
+// Phase says whether this relay is an account's home.
+type Phase uint8
+
+// The phases of an account. Outside PhaseActive it neither sends, receives nor serves clients.
+const (
+	PhaseActive Phase = iota
+	PhaseImporting
+	PhaseExported
+	PhaseDiscarded
+	phaseLimit
+)
+
+// Home is an account's relation to this relay.
+type Home struct {
+	MoveCounter uint32
+	Phase       Phase
+}
+
+// HistoryEntry is a history.Entry with the ID of its account. Entry.Account is not stored.
+type HistoryEntry struct {
+	Sender identity.AccountID
+	history.Entry
+}
+
+// Record is a decoded record. Only the fields of its Kind are meaningful.
+type Record struct {
+	Kind    Kind
+	Account identity.AccountID // zero in KindHistory and KindHorizon
+	Event   Event
+	Peer    identity.AccountID
+	Pair    dedup.State
+	History []HistoryEntry
+	Horizon protocol.Timestamp // dedup.Table.Horizon
+	Token   Token
+	Freed   protocol.Sequence // mailbox.Mailbox.Freed
+	Blocked bool
+	Home    Home
+
+	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
+	Absorbed           []protocol.Sequence // per incarnation, the highest stamp taken from a late log tail
+}
+
+// Append appends the encoding of r.
+func (r *Record) Append(buffer []byte) []byte {
+	if r.Kind == KindEvent {
+		return r.Event.Append(buffer, r.Account)
+	}
+	buffer = appendHeader(buffer, r.Kind, r.Account)
+	switch r.Kind {
+	case KindPair:
+		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
+		for _, accepted := range r.Pair.Accepted {
+			buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
+		}
+	case KindHistory:
+		for index := range r.History {
+			entry := &r.History[index]
+			buffer = binary.AppendUvarint(append(append(buffer, entry.Sender[:]...), entry.ID[:]...), entry.Epoch)
+			buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(entry.Deadline)), uint64(entry.Attempts))
+		}
+	case KindHorizon:
+		buffer = binary.AppendUvarint(r.Horizon.Append(buffer), r.NotifiedGeneration)
+	case KindToken:
+		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
+		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
+	case KindBlock:
+		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
+	case KindHome:
+		buffer = r.Freed.Append(append(binary.LittleEndian.AppendUint32(buffer, r.Home.MoveCounter), byte(r.Home.Phase)))
+		for _, stamp := range r.Absorbed {
+			buffer = stamp.Append(buffer)
+		}
+	}
+	return buffer
+}
+
+// Decode decodes data into r, reusing r's slices. The byte slices of Event alias data.
+func (r *Record) Decode(data []byte) error {
+	if len(data) > MaxSize {
+		return fmt.Errorf("record has %d bytes, the limit is %d", len(data), MaxSize)
+	}
+	reader := wire.NewReader(data)
+	if found := reader.Uint8(); found != version {
+		return fmt.Errorf("record has format version %d, this software reads version %d", found, version)
+	}
+	r.Kind = readEnum(&reader, kindLimit)
+	reader.Fill(r.Account[:])
+	switch r.Kind {
+	case KindEvent:
+		r.Event.read(&reader)
+	case KindPair:
+		r.readPair(&reader)
+	case KindHistory:
+		r.readHistory(&reader)
+	case KindHorizon:
+		r.Horizon, r.NotifiedGeneration = protocol.ReadTimestamp(&reader), reader.Uvarint()
+	case KindToken:
+		reader.Fill(r.Token.Hash[:])
+		r.Token.Status = readEnum(&reader, tokenStatusLimit)
+		r.Token.Acknowledged = mailbox.Cursor{Events: protocol.ReadSequence(&reader), Notices: protocol.ReadSequence(&reader)}
+		r.Freed = protocol.ReadSequence(&reader)
+	case KindBlock:
+		reader.Fill(r.Peer[:])
+		r.Blocked = reader.Bool()
+	case KindHome:
+		r.Home = Home{reader.Uint32(), readEnum(&reader, phaseLimit)}
+		r.Freed, r.Absorbed = protocol.ReadSequence(&reader), nil
+		for reader.Len() > 0 {
+			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))
+		}
+	}
+	return reader.Finish()
+}
+
+func (r *Record) readPair(reader *wire.Reader) {
+	reader.Fill(r.Peer[:])
+	r.Pair = dedup.State{
+		Watermark: protocol.ReadSequence(reader), Floor: protocol.ReadSequence(reader),
+		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
+	}
+	for reader.Len() > 0 {
+		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
+		reader.Fill(accepted.ID[:])
+		r.Pair.Accepted = append(r.Pair.Accepted, accepted)
+	}
+}
+
+func (r *Record) readHistory(reader *wire.Reader) {
+	r.History = r.History[:0]
+	for reader.Len() > 0 {
+		var entry HistoryEntry
+		reader.Fill(entry.Sender[:])
+		reader.Fill(entry.ID[:])
+		entry.Epoch, entry.Deadline, entry.Attempts = reader.Uvarint(), int64(reader.Uint64()), uint32(reader.Uvarint())
+		r.History = append(r.History, entry)
+	}
+}
+
+func appendHeader(buffer []byte, kind Kind, account identity.AccountID) []byte {
+	return append(append(buffer, version, byte(kind)), account[:]...)
+}
+
+func readEnum[T ~uint8](reader *wire.Reader, limit T) T {
+	value := T(reader.Uint8())
+	if value >= limit {
+		reader.Fail()
+		return 0
+	}
+	return value
+}

@@ -1,0 +1,189 @@
+package delivery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// Recover rebuilds the state from the log, all of which must be committed, and starts serving. It
+// does nothing if it has already succeeded. After an error the relay must stop.
+func (e *Engine) Recover(now clock.Instant) error {
+	if e.isRecovered() {
+		return nil
+	}
+	if e.generation = e.log.Generation(); e.generation == 0 || e.generation > protocol.MaxGeneration {
+		return fmt.Errorf("log generation is %d, expected 1 to %d", e.generation, uint64(protocol.MaxGeneration))
+	}
+	if err := e.replayLog(now); err != nil {
+		return err
+	}
+	for _, owner := range e.accounts.all {
+		if owner.state != nil {
+			owner.state.mailbox.Sort()
+			for _, entry := range owner.state.mailbox.Entries() {
+				e.chargeEntry(owner, entry, 1)
+			}
+			e.revealStoredEvents(owner)
+		}
+	}
+	e.recoveredAt, e.replies.committed = now, e.log.Committed()
+	if e.generation > 1 {
+		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
+	}
+	e.resumeMessages(now, func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
+	e.reportDataLoss(now)
+	e.checkCompaction(now)
+	return nil
+}
+
+func (e *Engine) replayLog(now clock.Instant) error {
+	var replayed record.Record
+	start, end := e.log.Start(), e.log.End()
+	for position := start; position < end; {
+		e.offerMark(start, position)
+		data, next, err := e.log.Read(position, e.buffers.read)
+		if err == nil {
+			err = replayed.Decode(data)
+		}
+		if err != nil {
+			return fmt.Errorf("replay log position %d: %w", position, err)
+		}
+		e.applyRecord(now, &replayed, position, len(data))
+		e.buffers.read, position = data, next
+	}
+	return nil
+}
+
+// revealStoredEvents makes the events of earlier incarnations visible.
+func (e *Engine) revealStoredEvents(owner *account) {
+	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: e.getIncarnation(owner)}
+}
+
+// applyRecord applies a record that is being replayed or imported. It leaves outgoing messages
+// outside conversations, for resumeMessages, and does not charge events to the quotas.
+func (e *Engine) applyRecord(now clock.Instant, applied *record.Record, position store.Position, size int) {
+	switch applied.Kind {
+	case record.KindHorizon:
+		e.inbox.pairs.Horizon.RaiseTo(applied.Horizon)
+		e.notifiedGeneration = max(e.notifiedGeneration, applied.NotifiedGeneration)
+	case record.KindHistory:
+		for _, entry := range applied.History {
+			entry.Account = e.accounts.getOrCreate(entry.Sender).index
+			e.outbox.history.Add(now, entry.Entry, position)
+		}
+	case record.KindPair:
+		owner := e.accounts.getOrCreate(applied.Account)
+		e.inbox.pairs.Merge(now, e.restorePair(now, owner, applied.Peer, position), &applied.Pair)
+	case record.KindEvent:
+		e.applyEvent(now, e.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
+	case record.KindPurge:
+		e.purgeAccount(e.accounts.getOrCreate(applied.Account))
+	default:
+		e.applySetting(e.accounts.getOrCreate(applied.Account), applied, position)
+	}
+}
+
+// restorePair returns a pair regardless of Limits.Pairs, because stored data is never dropped.
+func (e *Engine) restorePair(now clock.Instant, recipient *account, sender identity.AccountID, position store.Position) *dedup.Pair {
+	key := dedup.Key{Sender: sender, Recipient: recipient.index}
+	if pair := e.inbox.pairs.FindPair(now, key); pair != nil {
+		return pair
+	}
+	return e.inbox.pairs.CreatePair(now, key, position)
+}
+
+func (e *Engine) applySetting(owner *account, setting *record.Record, position store.Position) {
+	state := owner.getState()
+	state.settingsPosition = min(state.settingsPosition, position)
+	switch setting.Kind {
+	case record.KindToken:
+		e.setToken(owner, setting.Token)
+		state.mailbox.Freed.RaiseTo(setting.Freed)
+	case record.KindBlock:
+		state.setBlocked(setting.Peer, setting.Blocked)
+	case record.KindHome:
+		owner.home = record.Home{MoveCounter: max(owner.home.MoveCounter, setting.Home.MoveCounter), Phase: setting.Home.Phase}
+		state.absorbed = setting.Absorbed
+		state.mailbox.Freed.RaiseTo(setting.Freed)
+	}
+}
+
+func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Event, position store.Position, size int) {
+	state, entry := owner.getState(), newMailboxEntry(event, position, size, 0)
+	var pair *dedup.Pair
+	if event.Type == record.TypeMessage {
+		pair = e.restorePair(now, owner, event.Peer, position)
+		entry.Pair = pair.Slot
+	}
+	if event.Roles&record.RoleMailbox != 0 {
+		state.mailbox.Add(entry)
+	}
+	switch {
+	case event.Roles&record.RoleState == 0:
+	case event.Type == record.TypeMessage:
+		e.mergeAccepted(now, pair, event)
+	case event.Type == record.TypeSent:
+		e.retainMessage(newOutgoing(owner, event, entry))
+	default:
+		e.applyOutcome(now, owner, event, position)
+	}
+}
+
+// applyOutcome replays the outcome of a message. If the message's record was trimmed, then it was
+// delivered or forgotten, or a later copy of the record includes this outcome.
+func (e *Engine) applyOutcome(now clock.Instant, sender *account, event *record.Event, position store.Position) {
+	resolved := e.outbox.findMessage(sender, event.ID)
+	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
+		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.Deadline, Account: sender.index, Attempts: event.Attempts}
+		if e.outbox.history.Add(now, entry, position); resolved != nil {
+			e.forgetMessage(resolved)
+		}
+	} else if resolved != nil && resolved.Sequence == event.Sequence && event.Outcome != record.OutcomePending {
+		e.outbox.setOutcome(resolved, event.Outcome)
+		resolved.reason = cmp.Or(event.Reason, resolved.reason)
+	}
+}
+
+// resumeMessages hands the stored messages that satisfy keep to their conversations.
+func (e *Engine) resumeMessages(now clock.Instant, keep func(*outgoing) bool) {
+	messages := e.outbox.listMessages(keep)
+	// A sender's messages must expire in order, whatever its clock did between them.
+	var later *outgoing
+	for _, stored := range slices.Backward(messages) {
+		if stored.isPending() {
+			if stored.expiresAt = e.restoreExpiry(now, stored); later != nil && later.sender == stored.sender {
+				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
+			}
+			later = stored
+		}
+	}
+	for _, stored := range messages {
+		if stored.isPending() {
+			stored.isWaiting = true // a backlog from before the restart is no sign of overload
+			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored)
+		} else {
+			e.trackFailure(now, stored)
+		}
+	}
+}
+
+// restoreExpiry converts a stored deadline to the monotonic clock. If the calendar clock is now
+// before the time of saving, the age of the message is unknown, and only failing it at once
+// certainly meets the deadline.
+func (e *Engine) restoreExpiry(now clock.Instant, stored *outgoing) clock.Instant {
+	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
+	if remaining > e.limits.MessageTimeout.Duration || remaining < 0 {
+		return now
+	}
+	return now.Add(remaining - e.limits.getNoticeMargin())
+}

@@ -1,0 +1,111 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+const (
+	// maxTimeouts is the number of consecutive timeouts after which a conversation is parked.
+	maxTimeouts = 3
+	// maxRetransmissionsPerTimeout limits what is resent before there is evidence of a path.
+	maxRetransmissionsPerTimeout = 32
+	// maxFastAttempts limits the attempts of one message that evidence of loss can trigger.
+	maxFastAttempts = 4
+	// minScanInterval keeps a long window from being scanned for each message in it.
+	minScanInterval = 10 * time.Millisecond
+	// hintDelay is the wait after a first failure hint. It gives the overlay time to repair.
+	hintDelay = 20 * time.Millisecond
+	// maxFailureCount saturates the counters that drive exponential backoff.
+	maxFailureCount = 30
+)
+
+// getRoundTrip returns the best estimator for a conversation.
+func (e *Engine) getRoundTrip(c *conversation) *roundTripEstimator {
+	if c.destination.roundTrip.smoothed != 0 {
+		return &c.destination.roundTrip
+	}
+	return &e.scheduler.roundTrip
+}
+
+// applyFailureHint brings the next timeout forward. A hint is untrusted, so it changes nothing
+// else, and any authenticated answer cancels it.
+func (e *Engine) applyFailureHint(now clock.Instant, c *conversation, reason record.Reason) {
+	c.reason = reason
+	if !c.hasFailureHint && !c.isParked {
+		c.hasFailureHint = true
+		c.retryAt = min(c.retryAt, now.Add(hintDelay<<(2*c.timeoutCount)))
+		e.scheduler.markReady(c)
+	}
+}
+
+// isMissing reports whether answers for later messages show that sent, or its receipt, was lost.
+func (c *conversation) isMissing(sent *outgoing) bool {
+	return sent.attempts < maxFastAttempts && (sent.Sequence.Less(c.highestDelivered) ||
+		!sent.isHeld && sent.Sequence.Less(c.highestHeld) && c.peerWatermark.Less(sent.Sequence))
+}
+
+// retransmitOverdue sends again each message that is missing after one round trip or unanswered
+// after the timeout, and sets c.retryAt.
+func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
+	isHinted := c.hasFailureHint
+	c.retryAt, c.hasFailureHint = clock.Never, false
+	if c.sentCount == 0 {
+		return
+	}
+	estimator, front := e.getRoundTrip(c), c.queue.Front()
+	timeout := estimator.getTimeout()
+	if c.timeoutCount == maxTimeouts-1 {
+		timeout = min(2*timeout, maxRetryTimeout)
+	}
+	timeoutQuota := 0
+	if isHinted || front.sentAt.Add(timeout) <= now {
+		if c.timeoutCount++; c.timeoutCount >= maxTimeouts {
+			e.parkConversation(now, c)
+			return
+		}
+		if front.isHeld { // the recipient has lost its early buffer
+			for index := range c.sentCount {
+				c.queue.At(index).isHeld = false
+			}
+		}
+		timeoutQuota = maxRetransmissionsPerTimeout
+	}
+	c.retryAt = now.Add(timeout)
+	for index := range c.sentCount {
+		sent := c.queue.At(index)
+		dueAt := sent.sentAt.Add(timeout)
+		switch {
+		case !sent.isPending():
+			continue
+		case index == 0 && isHinted:
+			dueAt = now
+		case c.isMissing(sent):
+			dueAt = sent.sentAt.Add(estimator.getMean() * 5 / 4)
+		case index > 0 && (sent.isHeld || timeoutQuota == 0):
+			continue
+		case dueAt <= now:
+			timeoutQuota--
+		}
+		if dueAt > now {
+			c.retryAt = min(c.retryAt, max(dueAt, now.Add(minScanInterval)))
+		} else if !e.retransmitMessage(now, c, index) {
+			return
+		}
+	}
+}
+
+// retransmitMessage reports whether the budget and the first hop allowed another attempt.
+func (e *Engine) retransmitMessage(now clock.Instant, c *conversation, index int) bool {
+	if !e.scheduler.retryBudget.Take(now, 1) {
+		e.counters.retriesOverBudget.Increment()
+		return false
+	}
+	result := e.transmitMessage(now, c, index)
+	if result == sendRejected {
+		e.applyFailureHint(now, c, record.ReasonNoRoute)
+	}
+	return result == sendStarted
+}

@@ -1,0 +1,78 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// The functions in this file restate live state as self-contained records. Compaction appends
+// those to the log, and an export sends them to another relay.
+
+// emitRecord consumes a record that is valid only during the call.
+type emitRecord func(*record.Record)
+
+func emitSettings(owner *account, tokens []record.Token, emit emitRecord) {
+	state := owner.state
+	emit(newHomeRecord(owner))
+	for _, token := range tokens {
+		emit(&record.Record{Kind: record.KindToken, Account: owner.id, Token: token, Freed: state.mailbox.Freed})
+	}
+	block := record.Record{Kind: record.KindBlock, Account: owner.id, Blocked: true}
+	for _, block.Peer = range state.blocked {
+		emit(&block)
+	}
+}
+
+func newHomeRecord(owner *account) *record.Record {
+	state := owner.getState()
+	return &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed, Absorbed: state.absorbed}
+}
+
+func (e *Engine) newHorizonRecord() *record.Record {
+	return &record.Record{Kind: record.KindHorizon, Horizon: e.inbox.pairs.Horizon, NotifiedGeneration: e.notifiedGeneration}
+}
+
+func (e *Engine) emitPair(pair *dedup.Pair, emit emitRecord) {
+	part := &e.buffers.emitted
+	part.Kind, part.Account, part.Peer, part.Pair = record.KindPair, e.accounts.all[pair.Recipient].id, pair.Sender, pair.State
+	for remaining, more := pair.Accepted, true; more; more = len(remaining) > 0 {
+		count := min(len(remaining), record.MaxAccepted)
+		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
+		emit(part)
+	}
+}
+
+// emitHistory emits the entries of a chunk that belong to owner, or all of them if owner is nil.
+func (e *Engine) emitHistory(chunk *history.Chunk, owner *account, emit emitRecord) {
+	emitted := &e.buffers.emitted
+	emitted.Kind, emitted.Account, emitted.History = record.KindHistory, identity.AccountID{}, emitted.History[:0]
+	for _, entry := range chunk.Entries {
+		if !entry.ID.IsZero() && (owner == nil || entry.Account == owner.index) {
+			emitted.History = append(emitted.History, record.HistoryEntry{Sender: e.accounts.all[entry.Account].id, Entry: entry})
+		}
+	}
+	if len(emitted.History) > 0 {
+		emit(emitted)
+	}
+}
+
+func (e *Engine) emitMessage(retained *outgoing, emit emitRecord) error {
+	event, err := e.readEvent(retained.position)
+	if err == nil {
+		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
+		emit(&e.buffers.record)
+	}
+	return err
+}
+
+func (e *Engine) emitEvent(entry *mailbox.Entry, emit emitRecord) error {
+	event, err := e.readEvent(entry.Position)
+	if err == nil {
+		event.Roles = record.RoleMailbox
+		emit(&e.buffers.record)
+	}
+	return err
+}

@@ -1,0 +1,216 @@
+package delivery
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Submit implements message.Service. Every refusal except CodeUnavailable happens during the call.
+func (e *Engine) Submit(now clock.Instant, session message.Session, submission *message.Submission, done func(message.Saved, error)) {
+	saved, err := e.saveSubmission(now, session, submission)
+	e.confirmSaved(now, saved, err, done)
+}
+
+// Retry implements message.Service. A message that is pending or delivered is only confirmed.
+func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID, done func(message.Saved, error)) {
+	saved, err := e.saveRetry(now, session, id)
+	e.confirmSaved(now, saved, err, done)
+}
+
+func (e *Engine) confirmSaved(now clock.Instant, saved history.Entry, err error, done func(message.Saved, error)) {
+	if err != nil {
+		done(message.Saved{}, err)
+		return
+	}
+	e.awaitCommit(now, completion{doneSaving: done, saved: saved})
+}
+
+func (e *Engine) saveSubmission(now clock.Instant, session message.Session, submission *message.Submission) (history.Entry, error) {
+	sender, err := e.checkSession(session)
+	if err != nil {
+		return history.Entry{}, err
+	}
+	recipient, err := e.validateSubmission(sender, submission)
+	if err != nil {
+		e.counters.refusedInvalid.Increment()
+		return history.Entry{}, err
+	}
+	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: recipient}
+	event.ID, event.Content = e.encodeSubmission(sender.id, recipient, submission)
+	if submission.IdempotencyKey != "" {
+		if earlier, found := e.outbox.findSaved(sender, event.ID); found && earlier.ID == event.ID {
+			e.counters.repeated.Increment()
+			return earlier, nil
+		} else if found {
+			e.counters.refusedInvalid.Increment()
+			return earlier, message.Refuse(message.CodeConflict,
+				"idempotency_key %q belongs to message %s, which has another recipient or content", submission.IdempotencyKey, earlier.ID)
+		}
+	}
+	if err := e.admitMessage(now, sender, recipient); err != nil {
+		return history.Entry{}, err
+	}
+	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
+	mayHaveArrived := submission.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
+	return e.saveMessage(now, sender, &event, submission.To, mayHaveArrived).summarize(), nil
+}
+
+func (e *Engine) validateSubmission(sender *account, submission *message.Submission) (identity.AccountID, error) {
+	var none identity.AccountID
+	switch {
+	case len(submission.Body) > message.MaxBodySize:
+		return none, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(submission.Body), message.MaxBodySize)
+	case len(submission.ContentType) > message.MaxContentTypeSize || len(submission.IdempotencyKey) > message.MaxIdempotencyKeySize:
+		return none, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
+			message.MaxContentTypeSize, message.MaxIdempotencyKeySize)
+	case !protocol.IsValidText(&submission.Content):
+		return none, message.Refuse(message.CodeInvalid, "body or content_type is not valid UTF-8")
+	case e.epochs.active == nil:
+		return none, errNoEpoch
+	}
+	index, found := e.epochs.active.Snapshot.FindHandle(submission.To)
+	if !found {
+		return none, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", submission.To, e.epochs.active.Number)
+	}
+	return e.epochs.active.Snapshot.ID(index), e.checkEnrolment(sender, index)
+}
+
+// checkEnrolment checks that the active epoch has usable keys for both ends.
+func (e *Engine) checkEnrolment(sender *account, recipient graph.Index) error {
+	active := e.epochs.active
+	if active.Snapshot.PublicKey(recipient).IsZero() {
+		return message.Refuse(message.CodeNotEnrolled, "recipient %q has no public key in epoch %d", active.Snapshot.Handle(recipient), active.Number)
+	}
+	if sender.locate(active).key == nil {
+		return message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.id)
+	}
+	return nil
+}
+
+// encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
+// only on the sender and the idempotency key, so one index finds a message by either.
+func (e *Engine) encodeSubmission(sender, recipient identity.AccountID, submission *message.Submission) (id message.ID, content []byte) {
+	input := append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender[:]...)
+	input = wire.AppendBytes(input, submission.IdempotencyKey)
+	keyEnd := len(input)
+	input = protocol.AppendContent(append(input, recipient[:]...), &submission.Content)
+	e.buffers.content = input
+	if submission.IdempotencyKey == "" {
+		binary.LittleEndian.PutUint64(id[:], e.random.Uint64())
+		binary.LittleEndian.PutUint64(id[8:], e.random.Uint64())
+	} else {
+		keyDigest, fullDigest := sha256.Sum256(input[:keyEnd]), sha256.Sum256(input)
+		copy(id[:history.KeyPrefixSize], keyDigest[:])
+		copy(id[history.KeyPrefixSize:], fullDigest[:])
+	}
+	return id, input[keyEnd+len(recipient):]
+}
+
+func (e *Engine) saveRetry(now clock.Instant, session message.Session, id message.ID) (history.Entry, error) {
+	sender, saved, err := e.findOwnMessage(session, id)
+	if err != nil {
+		return saved, err
+	}
+	failed := e.outbox.findMessage(sender, id)
+	if failed == nil || failed.isPending() {
+		return saved, nil
+	}
+	handle, err := e.validateRetry(sender, failed.recipient)
+	if err == nil {
+		err = e.admitMessage(now, sender, failed.recipient)
+	}
+	if err != nil {
+		return saved, err
+	}
+	stored, err := e.readEvent(failed.position)
+	if err != nil {
+		return saved, refuseTemporarily(message.CodeNotReady, "%v", err)
+	}
+	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
+	event.ID = id
+	mayHaveArrived := failed.outcome == record.OutcomeUnknown
+	if mayHaveArrived {
+		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt
+	}
+	retried := e.saveMessage(now, sender, &event, handle, mayHaveArrived)
+	// If it were sent and then lost in a crash, the earlier send could be settled as "no" wrongly.
+	retried.awaitsCommit = true
+	return retried.summarize(), nil
+}
+
+func (e *Engine) validateRetry(sender *account, recipient identity.AccountID) (handle string, err error) {
+	active := e.epochs.active
+	if active == nil {
+		return "", errNoEpoch
+	}
+	index, found := active.Snapshot.FindID(recipient)
+	if !found {
+		return "", message.Refuse(message.CodeUnknownRecipient, "epoch %d does not list recipient %s", active.Number, recipient)
+	}
+	return active.Snapshot.Handle(index), e.checkEnrolment(sender, index)
+}
+
+// saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
+// has set the event's Roles, ID, Peer and Content, and for a retry Origin and SavedAt.
+func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, mayHaveArrived bool) *outgoing {
+	conversation := e.openConversation(sender, event.Peer)
+	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
+	savedAt := e.wall(now).UnixMicro()
+	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, e.epochs.active.Number, conversation.recipientHandle
+	event.Deadline = savedAt + e.limits.MessageTimeout.Microseconds()
+	event.Sequence = e.allocateSequence(sender)
+	event.Stamp = event.Sequence
+	if event.Origin.IsZero() {
+		event.Origin, event.SavedAt = event.Sequence, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt}
+	}
+	saved := newOutgoing(sender, event, e.appendEvent(now, sender, event, 0, nil))
+	saved.mayHaveArrived = mayHaveArrived
+	saved.expiresAt = now.Add(e.limits.MessageTimeout.Duration - e.limits.getNoticeMargin())
+	e.enqueueMessage(now, conversation, saved)
+	e.retainMessage(saved)
+	e.counters.saved.Increment()
+	return saved
+}
+
+func (e *Engine) findOwnMessage(session message.Session, id message.ID) (*account, history.Entry, error) {
+	sender, err := e.checkSession(session)
+	if err != nil {
+		return nil, history.Entry{}, err
+	}
+	saved, found := e.outbox.findSaved(sender, id)
+	if !found || saved.ID != id {
+		return nil, saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
+	}
+	return sender, saved, nil
+}
+
+// GetStatus implements message.Service.
+func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Status, error) {
+	sender, saved, err := e.findOwnMessage(session, id)
+	if err != nil {
+		return message.Status{}, err
+	}
+	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: describeSaved(&saved)}
+	switch retained := e.outbox.findMessage(sender, id); {
+	case retained == nil:
+		status.State = message.StateDelivered
+	case retained.isPending():
+		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
+	default:
+		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
+		if retained.outcomeEnd <= e.log.Committed() {
+			status.Outcome = retained.outcome.Name()
+		}
+	}
+	return status, nil
+}

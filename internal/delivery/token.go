@@ -1,0 +1,157 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+func (t *accountTable) indexToken(owner *account, hash message.TokenHash) {
+	t.tokenOwners[[8]byte(hash[:])] = owner.index
+}
+
+// getToken returns the durable state of a token, which has default values if it was never stored.
+func (a *account) getToken(hash message.TokenHash) record.Token {
+	if a.state != nil {
+		for index := range a.state.tokens {
+			if a.state.tokens[index].Hash == hash {
+				return a.state.tokens[index]
+			}
+		}
+	}
+	return record.Token{Hash: hash}
+}
+
+func (a *account) acceptsToken(hash message.TokenHash) bool {
+	status := a.getToken(hash).Status
+	return status == record.TokenAdded || status == record.TokenInitial && slices.Contains(a.initialTokens, hash)
+}
+
+// getValidTokens yields each token that opens the account.
+func (a *account) getValidTokens(yield func(record.Token) bool) {
+	for _, hash := range a.initialTokens {
+		if token := a.getToken(hash); token.Status == record.TokenInitial && !yield(token) {
+			return
+		}
+	}
+	if a.state == nil {
+		return
+	}
+	for _, token := range a.state.tokens {
+		if token.Status == record.TokenAdded && !yield(token) {
+			return
+		}
+	}
+}
+
+func (e *Engine) setToken(owner *account, token record.Token) {
+	state := owner.getState()
+	index := slices.IndexFunc(state.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
+	isDefault := token == record.Token{Hash: token.Hash}
+	switch {
+	case index >= 0 && isDefault:
+		state.tokens = slices.Delete(state.tokens, index, index+1)
+	case index >= 0:
+		state.tokens[index] = token
+	case !isDefault:
+		state.tokens = append(state.tokens, token)
+		e.accounts.indexToken(owner, token.Hash)
+	}
+}
+
+// saveToken changes a token, frees the events that all tokens have acknowledged, and calls done
+// once the change is committed.
+func (e *Engine) saveToken(now clock.Instant, owner *account, token record.Token, done func(error)) {
+	e.setToken(owner, token)
+	e.freeAcknowledged(owner)
+	e.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed})
+	e.awaitCommit(now, completion{done: done})
+}
+
+// Authenticate implements message.Service.
+func (e *Engine) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
+	switch {
+	case !e.isRecovered():
+		return message.Session{}, errRecovering
+	case e.epochs.active == nil:
+		return message.Session{}, errNoEpoch
+	}
+	id, found := e.epochs.resolveName(handle)
+	if owner := e.accounts.byID[id]; found && owner != nil && owner.acceptsToken(token) {
+		return message.Session{Account: id, Token: token}, checkServed(owner)
+	}
+	if index, found := e.accounts.tokenOwners[[8]byte(token[:])]; found && e.accounts.all[index].acceptsToken(token) {
+		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
+	}
+	return message.Session{}, errUnauthorized
+}
+
+// checkSession returns the session's account, whose state is then allocated.
+func (e *Engine) checkSession(session message.Session) (*account, error) {
+	owner := e.accounts.byID[session.Account]
+	switch {
+	case !e.isRecovered():
+		return nil, errRecovering
+	case owner == nil || !owner.acceptsToken(session.Token):
+		return nil, errUnauthorized
+	}
+	owner.getState()
+	return owner, checkServed(owner)
+}
+
+func checkServed(owner *account) error {
+	if !owner.isServed() {
+		return message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id)
+	}
+	return nil
+}
+
+// AddToken implements message.Service. A new token sees every event that has not been freed.
+func (e *Engine) AddToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
+	tokens, err := e.ListTokens(id)
+	if len(tokens) >= e.limits.TokensPerAccount && !slices.Contains(tokens, hash) {
+		err = message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, e.limits.TokensPerAccount)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	owner := e.accounts.byID[id]
+	token := owner.getToken(hash)
+	token.Status = record.TokenAdded
+	e.saveToken(now, owner, token, done)
+}
+
+// RevokeToken implements message.Service.
+func (e *Engine) RevokeToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
+	owner, err := e.findServedAccount(id)
+	if err == nil && !owner.acceptsToken(hash) {
+		err = message.Refuse(message.CodeNotFound, "account %s has no such token", id)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	token := record.Token{Hash: hash}
+	if slices.Contains(owner.initialTokens, hash) {
+		token.Status = record.TokenRevoked
+	}
+	delete(e.accounts.tokenOwners, [8]byte(hash[:]))
+	e.saveToken(now, owner, token, done)
+	owner.notifyWatchers()
+}
+
+// ListTokens implements message.Service.
+func (e *Engine) ListTokens(id identity.AccountID) (hashes []message.TokenHash, err error) {
+	owner, err := e.findServedAccount(id)
+	if err != nil {
+		return nil, err
+	}
+	for token := range owner.getValidTokens {
+		hashes = append(hashes, token.Hash)
+	}
+	return hashes, nil
+}
