@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+)
+
+// readAheadSize is how much a sequential read fetches from the disk.
+const readAheadSize = 64 << 10
+
+// ErrOutOfRange reports a position outside [Start, End).
+var ErrOutOfRange = errors.New("position is outside the log")
+
+// window is a copy in memory of the log's bytes from start on.
+type window struct {
+	start Position
+	data  []byte
+}
+
+func (w window) getEnd() Position { return w.start + Position(len(w.data)) }
+
+// getBytesFrom returns nil if the window does not contain position.
+func (w window) getBytesFrom(position Position) []byte {
+	if position < w.start || position > w.getEnd() {
+		return nil
+	}
+	return w.data[position-w.start:]
+}
+
+// Read returns the record at position. The slice is valid until the next call of any method.
+// The error is ErrOutOfRange, or ErrDamaged if no valid entry starts there.
+func (l *Log) Read(position Position) ([]byte, error) {
+	if err := l.checkRange(position); err != nil {
+		return nil, err
+	}
+	data := l.loadBytes(position, headerSize)
+	if size := getEntrySize(data, position); size > len(data) {
+		data = l.loadBytes(position, size)
+	}
+	record, isValid := decodeEntry(data, position)
+	if !isValid {
+		return nil, l.describeDamage(position)
+	}
+	return record, nil
+}
+
+// ReadBatch appends to buffer at most MaxEntrySize bytes of whole entries in [from, to), and at
+// least one entry. Both positions must be record boundaries. The errors are those of Read.
+func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next Position, err error) {
+	if err := l.checkRange(from); err != nil {
+		return buffer, from, err
+	}
+	size := int(min(min(to, l.end)-from, MaxEntrySize))
+	buffer = slices.Grow(buffer, size)
+	entries := buffer[len(buffer):][:size]
+	entries = entries[:l.copyBytes(entries, from)]
+	for next = from; ; {
+		entry := entries[next-from:]
+		entrySize := getEntrySize(entry, next)
+		isValid := entrySize > 0 && entrySize <= len(entry)
+		if isValid && next < l.tail.start {
+			_, isValid = decodeEntry(entry, next)
+		}
+		if !isValid {
+			break
+		}
+		next += Position(entrySize)
+	}
+	if next == from {
+		return buffer, from, l.describeDamage(from)
+	}
+	return buffer[:len(buffer)+int(next-from)], next, nil
+}
+
+func (l *Log) checkRange(position Position) error {
+	if position < l.start || position >= l.end {
+		return fmt.Errorf("%s: %w: %d is not in [%d, %d)", l.name, ErrOutOfRange, position, l.start, l.end)
+	}
+	return nil
+}
+
+func (l *Log) describeDamage(position Position) error {
+	return fmt.Errorf("%s: position %d: %w", l.name, position, ErrDamaged)
+}
+
+// loadBytes returns the bytes from position on: at least size of them, if that many are readable.
+func (l *Log) loadBytes(position Position, size int) []byte {
+	if position >= l.tail.start {
+		return l.tail.getBytesFrom(position)
+	}
+	if data := l.cache.getBytesFrom(position); len(data) >= size {
+		return data
+	}
+	size = max(size, disk.BlockSize)
+	if position > l.cache.start && position <= l.cache.getEnd()+disk.BlockSize {
+		size = readAheadSize
+	}
+	size = int(min(Position(size), l.end-position))
+	data := slices.Grow(l.cache.data[:0], size)[:size]
+	l.cache = window{position, data[:l.copyBytes(data, position)]}
+	return l.cache.data
+}
+
+// copyBytes fills destination from the disk and the tail, and returns how many bytes were readable.
+func (l *Log) copyBytes(destination []byte, position Position) int {
+	size := 0
+	if position < l.tail.start {
+		size = l.readSegments(destination[:min(Position(len(destination)), l.tail.start-position)], position)
+	}
+	return size + copy(destination[size:], l.tail.getBytesFrom(position+Position(size)))
+}
+
+// readSegments fills destination from the disk, and returns how many bytes were readable.
+// An I/O error is damage like any other, so callers need only the count.
+func (l *Log) readSegments(destination []byte, position Position) int {
+	total := 0
+	for total < len(destination) {
+		segment := l.findSegment(position)
+		if segment == nil || segment.file == nil {
+			break
+		}
+		part := destination[total:][:min(Position(len(destination)-total), segment.getEnd()-position)]
+		size, _ := segment.file.ReadAt(part, int64(position-segment.start))
+		total, position = total+size, position+Position(size)
+		if size < len(part) {
+			break
+		}
+	}
+	return total
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+)
+
+const (
+	segmentSuffix = ".segment"
+	// segmentLifetime is how long a segment should take to fill.
+	segmentLifetime  = 8 * time.Second
+	maxSegmentGrowth = 4
+)
+
+// segment is a preallocated file that holds the bytes [start, start+size) of the log.
+type segment struct {
+	number     uint64
+	start      Position
+	size       int64
+	creationID uint64
+	file       disk.File // nil if the file is missing
+	isListed   bool      // the durable manifest names it, so it may be written
+}
+
+func (s *segment) getEnd() Position { return s.start + Position(s.size) }
+
+func (s *segment) closeFile() {
+	if s.file != nil {
+		s.file.Close()
+	}
+}
+
+// allocator keeps at least half a segment allocated beyond the log's end. That space hides the
+// latency of creating files, and is the reserve when another process fills the disk.
+type allocator struct {
+	nextNumber  uint64
+	segmentSize int64
+	allocatedAt clock.Instant // zero before the first allocation
+	isEnabled   bool          // a record was appended since Open or Reset
+	isBlocked   bool          // by a full disk
+	isLow       bool
+}
+
+// AllocatedBytes returns the disk space of the log's segments.
+func (l *Log) AllocatedBytes() int64 {
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return int64(l.getAllocatedEnd() - l.segments[0].start)
+}
+
+func (l *Log) getAllocatedEnd() Position {
+	if len(l.segments) == 0 {
+		return disk.AlignDown(l.start)
+	}
+	return l.segments[len(l.segments)-1].getEnd()
+}
+
+func (l *Log) formatSegmentName(number uint64) string {
+	return fmt.Sprintf("%s.%08d%s", l.name, number, segmentSuffix)
+}
+
+// findSegment returns the segment that contains position, or nil.
+func (l *Log) findSegment(position Position) *segment {
+	index := sort.Search(len(l.segments), func(index int) bool { return l.segments[index].getEnd() > position })
+	if index == len(l.segments) || l.segments[index].start > position {
+		return nil
+	}
+	return l.segments[index]
+}
+
+// discardSegments drops segments[from:to]. Their files are removed once the manifest omits them.
+func (l *Log) discardSegments(from, to int) {
+	l.manifest.discarded = append(l.manifest.discarded, l.segments[from:to]...)
+	l.segments = slices.Delete(l.segments, from, to)
+	l.manifest.isDirty = true
+	l.requestAdvance()
+}
+
+func (l *Log) needsSegment() bool {
+	a := &l.allocator
+	return a.isEnabled && !a.isBlocked && !l.manifest.isBusy && l.getAllocatedEnd() < l.end+Position(a.segmentSize/2)
+}
+
+func (l *Log) allocateSegment(now clock.Instant) {
+	a := &l.allocator
+	a.segmentSize, a.allocatedAt = l.chooseSegmentSize(now), now
+	created := &segment{number: a.nextNumber, size: a.segmentSize}
+	a.nextNumber++
+	l.manifest.isBusy = true
+	l.options.Directory.Create(l.formatSegmentName(created.number), created.size, func(now clock.Instant, file disk.File, err error) {
+		l.manifest.isBusy = false
+		if l.checkResult(now, err, &a.isBlocked) {
+			created.start, created.file, created.creationID = l.getAllocatedEnd(), file, file.Info().CreationID
+			l.segments = append(l.segments, created)
+			l.manifest.isDirty = true
+			l.checkFreeSpace(now)
+		}
+	})
+}
+
+// chooseSegmentSize follows the write rate and the log's size, and takes at most an eighth of the
+// free space.
+func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
+	size := l.allocator.segmentSize
+	if l.allocator.allocatedAt != 0 {
+		elapsed := max(now.Sub(l.allocator.allocatedAt), segmentLifetime/maxSegmentGrowth)
+		size = size * segmentLifetime.Milliseconds() / elapsed.Milliseconds()
+	}
+	size = min(max(size, int64(l.end-l.start)/8), l.options.MaxSegmentBytes)
+	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
+		size = min(size, freeBytes/8)
+	}
+	return disk.AlignUp(max(size, l.options.MinSegmentBytes))
+}
+
+// checkFreeSpace updates isLow. If the free space is unknown, only a failed allocation sets it.
+func (l *Log) checkFreeSpace(now clock.Instant) {
+	l.allocator.isLow = false
+	freeBytes, err := l.options.Directory.FreeBytes()
+	if err == nil && l.allocator.isEnabled && freeBytes < max(l.options.MinFreeBytes, l.options.MinSegmentBytes) {
+		l.reportLowSpace(now)
+	}
+}
+
+func (l *Log) reportLowSpace(now clock.Instant) {
+	l.allocator.isLow = true
+	l.retryAt = min(l.retryAt, now.Add(fullRetryInterval))
+}
