@@ -14,6 +14,7 @@ import (
 
 	textunicode "golang.org/x/text/encoding/unicode"
 
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -116,6 +117,17 @@ func (n Network) Validate() error {
 		}
 	}
 	return n.Publishers.validate()
+}
+
+// ErrTestKeys reports a snapshot that only a test network accepts.
+var ErrTestKeys = errors.New("snapshot was imported with --test-keys, and the network is not a test network")
+
+// CheckSnapshot returns an error if the network's relays must not use snapshot.
+func (n Network) CheckSnapshot(snapshot *graph.Snapshot) error {
+	if snapshot.HasTestKeys() && !n.Test {
+		return ErrTestKeys
+	}
+	return nil
 }
 
 // EncodeFile returns the content of the network file.

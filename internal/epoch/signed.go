@@ -28,6 +28,9 @@ type manifestFile struct {
 
 // Sign adds the signature of key, which must be one of the manifest's Publishers.
 func (m *SignedManifest) Sign(key *identity.PrivateKey) error {
+	if err := m.Validate(); err != nil {
+		return err
+	}
 	if !slices.Contains(m.Publishers.Keys, key.Public()) {
 		return fmt.Errorf("key %s is not a publisher key of epoch %d", key.Public(), m.Number)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 // State says what a relay is doing with an epoch.
@@ -25,11 +26,15 @@ const (
 type Info struct {
 	Number      uint64       `json:"number"`
 	Hash        Hash         `json:"hash"`
+	Snapshot    graph.Hash   `json:"snapshot"`
 	State       State        `json:"state"`
 	ActivatesAt time.Time    `json:"activates_at"`
 	Digest      embed.Digest `json:"digest,omitzero"` // set if the epoch is held
 	Error       string       `json:"error,omitzero"`  // of the last attempt to fetch or load it
 }
+
+// IsHeld reports whether the relay has the epoch's addresses.
+func (i Info) IsHeld() bool { return i.Digest != embed.Digest{} }
 
 // Status describes a Manager to operators.
 type Status struct {
@@ -81,7 +86,7 @@ func (m *Manager) Status(now clock.Instant) Status {
 }
 
 func (m *Manager) describeRecord(r *record) Info {
-	info := Info{Number: r.manifest.Number, Hash: r.hash, ActivatesAt: r.manifest.ActivatesAt}
+	info := Info{Number: r.manifest.Number, Hash: r.hash, Snapshot: r.manifest.Snapshot, ActivatesAt: r.manifest.ActivatesAt}
 	switch {
 	case !r.supported:
 		info.State = StateUnsupported

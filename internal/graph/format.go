@@ -111,12 +111,16 @@ func (h header) computeSectionSizes() [sectionCount]int64 {
 	}
 }
 
-func (h header) computeFileSize() int64 {
-	total := int64(headerSize + len(Hash{}))
-	for _, size := range h.computeSectionSizes() {
-		total += size + computePadding(size)
+func (h header) computeSectionOffset(section int) int64 {
+	offset, sizes := int64(headerSize), h.computeSectionSizes()
+	for _, size := range sizes[:section] {
+		offset += size + computePadding(size)
 	}
-	return total
+	return offset
+}
+
+func (h header) computeFileSize() int64 {
+	return h.computeSectionOffset(sectionCount) + int64(len(Hash{}))
 }
 
 func computePadding(size int64) int64 { return -size & (sectionAlignment - 1) }

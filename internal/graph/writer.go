@@ -12,7 +12,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
-// content is what writeSnapshot encodes. A row is valid until the next call of its function.
+// content is what writeSnapshot encodes. Each row is requested once, in order, and is valid until
+// the next request.
 type content struct {
 	header             header
 	account            func(Index) Account
@@ -48,6 +49,9 @@ func writeSnapshot(output io.Writer, source content) (Hash, error) {
 	w.writeSection(mmap.CastSlice[byte](handleBuckets.targets))
 	w.writeSection(mmap.CastSlice[byte](handleBuckets.offsets))
 	w.writeRows(4, func(index Index) []byte { return mmap.CastSlice[byte](source.follows(index)) })
+	if err := w.output.Flush(); err != nil { // source.followers may read the follows back
+		return Hash{}, err
+	}
 	w.writeRows(4, func(index Index) []byte { return mmap.CastSlice[byte](source.followers(index)) })
 	if err := w.output.Flush(); err != nil {
 		return Hash{}, err

@@ -1,0 +1,125 @@
+package bulk
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+const (
+	// publicationTimeout allows a small, busy relay to apply an uploaded snapshot.
+	publicationTimeout = 5 * time.Minute
+	maxErrorSize       = 512
+)
+
+var errStalled = errors.New("relay stopped responding")
+
+// Client makes requests to one relay, each on its own connection.
+type Client struct {
+	Endpoint string           // HOST:PORT
+	Relay    identity.RelayID // if zero, any relay at Endpoint is accepted
+}
+
+// FetchProbe returns the relay's description of itself.
+func (c Client) FetchProbe(ctx context.Context) (probe Probe, err error) {
+	err = c.exchange(ctx, call{
+		method: http.MethodGet, path: probePath, timeout: handshakeTimeout,
+		consume: func(body io.Reader) error { return readJSON(body, &probe) },
+	})
+	return probe, err
+}
+
+// DownloadDelta passes consume an unverified delta to target, from one of bases or from the empty snapshot.
+func (c Client) DownloadDelta(ctx context.Context, target graph.Hash, bases []graph.Hash, consume func(io.Reader) error) error {
+	query := url.Values{}
+	for _, base := range bases {
+		query.Add(baseParameter, base.String())
+	}
+	return c.exchange(ctx, call{method: http.MethodGet, path: snapshotsPath + target.String(), query: query, timeout: chunkTimeout, consume: consume})
+}
+
+// PublishEpoch hands a manifest to the relay. If delta is nil and the relay lacks the snapshot, the
+// result is ErrNoSnapshot and nothing is published.
+func (c Client) PublishEpoch(ctx context.Context, manifest *epoch.SignedManifest, delta io.Reader) error {
+	header := http.Header{manifestHeader: {base64.StdEncoding.EncodeToString(manifest.AppendEncoding(nil))}}
+	return c.exchange(ctx, call{method: http.MethodPost, path: epochsPath, header: header, body: delta, timeout: publicationTimeout})
+}
+
+type call struct {
+	method, path string
+	query        url.Values
+	header       http.Header
+	body         io.Reader
+	timeout      time.Duration // restarts whenever either body makes progress
+	consume      func(body io.Reader) error
+}
+
+func (c Client) exchange(ctx context.Context, current call) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(current.timeout, func() { cancel(errStalled) })
+	defer watchdog.Stop()
+	watchProgress := func(body io.Reader) io.Reader {
+		return &progressReader{input: body, extendDeadline: func() { watchdog.Reset(current.timeout) }}
+	}
+	if current.body != nil {
+		current.body = watchProgress(current.body)
+	}
+	response, err := c.sendRequest(ctx, current)
+	if err == nil {
+		defer response.Body.Close()
+		if err = readError(response); err == nil && current.consume != nil {
+			err = current.consume(watchProgress(response.Body))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Endpoint, err)
+	}
+	return nil
+}
+
+// sendRequest uses no proxy and follows no redirect.
+func (c Client) sendRequest(ctx context.Context, current call) (*http.Response, error) {
+	location := url.URL{Scheme: "https", Host: c.Endpoint, Path: current.path, RawQuery: current.query.Encode()}
+	request, err := http.NewRequestWithContext(ctx, current.method, location.String(), current.body)
+	if err != nil {
+		return nil, err
+	}
+	if current.header != nil {
+		request.Header = current.header
+	}
+	transport := &http.Transport{
+		DialContext:     (&net.Dialer{Timeout: handshakeTimeout}).DialContext,
+		TLSClientConfig: newClientTLSConfig(c.Relay), TLSHandshakeTimeout: handshakeTimeout,
+		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderSize,
+	}
+	return transport.RoundTrip(request)
+}
+
+// readError quotes the server's message, which is untrusted text.
+func readError(response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	message := strings.TrimSpace(string(body))
+	switch response.StatusCode {
+	case http.StatusNotFound:
+		return ErrNoSnapshot
+	case http.StatusForbidden:
+		return fmt.Errorf("%w: %q", ErrRejected, strings.TrimPrefix(message, ErrRejected.Error()+": "))
+	default:
+		return fmt.Errorf("status %d: %q", response.StatusCode, message)
+	}
+}

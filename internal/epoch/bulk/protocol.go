@@ -1,0 +1,74 @@
+// Package bulk is the protocol on a relay's public TCP port: HTTP/1.1 over TLS 1.3, with the relay's
+// key as the certificate key. It moves snapshots, takes manifests from publishers, answers probes and
+// checks reachability. Clients are anonymous: all data is public, and is verified by hash or signature.
+package bulk
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+const (
+	probePath     = "/v1/probe"
+	snapshotsPath = "/v1/snapshots/"
+	epochsPath    = "/v1/epochs"
+	dialBackPath  = "/v1/dial-back"
+
+	baseParameter  = "base"
+	manifestHeader = "Hypermesh-Manifest" // the base64 of the wire form
+	maxJSONSize    = 256 << 10
+
+	handshakeTimeout = 5 * time.Second
+	// A transfer is abandoned when it moves less than chunkSize in chunkTimeout.
+	chunkSize    = 64 << 10
+	chunkTimeout = 15 * time.Second
+)
+
+var (
+	// ErrNoSnapshot reports that the server lacks the snapshot to serve or to publish.
+	ErrNoSnapshot = errors.New("relay does not have the snapshot")
+	// ErrRejected reports a manifest or a snapshot that the server will not accept.
+	ErrRejected = errors.New("rejected")
+)
+
+// Probe is a relay's public description.
+type Probe struct {
+	Relay   identity.RelayID `json:"relay"`
+	Network epoch.Hash       `json:"network"`
+	Active  uint64           `json:"active"`
+	Epochs  []epoch.Info     `json:"epochs"`
+	Peers   []netip.AddrPort `json:"peers"` // a few, at random
+}
+
+func newServerTLSConfig(key *identity.PrivateKey) (*tls.Config, error) {
+	template := &x509.Certificate{NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Ed25519().Public(), key.Ed25519())
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key.Ed25519()}},
+		SessionTicketsDisabled: true,
+	}, err
+}
+
+// newClientTLSConfig accepts only the server with the expected key, or any if that is zero.
+func newClientTLSConfig(expected identity.RelayID) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // VerifyConnection pins the key; there is no certificate authority
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if expected != (identity.RelayID{}) && !ed25519.PublicKey(expected[:]).Equal(state.PeerCertificates[0].PublicKey) {
+				return fmt.Errorf("server is not relay %s", expected)
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,186 @@
+package bulk
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	maxConnections  = 64
+	maxPublications = 2
+	maxHeaderSize   = 16 << 10
+	// MinBytesPerSecondPerUpload is the least rate at which an upload outruns the client's timeout.
+	MinBytesPerSecondPerUpload = 16 << 10
+)
+
+// Rejection is the cause for which a server refused a request.
+type Rejection string
+
+// The causes of rejection.
+const (
+	RejectionMalformed  Rejection = "malformed"
+	RejectionBusy       Rejection = "busy"
+	RejectionNoSnapshot Rejection = "no_snapshot"
+	RejectionInvalid    Rejection = "invalid"
+	RejectionInternal   Rejection = "internal"
+)
+
+// Rejections lists every Rejection.
+var Rejections = []Rejection{RejectionMalformed, RejectionBusy, RejectionNoSnapshot, RejectionInvalid, RejectionInternal}
+
+// Backend is the relay behind a server. Its methods are called concurrently. An error that wraps
+// ErrNoSnapshot or ErrRejected is shown to the client, and any other is only logged.
+type Backend interface {
+	DescribeRelay(ctx context.Context) (Probe, error)
+	OpenDelta(target graph.Hash, bases []graph.Hash) (*os.File, error)
+	// PublishEpoch verifies manifest before it reads delta, which is nil if the client sent none.
+	PublishEpoch(manifest *epoch.SignedManifest, delta io.Reader) error
+	CountRejection(Rejection)
+}
+
+// ServerConfig holds the dependencies of Serve.
+type ServerConfig struct {
+	Key     *identity.PrivateKey
+	Backend Backend
+	// MaxUploads bounds concurrent uploads. Further clients turn to other relays, so a snapshot spreads as a tree.
+	MaxUploads           int
+	UploadBytesPerSecond int // over all uploads
+	Logger               *slog.Logger
+}
+
+type server struct {
+	ServerConfig
+	uploadLimiter, dialBackLimiter *rate.Limiter
+}
+
+// Serve answers requests on listener until ctx is cancelled, and closes listener.
+func Serve(ctx context.Context, listener net.Listener, config ServerConfig) error {
+	defer listener.Close()
+	tlsConfig, err := newServerTLSConfig(config.Key)
+	if err != nil {
+		return err
+	}
+	s := &server{config, rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), rate.NewLimiter(1, 8)}
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET "+probePath, s.newHandler(maxConnections, s.handleProbe))
+	routes.HandleFunc("GET "+snapshotsPath+"{hash}", s.newHandler(config.MaxUploads, s.handleDownload))
+	routes.HandleFunc("POST "+epochsPath, s.newHandler(maxPublications, s.handlePublication))
+	routes.HandleFunc("POST "+dialBackPath, s.newHandler(maxConnections, s.handleDialBack))
+	httpServer := &http.Server{
+		Handler: routes, ReadTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderSize,
+		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	httpServer.SetKeepAlivesEnabled(false)
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), tlsConfig)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+var errBusy = errors.New("relay is busy")
+
+// newHandler limits the concurrency of handle and turns its error into a response.
+func (s *server) newHandler(concurrency int, handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	slots := semaphore.NewWeighted(int64(concurrency))
+	return func(response http.ResponseWriter, request *http.Request) {
+		err := errBusy
+		if slots.TryAcquire(1) {
+			defer slots.Release(1)
+			err = handle(response, request)
+		}
+		if err != nil {
+			s.writeError(response, err)
+		}
+	}
+}
+
+func (s *server) writeError(response http.ResponseWriter, err error) {
+	cause, status, message := RejectionInternal, http.StatusInternalServerError, err.Error()
+	switch {
+	case errors.Is(err, wire.ErrMalformed):
+		cause, status = RejectionMalformed, http.StatusBadRequest
+	case errors.Is(err, errBusy):
+		cause, status = RejectionBusy, http.StatusServiceUnavailable
+	case errors.Is(err, ErrNoSnapshot):
+		cause, status = RejectionNoSnapshot, http.StatusNotFound
+	case errors.Is(err, ErrRejected):
+		cause, status = RejectionInvalid, http.StatusForbidden
+	default:
+		s.Logger.Warn("bulk request failed", "error", err)
+		message = "request failed; the relay's log has the cause"
+	}
+	s.Backend.CountRejection(cause)
+	http.Error(response, message, status)
+}
+
+func (s *server) handleProbe(response http.ResponseWriter, request *http.Request) error {
+	probe, err := s.Backend.DescribeRelay(request.Context())
+	if err == nil {
+		writeJSON(response, probe)
+	}
+	return err
+}
+
+func (s *server) handleDownload(response http.ResponseWriter, request *http.Request) error {
+	texts := append([]string{request.PathValue("hash")}, request.URL.Query()[baseParameter]...)
+	hashes := make([]graph.Hash, len(texts))
+	for index, text := range texts {
+		if index > epoch.MaxBases || hashes[index].UnmarshalText([]byte(text)) != nil {
+			return wire.ErrMalformed
+		}
+	}
+	delta, err := s.Backend.OpenDelta(hashes[0], hashes[1:])
+	if err != nil {
+		return err
+	}
+	defer delta.Close()
+	response.Header().Set("Content-Type", "application/octet-stream")
+	if copyThrottled(request.Context(), response, delta, s.uploadLimiter) != nil {
+		panic(http.ErrAbortHandler) // the client must not see a complete response
+	}
+	return nil
+}
+
+func (s *server) handlePublication(response http.ResponseWriter, request *http.Request) error {
+	encoded, err := base64.StdEncoding.DecodeString(request.Header.Get(manifestHeader))
+	reader := wire.NewReader(encoded)
+	manifest := epoch.ReadSignedManifest(&reader)
+	if err != nil || reader.Finish() != nil {
+		return wire.ErrMalformed
+	}
+	var delta io.Reader
+	if request.ContentLength != 0 {
+		controller := http.NewResponseController(response)
+		delta = &progressReader{input: request.Body, extendDeadline: func() { _ = controller.SetReadDeadline(time.Now().Add(chunkTimeout)) }}
+	}
+	return s.Backend.PublishEpoch(manifest, delta)
+}
+
+func writeJSON(response http.ResponseWriter, value any) {
+	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(chunkTimeout))
+	response.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(response).Encode(value) // fails only if the client has gone
+}
+
+func readJSON(input io.Reader, value any) error {
+	return json.NewDecoder(io.LimitReader(input, maxJSONSize)).Decode(value)
+}

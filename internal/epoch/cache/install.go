@@ -1,0 +1,48 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+// Install stores a snapshot, its addresses and its manifest, so that relays that use the cache hold
+// the epoch as soon as they start. They verify the manifest like any other. snapshot must be valid.
+func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epoch.SignedManifest, snapshot *graph.Snapshot) error {
+	err := c.FetchSnapshot(ctx, snapshot.Hash(), func() error {
+		return writeVerified(c.snapshotPath(snapshot.Hash()), func(file *os.File) error {
+			_, err := snapshot.WriteTo(file)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	entry, err := c.OpenEpoch(ctx, network, &manifest.Manifest)
+	if err != nil {
+		return err
+	}
+	entry.Close()
+	return atomicfile.WriteBytes(c.manifestPath(network), manifest.EncodeFile(), fileMode)
+}
+
+// ReadInstalledManifest returns the manifest of the last Install for network, or nil.
+func (c Cache) ReadInstalledManifest(network epoch.Network) (*epoch.SignedManifest, error) {
+	data, err := os.ReadFile(c.manifestPath(network))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return epoch.ParseManifest(data)
+}
+
+func (c Cache) manifestPath(network epoch.Network) string {
+	return filepath.Join(c.Directory, "installed-"+epoch.Hash(network.ID()).String()+manifestSuffix)
+}

@@ -1,0 +1,80 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// WorkerSubcommand is the hidden subcommand of hypermesh that calls RunWorker.
+const WorkerSubcommand = "epoch-worker"
+
+// workerNiceness gives a worker a tenth of a contended core: forwarding comes first, and an epoch
+// still completes on a saturated machine.
+const workerNiceness = 10
+
+// FindWorkerCommand returns the Cache.WorkerCommand of a hypermesh process. It must not be used in
+// another executable, such as a test.
+func FindWorkerCommand() ([]string, error) {
+	if runtime.GOOS == "linux" {
+		// This path still names the running version after an upgrade has replaced the file.
+		return []string{"/proc/self/exe", WorkerSubcommand}, nil
+	}
+	executable, err := os.Executable()
+	return []string{executable, WorkerSubcommand}, err
+}
+
+// RunWorker executes the task on input. The end of input cancels it, since the relay has then exited.
+func RunWorker(ctx context.Context, input io.Reader) error {
+	var received task
+	if err := json.NewDecoder(input).Decode(&received); err != nil {
+		return fmt.Errorf("read task: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, input)
+		cancel()
+	}()
+	return received.execute(ctx)
+}
+
+// runTask executes a task in a child process, whose memory and CPU time are then not the relay's.
+func (c Cache) runTask(ctx context.Context, t task) error {
+	if t.Cache = c; len(c.WorkerCommand) == 0 {
+		return t.execute(ctx)
+	}
+	command := exec.CommandContext(ctx, c.WorkerCommand[0], c.WorkerCommand[1:]...)
+	command.Args[0] = os.Args[0]
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name == "GOMAXPROCS" || name == "GOMEMLIMIT" || name == "GOGC" // tuned for the relay
+	})
+	// Linux keeps a priority per thread. That of a process group covers all of its threads.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	var diagnostics bytes.Buffer
+	command.Stderr = &diagnostics
+	input, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start worker: %w", err)
+	}
+	_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
+	_ = json.NewEncoder(input).Encode(t)                                      // Wait reports an early exit
+	if err := command.Wait(); err != nil {
+		return fmt.Errorf("%s worker: %w: %.500s", t.Kind, err, bytes.TrimSpace(diagnostics.Bytes()))
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package distribution
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
+	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const peersPerProbe = 8
+
+// backend implements bulk.Backend.
+type backend struct{ *Service }
+
+func (b backend) DescribeRelay(ctx context.Context) (bulk.Probe, error) {
+	probe := bulk.Probe{Relay: identity.RelayID(b.config.Key.Public()), Network: b.config.Network.ID()}
+	err := b.callLocked(ctx, func(now clock.Instant) error {
+		status := b.manager.Status(now)
+		probe.Active, probe.Epochs = status.Active, status.Epochs
+		for _, peer := range b.samplePeers(peersPerProbe) {
+			probe.Peers = append(probe.Peers, peer.Endpoint)
+		}
+		return nil
+	})
+	if err != nil {
+		return bulk.Probe{}, err
+	}
+	for index := range probe.Epochs {
+		probe.Epochs[index].Error = "" // it may name local paths
+	}
+	return probe, nil
+}
+
+// OpenDelta continues after a client timeout, so that its next request finds the delta in the cache.
+func (b backend) OpenDelta(target graph.Hash, bases []graph.Hash) (*os.File, error) {
+	b.deltaMutex.Lock()
+	defer b.deltaMutex.Unlock()
+	delta, err := b.cache.OpenDelta(b.ctx, target, bases)
+	return delta, translateError(err)
+}
+
+// PublishEpoch spreads a manifest only after this relay can serve its snapshot.
+func (b backend) PublishEpoch(manifest *epoch.SignedManifest, delta io.Reader) error {
+	if err := b.submitManifest(manifest, b.manager.CheckManifest); err != nil {
+		return err
+	}
+	err := b.cache.VerifySnapshot(b.ctx, manifest.Snapshot)
+	if errors.Is(err, cache.ErrNoSnapshot) && delta != nil {
+		// No cache lock is held here: a slow client must not block a download from peers.
+		err = b.cache.StoreDelta(b.ctx, &manifest.Manifest, delta)
+	}
+	if err != nil {
+		return translateError(err)
+	}
+	snapshot, err := b.cache.OpenSnapshot(b.config.Network, manifest.Snapshot)
+	if err != nil {
+		return translateError(err)
+	}
+	defer snapshot.Close()
+	return b.submitManifest(manifest, b.manager.Publish)
+}
+
+func (b backend) submitManifest(manifest *epoch.SignedManifest, submit func(clock.Instant, *epoch.SignedManifest) error) error {
+	return b.callLocked(b.ctx, func(now clock.Instant) error {
+		if err := submit(now, manifest); err != nil {
+			return fmt.Errorf("%w: %w", bulk.ErrRejected, err)
+		}
+		return nil
+	})
+}
+
+func (b backend) CountRejection(cause bulk.Rejection) {
+	b.postCompletion(func(clock.Instant) { b.rejections[cause].Increment() })
+}
+
+// translateError marks the errors that a client may see.
+func translateError(err error) error {
+	switch {
+	case errors.Is(err, cache.ErrNoSnapshot):
+		return bulk.ErrNoSnapshot
+	case errors.Is(err, epoch.ErrTestKeys):
+		return fmt.Errorf("%w: %w", bulk.ErrRejected, err)
+	}
+	return err
+}
+
+// samplePeers returns up to count random peers that are not silent. It needs the driver's mutex.
+func (s *Service) samplePeers(count int) []link.Info {
+	var sample []link.Info
+	for peers := slices.Collect(s.links.Peers()); len(peers) > 0 && len(sample) < count; peers = peers[1:] {
+		index := rand.IntN(len(peers))
+		if info := s.links.Info(peers[index]); !info.Silent {
+			sample = append(sample, info)
+		}
+		peers[index] = peers[0]
+	}
+	return sample
+}

@@ -1,0 +1,78 @@
+package distribution
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
+	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+)
+
+var errNoSource = errors.New("no peer has offered the snapshot yet")
+
+// FetchSnapshot implements epoch.Loader.
+func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Instant, error)) {
+	var download func() error
+	if len(request.Sources) > 0 {
+		download = func() error { return s.downloadSnapshot(request) }
+	}
+	s.startGoroutine(func() {
+		err := s.cache.FetchSnapshot(s.ctx, request.Manifest.Snapshot, download)
+		if errors.Is(err, cache.ErrNoSnapshot) {
+			err = errNoSource
+		}
+		s.postCompletion(func(now clock.Instant) { done(now, err) })
+	})
+}
+
+// downloadSnapshot tries the sources in turn and returns the last one's error.
+func (s *Service) downloadSnapshot(request epoch.FetchRequest) (err error) {
+	for _, source := range request.Sources {
+		client := bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
+		err = client.DownloadDelta(s.ctx, request.Manifest.Snapshot, request.Bases, func(delta io.Reader) error {
+			return s.cache.StoreDelta(s.ctx, request.Manifest, delta)
+		})
+		if err == nil {
+			s.postCompletion(func(clock.Instant) { s.downloads.Increment() })
+			break
+		}
+	}
+	return err
+}
+
+// LoadEpoch implements epoch.Loader.
+func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
+	s.startGoroutine(func() {
+		entry, err := s.cache.OpenEpoch(s.ctx, s.config.Network, manifest)
+		s.postCompletion(func(now clock.Instant) {
+			if err != nil {
+				done(now, nil, err)
+				return
+			}
+			s.entries[entry.Epoch] = entry
+			done(now, entry.Epoch, nil)
+		})
+	})
+}
+
+// ReleaseEpoch implements epoch.Loader. Unmapping a large file is slow, so it happens in the background.
+func (s *Service) ReleaseEpoch(released *epoch.Epoch) {
+	entry := s.entries[released]
+	delete(s.entries, released)
+	s.startGoroutine(func() {
+		entry.Close()
+		if err := s.cache.CollectGarbage(time.Now()); err != nil {
+			s.config.Logger.Warn("cannot remove old files from the cache directory", "error", err)
+		}
+	})
+}
+
+// postCompletion drops the results of work that Close cancelled, which are not failures to report.
+func (s *Service) postCompletion(complete func(now clock.Instant)) {
+	if s.ctx.Err() == nil {
+		s.config.Post(complete)
+	}
+}

@@ -1,0 +1,73 @@
+// Package publisher holds the publishers' side of epochs: keys, signing with a durable record of what
+// was signed, handing a manifest to the mesh, and sampling its adoption.
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+// Publication is an epoch to hand to the mesh.
+type Publication struct {
+	Manifest *epoch.SignedManifest
+	Snapshot *graph.Snapshot // may be nil if the relay has it
+	Base     *graph.Snapshot // optional: if the relay has it, only the difference is uploaded
+}
+
+// Publish hands the epoch to the first of endpoints that accepts it, and returns that endpoint.
+// Repeating it is harmless.
+func (p Publication) Publish(ctx context.Context, endpoints []string) (string, error) {
+	switch missing := p.Manifest.CountMissingSignatures(); {
+	case missing > 0:
+		return "", fmt.Errorf("manifest has %d of the %d required signatures", len(p.Manifest.Signatures), p.Manifest.Publishers.Threshold)
+	case p.Snapshot != nil && p.Snapshot.Hash() != p.Manifest.Snapshot:
+		return "", fmt.Errorf("snapshot has hash %s, but the manifest names %s", p.Snapshot.Hash(), p.Manifest.Snapshot)
+	case len(endpoints) == 0:
+		return "", errors.New("there is no relay endpoint to publish to")
+	}
+	var failures []error
+	for _, endpoint := range endpoints {
+		client := bulk.Client{Endpoint: endpoint}
+		err := client.PublishEpoch(ctx, p.Manifest, nil)
+		if errors.Is(err, bulk.ErrNoSnapshot) && p.Snapshot != nil {
+			err = p.uploadSnapshot(ctx, client)
+		}
+		if err == nil {
+			return endpoint, nil
+		}
+		failures = append(failures, err)
+	}
+	return "", fmt.Errorf("no relay accepted epoch %d:\n%w", p.Manifest.Number, errors.Join(failures...))
+}
+
+func (p Publication) uploadSnapshot(ctx context.Context, client bulk.Client) error {
+	base := p.selectBase(ctx, client)
+	reader, writer := io.Pipe()
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		writer.CloseWithError(graph.WriteDelta(writer, base, p.Snapshot))
+	}()
+	err := client.PublishEpoch(ctx, p.Manifest, reader)
+	reader.Close()
+	<-finished // the caller may unmap the snapshots
+	return err
+}
+
+func (p Publication) selectBase(ctx context.Context, client bulk.Client) *graph.Snapshot {
+	if p.Base != nil {
+		probe, err := client.FetchProbe(ctx)
+		holdsBase := func(info epoch.Info) bool { return info.Snapshot == p.Base.Hash() && info.IsHeld() }
+		if err == nil && slices.ContainsFunc(probe.Epochs, holdsBase) {
+			return p.Base
+		}
+	}
+	return graph.NewEmpty()
+}

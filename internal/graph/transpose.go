@@ -1,0 +1,85 @@
+package graph
+
+import (
+	"bufio"
+	"io"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/mmap"
+)
+
+// transposeWindowLength is the number of followers that one pass collects: 64 MiB.
+const transposeWindowLength = 16 << 20
+
+// fileTransposer derives the followers section from the follows section that was just written to
+// a file. Each pass over the file collects the followers of a window of consecutive accounts.
+type fileTransposer struct {
+	section        *io.SectionReader
+	followCounts   []uint32
+	followerCounts []uint32
+	windowLength   uint32
+
+	windowStart Index
+	window      adjacency
+	err         error
+}
+
+func newFileTransposer(file io.ReaderAt, h header, windowLength uint32) *fileTransposer {
+	return &fileTransposer{
+		section:        io.NewSectionReader(file, h.computeSectionOffset(sectionFollows), h.computeSectionSizes()[sectionFollows]),
+		followCounts:   make([]uint32, 0, h.accountCount),
+		followerCounts: make([]uint32, h.accountCount),
+		windowLength:   windowLength,
+		window:         adjacency{offsets: []uint32{0}, targets: make([]Index, 0, min(windowLength, h.followCount))},
+	}
+}
+
+// recordRow counts the follows of the next account and returns them.
+func (t *fileTransposer) recordRow(follows []Index) []Index {
+	t.followCounts = append(t.followCounts, uint32(len(follows)))
+	for _, followee := range follows {
+		t.followerCounts[followee]++
+	}
+	return follows
+}
+
+// computeFollowers must be called for each account in order, after all rows are in the file.
+func (t *fileTransposer) computeFollowers(account Index) []Index {
+	if account == t.windowStart+t.window.rowCount() {
+		t.selectWindow(account)
+		t.fillWindow()
+	}
+	return t.window.row(account - t.windowStart)
+}
+
+func (t *fileTransposer) selectWindow(start Index) {
+	offsets, total := t.window.offsets[:1], uint32(0)
+	for _, count := range t.followerCounts[start:] {
+		if total > 0 && total+count > t.windowLength {
+			break
+		}
+		total += count
+		offsets = append(offsets, total)
+	}
+	t.windowStart, t.window = start, adjacency{offsets, slices.Grow(t.window.targets[:0], int(total))[:total]}
+}
+
+func (t *fileTransposer) fillWindow() {
+	cursors := slices.Clone(t.window.offsets[:t.window.rowCount()])
+	input := bufio.NewReaderSize(io.NewSectionReader(t.section, 0, t.section.Size()), 256<<10)
+	var follows []Index
+	for follower, count := range t.followCounts {
+		follows = slices.Grow(follows[:0], int(count))[:count]
+		if _, err := io.ReadFull(input, mmap.CastSlice[byte](follows)); err != nil {
+			t.err = err
+			return
+		}
+		for _, followee := range follows {
+			// A followee below the window wraps around to a row beyond it.
+			if row := followee - t.windowStart; row < Index(len(cursors)) {
+				t.window.targets[cursors[row]] = Index(follower)
+				cursors[row]++
+			}
+		}
+	}
+}
