@@ -14,6 +14,6 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
 	root.AddCommand(newGraphCommand())
-	root.AddCommand(newEpochWorkerCommand())
+	root.AddCommand(newNetworkCommand(), newEpochCommand(), newEpochWorkerCommand())
 	return root
 }

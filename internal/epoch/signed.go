@@ -41,6 +41,15 @@ func (m *SignedManifest) Sign(key *identity.PrivateKey) error {
 	return nil
 }
 
+// MergeSignatures adds the signatures of other, if that is the same manifest.
+func (m *SignedManifest) MergeSignatures(other *SignedManifest) {
+	for _, s := range other.Signatures {
+		if other.Hash() == m.Hash() && m.findSignature(s.Key) < 0 {
+			m.Signatures = append(slices.Clip(m.Signatures), s)
+		}
+	}
+}
+
 // CountMissingSignatures returns the number of further signatures that the threshold requires.
 func (m *SignedManifest) CountMissingSignatures() int {
 	return max(0, m.Publishers.Threshold-len(m.Signatures))

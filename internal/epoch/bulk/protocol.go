@@ -40,6 +40,9 @@ var (
 	ErrRejected = errors.New("rejected")
 )
 
+// MaxProbePeers is the length limit of Probe.Peers.
+const MaxProbePeers = 8
+
 // Probe is a relay's public description.
 type Probe struct {
 	Relay   identity.RelayID `json:"relay"`

@@ -18,8 +18,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-const peersPerProbe = 8
-
 // backend implements bulk.Backend.
 type backend struct{ *Service }
 
@@ -28,7 +26,7 @@ func (b backend) DescribeRelay(ctx context.Context) (bulk.Probe, error) {
 	err := b.callLocked(ctx, func(now clock.Instant) error {
 		status := b.manager.Status(now)
 		probe.Active, probe.Epochs = status.Active, status.Epochs
-		for _, peer := range b.samplePeers(peersPerProbe) {
+		for _, peer := range b.samplePeers(bulk.MaxProbePeers) {
 			probe.Peers = append(probe.Peers, peer.Endpoint)
 		}
 		return nil

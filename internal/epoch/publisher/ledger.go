@@ -1,0 +1,78 @@
+package publisher
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+const (
+	ledgerSuffix = ".ledger"
+	// maxShrinkPercent is the largest loss of accounts, keys or follows that is signed without confirmation.
+	maxShrinkPercent = 10
+	// maxNumberGap keeps one proposer from exhausting the epoch numbers.
+	maxNumberGap = 1_000_000
+)
+
+// ledger records the last manifest that a key signed in each network. Numbers only rise, so that
+// suffices to refuse a second manifest for any number.
+type ledger struct {
+	Version  int                        `json:"version"`
+	Networks map[epoch.Hash]ledgerEntry `json:"networks"`
+}
+
+// ledgerEntry is zero for a network in which the key has not signed.
+type ledgerEntry struct {
+	Manifest epoch.Manifest `json:"manifest"`
+	Snapshot graph.Summary  `json:"snapshot"`
+}
+
+func newLedger() ledger { return ledger{formatVersion, map[epoch.Hash]ledgerEntry{}} }
+
+func readLedger(path string) (ledger, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return ledger{}, err
+	}
+	var result ledger
+	if json.Unmarshal(data, &result) != nil || result.Version != formatVersion || result.Networks == nil {
+		return ledger{}, fmt.Errorf("%s is not an intact ledger of version %d", path, formatVersion)
+	}
+	return result, nil
+}
+
+// checkNumber refuses a manifest that could conflict with one that the key has signed.
+func (e ledgerEntry) checkNumber(manifest *epoch.Manifest) error {
+	switch last := e.Manifest.Number; {
+	case manifest.Hash() == e.Manifest.Hash():
+	case manifest.Number <= last:
+		return fmt.Errorf("refusing another manifest for epoch %d: this key has already signed epoch %d (%s)", manifest.Number, last, e.Manifest.Hash())
+	case manifest.Number-last > maxNumberGap:
+		return fmt.Errorf("refusing epoch %d: it is more than %d after epoch %d, the last that this key signed", manifest.Number, maxNumberGap, last)
+	}
+	return nil
+}
+
+// checkShrink refuses a snapshot that looks like the result of a truncated export.
+func (e ledgerEntry) checkShrink(next graph.Summary) error {
+	const advice = "the export may be incomplete; pass --allow-shrink if that is intended"
+	for _, total := range []struct {
+		name          string
+		before, after int
+	}{
+		{"accounts", e.Snapshot.AccountCount, next.AccountCount},
+		{"enrolled accounts", e.Snapshot.EnrolledCount, next.EnrolledCount},
+		{"follows", e.Snapshot.FollowCount, next.FollowCount},
+	} {
+		if 100*int64(total.before-total.after) > maxShrinkPercent*int64(total.before) {
+			return fmt.Errorf("snapshot has %d %s, down from %d in epoch %d: %s", total.after, total.name, total.before, e.Manifest.Number, advice)
+		}
+	}
+	if next.AccountCount == 0 {
+		return fmt.Errorf("snapshot has no accounts: %s", advice)
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package publisher
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Terms is what a publisher agrees to sign. A zero field means "as in the previous epoch".
+type Terms struct {
+	Snapshot           *graph.Snapshot
+	AllowShrink        bool
+	Successors         epoch.Publishers
+	MinSoftwareVersion uint32
+	EmbeddingVersion   uint32
+}
+
+// Proposal describes a new manifest.
+type Proposal struct {
+	Terms
+	Previous *epoch.Manifest // default: the last manifest that the key signed
+	Number   uint64          // default: one above Previous
+	IssuedAt time.Time
+	LeadTime time.Duration
+}
+
+// Signer signs manifests with one key. It writes each manifest to the key's ledger before it
+// returns the signature, and never signs two manifests with one number.
+type Signer struct {
+	network    epoch.Network
+	key        *identity.PrivateKey
+	lock       *os.File
+	ledgerPath string
+	ledger     ledger
+	ledgerLost bool
+}
+
+// OpenSigner locks the key at keyPath and reads its ledger.
+func OpenSigner(keyPath string, network epoch.Network) (*Signer, error) {
+	key, err := ReadKey(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	s := &Signer{network: network, key: key, ledgerPath: keyPath + ledgerSuffix}
+	if s.lock, err = lockKey(keyPath); err != nil {
+		return nil, err
+	}
+	if s.ledger, err = readLedger(s.ledgerPath); errors.Is(err, fs.ErrNotExist) {
+		s.ledger, s.ledgerLost = newLedger(), true
+	} else if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// Close releases the key.
+func (s *Signer) Close() error { return s.lock.Close() }
+
+// ProposeManifest creates and signs a manifest. If the proposal repeats the key's last one, it
+// returns that manifest again, so that an interrupted run can be repeated.
+func (s *Signer) ProposeManifest(proposal Proposal) (*epoch.SignedManifest, error) {
+	last, hasSigned := s.ledger.Networks[s.network.ID()]
+	previous := proposal.Previous
+	switch {
+	case previous == nil && s.ledgerLost:
+		return nil, fmt.Errorf("%s is missing: restore it, or pass the network's newest manifest as --previous", s.ledgerPath)
+	case previous == nil && hasSigned:
+		previous = &last.Manifest
+	case previous != nil && previous.Network != s.network.ID():
+		return nil, errors.New("the previous manifest belongs to another network")
+	}
+	manifest := epoch.NewManifest(s.network, previous, proposal.Snapshot, proposal.IssuedAt, proposal.LeadTime)
+	if proposal.Number != 0 && proposal.Number < manifest.Number {
+		return nil, fmt.Errorf("number %d does not follow the previous epoch, %d", proposal.Number, manifest.Number-1)
+	}
+	manifest.Number = max(manifest.Number, proposal.Number)
+	manifest.Successors = proposal.Successors
+	manifest.MinSoftwareVersion = cmp.Or(proposal.MinSoftwareVersion, manifest.MinSoftwareVersion)
+	manifest.EmbeddingVersion = cmp.Or(proposal.EmbeddingVersion, manifest.EmbeddingVersion)
+	hasSamePosition := proposal.Previous == nil && proposal.Number == 0 ||
+		manifest.Number == last.Manifest.Number && manifest.Previous == last.Manifest.Previous
+	if hasSamePosition && haveSameTerms(&manifest, &last.Manifest) {
+		manifest = last.Manifest
+	}
+	signed := &epoch.SignedManifest{Manifest: manifest}
+	return s.signManifest(signed, proposal.Terms)
+}
+
+// CosignManifest returns another publisher's manifest with this key's signature added. terms must
+// confirm the manifest's snapshot and everything else that it changes, so that a co-signer that runs
+// unattended cannot be led to hand over the network.
+func (s *Signer) CosignManifest(proposed *epoch.SignedManifest, terms Terms) (*epoch.SignedManifest, error) {
+	last := s.ledger.Networks[s.network.ID()].Manifest
+	switch {
+	case proposed.Network != s.network.ID():
+		return nil, errors.New("manifest belongs to another network")
+	case proposed.Snapshot != terms.Snapshot.Hash() || proposed.SnapshotSize != int64(len(terms.Snapshot.Bytes())):
+		return nil, fmt.Errorf("manifest names snapshot %s, but the given snapshot is %s", proposed.Snapshot, terms.Snapshot.Hash())
+	case !proposed.Successors.Equal(terms.Successors):
+		return nil, fmt.Errorf("manifest names the successor keys %v with threshold %d; --successor and --successor-threshold must match",
+			proposed.Successors.Keys, proposed.Successors.Threshold)
+	case proposed.MinSoftwareVersion != cmp.Or(terms.MinSoftwareVersion, last.MinSoftwareVersion, 1):
+		return nil, fmt.Errorf("manifest changes the minimum software version; confirm with --min-software-version %d", proposed.MinSoftwareVersion)
+	case proposed.EmbeddingVersion != cmp.Or(terms.EmbeddingVersion, last.EmbeddingVersion, embed.Version):
+		return nil, fmt.Errorf("manifest changes the embedding version; confirm with --embedding-version %d", proposed.EmbeddingVersion)
+	}
+	return s.signManifest(new(*proposed), terms)
+}
+
+func (s *Signer) signManifest(manifest *epoch.SignedManifest, terms Terms) (*epoch.SignedManifest, error) {
+	last, summary := s.ledger.Networks[s.network.ID()], terms.Snapshot.Summarize()
+	if err := cmp.Or(s.network.CheckSnapshot(terms.Snapshot), last.checkNumber(&manifest.Manifest)); err != nil {
+		return nil, err
+	}
+	if err := last.checkShrink(summary); err != nil && !terms.AllowShrink {
+		return nil, err
+	}
+	if err := manifest.Sign(s.key); err != nil {
+		return nil, err
+	}
+	s.ledger.Networks[s.network.ID()], s.ledgerLost = ledgerEntry{manifest.Manifest, summary}, false
+	if err := writeJSON(s.ledgerPath, s.ledger); err != nil {
+		return nil, err
+	}
+	return manifest, nil
+}
+
+func haveSameTerms(a, b *epoch.Manifest) bool {
+	return a.Snapshot == b.Snapshot && a.Successors.Equal(b.Successors) &&
+		a.MinSoftwareVersion == b.MinSoftwareVersion && a.EmbeddingVersion == b.EmbeddingVersion
+}
