@@ -40,6 +40,8 @@ type Host struct {
 	ClockSkew time.Duration  // added to Wall
 
 	network     *Network
+	timeline    *timeline // the network's, unless that is parallel
+	exchange    exchange
 	random      *rand.Rand
 	side        int
 	process     Process
@@ -64,7 +66,7 @@ type burst struct {
 
 // AddHost adds a host that runs nothing until Start.
 func (n *Network) AddHost() *Host {
-	host := &Host{Index: len(n.hosts), network: n, random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)), wakeAt: clock.Never}
+	host := &Host{Index: len(n.hosts), network: n, timeline: n.newHostTimeline(), random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)), wakeAt: clock.Never}
 	n.hosts = append(n.hosts, host)
 	host.ChangeEndpoint()
 	return host
@@ -82,7 +84,7 @@ func (h *Host) ChangeEndpoint() {
 }
 
 // Now returns the virtual time.
-func (h *Host) Now() clock.Instant { return h.network.now }
+func (h *Host) Now() clock.Instant { return h.timeline.now }
 
 // Wall is the host's clock.Wall.
 func (h *Host) Wall(instant clock.Instant) time.Time {
@@ -121,7 +123,7 @@ func (h *Host) Resume() {
 // It must call into no other host.
 func (h *Host) After(delay time.Duration, action func()) {
 	incarnation := h.incarnation
-	h.network.events.push(h.Now().Add(delay), func() {
+	h.timeline.events.push(h.Now().Add(delay), func() {
 		if h.incarnation == incarnation {
 			h.runOrDefer(action)
 		}
@@ -152,7 +154,7 @@ func (h *Host) Poll() {
 	}
 	if deadline := max(h.process.Deadline(), h.Now()); deadline < h.wakeAt {
 		h.wakeAt = deadline
-		h.network.events.push(deadline, h.advanceProcess)
+		h.timeline.events.push(deadline, h.advanceProcess)
 	}
 }
 
@@ -205,7 +207,7 @@ func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 
 func (h *Host) scheduleArrival(target *Host, delay time.Duration, datagram []byte) {
 	from, payload := h.Endpoint, slices.Clone(datagram)
-	h.network.events.push(h.Now().Add(delay), func() {
+	h.postEvent(target, delay, func() {
 		if target.process != nil && len(target.deferred) < socketBufferSize {
 			target.runOrDefer(func() { target.process.HandleDatagram(target.Now(), from, payload) })
 		}

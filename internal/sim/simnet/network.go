@@ -34,12 +34,13 @@ type Network struct {
 	// Random is the seeded source for the test's own choices and for the seeds of hosts.
 	Random *rand.Rand
 
-	now        clock.Instant
-	events     eventQueue
-	hosts      []*Host
-	byEndpoint map[netip.AddrPort]*Host
-	cuts       map[[2]*Host]bool
-	sideCount  int
+	timeline
+	lookahead   time.Duration // positive in a network from NewParallel
+	workerCount int
+	hosts       []*Host
+	byEndpoint  map[netip.AddrPort]*Host
+	cuts        map[[2]*Host]bool
+	sideCount   int
 }
 
 // New returns a network without hosts.
@@ -47,7 +48,7 @@ func New(seed uint64) *Network {
 	return &Network{
 		Conditions: Conditions{Latency: time.Millisecond},
 		Random:     rand.New(rand.NewPCG(seed, 0)),
-		now:        StartInstant,
+		timeline:   timeline{now: StartInstant},
 		byEndpoint: map[netip.AddrPort]*Host{},
 		cuts:       map[[2]*Host]bool{},
 	}
@@ -89,13 +90,14 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 	end := n.now.Add(timeout)
 	n.pollHosts()
 	for !condition() {
+		if n.lookahead > 0 && n.runWindow(min(end, n.events.getEarliest())) {
+			continue
+		}
 		if n.events.getEarliest() > end {
 			n.now = end
 			return false
 		}
-		next := n.events.pop()
-		n.now = max(n.now, next.at)
-		next.action()
+		n.runNextEvent()
 	}
 	return true
 }

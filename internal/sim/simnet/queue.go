@@ -2,6 +2,18 @@ package simnet
 
 import "mosaiccommons.example/hypermesh/internal/clock"
 
+// timeline is a virtual clock and its future events.
+type timeline struct {
+	now    clock.Instant
+	events eventQueue
+}
+
+func (t *timeline) runNextEvent() {
+	next := t.events.pop()
+	t.now = max(t.now, next.at)
+	next.action()
+}
+
 type event struct {
 	at       clock.Instant
 	sequence uint64
@@ -28,7 +40,10 @@ func (q *eventQueue) getEarliest() clock.Instant {
 
 func (q *eventQueue) push(at clock.Instant, action func()) {
 	q.sequence++
-	added := event{at, q.sequence, action}
+	q.insert(event{at, q.sequence, action})
+}
+
+func (q *eventQueue) insert(added event) {
 	index := len(q.heap)
 	q.heap = append(q.heap, added)
 	for ; index > 0 && added.isBefore(&q.heap[(index-1)/2]); index = (index - 1) / 2 {
