@@ -49,6 +49,7 @@ type Info struct {
 	LastHeard clock.Instant
 	Inbound   bool // the peer started the handshake
 	Silent    bool // a frame or keepalive is overdue for acknowledgement
+	Held      bool // by a protocol at either end
 }
 
 // Links is the service that the transport offers to protocols.

@@ -1,26 +1,29 @@
 // Package overlay joins the mesh, and maintains a relay's links and its route table in each epoch.
+//
+// Delivery rests on one invariant: every hosted account has an entry for the nearest live account
+// on each side (ring.go). Far ring entries, follow entries and advertised entries only shorten
+// routes. An entry always comes from the relay that hosts the account; what third parties say is
+// a contact, which is dialled and verified first. docs/overlay.md describes the protocol.
 package overlay
 
 import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 // Config holds the inputs and dependencies of an Overlay.
 type Config struct {
 	Self       identity.RelayID
 	Accounts   []identity.Account
-	Bootstrap  []netip.AddrPort // empty on the first relay of a network
+	Bootstrap  []netip.AddrPort // without this relay's own endpoint; may be empty on a bootstrap relay
 	Remembered []netip.AddrPort // an earlier run's ListRememberedEndpoints
 	Links      link.Links
 	Sender     forward.Sender
@@ -33,43 +36,121 @@ type Config struct {
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)
 }
 
-// Overlay is the state machine that maintains links and route tables.
-type Overlay struct{ table route.Table }
+// Queued work is metered in units of about 100 ns, so that one Advance takes about 1 ms.
+const (
+	workPerAdvance = 10_000
+	entryCost      = 8
+	frameCost      = 200
+	signatureCost  = 400 // made here and verified by the peer
 
-// Status describes an Overlay.
-type Status struct {
-	Joined bool          `json:"joined"`
-	Epochs []EpochStatus `json:"epochs"`
+	joinPause       = time.Millisecond // after an Advance that used its budget while the active ring is incomplete
+	backgroundPause = 4 * time.Millisecond
+)
+
+// Overlay is the state machine that maintains links and route tables. It implements link.Handler,
+// forward.Handler, forward.Topology and epoch.Observer.
+type Overlay struct {
+	config   Config
+	links    link.Links
+	limits   Limits
+	random   *rand.Rand
+	counters counters
+
+	now         clock.Instant // of the current call
+	deadline    clock.Instant
+	pausedUntil clock.Instant
+	budget      int // work units left in this Advance
+
+	accounts accountSet
+	views    []*view // in order of priority: active, upcoming, superseded
+	active   *view
+	isJoined bool
+
+	peers     peerSet
+	announcer announcer
+	discovery discovery
+	detector  failureDetector
+	claims    claimState
+	follows   followFiller
+	prober    prober
+	tasks     []*task
+
+	frameBuffer []byte
 }
 
-// EpochStatus describes the route table of one epoch.
-type EpochStatus struct {
-	Number       uint64 `json:"number"`
-	Active       bool   `json:"active"`
-	Settled      bool   `json:"settled"`
-	RouteEntries int    `json:"route_entries"`
+// New returns an Overlay that starts to join at its first Advance.
+func New(config Config) *Overlay {
+	o := &Overlay{
+		config: config, links: config.Links, limits: config.Limits,
+		random: rand.New(config.Random), counters: registerCounters(config.Counters),
+		accounts: newAccountSet(config.Accounts), detector: newFailureDetector(),
+		claims: newClaimState(), prober: newProber(), announcer: announcer{helloVersion: 1, trimAt: clock.Never},
+	}
+	o.discovery = newDiscovery(config, o.random)
+	return o
 }
 
-// New returns an Overlay.
-func New(Config) *Overlay { return &Overlay{} }
+// Deadline returns when Advance is next needed.
+func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUntil) }
 
-func (o *Overlay) Advance(clock.Instant)                                  {}
-func (o *Overlay) Deadline() clock.Instant                                { return clock.Never }
-func (o *Overlay) AddAccount(clock.Instant, identity.Account)             {}
-func (o *Overlay) RemoveAccount(clock.Instant, identity.AccountID)        {}
-func (o *Overlay) ListRememberedEndpoints() []netip.AddrPort              { return nil }
-func (o *Overlay) IsJoined() bool                                         { return false }
-func (o *Overlay) Status() Status                                         { return Status{} }
-func (o *Overlay) AddEpoch(clock.Instant, *epoch.Epoch)                   {}
-func (o *Overlay) ActivateEpoch(clock.Instant, *epoch.Epoch)              {}
-func (o *Overlay) RemoveEpoch(clock.Instant, *epoch.Epoch)                {}
-func (o *Overlay) Table(*epoch.Epoch) *route.Table                        { return &o.table }
-func (o *Overlay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry)   {}
-func (o *Overlay) ReportDeadEnd(clock.Instant, *epoch.Epoch, graph.Index) {}
-func (o *Overlay) HandlePeerUp(clock.Instant, link.Peer)                  {}
-func (o *Overlay) HandlePeerSilent(clock.Instant, link.Peer, bool)        {}
-func (o *Overlay) HandlePeerDown(clock.Instant, link.Peer)                {}
-func (o *Overlay) HandleFrame(clock.Instant, link.Peer, []byte)           {}
-func (o *Overlay) HandleRequest(clock.Instant, forward.Arrival)           {}
-func (o *Overlay) HandleReply(clock.Instant, uint64, []byte)              {}
-func (o *Overlay) HandleFailure(clock.Instant, uint64, forward.Failure)   {}
+// Advance runs due timers and a bounded amount of queued work, most urgent first.
+func (o *Overlay) Advance(now clock.Instant) {
+	o.now, o.deadline, o.budget = now, clock.Never, workPerAdvance
+	o.advanceFailureDetector()
+	o.advanceClaims()
+	o.advanceDiscovery()
+	o.advanceTasks()
+	o.advanceAudit()
+	o.advanceAnnouncer()
+	for _, v := range o.views {
+		o.advanceView(v)
+	}
+	o.advanceFollows()
+	for _, running := range o.tasks {
+		o.wakeAt(running.deadline)
+	}
+	if o.budget <= 0 {
+		o.deadline, o.pausedUntil = now, now.Add(backgroundPause)
+		if o.active != nil && !o.active.isSettled() {
+			o.pausedUntil = now.Add(joinPause)
+		}
+	}
+}
+
+// beginInput starts a call that can create work for Advance.
+func (o *Overlay) beginInput(now clock.Instant) {
+	o.now = now
+	o.wakeAt(now)
+}
+
+func (o *Overlay) wakeAt(deadline clock.Instant) { o.deadline = min(o.deadline, deadline) }
+
+// isDue reports whether deadline has passed, and otherwise requests an Advance for it. Every
+// running timer is polled in every Advance, so a cancelled one leaves no wake-up behind.
+func (o *Overlay) isDue(deadline clock.Instant) bool {
+	if deadline > o.now {
+		o.wakeAt(deadline)
+	}
+	return deadline <= o.now
+}
+
+// startTimer requests an Advance after delay and returns its instant. Delays of a second or more
+// end on whole seconds, so that slow timers share wake-ups.
+func (o *Overlay) startTimer(delay time.Duration) clock.Instant {
+	deadline := o.now.Add(delay)
+	if delay >= time.Second {
+		deadline = deadline.RoundUp(time.Second)
+	}
+	o.wakeAt(deadline)
+	return deadline
+}
+
+// addJitter returns a random duration within 25% of delay.
+func (o *Overlay) addJitter(delay time.Duration) time.Duration {
+	return delay*3/4 + time.Duration(o.random.Int64N(int64(delay/2)+1))
+}
+
+// doubleDelay returns the next delay of an exponential back-off.
+func doubleDelay(delay, minDelay, maxDelay time.Duration) time.Duration {
+	return min(max(2*delay, minDelay), maxDelay)
+}

@@ -19,6 +19,7 @@ const (
 	Follow
 	Advertised
 	Verified
+	Nearest // with Ring: the first live account on one side of a hosted account
 )
 
 // Entry says which link leads to the relay that hosts an account.

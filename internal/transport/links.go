@@ -123,7 +123,7 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 	}
 	return link.Info{
 		Relay: s.relay, Endpoint: s.endpoint, RoundTrip: s.roundTrip.smoothed,
-		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent,
+		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }
 

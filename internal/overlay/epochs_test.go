@@ -1,0 +1,127 @@
+package overlay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// makeShuffledEpoch returns a successor of previous in which every account has a new random angle.
+func makeShuffledEpoch(tb testing.TB, previous *epoch.Epoch, snapshot *graph.Snapshot) *epoch.Epoch {
+	addresses := make([]geometry.Address, snapshot.AccountCount())
+	for account, rank := range rand.New(rand.NewPCG(previous.Number, 0)).Perm(len(addresses)) {
+		addresses[account] = geometry.Address{
+			Radius: previous.Addresses.Address(graph.Index(account % previous.Addresses.Len())).Radius,
+			Angle:  geometry.Angle(uint64(rank) << 32 / uint64(len(addresses))),
+		}
+	}
+	table, err := embed.NewTable(snapshot.Hash(), addresses)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return &epoch.Epoch{Number: previous.Number + 1, Tag: previous.Tag + 1, Snapshot: snapshot, Addresses: table}
+}
+
+func TestRingIsBuiltBeforeActivation(t *testing.T) {
+	for _, name := range []string{"two relays", "small limits", "90% hosted nowhere", "accountless bootstrap", "nearest only"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newConvergedMesh(t, topologies[name])
+			changed := epochtest.Next(m.active, epochtest.Change{
+				Add: []string{"newcomer"}, Remove: []graph.Index{1, 2, 3}, Rekey: []graph.Index{4, 5}, Unenrol: []graph.Index{6},
+			})
+			newcomer, _ := changed.Snapshot.FindHandle("newcomer")
+			m.relays[1].addAccount(epochtest.Account(changed, newcomer))
+			next := makeShuffledEpoch(t, m.active, changed.Snapshot)
+			m.addEpoch(next)
+			m.waitForRing(next, 10*time.Second)
+			m.RunFor(5 * time.Second)
+			m.requireDelivery(next, m.relays)
+			m.waitForRing(m.active, 0)
+		})
+	}
+}
+
+func TestLateRelaysGetNoEntries(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["small limits"])
+	next, late, punctual := makeShuffledEpoch(t, m.active, m.active.Snapshot), m.relays[:12], m.relays[12:]
+	for _, relay := range punctual {
+		relay.addEpoch(next)
+	}
+	m.RunFor(5 * time.Second)
+	for _, relay := range punctual {
+		relay.overlay.ActivateEpoch(m.Now(), next)
+	}
+	m.waitForGroupRing(next, punctual, 3*time.Second)
+	for _, placed := range listRing(next, late) {
+		for _, relay := range punctual {
+			if _, exists := relay.overlay.Table(next).Get(next.Addresses.Address(placed.account)); exists {
+				t.Fatalf("relay %d has an entry for account %d of late relay %d", relay.Index, placed.account, placed.home.Index)
+			}
+		}
+	}
+	for _, relay := range late {
+		relay.addEpoch(next)
+	}
+	m.waitForRing(next, 3*time.Second)
+}
+
+func TestVerifiedFollowEntriesOutliveEpochs(t *testing.T) {
+	t.Parallel()
+	limits := DefaultLimits()
+	limits.AdvertisedEntries, limits.FollowLookupsPerSecond = 0, 100
+	m := newConvergedMesh(t, meshOptions{relayCount: 20, accountCount: 100, limits: &limits})
+	next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
+	m.addEpoch(next)
+	m.RunFor(time.Second)
+	for _, placed := range listRing(next, m.relays) {
+		for _, followed := range next.Snapshot.Follows(placed.account) {
+			entry, exists := placed.home.overlay.Table(next).Get(next.Addresses.Address(followed))
+			if expected := route.Follow | route.Verified; !exists || entry.Peer != link.NoPeer && entry.Flags&route.Follow == 0 {
+				t.Fatalf("entry of followed account %d is %+v, expected flags %b", followed, entry, expected)
+			}
+			if old, _ := placed.home.overlay.Table(m.active).Get(m.active.Addresses.Address(followed)); old.Flags&^entry.Flags&route.Verified != 0 {
+				t.Fatalf("entry of account %d is no longer verified", followed)
+			}
+		}
+	}
+}
+
+func TestSupersededEpochsShrinkAndStayRoutable(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 16, accountCount: 320, limits: getSmallLimits()})
+	for range 4 {
+		next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
+		m.addEpoch(next)
+		m.RunFor(10 * time.Second)
+		m.activateEpoch(next)
+		m.RunFor(10 * time.Second)
+	}
+	epochs := m.relays[5].overlay.Status().Epochs
+	if active, oldest := epochs[0], epochs[len(epochs)-1]; !oldest.Reduced || oldest.FollowEntries > 0 ||
+		oldest.AdvertisedEntries > m.limits.ReducedAdvertisedEntries || oldest.RingEntries >= active.RingEntries {
+		t.Errorf("the oldest epoch is %+v, the active one %+v", oldest, active)
+	}
+	m.relays[6].Kill()
+	m.relays[7].Restart()
+	for _, held := range m.epochs {
+		m.waitForRing(held, 30*time.Second)
+		m.requireDelivery(held, m.listRunning())
+	}
+	m.relays[6].Restart()
+	for len(m.epochs) > 1 { // with the restarted relay's tasks in flight
+		m.RunFor(20 * time.Millisecond)
+		m.removeOldestEpoch()
+		m.checkInvariants()
+	}
+	m.waitForRing(m.active, 2*time.Second)
+}

@@ -1,0 +1,286 @@
+package overlay
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+const (
+	farRepairDelay  = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
+	farRefreshDelay = 10 * time.Second // after a change of nearest neighbour, or a failed task
+
+	spacingUnit       = 256 // the fixed-point form of 1 rank
+	maxSpacingSamples = 512
+	// reducedFarMembers keep their far entries in a reduced view.
+	reducedFarMembers = 8
+)
+
+// farPass fills the ring slots above level 0, one level and side at a time.
+//
+// A counted level is at most contactsPerSide offsets beyond the previous one, whose relay therefore
+// knows the exact account. Any other level is estimated from the density of live accounts.
+type farPass struct {
+	startAt      clock.Instant // of the next pass
+	isRunning    bool
+	hasFinished  bool  // at least once
+	offsets      []int // by level
+	spacing      int64 // mean ranks between live accounts, times spacingUnit; 0 if unknown
+	level        int
+	direction    side
+	member       int
+	runningCount int
+}
+
+// estimateGap returns the expected number of ranks that offset live accounts span.
+func (p *farPass) estimateGap(offset int) int {
+	return int(min((int64(offset)*p.spacing+spacingUnit/2)/spacingUnit, math.MaxInt32/8))
+}
+
+func (p *farPass) isCounted(level int) bool {
+	return p.offsets[level]-p.offsets[level-1] <= contactsPerSide
+}
+
+func (v *view) estimateSpacing() int64 {
+	var gapSum, sampleCount int64
+	for index := range min(len(v.slots[0]), maxSpacingSamples) {
+		if gap := v.measureSlotGap(slotID(index)); gap > 0 && v.slots[0][index].flags&slotConfirmed != 0 {
+			gapSum += int64(gap)
+			sampleCount++
+		}
+	}
+	return gapSum * spacingUnit / max(sampleCount, 1)
+}
+
+func (o *Overlay) scheduleFarPass(v *view, delay time.Duration) {
+	if v.isBuilt {
+		v.far.startAt = min(v.far.startAt, o.startTimer(delay))
+	}
+}
+
+func (o *Overlay) advanceFarPass(v *view) {
+	pass := &v.far
+	if !pass.isRunning {
+		if !o.isDue(pass.startAt) {
+			return
+		}
+		*pass = farPass{
+			startAt: clock.Never, isRunning: true, hasFinished: pass.hasFinished, level: 1,
+			offsets: o.limits.ListRingOffsets(len(v.memberIndexes)), spacing: v.estimateSpacing(),
+		}
+	}
+	if !o.resizeFarSlots(v) {
+		return
+	}
+	for pass.level < len(pass.offsets) {
+		for ; 2*pass.member < len(v.slots[pass.level]); pass.member++ {
+			if o.budget -= entryCost; v.repair.queue.Len() > 0 || !o.hasTaskCapacity(false) {
+				return
+			}
+			if id := makeSlotID(pass.level, pass.member, pass.direction); o.needsFarEntry(v, id) {
+				state := farTask{overlay: o, id: id}
+				pass.runningCount++
+				o.startTask(v, state.runStep)
+			}
+		}
+		if pass.runningCount > 0 {
+			return // the next side is partly filled by peers' requests, and the next level builds on this one
+		}
+		pass.level, pass.direction, pass.member = pass.level+int(pass.direction), pass.direction.getOpposite(), 0
+	}
+	pass.isRunning, pass.hasFinished = false, true
+	o.wakeAt(pass.startAt)
+}
+
+// resizeFarSlots gives each level the slots that the limits allow, and reports whether it finished.
+func (o *Overlay) resizeFarSlots(v *view) bool {
+	for level := 1; level < maxRingLevels; level++ {
+		slotCount := 2 * len(v.members)
+		if level >= len(v.far.offsets) {
+			slotCount = 0
+		} else if v.isReduced {
+			slotCount = min(slotCount, 2*reducedFarMembers)
+		}
+		if len(v.slots[level]) == slotCount {
+			continue
+		}
+		for last := len(v.slots[level]) - 1; last >= slotCount; last-- {
+			if o.budget -= entryCost; o.budget <= 0 {
+				return false
+			}
+			o.assignSlot(v, slotID(last).withLevel(level), noAccount)
+			v.slots[level] = v.slots[level][:last]
+		}
+		v.slots[level] = slices.Concat(v.slots[level], slices.Repeat([]slot{{account: noAccount}}, slotCount-len(v.slots[level])))
+	}
+	return true
+}
+
+// needsFarEntry reports whether a far slot should get a task. It empties a slot beyond half a turn.
+func (o *Overlay) needsFarEntry(v *view, id slotID) bool {
+	if _, isPublished := v.findPublished(v.members[id.getMember()]); !isPublished {
+		return false
+	}
+	current, level := v.getSlot(id), id.getLevel()
+	expected := v.far.estimateGap(v.far.offsets[level])
+	if expected == 0 || expected > v.epoch.Addresses.Len()/2 {
+		o.assignSlot(v, id, noAccount)
+		return false
+	}
+	if !o.isSlotLive(v, id) {
+		return true
+	}
+	gap := v.measureSlotGap(id)
+	if v.far.isCounted(level) {
+		return current.flags&slotStale != 0 || gap > maxCountedGapFactor*expected
+	}
+	return gap < expected/2 || gap > 2*expected
+}
+
+// maxCountedGapFactor times the expected gap is more than chance explains: the informant lacked
+// the entries in between.
+const maxCountedGapFactor = 4
+
+func (o *Overlay) isSlotLive(v *view, id slotID) bool {
+	account := v.getSlot(id).account
+	if account == noAccount {
+		return false
+	}
+	entry, _ := v.getEntry(account)
+	return o.isLive(entry)
+}
+
+// adoptFar uses a peer's request to fill this relay's opposite slot, so that one link serves both.
+func (o *Overlay) adoptFar(v *view, peer *peerState, id slotID, request linkFields) {
+	level := id.getLevel()
+	if v.getSlot(id) == nil || level >= len(v.far.offsets) {
+		return
+	}
+	gap, expected := v.measureGap(request.receiver, request.sender.account, request.side), v.far.estimateGap(v.far.offsets[level])
+	isBetter := !o.isSlotLive(v, id) && gap >= expected/2 && gap <= 2*expected
+	if v.far.isCounted(level) {
+		isBetter = gap > v.measureSlotGap(id.withLevel(level-1)) && gap <= maxCountedGapFactor*expected &&
+			(!o.isSlotLive(v, id) || gap < v.measureSlotGap(id))
+	}
+	if isBetter && o.acceptClaim(v, peer, request.sender.account, request.claim) {
+		o.setFar(v, id, request.sender.account)
+	}
+}
+
+func (o *Overlay) setFar(v *view, id slotID, account graph.Index) {
+	o.assignSlot(v, id, account)
+	v.getSlot(id).flags &^= slotStale
+}
+
+// farTask fills one far slot.
+type farTask struct {
+	overlay    *Overlay
+	id         slotID
+	isStarted  bool
+	candidates []contact // best first
+}
+
+func (f *farTask) runStep(running *task) bool {
+	v := running.view
+	if v.getSlot(f.id) != nil && v.members[f.id.getMember()] != noAccount && f.startOperation(running) {
+		return true
+	}
+	v.far.runningCount--
+	return false
+}
+
+func (f *farTask) startOperation(running *task) bool {
+	o, v := f.overlay, running.view
+	own, level, direction := v.members[f.id.getMember()], f.id.getLevel(), f.id.getSide()
+	if !f.isStarted {
+		f.isStarted = true
+		if entry, exists := f.findKnownEntry(v); exists {
+			f.candidates = []contact{o.makeContact(entry)}
+		} else if o.startLookup(running, v, forward.Request{Target: f.getLookupTarget(v)}) {
+			return true
+		}
+	} else if len(running.tried) == 0 {
+		f.candidates = f.rankCandidates(v, running.contacts)
+	}
+	for ; len(f.candidates) > 0; f.candidates = f.candidates[1:] {
+		entry, exists := v.getEntry(f.candidates[0].account)
+		isProven := exists && o.isLive(entry) && (entry.Peer == link.NoPeer || entry.Flags&route.Verified != 0)
+		if isProven {
+			o.setFar(v, f.id, entry.Account)
+			return false
+		}
+		if o.startLink(running, own, f.candidates[0], level, direction) {
+			return true // a valid reply makes the entry proven
+		}
+	}
+	if len(running.tried) > 0 || running.deadline != 0 {
+		o.scheduleFarPass(v, farRefreshDelay) // after a timeout or a refusal
+	}
+	return false
+}
+
+// findKnownEntry returns a table entry that suits the slot, which saves a lookup and a handshake.
+func (f *farTask) findKnownEntry(v *view) (route.Entry, bool) {
+	own, level, direction := v.members[f.id.getMember()], f.id.getLevel(), f.id.getSide()
+	expected := v.far.estimateGap(v.far.offsets[level])
+	minGap, maxGap := expected-expected/5, expected+expected/4
+	if v.far.isCounted(level) {
+		if v.measureSlotGap(f.id.withLevel(level-1)) != v.far.offsets[level-1] {
+			return route.Entry{}, false
+		}
+		expected, minGap, maxGap = v.far.offsets[level], v.far.offsets[level], v.far.offsets[level]
+	}
+	for _, start := range [...]int{expected, minGap} {
+		entry, exists := f.overlay.findNeighbour(v, v.getAccountAtGap(own, start-1, direction), direction)
+		if gap := v.measureGap(own, entry.Account, direction); exists && gap >= minGap && gap <= maxGap {
+			return entry, true
+		}
+	}
+	return route.Entry{}, false
+}
+
+func (f *farTask) getLookupTarget(v *view) graph.Index {
+	gap := v.far.estimateGap(v.far.offsets[f.id.getLevel()])
+	if v.far.isCounted(f.id.getLevel()) {
+		gap = v.measureSlotGap(f.id.withLevel(f.id.getLevel() - 1))
+	}
+	return v.getAccountAtGap(v.members[f.id.getMember()], gap, f.id.getSide())
+}
+
+// rankCandidates orders the contacts beyond the previous level by their deviation from the ideal
+// gap. Accounts on the relay of the previous level come last, since they would fail together.
+func (f *farTask) rankCandidates(v *view, contacts []contact) []contact {
+	level, previous := f.id.getLevel(), f.id.withLevel(f.id.getLevel()-1)
+	measureGap := func(candidate contact) int {
+		return v.measureGap(v.members[f.id.getMember()], candidate.account, f.id.getSide())
+	}
+	idealGap, minGap := v.far.estimateGap(v.far.offsets[level]), v.measureSlotGap(previous)+1
+	contacts = slices.DeleteFunc(contacts, func(candidate contact) bool {
+		return measureGap(candidate) < minGap || measureGap(candidate) > minGap+maxCountedGapFactor*idealGap
+	})
+	slices.SortFunc(contacts, func(a, b contact) int { return cmp.Compare(measureGap(a), measureGap(b)) })
+	if contacts = slices.Compact(contacts); v.far.isCounted(level) && len(contacts) > 0 {
+		idealGap = measureGap(contacts[min(v.far.offsets[level]-v.far.offsets[level-1], len(contacts))-1])
+	}
+	var previousHome relayAddress
+	if minGap > 1 {
+		entry, _ := v.getEntry(v.getSlot(previous).account)
+		previousHome = f.overlay.makeContact(entry).relayAddress
+	}
+	measureDeviation := func(candidate contact) int {
+		deviation := max(measureGap(candidate)-idealGap, idealGap-measureGap(candidate))
+		if candidate.relay == previousHome.relay {
+			deviation += v.epoch.Addresses.Len()
+		}
+		return deviation
+	}
+	slices.SortStableFunc(contacts, func(a, b contact) int { return cmp.Compare(measureDeviation(a), measureDeviation(b)) })
+	return contacts
+}

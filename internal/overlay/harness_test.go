@@ -1,0 +1,267 @@
+package overlay
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// meshOptions describes a network in which the first three relays are the bootstrap relays.
+type meshOptions struct {
+	seed         uint64
+	relayCount   int
+	accountCount int
+	firstEpoch   *epoch.Epoch // generated from accountCount if nil
+	limits       *Limits
+	latency      time.Duration
+	// chooseHome returns the index of an account's relay, or -1. The default is uniformly random.
+	chooseHome func(m *mesh) int
+}
+
+// mesh runs overlays with the real transport and forwarder on a simulated network.
+type mesh struct {
+	*simnet.Network
+	tb      testing.TB
+	limits  Limits
+	relays  []*testRelay
+	epochs  []*epoch.Epoch // held by every relay that starts
+	active  *epoch.Epoch
+	arrived map[uint64]int // hops by request number
+}
+
+type testRelay struct {
+	*simnet.Relay
+	mesh       *mesh
+	accounts   []identity.Account
+	bootstrap  []netip.AddrPort
+	remembered []netip.AddrPort
+	movedAway  []identity.AccountID
+	overlay    *Overlay
+	forwarder  *forward.Forwarder
+}
+
+func newMesh(tb testing.TB, options meshOptions) *mesh {
+	m := &mesh{Network: simnet.New(options.seed), tb: tb, limits: DefaultLimits(), active: options.firstEpoch}
+	m.Conditions.Latency = max(options.latency, time.Millisecond)
+	m.Conditions.Jitter = m.Conditions.Latency / 4
+	if m.active == nil {
+		m.active = epochtest.New(options.accountCount, options.seed)
+	}
+	if options.limits != nil {
+		m.limits = *options.limits
+	}
+	if options.chooseHome == nil {
+		options.chooseHome = func(m *mesh) int { return m.Random.IntN(len(m.relays)) }
+	}
+	m.epochs = []*epoch.Epoch{m.active}
+	for range options.relayCount {
+		relay := &testRelay{mesh: m}
+		relay.Relay = m.AddRelay(relay.boot)
+		m.relays = append(m.relays, relay)
+	}
+	for account := range graph.Index(m.active.Addresses.Len()) {
+		if home := options.chooseHome(m); home >= 0 {
+			m.relays[home].accounts = append(m.relays[home].accounts, epochtest.Account(m.active, account))
+		}
+	}
+	for _, relay := range m.relays {
+		for _, other := range m.relays[:min(3, len(m.relays))] {
+			if other != relay {
+				relay.bootstrap = append(relay.bootstrap, other.Endpoint)
+			}
+		}
+		relay.Restart()
+	}
+	tb.Cleanup(m.checkInvariants)
+	return m
+}
+
+// newConvergedMesh returns a mesh whose ring is exact and whose far entries are linked.
+func newConvergedMesh(tb testing.TB, options meshOptions) *mesh {
+	tb.Helper()
+	m := newMesh(tb, options)
+	m.waitForRing(m.active, 20*time.Second)
+	m.RunFor(15 * time.Second)
+	return m
+}
+
+func (r *testRelay) boot(host *simnet.Relay) {
+	r.forwarder = forward.New(forward.Config{
+		Self: host.ID, Links: host.Transport, Limits: forward.DefaultLimits(), Random: host.Random, Counters: host.Counters,
+	})
+	r.overlay = New(Config{
+		Self: host.ID, Accounts: r.accounts, Bootstrap: r.bootstrap, Remembered: r.remembered,
+		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
+		Random: host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
+		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
+	})
+	r.forwarder.SetTopology(r.overlay)
+	r.forwarder.Register(forward.ServiceLookup, r.overlay)
+	r.forwarder.Register(forward.ServiceDelivery, r)
+	host.Transport.Register(link.ProtocolForward, r.forwarder)
+	host.Transport.Register(link.ProtocolOverlay, r.overlay)
+	host.AddMachine(r.forwarder)
+	host.AddMachine(r.overlay)
+	for _, held := range r.mesh.epochs {
+		r.addEpoch(held)
+	}
+	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
+}
+
+func (r *testRelay) addEpoch(added *epoch.Epoch) {
+	r.overlay.AddEpoch(r.mesh.Now(), added)
+	r.forwarder.AddEpoch(r.mesh.Now(), added)
+}
+
+func (r *testRelay) HandleRequest(_ clock.Instant, arrival forward.Arrival) {
+	r.mesh.arrived[uint64(arrival.Payload[0])<<8|uint64(arrival.Payload[1])] = arrival.Hops
+}
+func (r *testRelay) HandleReply(clock.Instant, uint64, []byte)            {}
+func (r *testRelay) HandleFailure(clock.Instant, uint64, forward.Failure) {}
+
+func (m *mesh) addEpoch(added *epoch.Epoch) {
+	m.epochs = append(m.epochs, added)
+	for _, relay := range m.listRunning() {
+		relay.addEpoch(added)
+	}
+}
+
+func (m *mesh) activateEpoch(active *epoch.Epoch) {
+	m.active = active
+	for _, relay := range m.listRunning() {
+		relay.overlay.ActivateEpoch(m.Now(), active)
+	}
+}
+
+func (m *mesh) removeOldestEpoch() {
+	for _, relay := range m.listRunning() {
+		relay.forwarder.RemoveEpoch(m.Now(), m.epochs[0])
+		relay.overlay.RemoveEpoch(m.Now(), m.epochs[0])
+	}
+	m.epochs = m.epochs[1:]
+}
+
+func (m *mesh) listRunning() []*testRelay {
+	return slices.DeleteFunc(slices.Clone(m.relays), func(relay *testRelay) bool { return !relay.IsRunning() })
+}
+
+// placedAccount is an account of one epoch with its home.
+type placedAccount struct {
+	account graph.Index
+	home    *testRelay
+}
+
+// listRing returns the accounts of held that relays host, in ring order.
+func listRing(held *epoch.Epoch, relays []*testRelay) []placedAccount {
+	var ring []placedAccount
+	for _, relay := range relays {
+		for _, account := range relay.accounts {
+			if index, exists := held.Snapshot.FindID(account.ID); exists && held.Snapshot.PublicKey(index) == account.Key.Public() {
+				ring = append(ring, placedAccount{index, relay})
+			}
+		}
+	}
+	slices.SortFunc(ring, func(a, b placedAccount) int { return held.Addresses.Rank(a.account) - held.Addresses.Rank(b.account) })
+	return ring
+}
+
+// countWrongNeighbours counts the nearest slots that do not hold the adjacent account of ring.
+func countWrongNeighbours(held *epoch.Epoch, ring []placedAccount) int {
+	wrongCount := 0
+	for index, own := range ring {
+		for direction, expected := range [...]placedAccount{ring[(index+1)%len(ring)], ring[(index+len(ring)-1)%len(ring)]} {
+			if !hasNeighbour(held, own, side(direction), expected) {
+				wrongCount++
+			}
+		}
+	}
+	return wrongCount
+}
+
+func hasNeighbour(held *epoch.Epoch, own placedAccount, direction side, expected placedAccount) bool {
+	v := own.home.overlay.findView(held.Tag)
+	member, isPublished := v.findPublished(own.account)
+	if !isPublished || own == expected {
+		return isPublished
+	}
+	entry, _ := v.getEntry(expected.account)
+	return v.getSlot(makeSlotID(0, member, direction)).account == expected.account && entry.Peer == own.home.FindPeer(expected.home.Relay)
+}
+
+// waitForRing fails the test unless the running relays form the exact ring within timeout.
+func (m *mesh) waitForRing(held *epoch.Epoch, timeout time.Duration) time.Duration {
+	m.tb.Helper()
+	return m.waitForGroupRing(held, m.listRunning(), timeout)
+}
+
+func (m *mesh) waitForGroupRing(held *epoch.Epoch, group []*testRelay, timeout time.Duration) time.Duration {
+	m.tb.Helper()
+	ring, start := listRing(held, group), m.Now()
+	for {
+		wrongCount := countWrongNeighbours(held, ring)
+		if wrongCount == 0 {
+			return m.Now().Sub(start)
+		}
+		if m.Now().Sub(start) >= timeout {
+			m.tb.Fatalf("epoch %d: %d of %d nearest neighbours are wrong after %v", held.Number, wrongCount, 2*len(ring), timeout)
+		}
+		m.RunFor(max(50*time.Millisecond, 5*m.Conditions.Latency))
+	}
+}
+
+// measureDelivery sends one attempt each between requestCount random pairs of accounts of group.
+func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) (deliveredShare, meanHops float64) {
+	ring := listRing(held, group)
+	m.arrived = map[uint64]int{}
+	for number := range requestCount {
+		ring[m.Random.IntN(len(ring))].home.forwarder.Send(m.Now(), forward.Request{
+			Service: forward.ServiceDelivery, Epoch: held, Target: ring[m.Random.IntN(len(ring))].account,
+			Recovery: recovery, Payload: []byte{byte(number >> 8), byte(number)},
+		})
+	}
+	m.RunUntil(5*time.Second, func() bool { return len(m.arrived) == requestCount })
+	hopSum := 0
+	for _, hops := range m.arrived {
+		hopSum += hops
+	}
+	return float64(len(m.arrived)) / float64(requestCount), float64(hopSum) / float64(len(m.arrived))
+}
+
+// requireDelivery checks that an exact ring delivers every attempt in recovery mode. A greedy attempt
+// can be blocked by its own path, and needs the second ring neighbours to get past it.
+func (m *mesh) requireDelivery(held *epoch.Epoch, group []*testRelay) {
+	m.tb.Helper()
+	if share, _ := m.measureDelivery(held, group, 1000, true); share < 1 {
+		m.tb.Fatalf("epoch %d: recovery attempts delivered a share of %v, expected 1", held.Number, share)
+	}
+	if share, _ := m.measureDelivery(held, group, 1000, false); share < 0.999 && len(m.limits.RingOffsets) > 1 {
+		m.tb.Fatalf("epoch %d: first attempts delivered a share of %v, expected at least 0.999", held.Number, share)
+	}
+}
+
+// sumCounters returns the totals of the running relays by counter.Counter.Key.
+func (m *mesh) sumCounters() map[string]uint64 {
+	totals := map[string]uint64{}
+	for _, relay := range m.listRunning() {
+		for key, value := range relay.Counters.Values() {
+			totals[key] += value
+		}
+	}
+	return totals
+}
+
+func (r *testRelay) addAccount(account identity.Account) {
+	r.accounts = append(r.accounts, account)
+	r.overlay.AddAccount(r.Now(), account)
+}

@@ -1,0 +1,137 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// revisitSpacing is the interval that a bootstrap relay leaves between the routine visits of
+	// different relays, so its load does not depend on the size of the network.
+	revisitSpacing  = 50 * time.Millisecond
+	maxRevisitDelay = time.Hour
+
+	// A bootstrap relay with more than busyPeerCount links closes a visitor's after visitDuration,
+	// unless either end holds it.
+	busyPeerCount = 64
+	visitDuration = 3 * time.Second
+
+	maxEndpointVotes = 4
+)
+
+func (o *Overlay) requestReferrals(peer *peerState, isBootstrap bool) {
+	peer.awaitsReferral = o.sendFrame(peer, referralRequest{isBootstrap})
+}
+
+func (o *Overlay) handleReferralRequest(peer *peerState, request referralRequest) {
+	state, referral := &o.discovery, referralFrame{relays: o.samplePeers(peer)}
+	if request.isBootstrap {
+		state.nextRevisitAt = min(max(state.nextRevisitAt, o.now).Add(revisitSpacing), o.now.Add(maxRevisitDelay))
+		referral.revisitMillis = uint32(state.nextRevisitAt.Sub(o.now).Milliseconds())
+		if peer.closeAt == 0 && o.peers.count > busyPeerCount {
+			peer.closeAt = o.startTimer(visitDuration)
+			state.visitors.PushBack(peer)
+		}
+	}
+	o.counters.referrals.Increment()
+	o.sendFrame(peer, referral)
+}
+
+// samplePeers returns random live peers other than requester, preferring those that host accounts.
+func (o *Overlay) samplePeers(requester *peerState) []relayAddress {
+	var sample []relayAddress
+	addRandomPeer := func(mustBeUseful bool) bool {
+		for peer := range o.listPeersFromRandom() {
+			if peer == requester || !peer.isGreeted || peer.silentSince != 0 || mustBeUseful && !o.isUseful(peer) {
+				continue
+			}
+			info := o.links.Info(peer.handle)
+			if address := (relayAddress{info.Relay, info.Endpoint}); !slices.Contains(sample, address) {
+				sample = append(sample, address)
+				return true
+			}
+		}
+		return false
+	}
+	for _, mustBeUseful := range [...]bool{true, false} {
+		for hasMore := true; hasMore && len(sample) < maxReferrals; {
+			hasMore = addRandomPeer(mustBeUseful)
+		}
+	}
+	return sample
+}
+
+func (o *Overlay) closeVisitors() {
+	for visitors := &o.discovery.visitors; visitors.Len() > 0 && o.budget > 0 && o.isDue(visitors.Front().closeAt); {
+		visitor := visitors.PopFront()
+		if visitor.closeAt = 0; o.peers.states[visitor.handle] == visitor && !o.links.Info(visitor.handle).Held {
+			o.links.Close(o.now, visitor.handle, 0)
+			o.budget -= frameCost
+		}
+	}
+}
+
+func (o *Overlay) handleReferral(peer *peerState, referral referralFrame) {
+	if !peer.awaitsReferral {
+		o.counters.unsolicitedReply.Increment()
+		return
+	}
+	peer.awaitsReferral = false
+	if slices.Contains(o.discovery.bootstrap, o.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
+		o.discovery.revisitAt = o.now.Add(min(time.Duration(referral.revisitMillis)*time.Millisecond, maxRevisitDelay))
+	}
+	o.probeThrough(peer)
+	if len(referral.relays) < anchorCount { // so a bootstrap relay anchors only its first few visitors
+		o.considerAnchor(peer)
+	}
+	missingCount := anchorCount - o.countUsefulAnchors()
+	for _, address := range referral.relays {
+		if missingCount > 0 && o.findRelay(address) == nil && o.isReachable(address) && o.dialRelay(address) {
+			missingCount--
+		}
+	}
+}
+
+// dialRelay starts a handshake with a relay that a peer named, unless the endpoint is forbidden.
+func (o *Overlay) dialRelay(address relayAddress) bool {
+	if !o.discovery.isAllowed(address.endpoint) {
+		o.counters.forbiddenEndpoint.Increment()
+		o.markUnreachable(address)
+		return false
+	}
+	o.budget -= signatureCost
+	o.links.Connect(o.now, address.endpoint, address.relay)
+	return true
+}
+
+// isAllowed keeps peers from directing handshakes into this relay's host or private network.
+// Such endpoints are allowed only if a bootstrap endpoint, which the operator chose, is one too.
+// A relay without bootstrap endpoints compares with its own.
+func (d *discovery) isAllowed(endpoint netip.AddrPort) bool {
+	address, trusted := endpoint.Addr(), d.bootstrap
+	if len(trusted) == 0 {
+		trusted = []netip.AddrPort{d.ownEndpoint}
+	}
+	if !address.IsLoopback() && !address.IsPrivate() {
+		return address.IsGlobalUnicast()
+	}
+	return slices.ContainsFunc(trusted, func(reference netip.AddrPort) bool {
+		return reference.Addr().IsLoopback() == address.IsLoopback() && reference.Addr().IsPrivate() == address.IsPrivate()
+	})
+}
+
+// voteEndpoint runs a majority vote on this relay's endpoint. Anyone can open inbound links, so
+// they count only while no other peer has voted.
+func (d *discovery) voteEndpoint(observed netip.AddrPort, isInbound bool) {
+	if d.ownVotes == 0 {
+		d.ownEndpoint = observed
+	}
+	switch {
+	case isInbound:
+	case observed == d.ownEndpoint:
+		d.ownVotes = min(d.ownVotes+1, maxEndpointVotes)
+	default:
+		d.ownVotes--
+	}
+}
