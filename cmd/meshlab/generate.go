@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/graph/importer"
 	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
@@ -19,6 +20,8 @@ type generateOptions struct {
 	scenario        workload.Scenario
 	singlePhase     workload.Phase
 	outputDirectory string
+	followsPath     string
+	isCompact       bool
 }
 
 type generateResult struct {
@@ -49,6 +52,8 @@ func newGenerateCommand() *cobra.Command {
 	flags.Uint64Var(&scenario.Seed, "seed", scenario.Seed, "seed of every random choice")
 	flags.StringVar((*string)(&options.graph.Model), "model", string(graphgen.Geometric), "graph model: geometric, communities or preferential")
 	flags.Float64Var(&options.graph.FollowsPerAccount, "follows-per-account", 30, "mean number of follows")
+	flags.StringVar(&options.followsPath, "follows", "", "take the graph from this `FILE` instead of generating --accounts")
+	flags.BoolVar(&options.isCompact, "compact", false, "write a snapshot and a seed instead of CSV files, to copy to many machines")
 	flags.BoolVar(&scenario.Skewed, "skewed", false, "place 80% of the accounts on 1% of the relays")
 	flags.Float64Var(&scenario.HostedShare, "hosted-share", scenario.HostedShare, "share of accounts that have a relay")
 	flags.Float64Var(&options.singlePhase.Rate, "rate", 1000, "messages a second")
@@ -63,8 +68,10 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&scenario.OfflineShare, "offline-share", 0, "share of relays that are down at any time")
 	flags.Float64Var(&scenario.DeparturesPerSecond, "churn", 0, "relays killed a second, each in exchange for one that is down")
 	flags.Func("fault", "`RULE` of at=TIME,action=ACTION[,for=DURATION] with hubs=N, share=F, relay=N or shard=I/N; repeatable", options.addFault)
-	for _, name := range []string{"accounts", "relays", "out"} {
-		_ = command.MarkFlagRequired(name)
+	_, _ = command.MarkFlagRequired("relays"), command.MarkFlagRequired("out")
+	command.MarkFlagsOneRequired("accounts", "follows")
+	for _, name := range []string{"accounts", "model", "follows-per-account"} {
+		command.MarkFlagsMutuallyExclusive(name, "follows")
 	}
 	command.MarkFlagsMutuallyExclusive("phase", "rate")
 	command.MarkFlagsMutuallyExclusive("phase", "duration")
@@ -88,6 +95,19 @@ func (o *generateOptions) addFault(text string) error {
 	return err
 }
 
+func (o *generateOptions) buildGraph(command *cobra.Command) (*graphgen.Graph, error) {
+	if o.followsPath == "" {
+		o.graph.Seed = o.scenario.Seed
+		fmt.Fprintf(command.ErrOrStderr(), "generating a graph of %d accounts\n", o.graph.AccountCount)
+		return graphgen.Generate(o.graph)
+	}
+	snapshot, err := importer.Import(command.Context(), importer.Options{FollowsPath: o.followsPath, Log: command.ErrOrStderr()})
+	if err != nil {
+		return nil, err
+	}
+	return graphgen.FromSnapshot(snapshot), snapshot.Close()
+}
+
 func (o *generateOptions) run(command *cobra.Command) error {
 	if len(o.scenario.Phases) == 0 {
 		o.scenario.Phases = []workload.Phase{o.singlePhase}
@@ -95,14 +115,16 @@ func (o *generateOptions) run(command *cobra.Command) error {
 	if err := o.scenario.Validate(); err != nil {
 		return err
 	}
-	o.graph.Seed = o.scenario.Seed
-	fmt.Fprintf(command.ErrOrStderr(), "generating a graph of %d accounts\n", o.graph.AccountCount)
-	follows, err := graphgen.Generate(o.graph)
+	follows, err := o.buildGraph(command)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "writing %d follows and %d messages\n", follows.FollowCount(), o.scenario.CountRows())
-	load, err := o.scenario.WriteDirectory(follows, o.outputDirectory)
+	write := o.scenario.WriteDirectory
+	if o.isCompact {
+		write = o.scenario.WriteCompactDirectory
+	}
+	load, err := write(follows, o.outputDirectory)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func (g *Graph) ChangeAccounts(share float64, seed uint64) *Graph {
 
 func (g *Graph) replaceFollows(accountShare, followShare float64, seed uint64) *Graph {
 	// The seed is inverted so that the streams differ from those of Generate with the same seed.
-	return assembleGraph(g.stakes, collectBatches(g.AccountCount(), ^seed, func(batch []follow, account uint32, random *rand.Rand) []follow {
+	next := assembleGraph(g.stakes, collectBatches(g.AccountCount(), ^seed, func(batch []follow, account uint32, random *rand.Rand) []follow {
 		selected := random.Float64() < accountShare
 		for _, followee := range g.follows[account] {
 			if selected && random.Float64() < followShare {
@@ -27,6 +27,8 @@ func (g *Graph) replaceFollows(accountShare, followShare float64, seed uint64) *
 		}
 		return batch
 	}))
+	next.handles = g.handles
+	return next
 }
 
 // sampleReplacement returns an account that account does not follow yet, or previous if it finds none.

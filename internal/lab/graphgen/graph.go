@@ -15,6 +15,21 @@ type Graph struct {
 	stakes      []uint64
 	follows     [][]uint32
 	followCount int
+	handles     []string // nil for generated handles
+}
+
+// FromSnapshot returns a copy of an imported graph.
+func FromSnapshot(snapshot *graph.Snapshot) *Graph {
+	g := &Graph{followCount: snapshot.FollowCount()}
+	for account := range graph.Index(snapshot.AccountCount()) {
+		followees := make([]uint32, len(snapshot.Follows(account)))
+		for index, followee := range snapshot.Follows(account) {
+			followees[index] = uint32(followee)
+		}
+		g.stakes, g.handles = append(g.stakes, snapshot.Stake(account)), append(g.handles, snapshot.Handle(account))
+		g.follows = append(g.follows, followees)
+	}
+	return g
 }
 
 // AccountCount returns the number of accounts.
@@ -24,7 +39,12 @@ func (g *Graph) AccountCount() int { return len(g.stakes) }
 func (g *Graph) FollowCount() int { return g.followCount }
 
 // Handle returns the name of account.
-func (g *Graph) Handle(account uint32) string { return "u" + strconv.FormatUint(uint64(account), 10) }
+func (g *Graph) Handle(account uint32) string {
+	if g.handles != nil {
+		return g.handles[account]
+	}
+	return "u" + strconv.FormatUint(uint64(account), 10)
+}
 
 // Stake returns the stake of account.
 func (g *Graph) Stake(account uint32) uint64 { return g.stakes[account] }

@@ -12,9 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 )
 
 const (
+	fileMode       = 0o644
 	fileBufferSize = 1 << 20
 	byteOrderMark  = "\ufeff"
 )
@@ -71,19 +74,17 @@ func readTable(path string, columns []string, visit func(fields []string) error)
 
 // writeTable writes a CSV file with a header row.
 func writeTable(path string, columns []string, rows iter.Seq[[]string]) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	writer := csv.NewWriter(bufio.NewWriterSize(file, fileBufferSize))
-	_ = writer.Write(columns) // Error reports the failure of any write
-	for row := range rows {
-		if writer.Write(row) != nil {
-			break
+	return atomicfile.Write(path, fileMode, func(file *os.File) error {
+		writer := csv.NewWriter(bufio.NewWriterSize(file, fileBufferSize))
+		_ = writer.Write(columns) // Error reports the failure of any write
+		for row := range rows {
+			if writer.Write(row) != nil {
+				break
+			}
 		}
-	}
-	writer.Flush()
-	return errors.Join(writer.Error(), file.Close())
+		writer.Flush()
+		return writer.Error()
+	})
 }
 
 func parseBounded(name, text string, limit int) (int, error) {

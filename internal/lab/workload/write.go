@@ -7,21 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/graphgen"
 )
 
 // WriteDirectory generates the scenario's workload on follows and writes its CSV files to directory.
 func (s *Scenario) WriteDirectory(follows *graphgen.Graph, directory string) (*Workload, error) {
-	snapshot, err := follows.BuildSnapshot(false)
+	load, _, err := s.startDirectory(follows, directory, false)
 	if err != nil {
-		return nil, err
-	}
-	load, err := s.Generate(snapshot, Shard{})
-	if err != nil {
-		return nil, err
-	}
-	load.Directory = directory
-	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return nil, err
 	}
 	if err := s.visitEpochs(load, follows, "follows-%d.csv", writeFollows); err != nil {
@@ -34,6 +27,26 @@ func (s *Scenario) WriteDirectory(follows *graphgen.Graph, directory string) (*W
 	group.Go(func() error { return writeFaults(load.GetPath(FaultsFile), load.Faults) })
 	group.Go(load.writeTrace)
 	return load, group.Wait()
+}
+
+// startDirectory generates the workload, and leaves directory without a loadable workload until
+// the caller has written the new one.
+func (s *Scenario) startDirectory(follows *graphgen.Graph, directory string, isCompact bool) (*Workload, *graph.Snapshot, error) {
+	snapshot, err := follows.BuildSnapshot(isCompact)
+	if err != nil {
+		return nil, nil, err
+	}
+	var shard Shard
+	if isCompact { // its trace is not written, so keep little of it
+		shard.Count = MaxRelays
+	}
+	load, err := s.Generate(snapshot, shard)
+	if err != nil {
+		return nil, nil, err
+	}
+	load.Directory = directory
+	_, _ = os.Remove(load.GetPath(ScenarioFile)), os.Remove(load.GetPath(TraceFile)) // they seldom exist
+	return load, snapshot, os.MkdirAll(directory, 0o777)
 }
 
 // visitEpochs derives the graph of each Epoch fault from the one before, names the fault's file
