@@ -10,6 +10,8 @@ import (
 	"strings"
 	"unsafe"
 
+	"golang.org/x/text/unicode/norm"
+
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
@@ -156,8 +158,16 @@ func (s *Snapshot) FindID(id identity.AccountID) (Index, bool) {
 	return Index(start) + Index(position), true
 }
 
-// FindHandle returns the index of the account with exactly the given handle.
+// FindHandle returns the index of the account with the given handle. Case matters. Imported handles
+// are in Unicode normal form C, and are found in any canonically equivalent spelling.
 func (s *Snapshot) FindHandle(handle string) (Index, bool) {
+	if account, found := s.findExactHandle(handle); found {
+		return account, true
+	}
+	return s.findExactHandle(norm.NFC.String(handle))
+}
+
+func (s *Snapshot) findExactHandle(handle string) (Index, bool) {
 	bucket := s.handleBuckets.row(s.bucketing.locateHandle(handle))
 	position, found := slices.BinarySearchFunc(bucket, handle, func(account Index, handle string) int {
 		return strings.Compare(s.viewHandle(account), handle)

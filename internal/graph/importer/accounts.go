@@ -65,7 +65,10 @@ func (m *importer) readAccounts(ctx context.Context) error {
 }
 
 func parseAccount(row row) (account graph.Account, err error) {
-	account.Handle, account.Stake = string(row.values[handleColumn]), defaultStake
+	account.Handle, account.Stake = normalizeHandle(row.values[handleColumn]), defaultStake
+	if id := string(row.values[idColumn]); isFloatingPoint(id) {
+		return account, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
+	}
 	account.ID = identity.DeriveAccountID(cmp.Or(string(row.values[idColumn]), account.Handle))
 	if key := row.values[publicKeyColumn]; len(key) > 0 {
 		err = account.PublicKey.UnmarshalText(key)

@@ -66,7 +66,7 @@ func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 	var submissions []submission
 	unknownCount := 0
 	err := m.readTable(ctx, m.options.EnrolmentsPath, enrolmentSchema, func(row row) error {
-		if ordinal, found := m.ordinals[string(row.values[0])]; found {
+		if ordinal, found := m.ordinals[normalizeHandle(row.values[0])]; found {
 			submissions = append(submissions, submission{lineNumber: row.lineNumber, ordinal: ordinal, text: string(row.values[1])})
 		} else {
 			unknownCount++

@@ -73,10 +73,8 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 			return nil, err
 		}
 	}
-	for _, account := range m.builder.Accounts() {
-		if location, found := m.commentedWords[account.Handle]; found {
-			return nil, fmt.Errorf("%s: ambiguous comment: %q is also a handle; put it in quotation marks, or delete the line", location, account.Handle)
-		}
+	if err := m.checkHandles(); err != nil {
+		return nil, err
 	}
 	m.ordinals = nil
 	if options.OutputPath == "" {
@@ -131,23 +129,6 @@ func (m *importer) readFollows(ctx context.Context) error {
 	return err
 }
 
-// internHandle returns the ordinal of the account with that handle, which it adds if necessary.
-func (m *importer) internHandle(handle []byte) (int, error) {
-	if ordinal, found := m.ordinals[string(handle)]; found {
-		return int(ordinal), nil
-	}
-	return m.addAccount(graph.Account{Handle: string(handle), Stake: m.unlistedStake})
-}
-
-func (m *importer) addAccount(account graph.Account) (int, error) {
-	if err := graph.ValidateHandle(account.Handle); err != nil {
-		return 0, err
-	}
-	ordinal := m.builder.AddAccount(account)
-	m.ordinals[account.Handle] = int32(ordinal)
-	return ordinal, nil
-}
-
 // row is a data row, valid during one call of readTable's callback.
 type row struct {
 	lineNumber int
@@ -184,6 +165,9 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", describePath(path), err)
+	}
+	if rowCount == 0 {
+		m.logf(path, "found no data rows")
 	}
 	for word, lineNumber := range table.commentedWords {
 		m.commentedWords[word] = fmt.Sprintf("%s: line %d", describePath(path), lineNumber)

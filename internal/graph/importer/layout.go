@@ -117,13 +117,12 @@ func (s schema) parseHeader(titles []line, header line, separator byte) (layout,
 
 func (s schema) detectHeaderlessLayout(rows, comments []line) (layout, error) {
 	result := layout{separator: detectSeparator(rows)}
-	isNumericRow := func(row line) bool { return isNumeric(trySplit(row.text, result.separator), s.requiredCount) }
+	isNumericRow := func(row line) bool {
+		return isNumeric(trySplit(row.text, result.separator), s.requiredCount) || isNumeric(bytes.Fields(row.text), s.requiredCount)
+	}
 	firstNumeric := slices.IndexFunc(rows, isNumericRow)
 	if firstNumeric >= 0 && !slices.ContainsFunc(rows[firstNumeric:], func(row line) bool { return !isNumericRow(row) }) {
 		// In a numeric edge list, leading rows of another shape are titles.
-		if result.separator == '\t' {
-			result.separator = whitespace
-		}
 		fieldCount := len(trySplit(rows[firstNumeric].text, result.separator))
 		for ; firstNumeric > 0 && startsWithLetter(rows[0].text) && len(trySplit(rows[0].text, result.separator)) != fieldCount; firstNumeric-- {
 			result.warnings = append(result.warnings, fmt.Sprintf("ignoring line %d as a title: %.80q", rows[0].number, rows[0].text))
@@ -131,6 +130,9 @@ func (s schema) detectHeaderlessLayout(rows, comments []line) (layout, error) {
 		}
 		if firstNumeric > 0 && len(rows)-firstNumeric >= minNumericRows {
 			return layout{}, s.newHeaderError(rows[0])
+		}
+		if result.separator == '\t' {
+			result.separator = whitespace // such lists often mix tabs and spaces
 		}
 	}
 	if !isNumericRow(rows[0]) {

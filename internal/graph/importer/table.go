@@ -51,6 +51,8 @@ func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
 		if r.layout, err = schema.detectLayout(rows, comments); err != nil {
 			return nil, err
 		}
+	} else if !schema.headerOptional {
+		return nil, errors.New("file is empty, expected at least a header row")
 	}
 	r.splitter = newFieldSplitter(r.layout.separator)
 	return r, nil
@@ -102,7 +104,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 		return false, err
 	}
 	if len(fields) > r.layout.fieldCount || len(fields) < r.layout.fieldCount && r.layout.header == nil {
-		return false, fmt.Errorf("row %.80q has %d fields separated by %q, expected %d", current.text, len(fields), r.layout.separator, r.layout.fieldCount)
+		return false, fmt.Errorf("row %.80q does not have %d fields separated by %q", current.text, r.layout.fieldCount, r.layout.separator)
 	}
 	for column, position := range r.layout.positions {
 		var value []byte
