@@ -188,6 +188,7 @@ func (o *Overlay) acceptClaim(v *view, peer *peerState, account graph.Index, cla
 		o.banPeer(peer, o.counters.invalidClaim)
 		return false
 	}
+	o.counters.claimsVerified.Increment()
 	if !o.resolveConflict(v, peer, account, key, proof) {
 		return false
 	}

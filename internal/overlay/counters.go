@@ -5,7 +5,7 @@ import "mosaiccommons.example/hypermesh/internal/counter"
 type counters struct {
 	lookups, lookupsFailed, linkRequests, dialsFailed  *counter.Counter
 	neighbourChanges, suspicions, deadEndRepairs, bans *counter.Counter
-	referrals, accountsMoved                           *counter.Counter
+	referrals, accountsMoved, claimsVerified           *counter.Counter
 
 	// Causes of a rejection that prove misbehaviour.
 	malformed, wrongAddress, invalidClaim *counter.Counter
@@ -27,6 +27,7 @@ func registerCounters(set *counter.Set) counters {
 		bans:              set.Register("overlay_peers_banned"),
 		referrals:         set.Register("overlay_referrals_sent"),
 		accountsMoved:     set.Register("overlay_accounts_moved_away"),
+		claimsVerified:    set.Register("overlay_claims_verified"),
 		malformed:         registerRejection("malformed"),
 		wrongAddress:      registerRejection("wrong_address"),
 		invalidClaim:      registerRejection("invalid_claim"),

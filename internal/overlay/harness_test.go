@@ -49,6 +49,13 @@ type testRelay struct {
 	movedAway  []identity.AccountID
 	overlay    *Overlay
 	forwarder  *forward.Forwarder
+	baseline   map[string]uint64 // counters at the start of a benchmark phase
+	advances   advanceStatistics
+}
+
+type advanceStatistics struct {
+	count          int
+	total, longest time.Duration
 }
 
 func newMesh(tb testing.TB, options meshOptions) *mesh {
@@ -112,11 +119,21 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	host.Transport.Register(link.ProtocolForward, r.forwarder)
 	host.Transport.Register(link.ProtocolOverlay, r.overlay)
 	host.AddMachine(r.forwarder)
-	host.AddMachine(r.overlay)
+	host.AddMachine(r)
+	r.baseline = nil
 	for _, held := range r.mesh.epochs {
 		r.addEpoch(held)
 	}
 	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
+}
+
+func (r *testRelay) Deadline() clock.Instant { return r.overlay.Deadline() }
+
+func (r *testRelay) Advance(now clock.Instant) {
+	start := time.Now()
+	r.overlay.Advance(now)
+	elapsed := time.Since(start)
+	r.advances = advanceStatistics{r.advances.count + 1, r.advances.total + elapsed, max(r.advances.longest, elapsed)}
 }
 
 func (r *testRelay) addEpoch(added *epoch.Epoch) {
@@ -150,6 +167,12 @@ func (m *mesh) removeOldestEpoch() {
 		relay.overlay.RemoveEpoch(m.Now(), m.epochs[0])
 	}
 	m.epochs = m.epochs[1:]
+}
+
+// partitionInHalves leaves all bootstrap relays in the first half.
+func (m *mesh) partitionInHalves() (first, second []*testRelay) {
+	m.Partition(m.Hosts()[:len(m.relays)/2]...)
+	return m.relays[:len(m.relays)/2], m.relays[len(m.relays)/2:]
 }
 
 func (m *mesh) listRunning() []*testRelay {

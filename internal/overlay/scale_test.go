@@ -1,0 +1,163 @@
+package overlay
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"encoding/json"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+var (
+	relayCountFlag   = flag.Int("relays", 200, "number of relays in BenchmarkLifecycle")
+	accountCountFlag = flag.Int("accounts", 2000, "number of generated accounts")
+	snapshotFlag     = flag.String("snapshot", "", "snapshot with test keys to use instead of generated accounts")
+	placementFlag    = flag.String("placement", "even", "even, sparse (90% hosted nowhere), skewed or quarter (75% of relays host nothing)")
+	limitsFlag       = flag.String("limits", "{}", "JSON object that overrides DefaultLimits")
+	latencyFlag      = flag.Duration("latency", 40*time.Millisecond, "one-way latency")
+	phasesFlag       = flag.Int("phases", len(lifecyclePhases), "number of phases to run")
+)
+
+// lifecyclePhases each return the virtual time that the ring took to become exact.
+var lifecyclePhases = []struct {
+	name string
+	run  func(*mesh) time.Duration
+}{
+	{"cold start", func(m *mesh) time.Duration {
+		defer m.RunFor(30 * time.Second)
+		return m.waitForRing(m.active, 3*time.Minute)
+	}},
+	{"warm-up", func(m *mesh) time.Duration {
+		m.RunFor(10 * time.Minute)
+		return m.waitForRing(m.active, 0)
+	}},
+	{"idle", func(m *mesh) time.Duration {
+		m.RunFor(100 * time.Second)
+		return m.waitForRing(m.active, 0)
+	}},
+	{"epoch change", func(m *mesh) time.Duration {
+		next := makeShuffledEpoch(m.tb, m.active, m.active.Snapshot)
+		m.addEpoch(next)
+		elapsed := m.waitForRing(next, 3*time.Minute)
+		m.RunFor(30 * time.Second)
+		m.activateEpoch(next)
+		m.removeOldestEpoch()
+		return elapsed
+	}},
+	{"one restart", func(m *mesh) time.Duration {
+		relay := m.relays[len(m.relays)*7/8]
+		relay.remembered = relay.overlay.ListRememberedEndpoints()
+		relay.Restart()
+		return m.waitForRing(m.active, time.Minute)
+	}},
+	{"partition", func(m *mesh) time.Duration {
+		first, second := m.partitionInHalves()
+		elapsed := m.waitForGroupRing(m.active, first, time.Minute) + m.waitForGroupRing(m.active, second, time.Minute)
+		m.RunFor(5 * time.Minute)
+		return elapsed
+	}},
+	{"heal", func(m *mesh) time.Duration {
+		defer m.RunFor(30 * time.Second)
+		m.Heal()
+		return m.waitForRing(m.active, 3*time.Minute)
+	}},
+	{"30% killed", func(m *mesh) time.Duration {
+		for _, relay := range m.relays[:len(m.relays)*3/10] {
+			relay.Kill()
+		}
+		return m.waitForRing(m.active, time.Minute)
+	}},
+}
+
+// BenchmarkLifecycle prints the mean cost per relay of each phase, and the routes after it.
+func BenchmarkLifecycle(b *testing.B) {
+	options := parseMeshFlags(b)
+	for b.Loop() {
+		m := newMesh(b, options)
+		for _, phase := range lifecyclePhases[:*phasesFlag] {
+			for _, relay := range m.relays {
+				relay.baseline, relay.advances = relay.Counters.Values(), advanceStatistics{}
+			}
+			start := m.Now()
+			elapsed := phase.run(m)
+			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(start), m.formatCosts())
+			fmt.Printf("    %s\n", m.formatTables())
+			share, hops := m.measureDelivery(m.active, m.listRunning(), 10_000, false)
+			fmt.Printf("    delivered %.4f in %.2f hops\n", share, hops)
+		}
+	}
+}
+
+func parseMeshFlags(b *testing.B) meshOptions {
+	limits := DefaultLimits()
+	if err := json.Unmarshal([]byte(*limitsFlag), &limits); err != nil {
+		b.Fatal(err)
+	}
+	chooseHome, exists := map[string]func(*mesh) int{
+		"even": nil, "sparse": chooseSparseHome, "skewed": chooseSkewedHome, "quarter": chooseLastQuarter,
+	}[*placementFlag]
+	if !exists {
+		b.Fatalf("unknown placement %q", *placementFlag)
+	}
+	options := meshOptions{relayCount: *relayCountFlag, accountCount: *accountCountFlag, limits: &limits, latency: *latencyFlag, chooseHome: chooseHome}
+	if *snapshotFlag != "" {
+		snapshot, err := graph.Open(*snapshotFlag)
+		if err != nil {
+			b.Fatal(err)
+		}
+		options.firstEpoch = epochtest.FromSnapshot(1, snapshot)
+	}
+	return options
+}
+
+func (m *mesh) formatCosts() string {
+	running, totals := m.listRunning(), map[string]float64{}
+	var longestAdvances []time.Duration
+	for _, relay := range running {
+		for key, value := range relay.Counters.Values() {
+			totals[key] += float64(value - relay.baseline[key])
+		}
+		totals["advances"] += float64(relay.advances.count)
+		totals["advance_ms"] += relay.advances.total.Seconds() * 1000
+		longestAdvances = append(longestAdvances, relay.advances.longest)
+	}
+	text := ""
+	for _, key := range []string{
+		"link_datagrams_sent", "link_opened", "overlay_claims_verified", "overlay_lookups", "overlay_lookups_failed",
+		"forward_transits.lookup", "overlay_link_requests", "overlay_neighbour_changes", "advances", "advance_ms",
+	} {
+		text += fmt.Sprintf("%s=%.1f ", key, totals[key]/float64(len(running)))
+	}
+	slices.Sort(longestAdvances)
+	return text + fmt.Sprintf("median_longest_advance=%v", longestAdvances[len(running)/2])
+}
+
+func (m *mesh) formatTables() string {
+	running := m.listRunning()
+	var entries entryCounts
+	var peerCounts []int
+	for _, relay := range running {
+		for kind, count := range relay.overlay.active.entryCounts {
+			entries[kind] += count
+		}
+		peerCounts = append(peerCounts, relay.Transport.PeerCount())
+	}
+	for kind := range entries {
+		entries[kind] /= int32(len(running))
+	}
+	slices.Sort(peerCounts)
+	return fmt.Sprintf("entries by kind %v, peers median %d max %d, heap %d KiB per relay",
+		entries, peerCounts[len(running)/2], slices.Max(peerCounts), measureHeap()/len(m.relays)>>10)
+}
+
+func measureHeap() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
