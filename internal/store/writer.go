@@ -107,6 +107,7 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 		w.issued, w.syncAt = w.written, now
 		return
 	}
+	l.options.Syncs.Increment()
 	w.written = w.issued
 	for l.synced < w.written {
 		next := l.synced + Position(getEntrySize(l.tail.getBytesFrom(l.synced), l.synced))

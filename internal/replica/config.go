@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// Config holds a Replicator's identity and dependencies.
+type Config struct {
+	Key   *identity.PrivateKey
+	Links link.Links
+	// Keys holds the membership. Data holds the relay's log and its copies of other relays' logs.
+	Keys, Data disk.Directory
+	Random     *rand.ChaCha8
+	Counters   *counter.Set
+	Wall       clock.Wall
+	Logger     *slog.Logger
+	Limits     Limits
+	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
+	// tail that a replica turns out to hold. It may receive a record twice. The replica keeps the
+	// tail until everything that these calls appended is committed.
+	HandleLateRecord func(now clock.Instant, record []byte)
+	// LocalAddresses are this machine's own. Peers at them or on loopback are the last choice.
+	LocalAddresses []netip.Addr
+}
+
+// Limits bounds disk use, memory and the waiting at a start.
+type Limits struct {
+	MaxLogBytes         int64 `json:"max_log_bytes"`         // this relay's own records
+	MaxUncommittedBytes int64 `json:"max_uncommitted_bytes"` // of those, not yet on a replica
+	MaxHeldBytes        int64 `json:"max_held_bytes"`        // other relays' records
+	MaxHeldLogs         int   `json:"max_held_logs"`
+	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
+	MinSegmentBytes     int64 `json:"min_segment_bytes"`
+	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
+	// DiscoveryTimeout is how long a relay whose keys directory is a copy waits to be contacted by
+	// replicas that the copy does not name.
+	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
+	// RebootTimeout is how long an intact relay waits for its primary replica after the machine
+	// restarted, because a disk image that was rolled back looks intact too.
+	RebootTimeout clock.Duration `json:"reboot_timeout"`
+	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
+	AbandonTimeout clock.Duration `json:"abandon_timeout"`
+}
+
+// DefaultLimits returns the limits of a typical relay.
+func DefaultLimits() Limits {
+	return Limits{
+		MaxLogBytes:         16 << 30,
+		MaxUncommittedBytes: 32 << 20,
+		MaxHeldBytes:        32 << 30,
+		MaxHeldLogs:         32,
+		MinFreeBytes:        32 << 20,
+		MinSegmentBytes:     512 << 10,
+		MaxSegmentBytes:     64 << 20,
+		DiscoveryTimeout:    clock.Duration{Duration: 20 * time.Second},
+		RebootTimeout:       clock.Duration{Duration: 20 * time.Second},
+		AbandonTimeout:      clock.Duration{Duration: 30 * 24 * time.Hour},
+	}
+}
+
+// Validate returns an error that names the first invalid limit.
+func (l Limits) Validate() error {
+	switch {
+	case l.MaxLogBytes <= 0 || l.MaxUncommittedBytes <= 0:
+		return fmt.Errorf("max_log_bytes (%d) and max_uncommitted_bytes (%d) must be positive", l.MaxLogBytes, l.MaxUncommittedBytes)
+	case l.MaxHeldBytes < 0 || l.MaxHeldLogs < 0 || l.MinFreeBytes < 0:
+		return fmt.Errorf("max_held_bytes (%d), max_held_logs (%d) and min_free_bytes (%d) must not be negative", l.MaxHeldBytes, l.MaxHeldLogs, l.MinFreeBytes)
+	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:
+		return fmt.Errorf("min_segment_bytes (%d) and max_segment_bytes (%d) must ascend from %d to at most 1 GiB", l.MinSegmentBytes, l.MaxSegmentBytes, disk.BlockSize)
+	case min(l.DiscoveryTimeout.Duration, l.RebootTimeout.Duration, l.AbandonTimeout.Duration) <= 0:
+		return fmt.Errorf("discovery_timeout (%v), reboot_timeout (%v) and abandon_timeout (%v) must be positive", l.DiscoveryTimeout, l.RebootTimeout, l.AbandonTimeout)
+	}
+	return nil
+}
+
+type counters struct {
+	ownSyncs, heldSyncs                   *counter.Counter
+	sentBytes, restoredBytes, lateRecords *counter.Counter
+	recruitments, failovers, probes       *counter.Counter
+	expiredLogs, unreliableLogs           *counter.Counter
+
+	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
+	refusedSpread, refusedSpace                                          *counter.Counter
+}
+
+func registerCounters(set *counter.Set) counters {
+	const rejected, refused = "replica_frames_rejected", "replica_logs_refused"
+	return counters{
+		ownSyncs:           set.RegisterCause("replica_syncs", "own"),
+		heldSyncs:          set.RegisterCause("replica_syncs", "held"),
+		sentBytes:          set.Register("replica_sent_bytes"),
+		restoredBytes:      set.Register("replica_restored_bytes"),
+		lateRecords:        set.Register("replica_late_records"),
+		recruitments:       set.Register("replica_recruitments"),
+		failovers:          set.Register("replica_failovers"),
+		probes:             set.Register("replica_probes"),
+		expiredLogs:        set.Register("replica_expired_logs"),
+		unreliableLogs:     set.Register("replica_unreliable_logs"),
+		rejectedMalformed:  set.RegisterCause(rejected, "malformed"),
+		rejectedForged:     set.RegisterCause(rejected, "forged"),
+		rejectedStale:      set.RegisterCause(rejected, "stale"),
+		rejectedUnexpected: set.RegisterCause(rejected, "unexpected"),
+		refusedSpread:      set.RegisterCause(refused, "spread"),
+		refusedSpace:       set.RegisterCause(refused, "space"),
+	}
+}

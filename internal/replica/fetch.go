@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// fetch is a transfer of the records [start, end) from a replica: into the log during recovery,
+// and to Config.HandleLateRecord afterwards.
+type fetch struct {
+	id               requestID
+	start, next, end store.Position
+	limit            store.Position // of the requests so far
+	progressAt       clock.Instant
+	needsReset       bool           // the records replace the whole local log
+	absorbedEnd      store.Position // the log's end after the last late record was handled
+}
+
+func (o *owner) beginFetch(now clock.Instant, r *remote, start, end store.Position) {
+	o.lastRequestID++
+	r.fetch = &fetch{id: o.lastRequestID, start: start, next: start, end: end, limit: start, progressAt: now}
+}
+
+// continueFetch requests more records if there is room for them, and checks for a timeout.
+func (o *owner) continueFetch(now clock.Instant, r *remote, hasRoom bool) {
+	f, isSent := r.fetch, true
+	if f.next >= f.limit {
+		f.progressAt = now
+	}
+	if hasRoom && f.limit < min(f.next+fetchWindow/2, f.end) {
+		f.limit = min(f.next+fetchWindow, f.end)
+		isSent = o.sendFrame(now, r.peer, fetchFrame{f.start, f.limit}.appendTo(beginFrame(o.frame, kindFetch, f.id)))
+	}
+	if !isSent || o.hasPassed(now, f.progressAt.Add(fetchTimeout)) {
+		o.failRemote(now, r)
+	}
+}
+
+func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, batch store.Batch) {
+	r := o.findRemote(peer)
+	if r == nil || r.fetch == nil || r.fetch.id != id || r.fetch.next != batch.Start() || o.phase == phaseSuperseded {
+		o.counters.rejectedStale.Increment()
+		return
+	}
+	f, acceptRecord := r.fetch, o.absorbRecord
+	if o.phase == phaseRestoring {
+		acceptRecord = o.restoreRecord
+		defer o.log.ScheduleSync(now)
+	}
+	for position, sealed := range batch.All() {
+		if position >= f.end {
+			break
+		}
+		record, isAuthentic := o.keyring.openRecord(o.scratch, position, sealed)
+		if o.scratch = record; !isAuthentic || !acceptRecord(now, f, sealed, record) {
+			o.counters.rejectedForged.Increment()
+			o.Logger.Warn("a replica sent a record that is not part of the log", "replica", r.id, "position", position)
+			o.failRemote(now, r)
+			r.retryAt = now.Add(fetchTimeout)
+			return
+		}
+		f.next, f.progressAt = position.Next(sealed), now
+	}
+	if o.phase == phaseRestoring && f.next >= f.end {
+		r.fetch = nil
+	}
+	o.requestReview()
+}
+
+// restoreRecord appends the authentic record at f.next if it continues the lineage. Local records
+// are discarded only now that a replacement is known to be authentic.
+func (o *owner) restoreRecord(_ clock.Instant, f *fetch, sealed, record []byte) bool {
+	header, lineage := parseRecordHeader(sealed), o.recovery.lineage
+	if count := lineage.countSpansBefore(f.next + 1); count > 0 && lineage[count-1].term != header.term {
+		return false
+	}
+	if f.needsReset {
+		f.needsReset = false
+		o.log.Reset(f.next)
+	} else if f.next < o.log.End() {
+		o.fail(o.log.Truncate(f.next))
+	}
+	previousTerm := header.term
+	if header.isMarker() {
+		previousTerm = term(binary.LittleEndian.Uint64(record))
+	}
+	if o.err != nil || len(o.log.history) > 0 && previousTerm != o.log.history.getLastTerm() {
+		return false
+	}
+	o.log.Append(sealed)
+	o.counters.restoredBytes.Add(len(sealed) + store.EntryOverhead)
+	return true
+}
+
+// findLateTail returns where a replica's copy leaves the lineage, if records after that point may
+// have been committed. Any other divergent tail was never acknowledged, and is discarded.
+func (o *owner) findLateTail(held extent) (start store.Position, found bool) {
+	lineage, lastTerm := o.membership.lineage, held.history.getLastTerm()
+	fork, isRelated := held.findFork(lineage)
+	if !isRelated {
+		return held.start, held.committed > 0 && held.start < held.end && !o.isTermForgotten(lastTerm)
+	}
+	wasSkipped := held.committed > 0 && lastTerm < o.membership.lossTerm
+	return max(fork, held.start), fork < held.end && (wasSkipped || held.committed > fork)
+}
+
+// isTermForgotten reports whether t is older than a lineage that has reached its size limit.
+func (o *owner) isTermForgotten(t term) bool {
+	return len(o.membership.lineage) == maxHistorySize && t < o.membership.lineage[0].term
+}
+
+// absorbLateTail reports whether r's copy may be truncated. If not, it transfers the late tail.
+func (o *owner) absorbLateTail(now clock.Instant, r *remote) bool {
+	start, found := o.findLateTail(r.report.extent)
+	if !found {
+		return true
+	}
+	if r.fetch == nil {
+		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
+		o.beginFetch(now, r, start, r.report.end)
+		o.requestReview()
+	}
+	if r.fetch.next >= r.fetch.end && o.committed >= r.fetch.absorbedEnd {
+		return true
+	}
+	o.hasPassed(now, now.Add(minAckTimeout)) // commits and free space cause no review
+	o.continueFetch(now, r, (*Log)(o).HasRoom())
+	return false
+}
+
+// absorbRecord passes the authentic record at f.next on, unless it belongs to the lineage.
+func (o *owner) absorbRecord(now clock.Instant, f *fetch, sealed, record []byte) bool {
+	header, lineage := parseRecordHeader(sealed), o.membership.lineage
+	if count := lineage.countSpansBefore(f.next + 1); count > 0 && lineage[count-1].term == header.term || o.isTermForgotten(header.term) {
+		return false
+	}
+	if !header.isMarker() {
+		o.counters.lateRecords.Increment()
+		o.HandleLateRecord(now, slices.Clone(record)) // Append reuses record's memory
+		f.absorbedEnd = o.log.End()
+	}
+	return true
+}

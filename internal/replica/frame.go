@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// frameKind is the second byte of a frame. A request ID follows it.
+type frameKind uint8
+
+// The frames of wire version 1. The first six go from an owner to a replica.
+const (
+	kindQuery frameKind = iota + 1
+	kindConfigure
+	kindRetire
+	kindRewind
+	kindAppend
+	kindFetch
+	kindReport
+	kindAck
+	kindRecords
+)
+
+// requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
+// opened their stream. Zero marks a report that nobody requested.
+type requestID uint64
+
+func beginFrame(buffer []byte, kind frameKind, id requestID) []byte {
+	return binary.AppendUvarint(append(buffer[:0], byte(link.ProtocolReplica), byte(kind)), uint64(id))
+}
+
+func appendPosition(buffer []byte, position store.Position) []byte {
+	return binary.AppendUvarint(buffer, uint64(position))
+}
+
+func readPosition(reader *wire.Reader) store.Position {
+	position := store.Position(reader.Uvarint())
+	if position > store.MaxPosition {
+		reader.Fail()
+		return 0
+	}
+	return position
+}
+
+// readBatch reads a position and the entries that follow it.
+func readBatch(reader *wire.Reader) store.Batch {
+	batch, isValid := store.ParseBatch(readPosition(reader), reader.Rest())
+	if !isValid {
+		reader.Fail()
+	}
+	return batch
+}
+
+// maxSealedMembershipSize bounds what an owner can make a replica store outside its log.
+const maxSealedMembershipSize = 4096
+
+// configureFrame gives a replica a membership, and thereby fences all earlier terms. As kindRetire
+// it also deletes the replica's records.
+type configureFrame struct {
+	version version
+	// maxHeldLogs makes a relay refuse a new log if it already holds that many.
+	maxHeldLogs      uint8
+	sealedMembership []byte
+}
+
+func (f configureFrame) appendTo(buffer []byte) []byte {
+	return wire.AppendBytes(append(appendVersion(buffer, f.version), f.maxHeldLogs), f.sealedMembership)
+}
+
+func readConfigureFrame(reader *wire.Reader) configureFrame {
+	f := configureFrame{readVersion(reader), reader.Uint8(), reader.Bytes()}
+	if len(f.sealedMembership) == 0 || len(f.sealedMembership) > maxSealedMembershipSize {
+		reader.Fail()
+	}
+	return f
+}
+
+// rewindFrame opens a stream of append frames at position. The replica discards its records from
+// there on, or all of them if isReset.
+type rewindFrame struct {
+	term     term
+	position store.Position
+	isReset  bool
+	// completeAt is the position that the replica must reach before it may report itself complete.
+	completeAt store.Position
+}
+
+func (f rewindFrame) appendTo(buffer []byte) []byte {
+	buffer = appendPosition(binary.LittleEndian.AppendUint64(buffer, uint64(f.term)), f.position)
+	return appendPosition(wire.AppendBool(buffer, f.isReset), f.completeAt)
+}
+
+func readRewindFrame(reader *wire.Reader) rewindFrame {
+	return rewindFrame{term(reader.Uint64()), readPosition(reader), reader.Bool(), readPosition(reader)}
+}
+
+// urgency says when a replica syncs and how it acknowledges.
+type urgency uint8
+
+const (
+	urgencyLazy   urgency = iota // sync within lazySyncDelay; reliable acknowledgement
+	urgencyCommit                // sync now; unreliable acknowledgement, which saves a packet
+	urgencyProbe                 // sync now; reliable acknowledgement, even if nothing is new
+)
+
+// appendHeader precedes the batch of an append frame, which may be empty.
+type appendHeader struct {
+	urgency    urgency
+	trimBefore store.Position
+}
+
+func (h appendHeader) appendTo(buffer []byte) []byte {
+	return appendPosition(append(buffer, byte(h.urgency)), h.trimBefore)
+}
+
+func readAppendHeader(reader *wire.Reader) appendHeader {
+	h := appendHeader{urgency(reader.Uint8()), readPosition(reader)}
+	if h.urgency > urgencyProbe {
+		reader.Fail()
+	}
+	return h
+}
+
+// ackFrame says that a replica has synced the stream up to a position.
+type ackFrame struct {
+	synced       store.Position
+	isLowOnSpace bool
+}
+
+func (f ackFrame) appendTo(buffer []byte) []byte {
+	return wire.AppendBool(appendPosition(buffer, f.synced), f.isLowOnSpace)
+}
+
+func readAckFrame(reader *wire.Reader) ackFrame { return ackFrame{readPosition(reader), reader.Bool()} }
+
+// fetchFrame requests the records that start in [from, limit). Repeating the request ID only
+// raises the limit.
+type fetchFrame struct{ from, limit store.Position }
+
+func (f fetchFrame) appendTo(buffer []byte) []byte {
+	return appendPosition(appendPosition(buffer, f.from), f.limit)
+}
+
+func readFetchFrame(reader *wire.Reader) fetchFrame {
+	return fetchFrame{readPosition(reader), readPosition(reader)}
+}
+
+// copyState is what a replica can say about its copy of a log.
+type copyState uint8
+
+const (
+	copyAbsent     copyState = iota // it knows nothing of the owner, which proves nothing
+	copyRetired                     // the owner had it deleted; the membership names the successors
+	copyIncomplete                  // it may lack records that the replica has acknowledged
+	copyComplete
+)
+
+// report is a replica's durable state. It answers query, configure and rewind frames.
+type report struct {
+	state            copyState
+	sealedMembership []byte
+	extent
+}
+
+func (r report) appendTo(buffer []byte) []byte {
+	buffer = wire.AppendBytes(append(buffer, byte(r.state)), r.sealedMembership)
+	return appendHistory(appendPosition(appendPosition(appendPosition(buffer, r.start), r.end), r.committed), r.history)
+}
+
+func readReport(reader *wire.Reader) report {
+	r := report{state: copyState(reader.Uint8()), sealedMembership: reader.Bytes()}
+	r.start, r.end, r.committed, r.history = readPosition(reader), readPosition(reader), readPosition(reader), readHistory(reader)
+	if r.state > copyComplete || r.start > r.end || r.history.countSpansBefore(r.end) != len(r.history) {
+		reader.Fail()
+	}
+	return r
+}

@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const heldMetadataVersion = 1
+
+// heldMetadata is stored in the manifest of a held log.
+type heldMetadata struct {
+	version          version // the fence: frames of an earlier term are rejected
+	sealedMembership []byte
+	isRetired        bool
+	// completeAt is the position from which the copy is complete. It is store.MaxPosition for a
+	// copy that is new, damaged or itself restored from a backup, until the owner has compared it.
+	completeAt    store.Position
+	dataStamp     uint64
+	ownerEndpoint netip.AddrPort
+	absentHours   uint64 // of this relay's running time since the owner last configured it
+}
+
+func (m heldMetadata) encode() []byte {
+	buffer := wire.AppendBytes(appendVersion([]byte{heldMetadataVersion}, m.version), m.sealedMembership)
+	buffer = binary.LittleEndian.AppendUint64(appendPosition(wire.AppendBool(buffer, m.isRetired), m.completeAt), m.dataStamp)
+	return binary.AppendUvarint(wire.AppendEndpoint(buffer, m.ownerEndpoint), m.absentHours)
+}
+
+func decodeHeldMetadata(encoded []byte) (heldMetadata, error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.Uint8(); version != heldMetadataVersion {
+		return heldMetadata{}, fmt.Errorf("%w %d", store.ErrVersion, version)
+	}
+	m := heldMetadata{readVersion(&reader), reader.Bytes(), reader.Bool(), readPosition(&reader), reader.Uint64(), reader.Endpoint(), reader.Uvarint()}
+	return m, reader.Finish()
+}
+
+// heldLog is this relay's copy of one owner's log.
+type heldLog struct {
+	*environment
+	ownerSession
+	ownerID     identity.RelayID
+	log         *indexedLog
+	metadata    heldMetadata
+	absentSince clock.Instant // the absence before it is counted in the metadata
+	wakeAt      clock.Instant
+}
+
+// ownerSession is the state that ends with the link to the owner.
+type ownerSession struct {
+	peer link.Peer
+
+	isReportDue       bool
+	reportID          requestID
+	hasEndedTransfers bool // an unrequested report is due as well
+
+	streamID     requestID // zero if no stream is open
+	acknowledged store.Position
+	isLowOnSpace bool           // as last acknowledged
+	isProbed     bool           // an acknowledgement is due even without progress
+	reliableEnd  store.Position // acknowledgements are reliable until one reaches it
+
+	fetchID               requestID
+	fetchNext, fetchLimit store.Position
+
+	contactAt       clock.Instant
+	contactInterval time.Duration
+}
+
+func (h *heldLog) loadMetadata() (err error) {
+	if h.log.Health() == store.Missing {
+		h.metadata.completeAt = store.MaxPosition
+		return nil
+	}
+	if h.metadata, err = decodeHeldMetadata(h.log.Metadata()); err != nil {
+		return err
+	}
+	if !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.id == 0 || h.metadata.dataStamp != h.dataStamp.id) {
+		h.markIncomplete()
+	}
+	return nil
+}
+
+func (h *heldLog) saveMetadata() {
+	h.metadata.dataStamp = h.dataStamp.id
+	h.log.SetMetadata(h.metadata.encode())
+}
+
+func (h *heldLog) markIncomplete() {
+	h.Logger.Warn("a held log is damaged or was restored from a copy; its owner will repair it", "owner", h.ownerID)
+	h.counters.unreliableLogs.Increment()
+	h.metadata.completeAt = store.MaxPosition
+	h.saveMetadata()
+}
+
+func (h *heldLog) getSize() int64 { return int64(h.log.End() - h.log.Start()) }
+
+func (h *heldLog) getDeadline() clock.Instant { return min(h.wakeAt, h.log.Deadline()) }
+
+// queueReport has a report sent once the manifest is durable. An owner has one request outstanding.
+func (h *heldLog) queueReport(id requestID) {
+	h.isReportDue, h.reportID, h.wakeAt = true, id, 0
+}
+
+// endTransfers closes the stream and the fetch, and tells the owner.
+func (h *heldLog) endTransfers() {
+	h.streamID, h.fetchID, h.hasEndedTransfers, h.wakeAt = 0, 0, true, 0
+}
+
+func (h *heldLog) configure(now clock.Instant, frame configureFrame, isRetired bool) {
+	m := &h.metadata
+	if isRetired || frame.version.term != m.version.term {
+		h.streamID, h.fetchID = 0, 0
+	}
+	if isRetired {
+		h.log.Reset(0)
+		m.completeAt = store.MaxPosition
+	}
+	m.version, m.sealedMembership, m.isRetired = frame.version, slices.Clone(frame.sealedMembership), isRetired
+	m.ownerEndpoint, m.absentHours = h.Links.Info(h.peer).Endpoint, 0
+	h.saveMetadata()
+	h.updateHold(now, h.peer)
+}
+
+func (h *heldLog) rewind(id requestID, frame rewindFrame) {
+	h.streamID, h.fetchID = 0, 0
+	switch {
+	case frame.isReset:
+		h.log.Reset(frame.position)
+	case frame.position < h.log.Start() || frame.position > h.log.Synced():
+		h.counters.rejectedUnexpected.Increment()
+		return
+	case h.log.Truncate(frame.position) != nil:
+		h.discardDamagedRecords(frame.position)
+		return
+	}
+	h.streamID, h.acknowledged, h.reliableEnd, h.isLowOnSpace = id, frame.position, 0, false
+	h.metadata.completeAt = frame.completeAt
+	h.saveMetadata()
+}
+
+func (h *heldLog) discardDamagedRecords(position store.Position) {
+	if h.log.Truncate(position) != nil {
+		h.log.Reset(0)
+	}
+	h.markIncomplete()
+}
+
+func (h *heldLog) appendBatch(now clock.Instant, header appendHeader, batch store.Batch) {
+	if header.trimBefore > h.log.Start() {
+		h.log.Trim(header.trimBefore)
+	}
+	h.log.AppendBatch(batch)
+	syncAt := now
+	if header.urgency == urgencyLazy && h.log.End()-h.log.Synced() < lazySyncSize {
+		syncAt = now.Add(lazySyncDelay - time.Second).RoundUp(time.Second)
+	}
+	h.log.ScheduleSync(syncAt)
+	if header.urgency != urgencyCommit {
+		h.reliableEnd = h.log.End()
+	}
+	h.isProbed = h.isProbed || header.urgency == urgencyProbe && h.acknowledged == h.log.End()
+	h.wakeAt = 0
+}
+
+func (h *heldLog) advance(now clock.Instant, isOverCap bool) {
+	h.wakeAt = clock.Never
+	h.sendRecords(now)
+	if h.isReportDue && h.streamID == 0 {
+		h.log.ScheduleSync(now)
+	}
+	h.log.Advance(now)
+	if h.fail(h.log.Err()); h.err != nil {
+		return
+	}
+	h.sendReports(now)
+	if h.streamID != 0 && (!h.isReportDue || h.reportID != h.streamID) {
+		h.sendAck(now, isOverCap || !h.log.HasRoom())
+	}
+	if h.streamID == 0 && h.fetchID == 0 && !h.metadata.isRetired {
+		h.contactOwner(now)
+	}
+}
+
+func (h *heldLog) sendToOwner(now clock.Instant, frame []byte) bool {
+	isSent := h.sendFrame(now, h.peer, frame)
+	if !isSent {
+		h.wakeAt = min(h.wakeAt, now.Add(minAckTimeout))
+	}
+	return isSent
+}
+
+// sendReports describes durable state only. Outside a stream it first syncs the records that were
+// received lazily, unless the disk is full.
+func (h *heldLog) sendReports(now clock.Instant) {
+	isSyncing := h.streamID == 0 && h.log.Synced() < h.log.End() && h.log.HasRoom()
+	if !h.isReportDue && !h.hasEndedTransfers || !h.log.IsManifestSaved() || isSyncing {
+		return
+	}
+	current := report{copyIncomplete, h.metadata.sealedMembership, h.log.getExtent()}
+	if h.metadata.isRetired {
+		current.state = copyRetired
+	} else if current.end >= h.metadata.completeAt {
+		current.state = copyComplete
+	}
+	if h.isReportDue {
+		h.isReportDue = !h.sendToOwner(now, current.appendTo(beginFrame(h.frame, kindReport, h.reportID)))
+	}
+	if h.hasEndedTransfers && !h.isReportDue {
+		h.hasEndedTransfers = !h.sendToOwner(now, current.appendTo(beginFrame(h.frame, kindReport, 0)))
+	}
+	h.contactAt = now.Add(maxContactInterval).RoundUp(time.Second)
+}
+
+func (h *heldLog) sendAck(now clock.Instant, isLowOnSpace bool) {
+	ack := ackFrame{h.log.Synced(), isLowOnSpace}
+	isForced := h.isProbed || isLowOnSpace != h.isLowOnSpace
+	if ack.synced == h.acknowledged && !isForced {
+		return
+	}
+	h.frame = ack.appendTo(beginFrame(h.frame, kindAck, h.streamID))
+	if !isForced && h.acknowledged >= h.reliableEnd {
+		h.Links.SendUnreliable(now, h.peer, h.frame)
+	} else if !h.sendToOwner(now, h.frame) {
+		return
+	}
+	h.acknowledged, h.isLowOnSpace, h.isProbed = ack.synced, isLowOnSpace, false
+}
+
+func (h *heldLog) sendRecords(now clock.Instant) {
+	for h.fetchID != 0 && h.fetchNext < h.fetchLimit {
+		if h.fetchNext < h.log.Start() || h.fetchNext >= h.log.Synced() {
+			h.counters.rejectedUnexpected.Increment()
+			h.endTransfers()
+			return
+		}
+		if h.Links.Backlog(h.peer) >= maxLinkBacklog {
+			h.wakeAt = min(h.wakeAt, now.Add(sendRetryInterval))
+			return
+		}
+		frame := appendPosition(beginFrame(h.frame, kindRecords, h.fetchID), h.fetchNext)
+		frame, next, err := h.log.ReadBatch(frame, h.fetchNext, h.log.Synced())
+		if err != nil {
+			h.discardDamagedRecords(h.fetchNext)
+			h.endTransfers()
+		}
+		if err != nil || !h.sendToOwner(now, frame) {
+			return
+		}
+		h.fetchNext = next
+	}
+}
+
+// contactOwner keeps offering the copy to an owner that is not using it. An owner that was restored
+// from an old backup of its keys has no other way to find it.
+func (h *heldLog) contactOwner(now clock.Instant) {
+	if now >= h.contactAt {
+		h.contactInterval = min(h.contactInterval+time.Second, maxContactInterval)
+		if h.peer != link.NoPeer {
+			h.endTransfers()
+		} else {
+			h.Links.Connect(now, h.metadata.ownerEndpoint, h.ownerID)
+			h.countAbsence(now)
+		}
+		h.contactAt = now.Add(h.contactInterval).RoundUp(time.Second)
+	}
+	h.wakeAt = min(h.wakeAt, h.contactAt)
+}
+
+// countAbsence uses running time, so that neither a wrong calendar nor this relay's own downtime
+// makes a log look abandoned.
+func (h *heldLog) countAbsence(now clock.Instant) {
+	if now.Sub(h.absentSince) >= time.Hour {
+		h.absentSince = now
+		h.metadata.absentHours++
+		h.saveMetadata()
+	}
+	if h.metadata.absentHours > 0 {
+		h.contactInterval = absentContactInterval
+	}
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// MaxRecordSize is the size limit of a record passed to Log.Append, in bytes.
+const MaxRecordSize = store.MaxRecordSize - recordHeaderSize - tagSize
+
+// Log is a relay's own replicated log. Until IsReady, only HasRoom, Synced and Committed may be
+// called. Positions are not dense: obtain them from Append, Read, Start and End only.
+type Log owner
+
+// IsReady reports whether recovery has finished and all that it recovered is committed.
+func (l *Log) IsReady() bool { return l.committed > 0 }
+
+// Generation rises on every start. It is 1 only if the relay has provably never started before.
+func (l *Log) Generation() uint64 { return l.header.term.getGeneration() }
+
+// DataLossGeneration returns the last generation that the operator started without a required
+// replica, or 0. Positions from before that start may have been reused.
+func (l *Log) DataLossGeneration() uint64 { return l.membership.lossTerm.getGeneration() }
+
+// Start returns the position of the first record. After a restart it may be an earlier argument
+// of Trim than the last.
+func (l *Log) Start() store.Position {
+	return l.log.skipMarkers(max(l.log.Start(), l.requestedTrim))
+}
+
+// End returns the position that the next record will have.
+func (l *Log) End() store.Position { return l.log.End() }
+
+// Synced returns the position before which records are on the local disk.
+func (l *Log) Synced() store.Position { return l.log.Synced() }
+
+// Committed returns the position before which records are on the primary replica's disk as well.
+func (l *Log) Committed() store.Position { return l.committed }
+
+// HasRoom reports whether new messages may be accepted: the local disk and a replica have space,
+// and the uncommitted backlog is below its limit. Append works regardless.
+func (l *Log) HasRoom() bool {
+	return l.IsReady() && l.log.HasRoom() && !l.areReplicasFull &&
+		int64(l.log.End()-l.committed) < l.Limits.MaxUncommittedBytes
+}
+
+// Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
+// An urgent record is committed at once, with all earlier ones; any other within about a second.
+func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
+	position := (*owner)(l).appendRecord(uint32(min(l.log.End()-l.committed, maxCommitLag)), record)
+	if urgent || l.log.End()-l.flushed >= lazySyncSize {
+		l.flushAt = 0
+	} else if l.flushAt == clock.Never {
+		l.flushAt = now.RoundUp(lazyFlushInterval)
+	}
+	if backlog := int64(position - l.log.Synced()); backlog/8 > max(l.Limits.MaxUncommittedBytes, streamWindow) {
+		l.fail(fmt.Errorf("the disk has not accepted the last %d bytes of the log", backlog))
+	}
+	return position
+}
+
+// Read returns the record at position in buffer's memory, and the position of the next record.
+// An error that matches store.ErrDamaged also stops the relay: see Replicator.Err.
+func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
+	sealed, err := l.log.Read(position)
+	if err == nil {
+		if record, isAuthentic := l.keyring.openRecord(buffer, position, sealed); isAuthentic {
+			return record, l.log.skipMarkers(position.Next(sealed)), nil
+		}
+		err = fmt.Errorf("record at position %d is not authentic: %w", position, store.ErrDamaged)
+	}
+	if errors.Is(err, store.ErrDamaged) {
+		l.fail(err)
+	}
+	return nil, 0, err
+}
+
+// Trim declares the records before position before dead. It must be a record's position or End,
+// and the records that replace the dead ones must be committed.
+func (l *Log) Trim(_ clock.Instant, before store.Position) {
+	l.requestedTrim = max(l.requestedTrim, min(before, l.log.End()))
+	l.streamAt = 0
+}

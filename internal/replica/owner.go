@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const ownLogName = "log"
+
+// phase is how far a run of the owner has come. Only a failed restore goes back, to phaseFencing.
+type phase uint8
+
+const (
+	phaseDiscovering phase = iota // reads the members' reports to find the newest membership
+	phaseFencing                  // gives them the new term, and chooses the longest log
+	phaseRestoring                // copies records from a member
+	phaseMarking                  // syncs the term's marker
+	phaseRunning
+	phaseSuperseded // records the later generation, and then stops
+)
+
+// owner replicates the relay's own log. Its data path (stream.go) runs on every append and
+// acknowledgement. Its control path (review) derives every other action from the current state,
+// and runs only after an event or a timer that could change the outcome.
+type owner struct {
+	*environment
+	keyring  *keyring
+	log      *indexedLog
+	register *store.Register
+
+	phase    phase
+	header   recordHeader // of this run's records
+	recovery recovery
+
+	membership       membership // durable, from phaseFencing on
+	sealedMembership []byte
+	saving           *pendingSave // nil unless the register is being written
+
+	remotes       []*remote
+	placement     placement
+	lastRequestID requestID
+
+	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
+	recoveredEnd    store.Position
+	committed       store.Position
+	flushed         store.Position // the records before it are due to be committed
+	requestedTrim   store.Position
+	stagedTrim      store.Position // the requestedTrim that is applied next
+	areReplicasFull bool
+
+	flushAt, streamAt, reviewAt clock.Instant
+	scratch                     []byte
+}
+
+type pendingSave struct {
+	membership membership
+	state      savedState
+	retryAt    clock.Instant // Never while the write is in progress
+}
+
+func openOwner(environment *environment) (*owner, error) {
+	o := &owner{environment: environment, keyring: newKeyring(environment.Key), flushAt: clock.Never, streamAt: clock.Never}
+	register, encodedState, err := store.OpenRegister(o.Keys, stateName)
+	if err != nil {
+		return nil, err
+	}
+	o.register = register
+	if o.log, err = openIndexedLog(ownLogName, o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)); err != nil {
+		register.Close()
+		return nil, err
+	}
+	if err := o.assessDirectories(encodedState); err != nil {
+		o.closeFiles()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (o *owner) closeFiles() {
+	o.register.Close()
+	o.log.Close()
+}
+
+func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
+
+func (o *owner) getDeadline() clock.Instant {
+	return min(o.flushAt, o.streamAt, o.reviewAt, o.log.Deadline())
+}
+
+func (o *owner) requestReview() { o.reviewAt = 0 }
+
+// hasPassed reports whether deadline has passed, and otherwise schedules a review for then.
+func (o *owner) hasPassed(now, deadline clock.Instant) bool {
+	if now < deadline {
+		o.reviewAt = min(o.reviewAt, deadline)
+	}
+	return now >= deadline
+}
+
+func (o *owner) advance(now clock.Instant) {
+	if now < o.getDeadline() {
+		return
+	}
+	if now >= o.reviewAt || o.phase != phaseRunning {
+		o.review(now)
+	}
+	if o.phase == phaseRunning {
+		o.advanceStreams(now)
+	} else {
+		o.flushAt, o.streamAt = clock.Never, clock.Never
+	}
+	o.log.Advance(now)
+	o.fail(o.log.Err())
+}
+
+func (o *owner) review(now clock.Instant) {
+	o.reviewAt = clock.Never
+	switch {
+	case o.saving != nil:
+		if o.hasPassed(now, o.saving.retryAt) {
+			o.writeRegister()
+		}
+	case o.phase == phaseRunning:
+		o.reviewMembership(now)
+	case o.keysStamp.id != 0 && o.dataStamp.id != 0:
+		o.advanceRecovery(now)
+	}
+	for _, r := range slices.Clone(o.remotes) {
+		o.reviewRemote(now, r)
+	}
+}
+
+func (o *owner) appendRecord(commitLag uint32, record []byte) store.Position {
+	o.header.commitLag = commitLag
+	o.scratch = o.keyring.sealRecord(o.scratch, o.header, o.log.End(), record)
+	return o.log.Append(o.scratch)
+}
+
+// deriveMembership returns the successor of the current membership, for the caller to modify.
+func (o *owner) deriveMembership() membership {
+	next := o.membership
+	next.version = version{o.header.term, next.number + 1}
+	next.members = slices.Clone(next.members)
+	return next
+}
+
+// saveMembership syncs next beside the keys. It takes effect once that is done.
+func (o *owner) saveMembership(next membership) {
+	state := savedState{bootID: o.recovery.bootID, synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next)}
+	if o.recovery.areKeysCurrent {
+		state.keysStamp = o.keysStamp.id
+	}
+	if o.recovery.dataProblem == "" {
+		state.dataStamp = o.dataStamp.id
+	}
+	o.saving = &pendingSave{membership: next, state: state}
+	o.writeRegister()
+}
+
+func (o *owner) writeRegister() {
+	saving := o.saving
+	saving.retryAt = clock.Never
+	o.register.Write(saving.state.encode(), func(now clock.Instant, err error) {
+		switch o.requestReview(); {
+		case errors.Is(err, disk.ErrFull):
+			saving.retryAt = now.Add(fullRetryInterval)
+		case err != nil:
+			o.fail(fmt.Errorf("write %s: %w", stateName, err))
+		default:
+			o.saving, o.sealedMembership = nil, saving.state.sealedMembership
+			o.adoptMembership(now, saving.membership)
+		}
+	})
+}
+
+func (o *owner) adoptMembership(now clock.Instant, adopted membership) {
+	o.membership = adopted
+	for _, member := range adopted.members {
+		o.ensureRemote(now, member)
+	}
+	for _, r := range o.remotes {
+		wasMember := r.isMember
+		if r.isMember = adopted.hasMember(r.id); r.isMember != wasMember {
+			r.resetSession()
+			r.hasFailed, r.failedSince, r.retryAt = false, 0, 0
+			r.isRecruit, r.hasCaughtUp = o.phase == phaseRunning, false
+			if r.isMember && r.isRecruit {
+				r.report = &report{} // saves the round trip of a query
+			}
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	// A relay is first asked to hold a log only if it holds fewer than fairHeldLogs. The bound rises
+	// by one for every refusalsPerStep refusals.
+	fairHeldLogs    = replicaCount + 1
+	refusalsPerStep = 4
+
+	maxExclusions  = 64
+	maxRecruitStep = time.Second
+	// nearerMargin keeps noise in round-trip times from moving a log.
+	nearerMargin = 15 * time.Millisecond
+)
+
+// placement is the state of choosing members and the primary. It never affects safety, apart from
+// the precondition in choosePrimary.
+type placement struct {
+	preferredPrimary identity.RelayID // a better primary than the current one, or noRelay
+	isSettled        bool             // no acknowledgement can change the membership
+	isSearching      bool             // a new peer could become a member
+
+	exclusions         []identity.RelayID // recently tried candidates, oldest first
+	exclusionsExpireAt clock.Instant
+	refusalCount       int // since the membership was last settled
+	recruitCount       int // likewise
+	recruitAt          clock.Instant
+	upgradeAt          clock.Instant
+	upgradeInterval    time.Duration
+	worstPenalty       int // of a member, at the last search for an upgrade
+}
+
+// cost ranks a relay as a replica.
+type cost struct {
+	penalty   int // for lack of space, and for sharing the owner's machine
+	roundTrip time.Duration
+}
+
+func (c cost) isMuchBetterThan(other cost) bool {
+	return c.penalty < other.penalty || c.penalty == other.penalty && 2*c.roundTrip+nearerMargin < other.roundTrip
+}
+
+func (o *owner) getPeerCost(info link.Info) cost {
+	if address := info.Endpoint.Addr(); address.IsLoopback() || slices.Contains(o.LocalAddresses, address) {
+		return cost{1, info.RoundTrip}
+	}
+	return cost{0, info.RoundTrip}
+}
+
+func (o *owner) getMemberCost(r *remote) cost {
+	c := o.getPeerCost(link.Info{Endpoint: r.endpoint, RoundTrip: r.minRoundTrip})
+	if r.stream.isLowOnSpace {
+		c.penalty = 2
+	}
+	return c
+}
+
+// findWorstMember never returns the primary, unless it is much worse than every other.
+func (o *owner) findWorstMember(members []*remote) *remote {
+	var worst *remote
+	for _, r := range members {
+		if worst == nil || o.getMemberCost(worst).isMuchBetterThan(o.getMemberCost(r)) ||
+			r.id != o.membership.primary && !o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(worst)) {
+			worst = r
+		}
+	}
+	return worst
+}
+
+// census sorts the members by their condition.
+type census struct{ caughtUp, catchingUp, failed []*remote }
+
+func (o *owner) takeCensus(now clock.Instant) (c census) {
+	for _, r := range o.remotes {
+		if !r.isMember {
+			continue
+		}
+		if !o.isHealthy(now, r) {
+			if r.failedSince == 0 {
+				r.failedSince = now
+			}
+			c.failed = append(c.failed, r)
+			continue
+		}
+		info := o.Links.Info(r.peer)
+		r.failedSince, r.endpoint, r.minRoundTrip = 0, info.Endpoint, min(r.minRoundTrip, info.RoundTrip)
+		if r.isCaughtUp() {
+			r.hasCaughtUp = true
+			c.caughtUp = append(c.caughtUp, r)
+		} else {
+			c.catchingUp = append(c.catchingUp, r)
+		}
+	}
+	return c
+}
+
+func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
+	return r.isLinked() && !r.isSilent && !r.hasFailed && r.fetch == nil &&
+		(r.request.id == 0 || !o.hasPassed(now, r.request.sentAt.Add(stallTimeout))) &&
+		(!r.stream.isOverdue || !o.hasPassed(now, r.stream.waitingSince.Add(stallTimeout)))
+}
+
+// reviewMembership saves a new membership if the members' condition calls for one.
+func (o *owner) reviewMembership(now clock.Instant) {
+	p, c, next := &o.placement, o.takeCensus(now), o.deriveMembership()
+	next.primary = o.choosePrimary(c)
+	next.members = nil
+	for _, r := range o.remotes {
+		if r.isMember && (r.id == next.primary || r.id == o.membership.primary || !o.isDispensable(c, r)) {
+			next.members = append(next.members, r.member)
+		}
+	}
+	if len(next.members) < maxMembers {
+		if recruit, found := o.chooseRecruit(now, c); found {
+			next.members = append(next.members, recruit)
+			o.counters.recruitments.Increment()
+		}
+	}
+
+	hasSpace := func(r *remote) bool { return !r.stream.isLowOnSpace }
+	o.areReplicasFull = len(c.caughtUp) > 0 && !slices.ContainsFunc(c.caughtUp, hasSpace)
+	p.isSettled = len(c.catchingUp) == 0 && p.preferredPrimary == noRelay && isResponsive(o.findRemoteByID(o.membership.primary))
+	if len(c.caughtUp) == replicaCount && len(next.members) == replicaCount && len(o.membership.members) == replicaCount {
+		p.refusalCount, p.recruitCount = 0, 0
+	}
+
+	isChanged := len(next.members) != len(o.membership.members) ||
+		slices.ContainsFunc(next.members, func(m member) bool { return !slices.Contains(o.membership.members, m) })
+	if next.primary != o.membership.primary && o.membership.primary != noRelay {
+		o.counters.failovers.Increment()
+		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
+	}
+	if isChanged || next.primary != o.membership.primary {
+		o.saveMembership(next)
+	}
+}
+
+// choosePrimary returns another member than the current primary only if that member has
+// acknowledged every committed record.
+func (o *owner) choosePrimary(c census) identity.RelayID {
+	current := o.findRemoteByID(o.membership.primary)
+	o.placement.preferredPrimary = noRelay
+	for _, r := range c.caughtUp {
+		if r == current || !isResponsive(r) {
+			continue
+		}
+		isPreferred := isResponsive(current) && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
+		isAhead := (!isResponsive(current) || !o.isPrimaryCurrent()) && r.stream.acknowledged > o.getAcknowledged(o.membership.primary)
+		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() {
+			return r.id
+		}
+		if isPreferred {
+			o.placement.preferredPrimary = r.id
+		}
+	}
+	return o.membership.primary
+}
+
+// isDispensable keeps a failed member until it is replaced, unless it is a recruit that never
+// received the log or its slot is needed.
+func (o *owner) isDispensable(c census, r *remote) bool {
+	switch {
+	case r.failedSince != 0:
+		isSlotNeeded := len(o.membership.members) == maxMembers
+		return len(c.caughtUp) >= replicaCount || isSlotNeeded || r.isRecruit && !r.hasCaughtUp
+	case len(c.caughtUp) < replicaCount:
+		return false
+	case slices.Contains(c.caughtUp, r):
+		return len(c.caughtUp) > replicaCount && r == o.findWorstMember(c.caughtUp)
+	}
+	return !o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(o.findWorstMember(c.caughtUp)))
+}
+
+// chooseRecruit returns a peer to add: to replace a member, or because it is much better than one.
+func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, found bool) {
+	p, healthyCount := &o.placement, len(c.caughtUp)+len(c.catchingUp)
+	expectedCount := healthyCount
+	for _, r := range c.failed {
+		if healthyCount > 0 && !r.hasFailed && !o.isDispensable(c, r) && !o.hasPassed(now, r.failedSince.Add(replacementDelay)) {
+			expectedCount++
+		}
+	}
+	if p.isSearching = expectedCount < replicaCount; p.isSearching {
+		if !o.hasPassed(now, p.recruitAt) {
+			return member{}, false
+		}
+		recruit, found = o.chooseCandidate(now, cost{penalty: math.MaxInt})
+	} else if len(c.catchingUp)+len(c.failed) == 0 {
+		recruit, found = o.chooseUpgrade(now, o.getMemberCost(o.findWorstMember(c.caughtUp)))
+	}
+	if found {
+		p.recruitCount++
+		p.recruitAt = now.Add(min(time.Duration(p.recruitCount/8)*minAckTimeout, maxRecruitStep))
+		p.exclusions = append(p.exclusions[max(0, len(p.exclusions)+1-maxExclusions):], recruit.id)
+		p.exclusionsExpireAt = now.Add(retryInterval)
+	}
+	return recruit, found
+}
+
+// chooseUpgrade looks for a much better peer at growing intervals.
+func (o *owner) chooseUpgrade(now clock.Instant, worst cost) (recruit member, found bool) {
+	p := &o.placement
+	if worst.penalty > p.worstPenalty {
+		p.upgradeAt, p.upgradeInterval = 0, 0
+	}
+	p.worstPenalty = worst.penalty
+	if !o.hasPassed(now, p.upgradeAt) {
+		return member{}, false
+	}
+	p.upgradeInterval = min(p.upgradeInterval+p.upgradeInterval/4+time.Second/4, maxUpgradeInterval)
+	p.upgradeAt = now.Add(p.upgradeInterval).RoundUp(time.Second)
+	o.reviewAt = min(o.reviewAt, p.upgradeAt)
+	return o.chooseCandidate(now, worst)
+}
+
+// chooseCandidate returns a random one of the best peers that are much better than bound.
+// Peers that were tried recently are tried again only once all others have been.
+func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member, found bool) {
+	p, best, tieCount, hasExcluded := &o.placement, bound, uint64(0), false
+	for peer := range o.Links.Peers() {
+		info := o.Links.Info(peer)
+		switch c := o.getPeerCost(info); {
+		case info.Silent || !c.isMuchBetterThan(bound) || best.isMuchBetterThan(c) || o.membership.hasMember(info.Relay):
+			continue
+		case slices.Contains(p.exclusions, info.Relay):
+			hasExcluded = true
+			continue
+		case c.isMuchBetterThan(best):
+			best, tieCount = c, 0
+		}
+		if tieCount++; o.Random.Uint64()%tieCount == 0 {
+			candidate = member{info.Relay, info.Endpoint}
+		}
+	}
+	switch {
+	case tieCount > 0:
+	case hasExcluded && o.hasPassed(now, p.exclusionsExpireAt):
+		p.exclusions = nil
+		p.refusalCount += refusalsPerStep
+		return o.chooseCandidate(now, bound)
+	case p.isSearching:
+		o.hasPassed(now, now.Add(maxContactInterval).RoundUp(time.Second))
+	}
+	return candidate, tieCount > 0
+}
+
+// getMaxHeldLogs gives up on an even spread while commits are stopped.
+func (o *owner) getMaxHeldLogs() uint8 {
+	if o.isReady() && !o.hasRemote(isResponsive) {
+		return math.MaxUint8
+	}
+	return uint8(min(fairHeldLogs+o.placement.refusalCount/refusalsPerStep, math.MaxUint8))
+}

@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// generationEpoch is the origin of the calendar bound on generations.
+var generationEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// recovery is what a start knows about its directories, and its progress.
+type recovery struct {
+	// areKeysCurrent means that the membership is the last one that any run saved.
+	areKeysCurrent bool
+	// dataProblem says why the local log may lack committed records. It is empty if it has them all.
+	dataProblem    string
+	bootID         uint64 // of the last run that finished recovery
+	isLossAccepted bool
+
+	discoveryTimeout time.Duration
+	firstPeerAt      clock.Instant // timeouts count from here; zero until a link exists
+	fencedAt         clock.Instant // when the members were first sent the new term
+
+	lineage   history    // of the log that is being restored
+	successor membership // in phaseSuperseded
+}
+
+// assessDirectories decides what the two directories prove by themselves.
+func (o *owner) assessDirectories(encodedState []byte) (err error) {
+	var state savedState
+	if encodedState != nil {
+		if state, err = decodeSavedState(encodedState); err != nil {
+			return fmt.Errorf("read %s: %w", stateName, err)
+		}
+	}
+	saved, isAuthentic := o.keyring.openMembership(state.sealedMembership)
+	if !isAuthentic && len(state.sealedMembership) > 0 {
+		return fmt.Errorf("%s in the keys directory was written with another relay's key", stateName)
+	}
+	if first, err := o.log.Read(o.log.Start()); err == nil {
+		if _, isAuthentic := o.keyring.openRecord(nil, o.log.Start(), first); !isAuthentic {
+			return errors.New("the log in the data directory was written with another relay's key")
+		}
+	}
+
+	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id
+	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state), bootID: state.bootID}
+	o.recovery.discoveryTimeout = o.Limits.DiscoveryTimeout.Duration
+	if saved.term == 0 && o.log.Health() == store.Missing && (isOriginal || encodedState == nil) {
+		o.recovery.discoveryTimeout = min(firstStartTimeout, o.recovery.discoveryTimeout)
+		o.recovery.areKeysCurrent = isOriginal && !o.hasRebooted()
+	}
+	if o.log.history.getLastTerm() > saved.term {
+		o.recovery.areKeysCurrent = false
+	}
+	o.adoptMembership(0, saved)
+	return nil
+}
+
+func (o *owner) findDataProblem(state savedState) string {
+	switch health := o.log.Health(); {
+	case health == store.Missing:
+		return "the data directory holds no log"
+	case health == store.Damaged:
+		return fmt.Sprintf("the log is damaged at position %d", o.log.End())
+	case state.dataStamp == 0:
+		return "the last recovery did not finish"
+	case health == store.Copied || state.dataStamp != o.dataStamp.id:
+		return "the data directory is a copy and may be out of date"
+	case o.log.End() < state.synced:
+		return "the data directory is out of date"
+	}
+	return ""
+}
+
+func (o *owner) hasRebooted() bool {
+	return o.recovery.bootID == 0 || o.recovery.bootID != o.Data.BootID()
+}
+
+func (o *owner) advanceRecovery(now clock.Instant) {
+	switch o.phase {
+	case phaseDiscovering:
+		if o.isDiscoveryComplete(now) {
+			o.beginTerm(now)
+		}
+	case phaseFencing:
+		if o.isFencingComplete(now) {
+			o.compareLogs(now)
+		}
+	case phaseRestoring:
+		if o.findRestoreSource() == nil {
+			o.phase = phaseFencing
+			o.requestReview()
+		}
+	case phaseMarking:
+		if o.log.Synced() == o.log.End() && o.log.IsManifestSaved() {
+			o.beginRunning()
+		}
+	case phaseSuperseded:
+		if o.membership.version != o.recovery.successor.version {
+			o.saveMembership(o.recovery.successor)
+			return
+		}
+		o.fail(fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
+			ErrSuperseded, o.header.term.getGeneration(), o.membership.term.getGeneration()))
+	}
+}
+
+// learnMembership takes note of an authentic membership that a replica holds.
+func (o *owner) learnMembership(now clock.Instant, learned membership) {
+	switch {
+	case o.phase == phaseDiscovering && o.membership.isBefore(learned.version):
+		o.adoptMembership(now, learned)
+	case o.phase != phaseDiscovering && o.phase != phaseSuperseded && learned.term > o.header.term:
+		o.phase, o.recovery.successor = phaseSuperseded, learned
+	default:
+		return
+	}
+	o.recovery.areKeysCurrent = false
+	o.requestReview()
+}
+
+// isAwaited reports whether recovery cannot safely go on without hearing more from member r.
+func (o *owner) isAwaited(r *remote) bool {
+	isPrimary := r.id == o.membership.primary
+	if !r.isMember || o.recovery.areKeysCurrent && (o.recovery.dataProblem == "" || !isPrimary) {
+		return false
+	}
+	if !o.hasAnswered(r) {
+		return true
+	}
+	_, isRelated := r.report.findFork(o.membership.lineage)
+	return isPrimary && (r.report.state != copyComplete || !isRelated)
+}
+
+// hasAnswered reports whether r's report is final for the current phase. A replica that is fenced,
+// or has no copy, acknowledges nothing more for an earlier term.
+func (o *owner) hasAnswered(r *remote) bool {
+	return r.report != nil && (o.phase == phaseDiscovering || r.version.term == o.header.term || r.report.state < copyIncomplete)
+}
+
+// isMembershipMissing reports whether the local log shows that a later term than the membership's
+// has committed records. The replicas of that term will make contact.
+func (o *owner) isMembershipMissing() bool {
+	index, _ := o.log.history.findTerm(o.membership.term + 1)
+	return index < len(o.log.history) && o.log.committed > o.log.history[index].start
+}
+
+func (o *owner) isBlocked() bool {
+	return o.isMembershipMissing() || o.hasRemote(o.isAwaited)
+}
+
+// canProceed applies the operator's override only while a peer is reachable. Nothing could be
+// committed before then, and that peer may be the awaited one.
+func (o *owner) canProceed() bool {
+	return o.recovery.firstPeerAt != 0 && (!o.isBlocked() || o.recovery.isLossAccepted && o.hasResponsivePeer())
+}
+
+func (o *owner) hasResponsivePeer() bool {
+	for peer := range o.Links.Peers() {
+		if !o.Links.Info(peer).Silent {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
+	if !o.canProceed() {
+		return false
+	}
+	var timeout time.Duration
+	switch primary := o.findRemoteByID(o.membership.primary); {
+	case !o.recovery.areKeysCurrent:
+		timeout = o.recovery.discoveryTimeout
+	case primary != nil && primary.report == nil && o.hasRebooted():
+		timeout = o.Limits.RebootTimeout.Duration
+	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
+		timeout = comparisonTimeout
+	}
+	return o.hasPassed(now, o.recovery.firstPeerAt.Add(timeout))
+}
+
+// beginTerm chooses this run's term. The calendar bound keeps generations rising even where every
+// record of the last one is lost or unreachable; nothing else depends on it.
+func (o *owner) beginTerm(now clock.Instant) {
+	generation := max(o.membership.term, o.log.history.getLastTerm()).getGeneration() + 1
+	if generation > 1 || !o.recovery.areKeysCurrent {
+		seconds := o.Wall(now).Sub(generationEpoch) / time.Second
+		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
+	}
+	random := o.Random.Uint64()
+	o.header = recordHeader{term: term(generation<<32 | random>>32), salt: uint32(random)}
+	next := o.deriveMembership()
+	if o.isBlocked() {
+		next.lossTerm = next.term
+	}
+	o.phase = phaseFencing
+	o.saveMembership(next)
+}
+
+func (o *owner) isFencingComplete(now clock.Instant) bool {
+	if o.recovery.fencedAt == 0 {
+		o.recovery.fencedAt = now
+	}
+	isPending := func(r *remote) bool { return r.isMember && r.isLinked() && !o.hasAnswered(r) }
+	return o.canProceed() && o.log.Synced() == o.log.End() &&
+		(!o.hasRemote(isPending) || o.hasPassed(now, o.recovery.fencedAt.Add(comparisonTimeout)))
+}
+
+// compareLogs starts a restore from the member that follows the newest lineage farthest, or ends
+// recovery if none follows it farther than the local log.
+func (o *owner) compareLogs(now clock.Instant) {
+	local, lineage := o.log.getExtent(), o.membership.lineage
+	if local.history.getLastTerm() > lineage.getLastTerm() {
+		lineage = local.history.addAncestors(lineage)
+	}
+	localEnd, _ := local.findFork(lineage)
+	source, sourceEnd := o.chooseSource(lineage)
+	isBehind := sourceEnd > localEnd
+	isAppendOnly := isBehind && localEnd == local.end && max(source.report.start, source.report.committed) <= localEnd
+
+	switch next := o.deriveMembership(); {
+	case o.isBlocked() && next.lossTerm != next.term:
+		next.lossTerm = next.term
+		o.saveMembership(next)
+	case !isBehind:
+		o.appendMarker(now)
+	case !isAppendOnly && o.recovery.dataProblem == "":
+		// A crash during this restore must not leave a log that looks intact.
+		o.recovery.dataProblem = "the data directory is out of date"
+		o.saveMembership(next)
+	default:
+		o.phase, o.recovery.lineage = phaseRestoring, lineage
+		o.beginFetch(now, source, max(localEnd, source.report.start), sourceEnd)
+		source.fetch.needsReset = localEnd == 0 || source.report.start > localEnd
+		o.Logger.Info("restoring the log", "replica", source.id, "bytes", sourceEnd-source.fetch.next, "reason", o.recovery.dataProblem)
+	}
+}
+
+func (o *owner) chooseSource(lineage history) (source *remote, end store.Position) {
+	for _, r := range o.remotes {
+		if !r.isMember || !o.hasAnswered(r) {
+			continue
+		}
+		fork, _ := r.report.findFork(lineage)
+		if fork > r.report.start && (fork > end || fork == end && r.id == o.membership.primary) {
+			source, end = r, fork
+		}
+	}
+	return source, end
+}
+
+func (o *owner) findRestoreSource() *remote {
+	return o.findRemoteFunc(func(r *remote) bool { return r.fetch != nil })
+}
+
+func (o *owner) appendMarker(now clock.Instant) {
+	o.appendRecord(markerLag, binary.LittleEndian.AppendUint64(nil, uint64(o.log.history.getLastTerm())))
+	o.log.ScheduleSync(now)
+	o.phase, o.recoveredEnd, o.flushed = phaseMarking, o.log.End(), o.log.End()
+}
+
+// beginRunning records that both directories are current, and the lineage that replicas must follow.
+func (o *owner) beginRunning() {
+	next := o.deriveMembership()
+	next.lineage = o.log.history.addAncestors(next.lineage).getRecentSpans()
+	if next.lossTerm == next.term {
+		o.Logger.Error("starting without a required replica on the operator's order; committed records may be lost")
+	}
+	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.Data.BootID()}
+	o.saveMembership(next)
+}
+
+// AcceptDataLoss lets a recovery that waits for a replica continue with the records that are
+// available. Log.DataLossGeneration reports it from then on.
+func (r *Replicator) AcceptDataLoss(clock.Instant) error {
+	if o := r.owner; o.phase > phaseFencing || !o.isBlocked() {
+		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
+	}
+	r.owner.recovery.isLossAccepted = true
+	r.owner.requestReview()
+	return nil
+}

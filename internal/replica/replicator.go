@@ -1,0 +1,205 @@
+// Package replica makes a relay's log survive the loss or rollback of any one disk.
+//
+// The owner of a log streams it, encrypted, to the members of its replica set. A record is
+// committed once it is synced locally and on the primary member. The membership, which names the
+// primary, is a register beside the relay's keys. Safety rests on three invariants:
+//
+//  1. The primary holds every committed record. Another member replaces it only after
+//     acknowledging them all, and while that change is being synced commits need both.
+//  2. A run appends only after it has every record that earlier runs committed: either its
+//     directories are provably the originals, or it has fenced the primary and copied its log.
+//     If the membership itself may be stale, it follows every member to the newest one.
+//  3. A replica reports its copy complete only if it still has all that it acknowledged.
+//
+// docs/durability.md has the fault model and the full argument.
+package replica
+
+import (
+	"cmp"
+	"errors"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// ErrSuperseded reports that another process with this relay's key has started a later generation.
+var ErrSuperseded = errors.New("a later generation of this relay exists")
+
+// Replicator is the state machine of link.ProtocolReplica. It replicates the relay's own log, and
+// holds copies of other relays' logs. The second role never waits for the first, so that relays
+// which restart together cannot wait for each other.
+type Replicator struct {
+	environment
+	owner   *owner
+	service *service
+}
+
+// environment is what the two roles share.
+type environment struct {
+	Config
+	counters             counters
+	keysStamp, dataStamp stamp
+	frame                []byte // scratch space for the frame that is being sent
+	err                  error
+	isLinkNeeded         func(link.Peer) bool
+}
+
+// New opens and verifies the logs in config.Data. Recovery then proceeds as peers appear.
+func New(now clock.Instant, config Config) (*Replicator, error) {
+	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters)}}
+	r.isLinkNeeded = func(peer link.Peer) bool { return r.owner.findRemote(peer) != nil || r.service.isLinkNeeded(peer) }
+	var keysErr, dataErr, err error
+	r.keysStamp, keysErr = openStamp(config.Keys)
+	r.dataStamp, dataErr = openStamp(config.Data)
+	if err = cmp.Or(config.Limits.Validate(), keysErr, dataErr); err != nil {
+		return nil, err
+	}
+	if r.owner, err = openOwner(&r.environment); err != nil {
+		return nil, err
+	}
+	if r.service, err = openService(now, &r.environment); err != nil {
+		r.owner.closeFiles()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Log returns the relay's own log.
+func (r *Replicator) Log() *Log { return (*Log)(r.owner) }
+
+// Err returns the error that requires the relay to stop. After store.ErrDamaged, a restart repairs
+// the log from a replica. After ErrSuperseded the relay should stay down.
+func (r *Replicator) Err() error { return r.err }
+
+// Close closes all files without writing anything.
+func (r *Replicator) Close() {
+	r.owner.closeFiles()
+	r.service.closeFiles()
+}
+
+// Advance runs due timers and queued work.
+func (r *Replicator) Advance(now clock.Instant) {
+	if r.err != nil {
+		return
+	}
+	if now >= min(r.keysStamp.createAt, r.dataStamp.createAt) {
+		r.keysStamp.create(now, r.handleStampCreated)
+		r.dataStamp.create(now, r.handleStampCreated)
+	}
+	r.owner.advance(now)
+	r.service.advance(now)
+}
+
+func (r *Replicator) handleStampCreated(err error) {
+	r.fail(err)
+	r.owner.requestReview()
+}
+
+// Deadline returns when Advance is next needed.
+func (r *Replicator) Deadline() clock.Instant {
+	if r.err != nil {
+		return clock.Never
+	}
+	return min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline(), r.service.getDeadline())
+}
+
+// HandlePeerUp implements link.Handler.
+func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	r.owner.handlePeerUp(now, peer)
+	r.service.handlePeerUp(peer)
+	if r.isLinkNeeded(peer) {
+		r.updateHold(now, peer)
+	}
+}
+
+// HandlePeerSilent implements link.Handler.
+func (r *Replicator) HandlePeerSilent(_ clock.Instant, peer link.Peer, silent bool) {
+	r.owner.handlePeerSilent(peer, silent)
+}
+
+// HandlePeerDown implements link.Handler.
+func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
+	r.owner.handlePeerDown(peer)
+	r.service.handlePeerDown(now, peer)
+}
+
+// HandleFrame implements link.Handler.
+func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
+	if r.err != nil {
+		return
+	}
+	reader := wire.NewReader(frame)
+	reader.Uint8()
+	switch kind, id := frameKind(reader.Uint8()), requestID(reader.Uvarint()); kind {
+	case kindQuery:
+		if reader.Finish() == nil {
+			r.service.handleQuery(now, peer, id)
+		}
+	case kindConfigure, kindRetire:
+		if f := readConfigureFrame(&reader); reader.Finish() == nil {
+			r.service.handleConfigure(now, peer, id, f, kind == kindRetire)
+		}
+	case kindRewind:
+		if f := readRewindFrame(&reader); reader.Finish() == nil {
+			r.service.handleRewind(now, peer, id, f)
+		}
+	case kindAppend:
+		if header, batch := readAppendHeader(&reader), readBatch(&reader); reader.Finish() == nil {
+			r.service.handleAppend(now, peer, id, header, batch)
+		}
+	case kindFetch:
+		if f := readFetchFrame(&reader); reader.Finish() == nil {
+			r.service.handleFetch(peer, id, f)
+		}
+	case kindReport:
+		if f := readReport(&reader); reader.Finish() == nil {
+			r.owner.handleReport(now, peer, id, f)
+		}
+	case kindAck:
+		if f := readAckFrame(&reader); reader.Finish() == nil {
+			r.owner.handleAck(now, peer, id, f)
+		}
+	case kindRecords:
+		if batch := readBatch(&reader); reader.Finish() == nil {
+			r.owner.handleRecords(now, peer, id, batch)
+		}
+	default:
+		reader.Fail()
+	}
+	if reader.Err() != nil {
+		r.counters.rejectedMalformed.Increment()
+	}
+}
+
+// fail stops the state machine, unless err is nil. The first error is kept.
+func (e *environment) fail(err error) {
+	if e.err == nil {
+		e.err = err
+	}
+}
+
+// sendFrame sends a frame that was built in e.frame's memory, and keeps that memory for the next.
+func (e *environment) sendFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
+	e.frame = frame
+	return e.Links.Send(now, peer, frame)
+}
+
+func (e *environment) updateHold(now clock.Instant, peer link.Peer) {
+	switch {
+	case peer == link.NoPeer:
+	case e.isLinkNeeded(peer):
+		e.Links.Hold(now, peer, link.ProtocolReplica, keepaliveInterval)
+	default:
+		e.Links.Release(now, peer, link.ProtocolReplica)
+	}
+}
+
+func (e *environment) buildStoreOptions(maxBytes int64, syncs *counter.Counter) store.Options {
+	return store.Options{
+		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes, MinFreeBytes: e.Limits.MinFreeBytes,
+		MinSegmentBytes: e.Limits.MinSegmentBytes, MaxSegmentBytes: e.Limits.MaxSegmentBytes,
+	}
+}

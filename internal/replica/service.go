@@ -1,0 +1,250 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const heldLogPrefix = "replica-"
+
+// service holds other relays' logs. It trusts an owner, whom the link authenticates, with that
+// owner's log only.
+type service struct {
+	*environment
+	held []*heldLog
+}
+
+func openService(now clock.Instant, environment *environment) (*service, error) {
+	s := &service{environment: environment}
+	names, err := store.ListLogs(s.Data)
+	for _, name := range names {
+		var ownerID identity.RelayID
+		if text, isHeld := strings.CutPrefix(name, heldLogPrefix); isHeld && err == nil && ownerID.UnmarshalText([]byte(text)) == nil {
+			_, err = s.openHeldLog(now, ownerID)
+		}
+	}
+	if err != nil {
+		s.closeFiles()
+		return nil, err
+	}
+	for _, h := range slices.Clone(s.held) {
+		if h.log.Health() == store.Missing {
+			s.deleteHeldLog(h)
+		}
+	}
+	return s, nil
+}
+
+func (s *service) openHeldLog(now clock.Instant, ownerID identity.RelayID) (*heldLog, error) {
+	name := fmt.Sprintf("%s%x", heldLogPrefix, ownerID[:])
+	log, err := openIndexedLog(name, s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs))
+	if err != nil {
+		return nil, err
+	}
+	h := &heldLog{environment: s.environment, ownerID: ownerID, log: log, absentSince: now}
+	if err := h.loadMetadata(); err != nil {
+		log.Close()
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	s.held = append(s.held, h)
+	return h, nil
+}
+
+func (s *service) deleteHeldLog(h *heldLog) {
+	s.held = slices.DeleteFunc(s.held, func(other *heldLog) bool { return other == h })
+	s.fail(h.log.Delete())
+}
+
+func (s *service) closeFiles() {
+	for _, h := range s.held {
+		h.log.Close()
+	}
+}
+
+func (s *service) findHeldLog(peer link.Peer) *heldLog {
+	for _, h := range s.held {
+		if h.peer == peer {
+			return h
+		}
+	}
+	return nil
+}
+
+func (s *service) isLinkNeeded(peer link.Peer) bool {
+	h := s.findHeldLog(peer)
+	return h != nil && !h.metadata.isRetired
+}
+
+// measureUsage returns the number of logs that are not retired, and the size of their records.
+func (s *service) measureUsage() (logCount int, byteCount int64) {
+	for _, h := range s.held {
+		if !h.metadata.isRetired {
+			logCount, byteCount = logCount+1, byteCount+h.getSize()
+		}
+	}
+	return logCount, byteCount
+}
+
+func (s *service) getDeadline() clock.Instant {
+	deadline := clock.Never
+	for _, h := range s.held {
+		deadline = min(deadline, h.getDeadline())
+	}
+	return deadline
+}
+
+// advance asks the owners of the larger logs to leave while the held bytes exceed their cap.
+func (s *service) advance(now clock.Instant) {
+	for _, h := range s.held {
+		if now >= h.getDeadline() {
+			logCount, byteCount := s.measureUsage()
+			h.advance(now, byteCount > s.getSoftByteLimit() && h.getSize()*int64(logCount) >= byteCount)
+		}
+	}
+}
+
+// getSoftByteLimit leaves an owner time to move its log, and room for notices if it cannot.
+func (s *service) getSoftByteLimit() int64 { return s.Limits.MaxHeldBytes / 8 * 7 }
+
+func (s *service) handlePeerUp(peer link.Peer) {
+	id := s.Links.Info(peer).Relay
+	for _, h := range s.held {
+		if h.ownerID == id {
+			h.peer = peer
+			h.queueReport(0)
+		}
+	}
+}
+
+func (s *service) handlePeerDown(now clock.Instant, peer link.Peer) {
+	if h := s.findHeldLog(peer); h != nil {
+		h.ownerSession, h.absentSince, h.wakeAt = ownerSession{}, now, 0
+	}
+}
+
+func (s *service) handleQuery(now clock.Instant, peer link.Peer, id requestID) {
+	if h := s.findHeldLog(peer); h != nil {
+		h.queueReport(id)
+	} else {
+		s.sendFrame(now, peer, report{}.appendTo(beginFrame(s.frame, kindReport, id)))
+	}
+}
+
+// handleConfigure replies with a report, from which the owner can tell a refusal.
+func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestID, frame configureFrame, isRetired bool) {
+	switch h := s.findHeldLog(peer); {
+	case h != nil && frame.version.isBefore(h.metadata.version):
+		s.counters.rejectedStale.Increment()
+	case h != nil && (isRetired || !h.metadata.isRetired):
+		h.configure(now, frame, isRetired)
+		s.limitRetiredLogs()
+	case isRetired || !s.makeRoom(int(frame.maxHeldLogs)):
+	case h != nil:
+		h.configure(now, frame, false)
+	default:
+		created, err := s.openHeldLog(now, s.Links.Info(peer).Relay)
+		if s.fail(err); err == nil {
+			created.peer = peer
+			created.configure(now, frame, false)
+		}
+	}
+	s.handleQuery(now, peer, id)
+}
+
+// makeRoom reports whether another log may be held. If a cap forbids it, abandoned logs are deleted.
+func (s *service) makeRoom(maxHeldLogs int) bool {
+	for {
+		logCount, byteCount := s.measureUsage()
+		freeBytes, err := s.Data.FreeBytes()
+		if logCount < s.Limits.MaxHeldLogs && byteCount < s.Limits.MaxHeldBytes/4*3 && (err != nil || freeBytes >= 2*s.Limits.MinFreeBytes) {
+			break
+		}
+		if !s.expireAbandonedLog() {
+			s.counters.refusedSpace.Increment()
+			return false
+		}
+	}
+	activeCount := 0
+	for _, h := range s.held {
+		if h.peer != link.NoPeer && !h.metadata.isRetired {
+			activeCount++
+		}
+	}
+	if activeCount >= maxHeldLogs || s.dataStamp.id == 0 {
+		s.counters.refusedSpread.Increment()
+		return false
+	}
+	return true
+}
+
+// expireAbandonedLog deletes the log whose owner has been absent longest, if that exceeds
+// Limits.AbandonTimeout. An owner that returns is told that the copy is absent, never that it is empty.
+func (s *service) expireAbandonedLog() bool {
+	if len(s.held) == 0 {
+		return false
+	}
+	h := slices.MaxFunc(s.held, func(a, b *heldLog) int { return cmp.Compare(a.metadata.absentHours, b.metadata.absentHours) })
+	if time.Duration(h.metadata.absentHours)*time.Hour < s.Limits.AbandonTimeout.Duration || h.peer != link.NoPeer || !h.log.IsIdle() {
+		return false
+	}
+	s.Logger.Info("deleting an abandoned log to make room", "owner", h.ownerID, "absent_hours", h.metadata.absentHours)
+	s.counters.expiredLogs.Increment()
+	s.deleteHeldLog(h)
+	return true
+}
+
+func (s *service) limitRetiredLogs() {
+	if logCount, _ := s.measureUsage(); len(s.held)-logCount > maxRetiredLogs {
+		if index := slices.IndexFunc(s.held, func(h *heldLog) bool { return h.metadata.isRetired && h.log.IsIdle() }); index >= 0 {
+			s.deleteHeldLog(s.held[index])
+			s.limitRetiredLogs()
+		}
+	}
+}
+
+func (s *service) handleRewind(now clock.Instant, peer link.Peer, id requestID, frame rewindFrame) {
+	if h := s.findHeldLog(peer); h == nil || h.metadata.isRetired || frame.term != h.metadata.version.term {
+		s.counters.rejectedStale.Increment()
+	} else {
+		h.rewind(id, frame)
+	}
+	s.handleQuery(now, peer, id)
+}
+
+func (s *service) handleAppend(now clock.Instant, peer link.Peer, id requestID, header appendHeader, batch store.Batch) {
+	h := s.findHeldLog(peer)
+	_, byteCount := s.measureUsage()
+	switch {
+	case h == nil || id == 0 || id != h.streamID:
+		s.counters.rejectedStale.Increment()
+	case batch.Start() != h.log.End() || header.trimBefore > h.log.Synced():
+		s.counters.rejectedUnexpected.Increment()
+		h.endTransfers()
+	case byteCount-int64(max(header.trimBefore, h.log.Start())-h.log.Start()) > s.Limits.MaxHeldBytes && h.isLowOnSpace,
+		h.log.End()-h.log.Synced() > streamWindow+store.MaxEntrySize:
+		s.counters.refusedSpace.Increment()
+		h.endTransfers()
+	default:
+		h.appendBatch(now, header, batch)
+	}
+}
+
+func (s *service) handleFetch(peer link.Peer, id requestID, frame fetchFrame) {
+	h := s.findHeldLog(peer)
+	if h == nil {
+		s.counters.rejectedStale.Increment()
+		return
+	}
+	if id != h.fetchID {
+		h.fetchID, h.fetchNext = id, frame.from
+	}
+	h.fetchLimit, h.wakeAt = frame.limit, 0
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	stateName    = "replication.state"
+	stampName    = "replication.stamp"
+	stateVersion = 1
+
+	fullRetryInterval = time.Second
+)
+
+// savedState is the register in the keys directory.
+type savedState struct {
+	// keysStamp and dataStamp are the stamps of the directories that are known to be current.
+	// Zero means that a recovery has yet to establish that.
+	keysStamp, dataStamp uint64
+	bootID               uint64
+	synced               store.Position // a lower bound of the log's synced position
+	sealedMembership     []byte         // empty before the first start
+}
+
+func (s savedState) encode() []byte {
+	buffer := []byte{stateVersion}
+	for _, field := range []uint64{s.keysStamp, s.dataStamp, s.bootID} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, field)
+	}
+	return append(appendPosition(buffer, s.synced), s.sealedMembership...)
+}
+
+func decodeSavedState(encoded []byte) (savedState, error) {
+	reader := wire.NewReader(encoded)
+	if version := reader.Uint8(); version != stateVersion {
+		return savedState{}, fmt.Errorf("%w %d", store.ErrVersion, version)
+	}
+	state := savedState{reader.Uint64(), reader.Uint64(), reader.Uint64(), readPosition(&reader), reader.Rest()}
+	return state, reader.Err()
+}
+
+// stamp is an empty file that is never modified. Its ChangeID tells a directory from a copy of it,
+// which may be out of date although its contents are valid.
+type stamp struct {
+	directory disk.Directory
+	id        uint64        // zero until the file exists
+	createAt  clock.Instant // Never unless the file has yet to be created
+}
+
+func openStamp(directory disk.Directory) (stamp, error) {
+	file, err := directory.Open(stampName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return stamp{directory: directory}, nil
+	} else if err != nil {
+		return stamp{}, err
+	}
+	defer file.Close()
+	return stamp{directory, file.Info().ChangeID, clock.Never}, nil
+}
+
+// create creates the file if that is due. A full disk postpones it, and does not call done.
+func (s *stamp) create(now clock.Instant, done func(err error)) {
+	if now < s.createAt {
+		return
+	}
+	s.createAt = clock.Never
+	s.directory.Create(stampName, 0, func(now clock.Instant, file disk.File, err error) {
+		if errors.Is(err, disk.ErrFull) {
+			s.createAt = now.Add(fullRetryInterval)
+			return
+		}
+		if err == nil {
+			s.id = file.Info().ChangeID
+			file.Close()
+		}
+		done(err)
+	})
+}
+
+// InitializeKeysDirectory records that the keys at path are new, so that the first start need not
+// wait to learn whether replicas exist. It must not be called for a key that has been in use.
+func InitializeKeysDirectory(path string) error {
+	directory, err := disk.OpenOS(path, func(completion func(clock.Instant)) { completion(1) })
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	result := make(chan error, 1)
+	InitializeKeys(directory, func(_ clock.Instant, err error) { result <- err })
+	return <-result
+}
+
+// InitializeKeys is InitializeKeysDirectory for any disk.Directory.
+func InitializeKeys(directory disk.Directory, done disk.Completion) {
+	directory.Create(stampName, 0, func(now clock.Instant, file disk.File, err error) {
+		if err != nil {
+			done(now, err)
+			return
+		}
+		state := savedState{keysStamp: file.Info().ChangeID, bootID: directory.BootID()}
+		file.Close()
+		register, existing, err := store.OpenRegister(directory, stateName)
+		if existing != nil {
+			register.Close()
+			err = fmt.Errorf("initialize %s: %w", stateName, fs.ErrExist)
+		}
+		if err != nil {
+			done(now, err)
+			return
+		}
+		register.Write(state.encode(), func(now clock.Instant, err error) {
+			register.Close()
+			done(now, err)
+		})
+	})
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Status describes replication for the operator.
+type Status struct {
+	// State is "comparing", "blocked", "restoring", "replicating", "ready" or "stopped".
+	State   string `json:"state"`
+	Summary string `json:"summary"`
+	// Healthy means ready, with room, and with at least one replica that is caught up.
+	Healthy            bool   `json:"healthy"`
+	Generation         uint64 `json:"generation"`
+	DataLossGeneration uint64 `json:"data_loss_generation,omitempty"`
+
+	LogBytes         int64 `json:"log_bytes"`
+	AllocatedBytes   int64 `json:"allocated_bytes"`
+	UncommittedBytes int64 `json:"uncommitted_bytes"`
+	RestoredBytes    int64 `json:"restored_bytes,omitempty"` // of RestoreBytes
+	RestoreBytes     int64 `json:"restore_bytes,omitempty"`
+
+	Replicas  []MemberStatus `json:"replicas"`
+	HeldLogs  int            `json:"held_logs"`
+	HeldBytes int64          `json:"held_bytes"`
+}
+
+// MemberStatus describes one replica of the relay's own log.
+type MemberStatus struct {
+	Relay    identity.RelayID `json:"relay"`
+	Endpoint netip.AddrPort   `json:"endpoint"`
+	Primary  bool             `json:"primary"`
+	// State is "unreachable", "comparing", "catching_up" or "caught_up".
+	State           string  `json:"state"`
+	Awaited         bool    `json:"awaited,omitempty"` // recovery cannot go on without it
+	LagBytes        int64   `json:"lag_bytes"`
+	RoundTripMillis float64 `json:"round_trip_ms"`
+}
+
+// Status returns the current state.
+func (r *Replicator) Status() Status {
+	o, log := r.owner, r.Log()
+	status := Status{
+		Generation: log.Generation(), DataLossGeneration: log.DataLossGeneration(), Replicas: []MemberStatus{},
+		LogBytes: int64(o.log.End() - o.log.Start()), AllocatedBytes: o.log.AllocatedBytes(),
+		UncommittedBytes: int64(o.log.End() - max(o.committed, o.log.Start())),
+	}
+	status.HeldLogs, status.HeldBytes = r.service.measureUsage()
+	caughtUpCount := 0
+	for _, remote := range o.remotes {
+		if remote.isMember {
+			status.Replicas = append(status.Replicas, o.describeMember(remote))
+			if remote.isCaughtUp() && !remote.isSilent {
+				caughtUpCount++
+			}
+		}
+	}
+	switch source := o.findRestoreSource(); {
+	case r.err != nil:
+		status.State, status.Summary = "stopped", r.err.Error()
+	case o.isReady():
+		status.State, status.Summary = "ready", o.describeRunning(caughtUpCount)
+		status.Healthy = caughtUpCount > 0 && log.HasRoom()
+	case o.phase == phaseRestoring && source != nil:
+		status.RestoredBytes, status.RestoreBytes = int64(source.fetch.next-source.fetch.start), int64(source.fetch.end-source.fetch.start)
+		status.State = "restoring"
+		status.Summary = fmt.Sprintf("restoring the log from replica %v: %d of %d bytes", source.member, status.RestoredBytes, status.RestoreBytes)
+	case o.phase > phaseRestoring:
+		status.State, status.Summary = "replicating", "waiting until the local disk and one replica hold the log"
+	case o.isBlocked():
+		status.State, status.Summary = "blocked", o.describeBlockage()
+	case o.recovery.firstPeerAt == 0:
+		status.State, status.Summary = "comparing", "waiting for a first peer"
+	default:
+		status.State, status.Summary = "comparing", "waiting briefly for replicas that may know a later state of this relay"
+	}
+	return status
+}
+
+func (m member) String() string { return fmt.Sprintf("%v at %v", m.id.Tag(), m.endpoint) }
+
+func (o *owner) describeMember(r *remote) MemberStatus {
+	status := MemberStatus{
+		Relay: r.id, Endpoint: r.endpoint, Primary: r.id == o.membership.primary, State: "catching_up",
+		Awaited:         o.phase <= phaseFencing && o.isAwaited(r),
+		LagBytes:        int64(o.log.End() - max(o.getAcknowledged(r.id), o.log.Start())),
+		RoundTripMillis: float64(r.minRoundTrip) / float64(time.Millisecond),
+	}
+	switch {
+	case !r.isLinked() || r.isSilent:
+		status.State = "unreachable"
+	case r.stream.id == 0:
+		status.State = "comparing"
+	case r.isCaughtUp():
+		status.State = "caught_up"
+	}
+	return status
+}
+
+func (o *owner) describeRunning(caughtUpCount int) string {
+	switch {
+	case !o.log.HasRoom():
+		return "new messages are refused: the disk is nearly full, or the log has reached max_log_bytes"
+	case o.areReplicasFull:
+		return "new messages are refused: every replica is nearly out of space"
+	case caughtUpCount == 0:
+		return "nothing can be saved until a replica is reachable and has the log"
+	}
+	return fmt.Sprintf("the log is on %d of %d replicas", caughtUpCount, max(replicaCount, caughtUpCount))
+}
+
+func (o *owner) describeBlockage() string {
+	reason := o.recovery.dataProblem
+	if !o.recovery.areKeysCurrent {
+		reason = "the keys directory may be out of date"
+	}
+	var awaited []string
+	if o.isMembershipMissing() {
+		awaited = append(awaited, "the replicas of the last run to make contact")
+	}
+	for _, r := range o.remotes {
+		switch {
+		case !o.isAwaited(r):
+		case o.hasAnswered(r):
+			awaited = append(awaited, fmt.Sprintf("replica %v, which has lost part or all of its copy", r.member))
+		default:
+			awaited = append(awaited, fmt.Sprintf("replica %v, which has not answered", r.member))
+		}
+	}
+	return fmt.Sprintf("%s; waiting for %s; only accepting data loss overrides this", reason, strings.Join(awaited, " and "))
+}

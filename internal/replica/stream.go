@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// stream is the flow of records to one member, whose copy is a prefix of the owner's log.
+type stream struct {
+	id requestID // zero until the member has confirmed the rewind
+	// acknowledged <= requested <= sent: what the member has synced, was told to sync, and was sent.
+	acknowledged, requested, sent store.Position
+	catchUpEnd                    store.Position // the required end when the stream was opened
+	lazyEnd                       store.Position // what is due to be sent even in a small batch
+	lazyAt                        clock.Instant  // when lazyEnd next moves; zero if it is at the end
+
+	// A trim reaches the member only after it has acknowledged trimGuard, so that its copy always
+	// includes the records that replace the dead ones.
+	trim, stagedTrim, trimGuard store.Position
+
+	waitingSince clock.Instant // for any progress towards requested; zero if that is reached
+	latency      time.Duration // smoothed time from a request to progress
+	isOverdue    bool
+	isLowOnSpace bool
+}
+
+// getRequiredEnd returns how much of the log a member needs in order to be the primary.
+func (o *owner) getRequiredEnd() store.Position { return max(o.committed, o.recoveredEnd) }
+
+func (o *owner) getAcknowledged(id identity.RelayID) store.Position {
+	if r := o.findRemoteByID(id); r != nil && r.stream.id != 0 {
+		return r.stream.acknowledged
+	}
+	return 0
+}
+
+func (o *owner) isPrimaryCurrent() bool {
+	return o.getAcknowledged(o.membership.primary) >= o.getRequiredEnd()
+}
+
+// sendRewind opens a stream at the end of what r's copy has in common with the log.
+func (o *owner) sendRewind(now clock.Instant, r *remote) {
+	fork, isRelated := r.report.findFork(o.membership.lineage)
+	frame := rewindFrame{term: o.header.term, position: fork, completeAt: o.getRequiredEnd()}
+	switch {
+	case !isRelated || fork < max(r.report.start, o.log.Start()) || !o.isRecordBoundary(fork):
+		frame.position, frame.isReset = o.log.Start(), true
+	case r.id == o.membership.primary && r.report.state == copyComplete:
+		frame.completeAt = o.committed // it stays complete while it receives what was never committed
+	}
+	r.fetch = nil
+	r.stream = stream{acknowledged: frame.position, requested: frame.position, sent: frame.position, latency: r.minRoundTrip}
+	r.stream.catchUpEnd = o.getRequiredEnd()
+	o.sendRequest(now, r, kindRewind, frame.appendTo)
+}
+
+// isRecordBoundary guards ReadBatch, which would mistake a false position for local damage.
+func (o *owner) isRecordBoundary(position store.Position) bool {
+	_, err := o.log.Read(position)
+	return err == nil || position == o.log.End()
+}
+
+// advanceStreams is the data path.
+func (o *owner) advanceStreams(now clock.Instant) {
+	o.streamAt = clock.Never
+	if now >= o.flushAt {
+		o.flushed, o.flushAt = o.log.End(), clock.Never
+		o.log.ScheduleSync(now)
+	}
+	o.advanceCommit()
+	o.applyTrim()
+	primary := o.findRemoteByID(o.membership.primary)
+	if primary != nil && primary.stream.id != 0 {
+		o.advanceStream(now, primary, true)
+	}
+	needsFailover := !isResponsive(primary) || primary.stream.acknowledged < o.getRequiredEnd()
+	for _, r := range o.remotes {
+		if r != primary && r.stream.id != 0 {
+			isNext := r.id == o.placement.preferredPrimary || o.saving != nil && r.id == o.saving.membership.primary
+			o.advanceStream(now, r, needsFailover || isNext || !r.isCaughtUp())
+		}
+	}
+}
+
+func isResponsive(r *remote) bool {
+	return r != nil && r.stream.id != 0 && !r.stream.isOverdue && !r.isSilent
+}
+
+// advanceCommit requires both primaries while the register may come to name either.
+func (o *owner) advanceCommit() {
+	end := min(o.log.Synced(), o.getAcknowledged(o.membership.primary))
+	if o.saving != nil {
+		end = min(end, o.getAcknowledged(o.saving.membership.primary))
+	}
+	if end < o.getRequiredEnd() {
+		return
+	}
+	if !o.isReady() {
+		o.Logger.Info("the log is ready", "generation", o.header.term.getGeneration(), "bytes", end-o.log.Start())
+		o.requestReview()
+	}
+	o.committed = end
+}
+
+// applyTrim always leaves a committed record, by whose term copies can be compared.
+func (o *owner) applyTrim() {
+	if o.stagedTrim <= o.log.Start() {
+		o.stagedTrim = o.requestedTrim
+	}
+	isBehind := func(r *remote) bool {
+		return r.stream.id != 0 && r.stream.sent < o.stagedTrim && o.requestedTrim-r.stream.sent < maxTrimDelay ||
+			r.request.id != 0 && r.request.kind == kindRewind && r.failedSince == 0
+	}
+	if o.stagedTrim > o.log.Start() && o.stagedTrim < o.committed && !o.hasRemote(isBehind) {
+		o.log.Trim(o.stagedTrim)
+		o.streamAt = 0
+	}
+}
+
+func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
+	s := &r.stream
+	if s.sent < o.log.Start() {
+		o.failRemote(now, r)
+		return
+	}
+	if s.acknowledged >= s.trimGuard {
+		s.trim, s.stagedTrim, s.trimGuard = s.stagedTrim, o.log.Start(), o.committed
+	}
+	switch {
+	case isUrgent:
+		for s.requested < o.flushed && o.sendAppend(now, r, urgencyCommit, o.flushed) {
+			s.requested = s.sent
+		}
+	case s.sent < o.flushed:
+		o.sendLazily(now, r)
+	}
+	o.checkProgress(now, r, isUrgent)
+}
+
+func (o *owner) sendLazily(now clock.Instant, r *remote) {
+	s := &r.stream
+	if s.lazyAt == 0 {
+		s.lazyAt = now.RoundUp(lazyFlushInterval)
+	}
+	if now >= s.lazyAt || o.flushed-s.sent >= lazyBatchSize {
+		s.lazyEnd, s.lazyAt = o.flushed, 0
+	} else {
+		o.streamAt = min(o.streamAt, s.lazyAt)
+	}
+	for isSent := true; isSent && s.sent < s.lazyEnd; {
+		isSent = o.sendAppend(now, r, urgencyLazy, s.lazyEnd)
+	}
+}
+
+// sendAppend sends r the next batch of records before end, which may be empty. It returns false if
+// the stream's window or the link is full.
+func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end store.Position) bool {
+	s, next := &r.stream, r.stream.sent
+	frame := appendPosition(appendHeader{level, s.trim}.appendTo(beginFrame(o.frame, kindAppend, s.id)), s.sent)
+	if s.sent < end {
+		if s.sent-s.acknowledged >= streamWindow || r.isSilent {
+			return false
+		}
+		if o.Links.Backlog(r.peer) >= maxLinkBacklog {
+			o.streamAt = min(o.streamAt, now.Add(sendRetryInterval))
+			return false
+		}
+		var err error
+		if frame, next, err = o.log.ReadBatch(frame, s.sent, end); err != nil {
+			o.fail(err)
+			return false
+		}
+	}
+	if !o.sendFrame(now, r.peer, frame) {
+		o.streamAt = min(o.streamAt, now.Add(sendRetryInterval))
+		return false
+	}
+	o.counters.sentBytes.Add(len(frame))
+	s.sent = next
+	return true
+}
+
+// checkProgress probes a member whose acknowledgement is late, since it may have been lost.
+func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
+	s := &r.stream
+	isExpected := s.acknowledged < s.requested || isUrgent && s.acknowledged < o.flushed || s.sent-s.acknowledged >= streamWindow
+	if !isExpected || s.isOverdue {
+		return
+	}
+	if s.waitingSince == 0 {
+		s.waitingSince = now
+	}
+	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency); now < deadline {
+		o.streamAt = min(o.streamAt, deadline)
+	} else if o.sendAppend(now, r, urgencyProbe, s.sent) {
+		s.isOverdue = true
+		o.counters.probes.Increment()
+		o.requestReview()
+	}
+}
+
+func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack ackFrame) {
+	r := o.findRemote(peer)
+	if r == nil || id == 0 || r.stream.id != id || ack.synced < r.stream.acknowledged {
+		o.counters.rejectedStale.Increment()
+		return
+	}
+	s := &r.stream
+	if ack.synced > s.sent {
+		o.counters.rejectedUnexpected.Increment()
+		o.failRemote(now, r)
+		return
+	}
+	if s.isOverdue || s.isLowOnSpace != ack.isLowOnSpace || !o.placement.isSettled {
+		o.requestReview()
+	}
+	if ack.synced > s.acknowledged || s.isOverdue {
+		if s.waitingSince != 0 {
+			s.latency += (min(now.Sub(s.waitingSince), minAckTimeout+2*s.latency) - s.latency) / 8
+		}
+		s.waitingSince, s.isOverdue = 0, false
+	}
+	s.acknowledged, s.isLowOnSpace = ack.synced, ack.isLowOnSpace
+	o.streamAt = 0
+}
+
+func (r *remote) isCaughtUp() bool {
+	return r.stream.id != 0 && r.stream.acknowledged >= r.stream.catchUpEnd
+}

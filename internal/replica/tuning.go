@@ -1,0 +1,49 @@
+package replica
+
+import "time"
+
+// These values affect speed and cost, never safety.
+const (
+	replicaCount = 2
+	maxMembers   = 5  // while replicas are being replaced
+	maxRemotes   = 16 // members, and former members that still hold a copy
+
+	// A record that is not urgent is synced, and sent to the other members, on the next multiple
+	// of lazyFlushInterval. Those sync it within lazySyncDelay.
+	lazyFlushInterval = time.Second
+	lazySyncDelay     = 4 * time.Second
+	// Either happens earlier once this many bytes have accumulated.
+	lazyBatchSize = 48 << 10
+	lazySyncSize  = 1 << 20
+
+	// The primary is overdue after minAckTimeout plus twice its usual commit latency.
+	minAckTimeout = 100 * time.Millisecond
+	// stallTimeout marks a replica whose link works, but whose disk does not, as failed.
+	stallTimeout = 3 * time.Second
+	// fetchTimeout ends a transfer of records that makes no progress.
+	fetchTimeout = 10 * time.Second
+	// replacementDelay lets a failed member restart before the whole log is copied to another relay.
+	// It does not apply if no member is left.
+	replacementDelay = 10 * time.Second
+	// comparisonTimeout is how long a start waits for replicas that it does not require.
+	comparisonTimeout = time.Second
+	// firstStartTimeout replaces Limits.DiscoveryTimeout if nothing suggests an earlier start.
+	firstStartTimeout = 3 * time.Second
+
+	keepaliveInterval = 3 * time.Second
+	retryInterval     = time.Second
+	sendRetryInterval = 2 * time.Millisecond // while a link's backlog is full
+	// A replica reconnects to its owner every maxContactInterval, and after an hour of absence
+	// every absentContactInterval.
+	maxContactInterval    = 8 * time.Second
+	absentContactInterval = 15 * time.Second
+	maxUpgradeInterval    = 10 * time.Minute
+
+	maxLinkBacklog = 2 << 20  // bytes in a link's send buffer, which other protocols share
+	streamWindow   = 16 << 20 // bytes that a replica has been sent but has not synced
+	fetchWindow    = 8 << 20
+	// maxTrimDelay is how many dead bytes the owner keeps for a replica that has not been sent them.
+	maxTrimDelay = 256 << 20
+
+	maxRetiredLogs = 32
+)
