@@ -38,6 +38,18 @@ const privateMode = 0o600
 // Directory is the path of a keys directory.
 type Directory string
 
+// DirectoryVariable is the environment variable that names the default keys directory.
+const DirectoryVariable = "HYPERMESH_DIR"
+
+// FindDefaultDirectory returns the keys directory that commands use without --dir.
+func FindDefaultDirectory() string {
+	if directory := os.Getenv(DirectoryVariable); directory != "" {
+		return directory
+	}
+	home, _ := os.UserHomeDir() // without one, the path is relative to the working directory
+	return filepath.Join(home, ".hypermesh", "keys")
+}
+
 // Resolve returns path, taking a relative one from the directory.
 func (d Directory) Resolve(path string) string {
 	if filepath.IsAbs(path) {

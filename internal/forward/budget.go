@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"fmt"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -11,6 +12,23 @@ const (
 	busyPeriod     = time.Second // how long one busy notice holds
 	minRequestCost = 512         // bytes; stands for the processing cost of a small request
 )
+
+// Limits bound the work that a relay does for other relays' accounts.
+type Limits struct {
+	// TransitBytesPerSecond is the transit budget. A request counts as at least 512 bytes.
+	TransitBytesPerSecond int `json:"transit_bytes_per_second"`
+}
+
+// DefaultLimits returns a budget several hundred times a typical relay's transit traffic.
+func DefaultLimits() Limits { return Limits{TransitBytesPerSecond: 16 << 20} }
+
+// Validate returns an error that names the first invalid field.
+func (l Limits) Validate() error {
+	if l.TransitBytesPerSecond < MaxPayloadSize {
+		return fmt.Errorf("transit_bytes_per_second is %d, expected at least %d", l.TransitBytesPerSecond, MaxPayloadSize)
+	}
+	return nil
+}
 
 // computeTransitBurst returns one second of budget, or enough for a few of the largest requests.
 func computeTransitBurst(limits Limits) float64 {

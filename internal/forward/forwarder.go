@@ -24,15 +24,6 @@ type Topology interface {
 	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
 }
 
-// Limits bound the work that a relay does for other relays' accounts.
-type Limits struct {
-	// TransitBytesPerSecond is the transit budget. A request counts as at least 512 bytes.
-	TransitBytesPerSecond int `json:"transit_bytes_per_second"`
-}
-
-// DefaultLimits returns a budget several hundred times a typical relay's transit traffic.
-func DefaultLimits() Limits { return Limits{TransitBytesPerSecond: 16 << 20} }
-
 // Config holds the dependencies of a Forwarder.
 type Config struct {
 	Self     identity.RelayID
