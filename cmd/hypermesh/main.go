@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }
@@ -14,6 +15,9 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
 	root.AddCommand(newGraphCommand())
-	root.AddCommand(newNetworkCommand(), newEpochCommand(), newEpochWorkerCommand())
+	root.AddCommand(newNetworkCommand(), newEpochCommand())
+	root.AddCommand(newInitCommand())
+	root.AddCommand(relay.NewCommands()...)
+	root.Version = relay.ReadVersion()
 	return root
 }

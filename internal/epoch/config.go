@@ -48,7 +48,8 @@ func DefaultLimits() Limits {
 	}
 }
 
-func (l Limits) validate() error {
+// Validate returns an error that names the first invalid field.
+func (l Limits) Validate() error {
 	switch {
 	case l.MessageLifetime.Duration <= 0 || l.Retention.Duration < l.MessageLifetime.Duration:
 		return fmt.Errorf("epoch message_lifetime %s must be positive and at most retention %s", l.MessageLifetime, l.Retention)

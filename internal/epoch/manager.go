@@ -32,7 +32,7 @@ type Manager struct {
 
 // NewManager returns a Manager that starts to reload the epochs of config.State in its first Advance.
 func NewManager(now clock.Instant, config Config) (*Manager, error) {
-	if err := errors.Join(config.Network.Validate(), config.Limits.validate()); err != nil {
+	if err := errors.Join(config.Network.Validate(), config.Limits.Validate()); err != nil {
 		return nil, err
 	}
 	if config.Logger == nil {

@@ -29,8 +29,9 @@ type Info struct {
 	Snapshot    graph.Hash   `json:"snapshot"`
 	State       State        `json:"state"`
 	ActivatesAt time.Time    `json:"activates_at"`
-	Digest      embed.Digest `json:"digest,omitzero"` // set if the epoch is held
-	Error       string       `json:"error,omitzero"`  // of the last attempt to fetch or load it
+	Digest      embed.Digest `json:"digest,omitzero"`   // set if the epoch is held
+	Accounts    int          `json:"accounts,omitzero"` // set if the epoch is held
+	Error       string       `json:"error,omitzero"`    // of the last attempt to fetch or load it
 }
 
 // IsHeld reports whether the relay has the epoch's addresses.
@@ -102,7 +103,7 @@ func (m *Manager) describeRecord(r *record) Info {
 		info.State = StateReady
 	}
 	if r.epoch != nil {
-		info.Digest = r.epoch.Addresses.Digest()
+		info.Digest, info.Accounts = r.epoch.Addresses.Digest(), r.epoch.Addresses.Len()
 	}
 	if r.lastError != nil {
 		info.Error = r.lastError.Error()

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// isolationTimeout is how long the log may wait for a replica before the relay considers itself
+// cut off. Most links are idle and never probed, so their state alone cannot show that.
+const isolationTimeout = 5 * time.Second
+
+var (
+	refusalDraining   = newRefusal("the relay is shutting down")
+	refusalRecovering = newRefusal("the relay is comparing its log with its replicas")
+	refusalNoEpoch    = newRefusal("the relay holds no epoch yet")
+	refusalRetired    = newRefusal("the relay's epoch is retired, and the newest one is not loaded yet")
+	refusalIsolated   = newRefusal("the relay can reach no peer")
+	refusalNoReplica  = newRefusal("the relay can reach no peer that stores a replica of its log")
+	refusalJoining    = newRefusal("the relay is still linking to its ring neighbours")
+)
+
+func newRefusal(detail string) *message.Refusal {
+	return &message.Refusal{Code: message.CodeNotReady, Detail: detail, RetryAfter: time.Second}
+}
+
+func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
+	switch {
+	case n.draining:
+		return refusalDraining
+	case !n.hasResponsivePeer():
+		return refusalIsolated
+	case !n.recovered:
+		return refusalRecovering
+	case n.Epochs.Active() == nil:
+		return refusalNoEpoch
+	case n.Epochs.IsRetired(now):
+		return refusalRetired
+	case n.progress.committed < n.progress.synced && now.Sub(n.progress.waitingSince) > isolationTimeout:
+		return refusalNoReplica
+	}
+	return nil
+}
+
+func (n *Node) hasResponsivePeer() bool {
+	for peer := range n.Transport.Peers() {
+		if !n.Transport.Info(peer).Silent {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckReady returns nil if the relay accepts sends and its accounts can be reached, and
+// otherwise a *message.Refusal.
+func (n *Node) CheckReady() error {
+	switch {
+	case n.refusal != nil:
+		return n.refusal
+	case !n.Overlay.IsJoined():
+		return refusalJoining
+	}
+	return nil
+}
+
+// IsRecovered reports whether the log has been compared with its replicas and replayed.
+func (n *Node) IsRecovered() bool { return n.recovered }
+
+// StartDraining makes the relay refuse new sends. Everything else goes on.
+func (n *Node) StartDraining() { n.draining, n.refusal = true, refusalDraining }

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// maxRounds bounds one Advance. Work that is still due afterwards waits for the next call, so a
+// backlog cannot keep the driver from its sockets.
+const maxRounds = 4
+
+type stateMachine interface {
+	Advance(now clock.Instant)
+	Deadline() clock.Instant
+}
+
+// advanceDue advances the machines whose deadline has passed, and reports whether there was one.
+func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
+	for _, machine := range machines {
+		if machine.Deadline() <= now {
+			machine.Advance(now)
+			advanced = true
+		}
+	}
+	return advanced
+}
+
+// Advance runs due timers and queued work. The transport comes last, so that all frames of one
+// batch of inputs share datagrams.
+func (n *Node) Advance(now clock.Instant) {
+	advanceDue(now, n.Epochs, n.Overlay, n.Tracer)
+	for range maxRounds {
+		n.reportLogProgress(now)
+		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
+			break
+		}
+	}
+	advanceDue(now, n.Transport)
+	n.refusal = n.findRefusal(now)
+}
+
+// Deadline returns when Advance is next needed.
+func (n *Node) Deadline() clock.Instant {
+	if n.hasLogProgress() {
+		return 0
+	}
+	return min(n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
+		n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
+}
+
+// logProgress is the state of the log as last reported to the delivery engine.
+type logProgress struct {
+	synced, committed store.Position
+	waitingSince      clock.Instant // for a replica, if committed < synced
+}
+
+func (n *Node) hasLogProgress() bool {
+	log := n.Replicator.Log()
+	return n.err == nil && log.IsReady() &&
+		(!n.recovered || log.Synced() != n.progress.synced || log.Committed() != n.progress.committed)
+}
+
+func (n *Node) reportLogProgress(now clock.Instant) {
+	if !n.hasLogProgress() {
+		return
+	}
+	log := n.Replicator.Log()
+	if log.Committed() != n.progress.committed || n.progress.committed >= n.progress.synced {
+		n.progress.waitingSince = now
+	}
+	n.progress.synced, n.progress.committed = log.Synced(), log.Committed()
+	if !n.recovered {
+		n.recoverDelivery(now)
+	}
+	if n.recovered {
+		n.Delivery.HandleLogProgress(now)
+	}
+}
+
+func (n *Node) recoverDelivery(now clock.Instant) {
+	if err := n.Delivery.Recover(now); err != nil {
+		n.err = fmt.Errorf("replay the log: %w", err)
+		return
+	}
+	for _, account := range n.initialAccounts {
+		if n.Delivery.IsRetired(account) {
+			n.Overlay.RemoveAccount(now, account)
+		}
+	}
+	n.recovered, n.initialAccounts = true, nil
+}

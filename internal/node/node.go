@@ -1,0 +1,169 @@
+// Package node composes the protocol state machines into one relay. Like them it does no I/O and
+// reads no clock: package relay drives it with sockets and disks, and package sim with virtual ones.
+//
+// A driver serialises all calls. It feeds a batch of inputs, calls Advance, sends what Advance
+// wrote to Config.Output, and arranges to call Advance again at Deadline.
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+
+	"github.com/flynn/noise"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/overlay"
+	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/transport"
+)
+
+// Account is one key of a hosted account. An account with several keys is listed once for each.
+type Account struct {
+	identity.Account
+	Tokens []message.TokenHash
+}
+
+// Config holds a relay's identity and everything that its driver provides.
+type Config struct {
+	Key        *identity.PrivateKey
+	Network    epoch.Network
+	Accounts   []Account
+	Bootstrap  []netip.AddrPort
+	Remembered []netip.AddrPort // see overlay.Config
+	Limits     Limits
+
+	Output         transport.Output
+	KeyAgreement   noise.DHFunc // see transport.Config
+	Keys, Data     disk.Directory
+	Loader         epoch.Loader
+	EpochState     []byte // see epoch.Config
+	SaveEpochState func(state []byte)
+	Offload        func(work func(), done func(now clock.Instant))
+	Wall           clock.Wall
+	Random         *rand.ChaCha8
+	Counters       *counter.Set
+	Logger         *slog.Logger
+}
+
+// Node is the protocol state of one relay.
+type Node struct {
+	Transport  *transport.Transport
+	Forwarder  *forward.Forwarder
+	Tracer     *forward.Tracer
+	Overlay    *overlay.Overlay
+	Delivery   *delivery.Engine
+	Replicator *replica.Replicator
+	Epochs     *epoch.Manager
+
+	initialAccounts []identity.AccountID // until recovery
+	progress        logProgress
+	refusal         *message.Refusal // why sends are refused, as of the last Advance
+	recovered       bool
+	draining        bool
+	err             error
+}
+
+// New returns a node that starts to join the mesh and recover its log at its first Advance.
+func New(now clock.Instant, config Config) (*Node, error) {
+	if err := config.Limits.Validate(); err != nil {
+		return nil, err
+	}
+	n := &Node{refusal: refusalRecovering}
+	n.buildMesh(config)
+	if err := n.buildDelivery(now, config); err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	var err error
+	n.Epochs, err = epoch.NewManager(now, epoch.Config{
+		Network: config.Network, Links: n.Transport, Loader: config.Loader,
+		Observers: []epoch.Observer{n.Forwarder, n.Overlay, n.Delivery},
+		State:     config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
+		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.Transport.Register(link.ProtocolForward, n.Forwarder)
+	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
+	n.Transport.Register(link.ProtocolReplica, n.Replicator)
+	n.Transport.Register(link.ProtocolEpoch, n.Epochs)
+	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
+	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
+	return n, nil
+}
+
+func (n *Node) buildMesh(config Config) {
+	self := identity.RelayID(config.Key.Public())
+	n.Transport = transport.New(transport.Config{
+		Key: config.Key, NetworkID: config.Network.ID(), Output: config.Output, KeyAgreement: config.KeyAgreement,
+		Limits: config.Limits.Transport, Random: config.Random, Counters: config.Counters,
+	})
+	n.Forwarder = forward.New(forward.Config{
+		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
+		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { n.Epochs.ReportMismatch(now, peer) },
+	})
+	n.Tracer = forward.NewTracer(n.Forwarder)
+	accounts := make([]identity.Account, len(config.Accounts))
+	for index, account := range config.Accounts {
+		accounts[index] = account.Account
+	}
+	n.Overlay = overlay.New(overlay.Config{
+		Self: self, Accounts: accounts, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
+		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
+		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
+		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {
+			config.Logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)
+		},
+	})
+	n.Forwarder.SetTopology(n.Overlay)
+}
+
+func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
+	n.Replicator, err = replica.New(now, replica.Config{
+		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica,
+		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		HandleLateRecord: func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
+	})
+	if err != nil {
+		return err
+	}
+	n.Delivery = delivery.New(delivery.Dependencies{
+		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
+		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		CheckAdmission: func() *message.Refusal { return n.refusal },
+	})
+	for _, account := range config.Accounts {
+		n.Delivery.AddAccount(now, account.Account, account.Tokens)
+		n.initialAccounts = append(n.initialAccounts, account.ID)
+	}
+	return nil
+}
+
+// AddAccount starts to host an account, or adds a key to a hosted one.
+func (n *Node) AddAccount(now clock.Instant, account Account) {
+	n.Delivery.AddAccount(now, account.Account, account.Tokens)
+	n.Overlay.AddAccount(now, account.Account)
+}
+
+// HandleDatagram processes one datagram, and overwrites it.
+func (n *Node) HandleDatagram(now clock.Instant, source netip.AddrPort, datagram []byte) {
+	n.Transport.HandleDatagram(now, source, datagram)
+}
+
+// Err returns the reason why the relay must stop, or nil.
+func (n *Node) Err() error {
+	if err := n.Replicator.Err(); err != nil {
+		return err
+	}
+	return n.err
+}

@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+)
+
+// NewCommands returns the relay command and the hidden worker that a relay starts for each epoch.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{newRelayCommand(), {
+		Use:    cache.WorkerSubcommand,
+		Short:  "Verify, patch or embed a snapshot for the relay that started this process",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return cache.RunWorker(command.Context(), command.InOrStdin())
+		},
+	}}
+}
+
+func newRelayCommand() *cobra.Command {
+	var directory string
+	var level slog.Level
+	command := &cobra.Command{
+		Use:   "relay",
+		Short: "Run a relay",
+		Long: "Run the relay whose directory \"init\" created, and log to standard error.\n" +
+			"On SIGTERM or SIGINT it refuses new sends, lets messages in flight finish, and exits.",
+		Example: "  hypermesh relay --dir /var/lib/hypermesh/keys",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := &slog.HandlerOptions{Level: level}
+			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+			if cli.IsJSON(command) {
+				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			}
+			if err := Run(command.Context(), config.Directory(directory), slog.New(handler)); err != nil {
+				return err
+			}
+			return cli.PrintResult(command, map[string]bool{"stopped": true}, func(io.Writer) {})
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", config.FindDefaultDirectory(), "the relay's keys directory (environment: "+config.DirectoryVariable+")")
+	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "`level` of the least severe log line: debug, info, warn or error")
+	return command
+}

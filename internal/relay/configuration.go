@@ -1,0 +1,86 @@
+package relay
+
+import (
+	"fmt"
+	"os"
+
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/node"
+)
+
+// Limits is the form of config.Settings.Limits.
+type Limits struct {
+	node.Limits
+	Snapshots distribution.Limits `json:"snapshots"`
+}
+
+// ParseLimits applies overrides, a JSON object or nothing, to the default limits.
+func ParseLimits(overrides []byte) (Limits, error) {
+	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits()}
+	if len(overrides) > 0 {
+		if err := config.DecodeStrict(overrides, &limits); err != nil {
+			return limits, fmt.Errorf("limits: %w", err)
+		}
+	}
+	return limits, limits.Validate()
+}
+
+// configuration is the part of a keys directory that does not change while a relay runs.
+type configuration struct {
+	directory  config.Directory
+	settings   config.Settings
+	limits     Limits
+	network    epoch.Network
+	key        *identity.PrivateKey
+	adminToken string
+}
+
+func loadConfiguration(directory config.Directory) (loaded configuration, err error) {
+	loaded.directory = directory
+	if loaded.settings, err = directory.ReadSettings(); err != nil {
+		return loaded, err
+	}
+	if loaded.limits, err = ParseLimits(loaded.settings.Limits); err != nil {
+		return loaded, fmt.Errorf("%s: %w", directory.Resolve(config.SettingsFile), err)
+	}
+	if loaded.network, err = ReadNetwork(directory.Resolve(config.NetworkFile)); err != nil {
+		return loaded, err
+	}
+	if loaded.key, err = directory.ReadKey(); err != nil {
+		return loaded, err
+	}
+	loaded.adminToken, err = directory.ReadAdminToken()
+	return loaded, err
+}
+
+// ReadNetwork reads a network file.
+func ReadNetwork(path string) (epoch.Network, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return epoch.Network{}, err
+	}
+	network, err := epoch.ParseNetwork(data)
+	if err != nil {
+		return network, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
+}
+
+func (c *configuration) getDataDirectory() string {
+	return c.directory.Resolve(c.settings.DataDirectory)
+}
+
+// expandAccounts derives the keys of account records.
+func expandAccounts(records []config.Account) []node.Account {
+	accounts := make([]node.Account, 0, len(records))
+	for _, record := range records {
+		for _, seed := range record.Seeds {
+			account := identity.Account{ID: record.ID, Key: identity.NewPrivateKey(identity.Seed(seed)), MoveCounter: record.MoveCounter}
+			accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
+		}
+	}
+	return accounts
+}

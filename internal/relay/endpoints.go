@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+const (
+	resolveTimeout           = 5 * time.Second
+	firstMaintenanceInterval = 10 * time.Second
+	maxMaintenanceInterval   = 10 * time.Minute
+	endpointsFileVersion     = 1
+)
+
+// maintainEndpoints does the slow work that keeps the relay findable: it follows the DNS names of
+// bootstrap relays, saves some peers' endpoints for the next start, and has a peer dial back.
+func (r *Relay) maintainEndpoints(ctx context.Context) {
+	var saved []netip.AddrPort
+	for interval := firstMaintenanceInterval; sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
+		bootstrap, remembered := r.resolveBootstrap(ctx), saved
+		r.post(func(now clock.Instant) {
+			if len(bootstrap) > 0 {
+				r.node.Overlay.SetBootstrap(now, bootstrap)
+			}
+			remembered = r.node.Overlay.ListRememberedEndpoints()
+		})
+		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
+			r.writeRememberedEndpoints(remembered)
+			saved = remembered
+		}
+		r.checkReachability(ctx)
+	}
+}
+
+func (r *Relay) checkReachability(ctx context.Context) {
+	_, port := splitEndpoint(cmp.Or(r.settings.Advertise, r.settings.Listen))
+	if reachability, err := r.distribution.CheckReachability(ctx, port); err == nil {
+		r.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
+	}
+}
+
+// splitEndpoint splits a HOST:PORT that has been validated.
+func splitEndpoint(endpoint string) (host string, port uint16) {
+	host, portText, _ := net.SplitHostPort(endpoint)
+	number, _ := strconv.ParseUint(portText, 10, 16)
+	return host, uint16(number)
+}
+
+func (r *Relay) listBootstrapNames() []string {
+	if len(r.settings.Bootstrap) > 0 {
+		return r.settings.Bootstrap
+	}
+	return r.network.Bootstrap
+}
+
+// resolveBootstrap returns the addresses of the bootstrap relays other than this one.
+func (r *Relay) resolveBootstrap(ctx context.Context) (endpoints []netip.AddrPort) {
+	for _, name := range r.listBootstrapNames() {
+		host, port := splitEndpoint(name)
+		lookup, cancel := context.WithTimeout(ctx, resolveTimeout)
+		addresses, err := net.DefaultResolver.LookupNetIP(lookup, "ip", host)
+		cancel()
+		if err != nil {
+			r.logger.Warn("bootstrap endpoint does not resolve", "endpoint", name, "error", err)
+		}
+		for _, address := range addresses {
+			if endpoint := netip.AddrPortFrom(address.Unmap(), port); endpoint != r.output.LocalEndpoint() && name != r.settings.Advertise {
+				endpoints = append(endpoints, endpoint)
+			}
+		}
+	}
+	return endpoints
+}
+
+type rememberedEndpoints struct {
+	Version   int              `json:"version"`
+	Endpoints []netip.AddrPort `json:"endpoints"`
+}
+
+// readRememberedEndpoints ignores a missing or damaged file, because the endpoints are only hints.
+func (r *Relay) readRememberedEndpoints() []netip.AddrPort {
+	var file rememberedEndpoints
+	data, err := os.ReadFile(filepath.Join(r.getDataDirectory(), endpointsFile))
+	if err != nil || json.Unmarshal(data, &file) != nil || file.Version != endpointsFileVersion {
+		return nil
+	}
+	return file.Endpoints
+}
+
+func (r *Relay) writeRememberedEndpoints(endpoints []netip.AddrPort) {
+	err := atomicfile.Write(filepath.Join(r.getDataDirectory(), endpointsFile), 0o600, func(file *os.File) error {
+		return json.NewEncoder(file).Encode(rememberedEndpoints{endpointsFileVersion, endpoints})
+	})
+	if err != nil {
+		r.logger.Warn("peer endpoints were not saved", "error", err)
+	}
+}

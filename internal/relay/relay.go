@@ -1,0 +1,125 @@
+// Package relay runs a node as a process: it owns the sockets, files, goroutines and clock, and
+// is the backend of the HTTP API.
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/udp"
+)
+
+const (
+	drainTimeout      = 5 * time.Second
+	drainPollInterval = 20 * time.Millisecond
+)
+
+// Relay is a running relay.
+type Relay struct {
+	driver
+	configuration
+	logger       *slog.Logger
+	distribution *distribution.Service
+	apiListener  net.Listener
+	background   sync.WaitGroup
+	cleanups     []func() // run in reverse order
+
+	// Guarded by the driver's mutex.
+	counters            counter.Set
+	reachabilityProblem string
+}
+
+// Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
+// nil. It returns early with an error if the relay cannot continue safely.
+func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) error {
+	loaded, err := loadConfiguration(directory)
+	if err != nil {
+		return err
+	}
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
+	relay := &Relay{driver: driver{started: time.Now(), fail: fail}, configuration: loaded, logger: logger}
+	defer relay.close()
+	if err := relay.open(running); err != nil {
+		return err
+	}
+	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen)
+	relay.background.Go(func() { fail(relay.output.Receive(relay.handleDatagrams)) })
+	relay.background.Go(func() { relay.maintainEndpoints(running) })
+
+	serving, stopServing := context.WithCancel(running)
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		relay.drain(running)
+		stopServing()
+	})()
+	err = api.Serve(serving, relay.apiListener, api.Config{
+		Backend: relay, AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API,
+	})
+	return errors.Join(context.Cause(running), err)
+}
+
+func (r *Relay) handleDatagrams(batch []udp.Datagram) {
+	r.post(func(now clock.Instant) {
+		for _, datagram := range batch {
+			if !r.distribution.HandleDatagram(datagram.Payload) {
+				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
+			}
+		}
+	})
+}
+
+// drain refuses new sends and gives the messages in flight time to finish. Any that remain are
+// in the log, and resume on the next start.
+func (r *Relay) drain(ctx context.Context) {
+	r.logger.Info("relay is draining")
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for {
+		inFlight := false
+		r.post(func(clock.Instant) {
+			r.node.StartDraining()
+			inFlight = r.node.Delivery.HasMessagesInFlight()
+		})
+		if !inFlight || !sleep(ctx, drainPollInterval) {
+			return
+		}
+	}
+}
+
+func (r *Relay) close() {
+	r.fail(nil)
+	r.mutex.Lock()
+	r.stopped = true
+	if r.node != nil {
+		r.timer.Stop()
+		r.output.conditions.RoundTrip.Duration = 0 // no timer would send a delayed datagram
+		r.node.Transport.CloseAll(r.readClock())
+		r.output.flush()
+		r.node.Replicator.Close()
+	}
+	r.mutex.Unlock()
+	for _, cleanup := range slices.Backward(r.cleanups) {
+		cleanup()
+	}
+	r.background.Wait()
+}
+
+// sleep waits for duration, and returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,148 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"sort"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// findAccount looks up a handle in the active epoch. The caller holds the mutex.
+func (r *Relay) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
+	active := r.node.Epochs.Active()
+	if active == nil {
+		return nil, 0, r.node.CheckReady()
+	}
+	index, found := active.Snapshot.FindHandle(handle)
+	if !found {
+		return nil, 0, message.Refuse(message.CodeNotFound, "epoch %d has no account %q", active.Number, handle)
+	}
+	return active, index, nil
+}
+
+func describeAddress(held *epoch.Epoch, account graph.Index) client.Address {
+	address := held.Addresses.Address(account)
+	return client.Address{
+		Account: held.Snapshot.Handle(account), Epoch: held.Number,
+		Radius: address.Radius.Float64(), Angle: address.Angle.Float64(),
+	}
+}
+
+// GetAddress implements api.Backend.
+func (r *Relay) GetAddress(handle string) (client.Address, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	active, account, err := r.findAccount(handle)
+	if err != nil {
+		return client.Address{}, err
+	}
+	return describeAddress(active, account), nil
+}
+
+// ListRoutes implements api.Backend.
+func (r *Relay) ListRoutes(limit int) client.RouteTable {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	result, active := client.RouteTable{Routes: []client.Route{}}, r.node.Epochs.Active()
+	if active == nil {
+		return result
+	}
+	table, credit := r.node.Overlay.Table(active), 0
+	result.Total = table.Len()
+	for entry := range table.All() {
+		if credit += min(limit, result.Total); credit < result.Total {
+			continue
+		}
+		credit -= result.Total
+		host := r.key.Public().String()
+		if entry.Peer != link.NoPeer {
+			host = r.node.Transport.Info(entry.Peer).Relay.String()
+		}
+		result.Routes = append(result.Routes, client.Route{Address: describeAddress(active, entry.Account), Kind: classifyEntry(entry), RelayID: host})
+	}
+	return result
+}
+
+func classifyEntry(entry route.Entry) client.RouteKind {
+	switch {
+	case entry.Peer == link.NoPeer:
+		return client.RouteHosted
+	case entry.Flags&route.Ring != 0:
+		return client.RouteRing
+	case entry.Flags&route.Follow != 0:
+		return client.RouteFollow
+	}
+	return client.RouteAdvertised
+}
+
+// TraceRoute implements api.Backend.
+func (r *Relay) TraceRoute(ctx context.Context, handle string) (client.Trace, error) {
+	var targetAddress client.Address
+	var err error
+	finished := make(chan forward.Trace, 1)
+	r.run(func(now clock.Instant) {
+		var active *epoch.Epoch
+		var target graph.Index
+		if active, target, err = r.findAccount(handle); err == nil {
+			targetAddress = describeAddress(active, target)
+			r.node.Tracer.Start(now, active, target, func(trace forward.Trace) { finished <- trace })
+		}
+	})
+	if err != nil {
+		return client.Trace{}, err
+	}
+	var trace forward.Trace
+	select {
+	case trace = <-finished:
+	case <-ctx.Done():
+	}
+	return r.describeTrace(targetAddress, trace), nil
+}
+
+func (r *Relay) describeTrace(target client.Address, trace forward.Trace) client.Trace {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	result := client.Trace{Target: target, Hops: []client.Hop{}, Reached: trace.Arrived}
+	if trace.Failure != 0 {
+		result.Failure = trace.Failure.String()
+	} else if !trace.Arrived {
+		result.Failure = "timeout"
+	}
+	for _, hop := range trace.Hops {
+		described := client.Hop{RelayID: hop.Relay.String(), Mode: hop.Mode.String(), ElapsedMillis: convertToMillis(hop.Elapsed)}
+		described.Epoch = target.Epoch
+		if hop.Distance != geometry.MaxDistance {
+			described.Radius, described.Angle = hop.Address.Radius.Float64(), hop.Address.Angle.Float64()
+			described.Account, described.RemainingDistance = r.findHandleAt(target.Epoch, hop.Address), hop.Distance.Float64()
+		}
+		result.Hops = append(append(result.Hops, make([]client.Hop, hop.Index-len(result.Hops))...), described)
+	}
+	return result
+}
+
+// findHandleAt returns the account at address, or "" if there is none or the epoch is no longer active.
+func (r *Relay) findHandleAt(epochNumber uint64, address geometry.Address) string {
+	active := r.node.Epochs.Active()
+	if active == nil || active.Number != epochNumber {
+		return ""
+	}
+	rank, found := sort.Find(active.Addresses.Len(), func(rank int) int {
+		return cmp.Compare(address.Angle, active.Addresses.Address(active.Addresses.AccountAtRank(rank)).Angle)
+	})
+	if !found {
+		return ""
+	}
+	return active.Snapshot.Handle(active.Addresses.AccountAtRank(rank))
+}
+
+func convertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
