@@ -111,12 +111,12 @@ func (r *Relay) openNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.closeLater(keys)
+	r.cleanups = append(r.cleanups, keys.Close)
 	data, err := disk.OpenOS(r.getDataDirectory(), r.post)
 	if err != nil {
 		return err
 	}
-	r.closeLater(data)
+	r.cleanups = append(r.cleanups, data.Close)
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	r.node, err = node.New(r.readClock(), node.Config{
