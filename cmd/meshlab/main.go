@@ -13,6 +13,6 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("meshlab", "Measurement and test tools for hypermesh")
-	root.AddCommand(newGenerateCommand(), newCheckCommand())
+	root.AddCommand(newGenerateCommand(), newBenchCommand(), newCheckCommand(), newPrepareCommand(), newMergeCommand())
 	return root
 }

@@ -21,29 +21,6 @@ const (
 	eligibilityHorizon = time.Second
 )
 
-// What a sender knows about a message, as one byte of Flow.States.
-const (
-	stateRefused     = 'r' // certainly not sent
-	stateUnconfirmed = 'u' // no definite reply and no notice
-	stateSaved       = 's' // saved, without a notice
-	stateFailed      = 'f' // failed with an unknown outcome
-	stateFailedNo    = 'n' // certainly not delivered
-	stateDelivered   = 'd'
-)
-
-// What a recipient knows about a message.
-const (
-	stateAbsent   = '0'
-	stateReceived = '1'
-)
-
-// Flow is one end's view of all the messages from one shard to another, in trace order. Both ends
-// know that list from the trace, so one byte a message is enough to join their views exactly.
-type Flow struct {
-	States   string `json:"states"`
-	Checksum uint64 `json:"checksum"` // of the IDs and epochs of the delivered or received messages
-}
-
 // Second describes the messages that were scheduled in one second of the trace.
 type Second struct {
 	Sent     int       `json:"sent"`
@@ -90,14 +67,13 @@ func (l *ledger) summarize() *Summary {
 		if l.header.isObserved(e.sender) {
 			l.claimUnmatched(e, noticeKey{e.id, e.sender})
 			l.checkSenderView(number, e)
-			state := e.getSenderState()
-			outgoing[l.locateShard(e.recipient)].add(e, state, state == stateDelivered)
+			outgoing[l.locateShard(e.recipient)].add(e, l.selectFlowGroup(e), e.getSenderState())
 			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.scheduled(), e.scheduled()+eligibilityHorizon) {
 				summary.SaveLatency.add(e.replyDelay, true)
 			}
 		}
 		if l.header.isObserved(e.recipient) {
-			incoming[l.locateShard(e.sender)].add(e, e.getRecipientState(), e.has(flagReceived))
+			incoming[l.locateShard(e.sender)].add(e, l.selectFlowGroup(e), e.getRecipientState())
 			l.measure(summary, e, hot)
 		}
 	}
@@ -123,44 +99,6 @@ func (l *ledger) findBusiestRecipient(summary *Summary) workload.Account {
 	}
 	summary.HotMessages = slices.Max(counts)
 	return workload.Account(slices.Index(counts, summary.HotMessages))
-}
-
-type flowBuilder struct {
-	states   []byte
-	checksum uint64
-}
-
-func (b *flowBuilder) add(e *entry, state byte, isDelivered bool) {
-	b.states = append(b.states, state)
-	if isDelivered {
-		b.checksum += (uint64(e.id) + uint64(len(b.states))) * (2*uint64(e.epoch) + 1)
-	}
-}
-
-func (b *flowBuilder) build() Flow { return Flow{States: string(b.states), Checksum: b.checksum} }
-
-func (e *entry) getSenderState() byte {
-	switch {
-	case e.notices&noticeYes != 0:
-		return stateDelivered
-	case e.notices&noticeNo != 0:
-		return stateFailedNo
-	case e.notices&noticeFailed != 0:
-		return stateFailed
-	case e.has(flagSaved):
-		return stateSaved
-	case e.has(flagRefused):
-		return stateRefused
-	default:
-		return stateUnconfirmed
-	}
-}
-
-func (e *entry) getRecipientState() byte {
-	if e.has(flagReceived) {
-		return stateReceived
-	}
-	return stateAbsent
 }
 
 // checkSenderView counts the violations that the sender's observations alone prove.

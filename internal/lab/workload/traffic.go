@@ -43,11 +43,15 @@ type traffic struct {
 	hot        Account
 	hotSenders []Account // every hosted account but hot
 	pair       [2]Account
+	// isSparse says that under 0.1% of random pairs share a follow, so drawStranger need not check.
+	// Every shard draws every row, and that check is most of the cost in a large graph.
+	isSparse bool
 }
 
 func (g *generator) generateTrace() error {
 	blocks, rowCount := g.planBlocks()
 	t := &traffic{generator: g, hot: g.findHubs(1)[0]}
+	t.isSparse = 2*(g.snapshot.FollowCount()/len(g.load.Homes)+1) < len(g.load.Homes)/1000
 	if g.HotNewSenders {
 		t.hotSenders = slices.DeleteFunc(slices.Clone(g.hosted), func(account Account) bool { return account == t.hot })
 		if required := t.countHotRows(rowCount); required > len(t.hotSenders) {
@@ -154,7 +158,7 @@ func (t *traffic) drawSender(random *rand.Rand) Account {
 
 // isOrdinaryRecipient excludes the hot recipient, which would otherwise exceed its share.
 func (t *traffic) isOrdinaryRecipient(account Account) bool {
-	return t.load.Homes[account] != NoRelay && (account != t.hot || t.HotShare == 0)
+	return (len(t.unhosted) == 0 || t.load.Homes[account] != NoRelay) && (account != t.hot || t.HotShare == 0)
 }
 
 func (t *traffic) drawNeighbour(sender Account, random *rand.Rand) (Account, bool) {
@@ -177,6 +181,6 @@ func (t *traffic) drawStranger(sender Account, random *rand.Rand) Account {
 		return drawUntil(func() Account { return drawElement(random, t.hosted) }, func(other Account) bool { return other != sender })
 	}
 	return drawUntil(drawOther, func(other Account) bool {
-		return t.isOrdinaryRecipient(other) && AreStrangers(t.snapshot, graph.Index(sender), graph.Index(other))
+		return t.isOrdinaryRecipient(other) && (t.isSparse || AreStrangers(t.snapshot, graph.Index(sender), graph.Index(other)))
 	})
 }

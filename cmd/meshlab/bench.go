@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/lab/bench"
+)
+
+func addWorkloadFlags(command *cobra.Command, options *bench.Options) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&options.WorkloadDirectory, "workload", "", "workload `DIRECTORY`")
+	flags.StringVar(&options.Cluster.Directory, "dir", "", "`DIRECTORY` for the relays' keys, data and logs, which is kept (default: a temporary one)")
+	flags.IntVar(&options.MinRelayCount, "relays", 0, "add relays without accounts, up to this many in all")
+	options.Cluster.AddFlags(flags)
+	_ = command.MarkFlagRequired("workload")
+}
+
+func newBenchCommand() *cobra.Command {
+	options := bench.DefaultOptions()
+	var summaryPath, plotPath string
+	command := &cobra.Command{
+		Use:   "bench --workload WORKLOAD",
+		Short: "Replay a workload on real relay processes, and check every outcome",
+		Long: "Start one process per relay, replay the trace through the public API in open loop, inject the faults,\n" +
+			"wait for every outcome and check it. The exit status is 1 if a promise was broken or a relay crashed.",
+		Example: `  meshlab bench --workload small
+  meshlab bench --workload faults --rtt 80ms --history run.history --plot latency.svg --json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Cluster.Progress = command.ErrOrStderr()
+			return runBench(command, options, summaryPath, plotPath)
+		},
+	}
+	addWorkloadFlags(command, &options)
+	flags := command.Flags()
+	flags.StringVar(&options.HistoryPath, "history", "", "write what the clients sent and saw to this `FILE`, for \"meshlab check\"")
+	addPlotFlag(command, &plotPath)
+	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "idle time between the last relay's readiness and the trace")
+	flags.DurationVar(&options.ReadyTimeout, "ready-timeout", options.ReadyTimeout, "limit on the relays' start-up")
+	flags.DurationVar(&options.Drain, "drain", options.Drain, "limit on the wait for outcomes after the trace; a shard always waits this long")
+	flags.BoolVar(&options.SingleSends, "single-sends", false, "send each message in its own HTTP request instead of on a stream")
+	flags.BoolVar(&options.SentEvents, "sent-events", false, "also read each account's own messages back")
+	flags.DurationVar(&options.AcknowledgeInterval, "ack-interval", options.AcknowledgeInterval, "time between acknowledgements of events")
+	flags.DurationVar(&options.EpochLead, "epoch-lead", options.EpochLead, "time from an epoch's publication to its activation")
+	flags.DurationVar(&options.ClockSkew, "clock-skew", 0, "spread the relays' calendar clocks over this range")
+	flags.Float64Var(&options.LateRelayShare, "late-share", 0, "share of relays that load each new epoch late")
+	flags.DurationVar(&options.LateEpochDelay, "late-by", options.LateEpochDelay, "how late they are")
+	flags.StringVar(&options.RelayCPUs, "relay-cpus", "", "confine the relays to this taskset `LIST`, such as 0-27")
+	flags.StringVar(&options.HotRelayCPUs, "hot-relay-cpus", "", "confine the relay that receives the most messages to this `LIST`")
+	flags.StringVar(&options.ProfileDirectory, "profile", "", "write CPU and heap profiles to this `DIRECTORY`")
+	flags.IntSliceVar(&options.ProfileRelays, "profile-relays", nil, "relays to profile (default: the one that receives the most, and the last)")
+	flags.Func("start", "`TIME` at which a shard starts the trace, in Unix seconds or RFC 3339", func(text string) (err error) {
+		options.Start, err = parseTime(text)
+		return err
+	})
+	flags.StringVar(&summaryPath, "summary", "", "write a shard's summary to this `FILE`, for \"meshlab merge\"")
+	return command
+}
+
+func parseTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	return time.Parse(time.RFC3339, text)
+}
+
+func runBench(command *cobra.Command, options bench.Options, summaryPath, plotPath string) error {
+	isPartial := options.Cluster.Shard.Count > 1
+	if isPartial && summaryPath == "" {
+		return errors.New("a shard needs --summary")
+	}
+	summary, err := bench.Run(command.Context(), options)
+	if err == nil && summaryPath != "" {
+		err = summary.WriteFile(summaryPath)
+	}
+	if err != nil {
+		return err
+	}
+	if !isPartial {
+		return printMerged(command, []*bench.ShardSummary{summary}, plotPath)
+	}
+	result := map[string]any{"summary": summaryPath, "violations": summary.History.Violations, "relay_problems": summary.ProblemCount}
+	err = cli.PrintResult(command, result, func(output io.Writer) { fmt.Fprintf(output, "Wrote %s\n", summaryPath) })
+	return cmp.Or(err, summary.Err())
+}
+
+func addPlotFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "plot", "", "write an SVG plot of latency through the faults to this `FILE`")
+}
+
+func printMerged(command *cobra.Command, summaries []*bench.ShardSummary, plotPath string) error {
+	result, err := bench.Merge(summaries)
+	if err != nil {
+		return err
+	}
+	if err = cli.PrintResult(command, result, result.WriteText); err == nil && plotPath != "" {
+		err = os.WriteFile(plotPath, result.DrawPlot(), 0o666)
+	}
+	return errors.Join(result.Err(), err)
+}
+
+func newPrepareCommand() *cobra.Command {
+	options := bench.DefaultOptions()
+	command := &cobra.Command{
+		Use:   "prepare --workload WORKLOAD --dir DIRECTORY --shard INDEX/COUNT",
+		Short: "Prepare one machine's part of a sharded benchmark, for \"bench --resume\"",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Cluster.Progress = command.ErrOrStderr()
+			began := time.Now()
+			relayCount, rowCount, err := bench.Prepare(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			seconds := time.Since(began).Seconds()
+			return cli.PrintResult(command, map[string]any{"relays": relayCount, "messages": rowCount, "seconds": seconds}, func(output io.Writer) {
+				fmt.Fprintf(output, "Prepared %d relays and %d messages in %.1f s\n", relayCount, rowCount, seconds)
+			})
+		},
+	}
+	addWorkloadFlags(command, &options)
+	_ = errors.Join(command.MarkFlagRequired("dir"), command.MarkFlagRequired("shard"), command.Flags().MarkHidden("resume"))
+	return command
+}
+
+func newMergeCommand() *cobra.Command {
+	var plotPath string
+	command := &cobra.Command{
+		Use:   "merge SUMMARY...",
+		Short: "Join the summaries of a sharded benchmark, and account for every message",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			summaries := make([]*bench.ShardSummary, len(paths))
+			for index, path := range paths {
+				if summaries[index], err = bench.ReadSummary(path); err != nil {
+					return err
+				}
+			}
+			return printMerged(command, summaries, plotPath)
+		},
+	}
+	addPlotFlag(command, &plotPath)
+	return command
+}

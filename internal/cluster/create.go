@@ -1,0 +1,163 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const bootstrapCount = 3
+
+// relayPlan is what the launcher writes to one relay's keys directory.
+type relayPlan struct {
+	settings config.Settings
+	accounts []config.Account
+}
+
+// create replaces any earlier cluster in the directory. It removes nothing until the plan is valid.
+func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placement *workload.Placement) error {
+	plans, err := c.planRelays(snapshot, placement)
+	if err != nil {
+		return err
+	}
+	executable, err := installExecutable(c.options.Executable, c.getPath(launcherDirectory))
+	if err != nil {
+		return fmt.Errorf("install the relays' executable: %w", err)
+	}
+	if err := removeEntries(c.options.Directory, clusterEntries...); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Mkdir(c.getPath(logsDirectory), 0o700), os.Mkdir(c.getPath(scratchDirectory), 0o700)); err != nil {
+		return err
+	}
+	network, err := c.createNetwork(ctx, snapshot, plans[0].settings.Bootstrap)
+	if err != nil {
+		return err
+	}
+	err = runParallel(len(plans), func(index int) error {
+		relay := &c.descriptor.Relays[index]
+		relay.Command = []string{executable, "relay", "--dir", string(relay.KeysDirectory)}
+		return plans[index].write(relay, network, c.options.Conditions)
+	})
+	if err != nil {
+		return err
+	}
+	return c.descriptor.write(c.options.Directory)
+}
+
+func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Placement) ([]relayPlan, error) {
+	c.descriptor = &Descriptor{Version: descriptorVersion}
+	var plans []relayPlan
+	for index, hosted := range placement.GroupByRelay() {
+		if !c.options.Shard.Contains(index) {
+			continue
+		}
+		name := strconv.Itoa(index)
+		relay := Relay{
+			Index: index, KeysDirectory: config.Directory(c.getPath(keysDirectory, name)), DataDirectory: c.getPath(dataDirectory, name),
+			LogFile: c.getPath(logsDirectory, name+".log"), Accounts: make(map[string]string, len(hosted)),
+		}
+		plan := relayPlan{accounts: make([]config.Account, len(hosted))}
+		for offset, account := range hosted {
+			handle, token := placement.Handles[account], config.GenerateToken()
+			relay.Accounts[handle], plan.accounts[offset] = token, planAccount(snapshot, handle, token)
+		}
+		c.descriptor.Relays, plans = append(c.descriptor.Relays, relay), append(plans, plan)
+	}
+	if len(plans) == 0 {
+		return nil, fmt.Errorf("shard %s has none of the %d relays", &c.options.Shard, placement.RelayCount)
+	}
+	if err := runParallel(len(plans), func(index int) error { return plans[index].checkKeys(snapshot) }); err != nil {
+		return nil, err
+	}
+	return plans, c.planSettings(plans, placement)
+}
+
+// planAccount also covers an account that first appears in a later epoch.
+func planAccount(snapshot *graph.Snapshot, handle, token string) config.Account {
+	id := identity.DeriveAccountID(handle)
+	if index, found := snapshot.FindHandle(handle); found {
+		id = snapshot.ID(index)
+	}
+	return config.Account{
+		ID: id, Handle: handle, Seeds: []config.SecretSeed{config.SecretSeed(identity.DeriveTestSeed(id))},
+		Tokens: []message.TokenHash{message.HashToken(token)},
+	}
+}
+
+func (p *relayPlan) checkKeys(snapshot *graph.Snapshot) error {
+	for _, account := range p.accounts {
+		index, found := snapshot.FindID(account.ID)
+		if found && !hasTestKey(snapshot, index) {
+			return fmt.Errorf("account %q has its own public_key, so a test relay lacks its private key; "+
+				"clear that field, or leave the account out of the placement", account.Handle)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement) error {
+	limits, err := c.options.buildLimits(placement)
+	if err != nil {
+		return err
+	}
+	ports, err := c.choosePorts(portsPerRelay * len(plans))
+	if err != nil {
+		return err
+	}
+	host, listenHost := cmp.Or(c.options.Host, loopbackHost), "0.0.0.0"
+	if address, err := netip.ParseAddr(host); host == "localhost" || (err == nil && (address.IsLoopback() || address.Is6())) {
+		listenHost = host
+	}
+	bootstrap := c.options.Bootstrap
+	for index := 0; len(c.options.Bootstrap) == 0 && index < min(bootstrapCount, len(plans)); index++ {
+		bootstrap = append(bootstrap, joinHostPort(host, ports[portsPerRelay*index]))
+	}
+	for index := range plans {
+		relay, peerPort, apiPort := &c.descriptor.Relays[index], ports[portsPerRelay*index], ports[portsPerRelay*index+1]
+		relay.Endpoint, relay.APIURL = joinHostPort(host, peerPort), "http://"+joinHostPort(loopbackHost, apiPort)
+		plans[index].settings = config.Settings{
+			Listen: joinHostPort(listenHost, peerPort), Advertise: relay.Endpoint, APIListen: joinHostPort(loopbackHost, apiPort),
+			Bootstrap: bootstrap, DataDirectory: relay.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
+		}
+		if err := plans[index].settings.Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) choosePorts(count int) ([]int, error) {
+	if c.options.BasePort == 0 {
+		return c.ports.reserve(count)
+	}
+	ports := make([]int, count)
+	for index := range ports {
+		ports[index] = c.options.BasePort + index
+	}
+	return ports, nil
+}
+
+func (p *relayPlan) write(relay *Relay, network []byte, conditions config.Conditions) (err error) {
+	keys := relay.KeysDirectory
+	if err := keys.Create(p.settings, network); err != nil {
+		return err
+	}
+	relay.AdminToken, err = keys.ReadAdminToken()
+	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions))
+}
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(c.options.Directory, filepath.Join(elements...))
+}

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/pflag"
+
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+// Options configures a cluster.
+type Options struct {
+	Directory  string
+	Executable string // runs "relay --dir DIRECTORY"; the default is this program
+	Detached   bool   // the relays outlive the launcher
+	Resume     bool   // reuse the keys and data in Directory
+
+	ProductLimits bool              // do not scale the overlay's limits down to the cluster's size
+	Limits        []string          // overrides of the form SECTION.NAME=JSON
+	Conditions    config.Conditions // the initial ones of every relay
+
+	// A shard is one machine's part of a larger cluster. Its relay number n, counted from 0, uses the
+	// peer port BasePort+2n and the API port after it.
+	Shard     workload.Shard
+	Host      string   // at which other machines reach this one; the default is loopback
+	BasePort  int      // if 0, free ports are chosen
+	Bootstrap []string // the default is the first relays of this machine
+
+	Progress    io.Writer                        // receives a line for each slow step; may be nil
+	HandleCrash func(relay *Process, exit error) // called when a relay exits by itself; may be nil
+}
+
+// AddFlags registers the flags that every launching command takes.
+func (o *Options) AddFlags(flags *pflag.FlagSet) {
+	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
+	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
+	flags.BoolVar(&o.ProductLimits, "product-limits", false, "use the default route table limits, which link a small cluster completely")
+	flags.StringArrayVar(&o.Limits, "limit", nil, "set a relay limit, as `SECTION.NAME=VALUE`, such as overlay.follow_entries=2048; repeatable")
+	flags.StringVar(&o.Executable, "relay-binary", "", "run the relays with this hypermesh or meshlab `FILE` instead of this program")
+	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
+	flags.Var(&o.Shard, "shard", "run only this machine's part: the relays whose index is INDEX modulo COUNT")
+	flags.StringVar(&o.Host, "host", "", "name or address at which other machines reach this one (default: loopback only)")
+	flags.IntVar(&o.BasePort, "base-port", 0, "first port; each relay takes a peer port and then an API port (default: free ports)")
+	flags.StringSliceVar(&o.Bootstrap, "bootstrap", nil, "`HOST:PORT` list, the same on every machine (default: the first three relays)")
+}
+
+// Validate checks the options without touching the directory.
+func (o *Options) Validate() error {
+	switch {
+	case o.Conditions.RoundTrip.Duration < 0:
+		return fmt.Errorf("round-trip time %v is negative", o.Conditions.RoundTrip)
+	case !workload.IsShare(o.Conditions.Loss):
+		return fmt.Errorf("loss %v is not a fraction from 0 to 1", o.Conditions.Loss)
+	case o.Shard.Count > 1 && (o.BasePort == 0 || len(o.Bootstrap) == 0):
+		return errors.New("a shard needs --base-port and --bootstrap, so that the machines can find each other")
+	}
+	_, err := o.buildLimits(&workload.Placement{})
+	return err
+}
+
+// ReportProgress writes a line to Progress.
+func (o *Options) ReportProgress(format string, arguments ...any) {
+	if o.Progress != nil {
+		fmt.Fprintf(o.Progress, format+"\n", arguments...)
+	}
+}

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// Ports come from below every common ephemeral range, so no outgoing connection can take the port
+// of a relay that is down.
+const (
+	loopbackHost  = "127.0.0.1"
+	firstPort     = 10240
+	lastPort      = 32767
+	portBlockSize = 64
+	portsPerRelay = 2 // the peer port, then the API port
+
+	// MaxRelays is the most relays for which one machine has ports.
+	MaxRelays = (lastPort + 1 - firstPort) / portBlockSize * (portBlockSize - 1) / portsPerRelay
+)
+
+func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// portReservation keeps other launchers away from blocks of ports. A launcher takes a block only if
+// every port in it is free, and listens on the block's first port for as long as it runs. After a
+// detached launcher exits, any running relay of the block has the same effect.
+type portReservation struct{ guards []io.Closer }
+
+// reserve returns count free loopback ports.
+func (r *portReservation) reserve(count int) ([]int, error) {
+	var ports []int
+	for _, block := range rand.Perm((lastPort + 1 - firstPort) / portBlockSize) {
+		if len(ports) >= count {
+			break
+		}
+		ports = append(ports, r.claimBlock(firstPort+block*portBlockSize)...)
+	}
+	if len(ports) < count {
+		return nil, fmt.Errorf("the cluster needs %d ports, but only %d from %d to %d are free", count, len(ports), firstPort, lastPort)
+	}
+	return ports[:count], nil
+}
+
+func (r *portReservation) claimBlock(start int) (ports []int) {
+	guard, err := net.Listen("tcp", joinHostPort(loopbackHost, start))
+	if err != nil {
+		return nil
+	}
+	for port := start + 1; port < start+portBlockSize; port++ {
+		if !isPortFree(port) {
+			guard.Close()
+			return nil
+		}
+		ports = append(ports, port)
+	}
+	r.guards = append(r.guards, guard)
+	return ports
+}
+
+func (r *portReservation) release() {
+	for _, guard := range r.guards {
+		guard.Close()
+	}
+	r.guards = nil
+}
+
+func isPortFree(port int) bool {
+	listener, err := net.Listen("tcp", joinHostPort(loopbackHost, port))
+	if err != nil {
+		return false
+	}
+	listener.Close()
+	socket, err := net.ListenPacket("udp", joinHostPort(loopbackHost, port))
+	if err != nil {
+		return false
+	}
+	socket.Close()
+	return true
+}

@@ -1,0 +1,157 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const reconnectDelay = 100 * time.Millisecond
+
+// subscription is the read position of one account.
+type subscription struct {
+	account workload.Account
+	cursor  string
+	isDirty bool // cursor is not acknowledged
+}
+
+// eventReader follows the events of all the accounts of one relay, across its restarts.
+type eventReader struct {
+	relay    *relayClient
+	byHandle map[string]*subscription
+
+	mutex        sync.Mutex // guards the lists and the subscriptions' contents
+	dirty        []*subscription
+	unsubscribed []*subscription
+}
+
+func startEventReader(ctx context.Context, relay *relayClient) {
+	r := relay.run
+	reader := &eventReader{relay: relay, byHandle: make(map[string]*subscription, len(relay.accounts))}
+	r.record(func(recorder *history.Recorder, _ time.Duration) {
+		for _, account := range relay.accounts {
+			reader.byHandle[r.load.Handles[account]] = &subscription{account: account, cursor: recorder.GetCursor(account)}
+		}
+	})
+	r.workers.Go(func() {
+		for {
+			if relay.IsRunning() {
+				reader.followStream(ctx)
+			}
+			if !cluster.Sleep(ctx, reconnectDelay) {
+				return
+			}
+		}
+	})
+}
+
+// followStream reads one connection until it ends.
+func (e *eventReader) followStream(ctx context.Context) {
+	var types []client.EventType
+	if !e.relay.run.options.SentEvents {
+		types = []client.EventType{client.EventMessage, client.EventDelivered, client.EventFailed, client.EventSettled}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := openStream(e.relay, func(opener *client.Account) (*client.EventStream, error) {
+		return opener.OpenEventStream(ctx, types...)
+	})
+	if err != nil {
+		return
+	}
+	e.unsubscribed = slices.Collect(maps.Values(e.byHandle))
+	var writer sync.WaitGroup
+	writer.Go(func() { e.writeCommands(ctx, stream) })
+	var event client.Event
+	var converted message.Event
+	for stream.Receive(&event) == nil {
+		e.handleEvent(&event, &converted)
+	}
+	cancel()
+	stream.Close()
+	writer.Wait()
+}
+
+// writeCommands subscribes, and then periodically acknowledges and renews failed subscriptions.
+func (e *eventReader) writeCommands(ctx context.Context, stream *client.EventStream) {
+	interval := e.relay.run.options.AcknowledgeInterval
+	for delay := rand.N(interval); ; delay = interval { // the relays must not all acknowledge at once
+		if stream.Subscribe(e.takeCursors(&e.unsubscribed)...) != nil || !cluster.Sleep(ctx, delay) ||
+			stream.Acknowledge(e.takeCursors(&e.dirty)...) != nil {
+			return
+		}
+	}
+}
+
+func (e *eventReader) takeCursors(list *[]*subscription) []client.AccountCursor {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	cursors := make([]client.AccountCursor, len(*list))
+	for index, s := range *list {
+		cursors[index] = client.AccountCursor{Account: e.relay.run.load.Handles[s.account], Cursor: s.cursor}
+		if list == &e.dirty {
+			s.isDirty = false
+		} else {
+			cursors[index].Token = e.relay.run.tokens[s.account]
+		}
+	}
+	*list = nil
+	return cursors
+}
+
+// handleEvent records event. converted is scratch space.
+func (e *eventReader) handleEvent(event *client.Event, converted *message.Event) {
+	r, s := e.relay.run, e.byHandle[event.Account]
+	if s == nil || event.Type == client.EventError {
+		e.handleError(event, s)
+		return
+	}
+	isObservation := convertEvent(event, converted)
+	r.record(func(recorder *history.Recorder, now time.Duration) {
+		if isObservation {
+			recorder.RecordEvent(now, s.account, converted)
+		}
+		if r.isSharded() {
+			recorder.RecordCursor(now, s.account, event.Cursor)
+		}
+	})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if s.cursor = event.Cursor; !s.isDirty {
+		s.isDirty, e.dirty = true, append(e.dirty, s)
+	}
+}
+
+func (e *eventReader) handleError(event *client.Event, s *subscription) {
+	cause := "unknown_account"
+	if event.Error != nil {
+		cause = string(event.Error.Code)
+	}
+	e.relay.run.monitor.countStreamError(cause)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if s != nil {
+		e.unsubscribed = append(e.unsubscribed, s)
+	}
+}
+
+// convertEvent fills converted, reusing its body. It returns false for an event about no message.
+func convertEvent(event *client.Event, converted *message.Event) bool {
+	*converted = message.Event{
+		Type: message.EventType(event.Type), Peer: event.From, Epoch: event.Epoch, Hops: event.Hops, Outcome: message.Outcome(event.Delivery),
+		Content: message.Content{Body: append(converted.Body[:0], event.Body...), ContentType: event.ContentType},
+	}
+	if event.ReplyTo != "" {
+		_ = converted.ReplyTo.UnmarshalText([]byte(event.ReplyTo)) // no row has one, so the checker reports it
+	}
+	return event.ID != "" && converted.ID.UnmarshalText([]byte(event.ID)) == nil
+}

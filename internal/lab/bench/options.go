@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+// Options configures a run. Start from DefaultOptions.
+type Options struct {
+	// Cluster configures the relays. Without a Directory, a temporary one is used.
+	Cluster           cluster.Options
+	WorkloadDirectory string
+	MinRelayCount     int    // adds relays that host no account
+	HistoryPath       string // optional, except that a shard resumes from it
+
+	Start        time.Time     // of the trace; the default is Warmup after every relay is ready
+	Warmup       time.Duration // lets the relays fill their route tables
+	ReadyTimeout time.Duration
+	// Drain limits the wait for outcomes after the last send or fault. A shard always waits this
+	// long, because it cannot tell when the others no longer need its relays.
+	Drain time.Duration
+	// RestartAllowance is how long a shard counts a relay as down after its restart. An unsharded
+	// run observes when the relay is ready instead.
+	RestartAllowance time.Duration
+
+	SingleSends         bool // one HTTP request per message instead of one stream per relay
+	SentEvents          bool // also read each account's own messages back
+	AcknowledgeInterval time.Duration
+
+	EpochLead      time.Duration // from an epoch's publication to its activation
+	ClockSkew      time.Duration // between the slowest and the fastest relay's calendar time
+	LateRelayShare float64       // of relays that take LateEpochDelay longer to load each new epoch
+	LateEpochDelay time.Duration
+
+	RelayCPUs        string // for taskset; empty means all
+	HotRelayCPUs     string // likewise, for the relay that receives the most messages
+	ProfileDirectory string
+	ProfileRelays    []int // the default is the relay that receives the most messages, and the last one
+}
+
+// DefaultOptions returns the defaults of meshlab bench.
+func DefaultOptions() Options {
+	return Options{
+		Warmup: 2 * time.Second, ReadyTimeout: cluster.ReadyTimeout, Drain: history.NoticeDeadline + 30*time.Second,
+		RestartAllowance: 10 * time.Second, AcknowledgeInterval: 2 * time.Second, EpochLead: 10 * time.Second,
+		LateEpochDelay: 2 * time.Minute,
+	}
+}
+
+func (o *Options) validate() error {
+	switch {
+	case min(o.Warmup, o.Drain, o.RestartAllowance, o.EpochLead, o.ClockSkew, o.LateEpochDelay) < 0:
+		return errors.New("a duration is negative")
+	case min(o.ReadyTimeout, o.AcknowledgeInterval) <= 0:
+		return errors.New("the ready timeout and the acknowledgement interval must be positive")
+	case !workload.IsShare(o.LateRelayShare):
+		return fmt.Errorf("late relay share %v is not a fraction from 0 to 1", o.LateRelayShare)
+	case o.Cluster.Resume && (o.Cluster.Directory == "" || o.HistoryPath == "" || o.Cluster.Shard.Count == 0):
+		return errors.New("--resume needs the --shard and --dir that were prepared, and --history")
+	}
+	return o.Cluster.Validate()
+}

@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+// crashRestartDelay is how long a relay that exited by itself stays down, as under a supervisor.
+const crashRestartDelay = time.Second
+
+// relayClient is the client of all the accounts of one relay.
+type relayClient struct {
+	*cluster.Process
+	run       *run
+	accounts  []workload.Account
+	submitter submitter
+	opener    atomic.Uint32 // selects the account whose token opens streams
+
+	mutex      sync.Mutex // orders starts against kills
+	isKilled   bool       // by the fault schedule
+	isPaused   bool
+	isStarting bool // restarted, and not yet seen ready
+	faultCount int
+}
+
+func (r *run) createClients() {
+	r.relays, r.tokens = make([]*relayClient, r.load.RelayCount), make([]string, len(r.load.Handles))
+	hosted := r.load.GroupByRelay()
+	for _, process := range r.cluster.Processes {
+		r.relays[process.Index] = &relayClient{Process: process, run: r, accounts: hosted[process.Index]}
+		for _, account := range hosted[process.Index] {
+			r.tokens[account] = process.Accounts[r.load.Handles[account]]
+		}
+	}
+}
+
+// connect opens the streams of a relay of this shard that hosts an account.
+func (c *relayClient) connect(ctx context.Context) {
+	if c == nil || len(c.accounts) == 0 {
+		return
+	}
+	startEventReader(ctx, c)
+	if c.run.options.SingleSends {
+		c.submitter = newSingleSubmitter(c)
+	} else {
+		c.submitter = startStreamSubmitter(ctx, c)
+	}
+}
+
+// openStream calls open with the relay's accounts in turn until one is accepted: the placement
+// may list accounts that are not in the active epoch.
+func openStream[Stream any](c *relayClient, open func(*client.Account) (Stream, error)) (stream Stream, err error) {
+	first := c.opener.Load()
+	for attempt := range uint32(len(c.accounts)) {
+		index := (first + attempt) % uint32(len(c.accounts))
+		account := c.accounts[index]
+		stream, err = open(c.Client.Account(c.run.load.Handles[account], c.run.tokens[account]))
+		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status > http.StatusNotFound {
+			c.opener.Store(index)
+			break
+		}
+	}
+	return stream, err
+}
+
+// findHotRelay returns the relay of this shard that receives the most messages.
+func (r *run) findHotRelay() *cluster.Process {
+	counts := make([]int, r.load.RelayCount)
+	for _, send := range r.load.Trace {
+		if home := r.load.Homes[send.Recipient]; home != workload.NoRelay {
+			counts[home]++
+		}
+	}
+	return slices.MaxFunc(r.cluster.Processes, func(a, b *cluster.Process) int { return counts[a.Index] - counts[b.Index] })
+}
+
+func (r *run) pinRelays() {
+	hot := r.findHotRelay()
+	for _, process := range r.cluster.Processes {
+		if process.CPUs = r.options.RelayCPUs; process == hot && r.options.HotRelayCPUs != "" {
+			process.CPUs = r.options.HotRelayCPUs
+		}
+	}
+}
+
+// startRelays starts the relays that the schedule has running at resumedAt, and waits until they are
+// ready. A shard waits only until the start of the trace, because the other shards will not wait.
+func (r *run) startRelays(ctx context.Context, resumedAt time.Duration) error {
+	r.pinRelays()
+	if err := r.skewClocks(); err != nil {
+		return err
+	}
+	began, processes := time.Now(), r.listScheduledRelays(resumedAt)
+	if err := r.cluster.Start(processes); err != nil || resumedAt > 0 {
+		return err
+	}
+	timeout := r.options.ReadyTimeout
+	if r.isSharded() {
+		timeout = -r.getOffset() - baselineLead
+	}
+	readyContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := r.cluster.WaitReady(readyContext, processes)
+	switch r.monitor.startupTime = time.Since(began); {
+	case err == nil:
+		r.reportProgress("%d relays were ready after %v", len(processes), r.monitor.startupTime.Round(time.Millisecond))
+	case r.isSharded():
+		r.monitor.addProblem(err)
+	default:
+		return err
+	}
+	return r.delayEpochs()
+}
+
+// rankRelays returns a seeded random permutation of the relays of all shards.
+func (r *run) rankRelays(seed uint64) []int {
+	return rand.New(rand.NewPCG(seed, 0)).Perm(r.load.RelayCount)
+}
+
+func (r *run) skewClocks() error {
+	skew := r.options.ClockSkew
+	if skew == 0 {
+		return nil
+	}
+	ranks := r.rankRelays(1)
+	return r.updateConditions(func(relay *cluster.Process, conditions *config.Conditions) {
+		conditions.ClockOffset.Duration = skew/time.Duration(max(len(ranks)-1, 1))*time.Duration(ranks[relay.Index]) - skew/2
+	})
+}
+
+// delayEpochs runs after the start, so that the first epoch is not delayed.
+func (r *run) delayEpochs() error {
+	if r.options.LateRelayShare == 0 {
+		return nil
+	}
+	ranks := r.rankRelays(2)
+	return r.updateConditions(func(relay *cluster.Process, conditions *config.Conditions) {
+		if float64(ranks[relay.Index]) < r.options.LateRelayShare*float64(len(ranks)) {
+			conditions.EpochDelay.Duration = r.options.LateEpochDelay
+		}
+	})
+}
+
+// updateConditions writes every relay's file before it signals any, so that they change together.
+func (r *run) updateConditions(change func(*cluster.Process, *config.Conditions)) error {
+	err := cluster.ForEach(r.cluster.Processes, func(relay *cluster.Process) error {
+		return relay.UpdateConditions(func(conditions *config.Conditions) { change(relay, conditions) })
+	})
+	cluster.SignalAll(r.cluster.Processes, config.ConditionsSignal)
+	return err
+}
+
+// handleCrash restarts a relay that exited by itself. The relay still counts as up, so the crash
+// shows in the latency, and it fails the run.
+func (r *run) handleCrash(ctx context.Context, process *cluster.Process, exit error) {
+	if ctx.Err() != nil || r.start.Load() == nil { // WaitReady reports an exit during the start
+		return
+	}
+	r.monitor.addProblem(exit)
+	if !cluster.Sleep(ctx, crashRestartDelay) {
+		return
+	}
+	relay := r.relays[process.Index]
+	relay.mutex.Lock()
+	defer relay.mutex.Unlock()
+	if !relay.isKilled {
+		r.abortOnError(process.Start())
+	}
+}
+
+func (r *run) abortOnError(err error) {
+	if err != nil {
+		r.abort(err)
+	}
+}
+
+// listResponsiveRelays returns the relays that no fault has stopped.
+func (r *run) listResponsiveRelays() []*cluster.Process {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Processes), func(process *cluster.Process) bool {
+		relay := r.relays[process.Index]
+		relay.mutex.Lock()
+		defer relay.mutex.Unlock()
+		return relay.isKilled || relay.isPaused
+	})
+}

@@ -1,0 +1,132 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// Causes of a failed send, besides the relay's own error codes.
+const (
+	causeNoRelay        = "sender_hosted_nowhere"
+	causeRelayDown      = "relay_down"
+	causeConnectionLost = "connection_lost"
+	causeBenchDown      = "bench_down"
+)
+
+// shardClockTolerance is how early a shard records each row. Another machine's clock may be
+// ahead, and a message that arrives before its row is recorded would count as a phantom.
+const shardClockTolerance = time.Second
+
+// submitter sends trace rows to one relay.
+type submitter interface {
+	// submit must not block. Calls come from one goroutine, in trace order.
+	submit(ctx context.Context, number history.Number)
+}
+
+// replayTrace hands each row to its relay's submitter at its scheduled time, whatever happened to
+// earlier rows. Rows from before skipBefore were due while no bench was running.
+func (r *run) replayTrace(ctx context.Context, skipBefore time.Duration) {
+	trace, lookahead := r.load.Trace, time.Duration(0)
+	if r.isSharded() {
+		lookahead = shardClockTolerance
+	}
+	var recorded int
+	r.record(func(recorder *history.Recorder, _ time.Duration) { recorded = recorder.SendCount() })
+	for next := recorded; next < len(trace); {
+		due := trace[next].Offset()
+		if recorded < len(trace) {
+			due = min(due, trace[recorded].Offset()-lookahead/2)
+		}
+		if !r.sleepUntil(ctx, due) {
+			return
+		}
+		now := r.getOffset()
+		r.record(func(recorder *history.Recorder, _ time.Duration) {
+			for ; recorded < len(trace) && trace[recorded].Offset() <= now+lookahead; recorded++ {
+				recorder.RecordSend(r.strangers[recorded])
+			}
+		})
+		for ; next < recorded && trace[next].Offset() <= now; next++ {
+			r.dispatchRow(ctx, history.Number(next), now, skipBefore)
+		}
+	}
+}
+
+func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipBefore time.Duration) {
+	send := r.load.Trace[number]
+	switch home := int(r.load.Homes[send.Sender]); {
+	case !r.load.Shard.Contains(home):
+	case home == workload.NoRelay:
+		r.recordRefusals(causeNoRelay, number)
+	case send.Offset() < skipBefore:
+		r.recordRefusals(causeBenchDown, number)
+	default:
+		r.maxDispatchLag = max(r.maxDispatchLag, now-send.Offset())
+		r.relays[home].submitter.submit(ctx, number)
+	}
+}
+
+func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
+	return cluster.Sleep(ctx, offset-r.getOffset())
+}
+
+func (r *run) recordRefusals(cause string, numbers ...history.Number) {
+	r.record(func(recorder *history.Recorder, now time.Duration) {
+		for _, number := range numbers {
+			recorder.RecordRefused(now, number, cause)
+		}
+	})
+}
+
+// buildRequest returns the request of a trace row. body is scratch space.
+func (r *run) buildRequest(number history.Number, body *[]byte) client.SendRequest {
+	send, row := r.load.Trace[number], r.load.GetRow(int(number))
+	content := history.BuildContent(*body, row, int(send.BodySize))
+	*body = content.Body
+	return client.SendRequest{
+		From: r.load.Handles[send.Sender], Token: r.tokens[send.Sender],
+		Message: client.Message{
+			To: r.load.Handles[send.Recipient], Body: string(content.Body), ContentType: content.ContentType,
+			IdempotencyKey: strconv.FormatUint(uint64(row), 36),
+		},
+		Resume: true, // an open-loop client never repeats a refused send
+	}
+}
+
+// recordReply records the outcome of one send. err is nil, a relay's refusal, or a network error.
+func (r *run) recordReply(number history.Number, saved *client.Saved, err error) {
+	var id message.ID
+	if err == nil {
+		err = id.UnmarshalText([]byte(saved.ID))
+	}
+	r.record(func(recorder *history.Recorder, now time.Duration) {
+		if err == nil {
+			recorder.RecordSaved(now, number, message.Saved{ID: id, Epoch: saved.Epoch})
+		} else if cause, isUnsent := classifyError(err); isUnsent {
+			recorder.RecordRefused(now, number, cause)
+		} else {
+			recorder.RecordUnconfirmed(now, number, cause)
+		}
+	})
+}
+
+// classifyError names the cause of a failed request, and says whether it certainly had no effect.
+func classifyError(err error) (cause string, isUnsent bool) {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return string(refusal.Code), refusal.Status < http.StatusInternalServerError || refusal.Code == client.CodeNotReady
+	}
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return causeRelayDown, true
+	}
+	return causeConnectionLost, false
+}

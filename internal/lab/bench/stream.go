@@ -1,0 +1,147 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+)
+
+// maxBatchSize bounds the bodies held in memory while a relay is not reading.
+const maxBatchSize = 256
+
+// streamSubmitter sends all of a relay's rows on one stream, as an application server does.
+type streamSubmitter struct {
+	relay *relayClient
+	wake  chan struct{}
+
+	mutex  sync.Mutex
+	queued deque.Deque[history.Number]
+}
+
+func startStreamSubmitter(ctx context.Context, relay *relayClient) *streamSubmitter {
+	s := &streamSubmitter{relay: relay, wake: make(chan struct{}, 1)}
+	relay.run.workers.Go(func() { s.writeRequests(ctx) })
+	return s
+}
+
+func (s *streamSubmitter) submit(_ context.Context, number history.Number) {
+	s.mutex.Lock()
+	s.queued.PushBack(number)
+	s.mutex.Unlock()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeBatch waits for queued rows. It returns none once ctx has ended.
+func (s *streamSubmitter) takeBatch(ctx context.Context, batch []history.Number) []history.Number {
+	for batch = batch[:0]; ; {
+		s.mutex.Lock()
+		for s.queued.Len() > 0 && len(batch) < maxBatchSize {
+			batch = append(batch, s.queued.PopFront())
+		}
+		s.mutex.Unlock()
+		if len(batch) > 0 {
+			return batch
+		}
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *streamSubmitter) writeRequests(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx) // a shared Done channel would be contended
+	defer cancel()
+	var requests []client.SendRequest
+	var body []byte
+	connection, _ := s.connect(ctx) // in advance, so that the first row does not pay for it
+	for batch := s.takeBatch(ctx, nil); batch != nil; batch = s.takeBatch(ctx, batch) {
+		var err error
+		if !connection.expectResults(batch) {
+			if connection, err = s.connect(ctx); !connection.expectResults(batch) {
+				cause, _ := classifyError(err)
+				s.relay.run.recordRefusals(cause, batch...) // nothing was written
+				continue
+			}
+		}
+		requests = requests[:0]
+		for _, number := range batch {
+			requests = append(requests, s.relay.run.buildRequest(number, &body))
+		}
+		if connection.stream.Send(requests...) != nil {
+			connection = nil // readResults accounts for the batch when the stream ends
+		}
+	}
+}
+
+// sendConnection pairs the results of one stream with the rows that were written to it.
+type sendConnection struct {
+	stream *client.SendStream
+
+	mutex      sync.Mutex
+	unanswered deque.Deque[history.Number]
+	isBroken   bool
+}
+
+func (s *streamSubmitter) connect(ctx context.Context) (*sendConnection, error) {
+	stream, err := openStream(s.relay, func(opener *client.Account) (*client.SendStream, error) { return opener.OpenSendStream(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	connection := &sendConnection{stream: stream}
+	s.relay.run.workers.Go(func() { connection.readResults(s.relay.run) })
+	return connection, nil
+}
+
+// expectResults registers rows that are about to be written. It returns false if c is nil or broken.
+func (c *sendConnection) expectResults(batch []history.Number) bool {
+	if c == nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isBroken {
+		return false
+	}
+	for _, number := range batch {
+		c.unanswered.PushBack(number)
+	}
+	return true
+}
+
+func (c *sendConnection) popUnanswered(isBroken bool) (history.Number, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isBroken = isBroken; c.unanswered.Len() == 0 {
+		return history.NoNumber, false
+	}
+	return c.unanswered.PopFront(), true
+}
+
+func (c *sendConnection) readResults(r *run) {
+	var result client.SendResult
+	for c.stream.Receive(&result) == nil {
+		number, isExpected := c.popUnanswered(false)
+		if !isExpected {
+			break
+		}
+		if result.Error != nil {
+			r.recordReply(number, nil, result.Error)
+		} else {
+			r.recordReply(number, &result.Saved, nil)
+		}
+	}
+	c.stream.Close()
+	for number, found := c.popUnanswered(true); found; number, found = c.popUnanswered(true) {
+		r.recordReply(number, nil, io.ErrUnexpectedEOF)
+	}
+}
