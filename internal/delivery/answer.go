@@ -69,7 +69,9 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:
 		e.sampleRoundTrip(now, c, answered, answer.Attempt)
-		c.highestDelivered.RaiseTo(answer.Sequence)
+		if c.highestDelivered.RaiseTo(answer.Sequence); answer.Attempt == answered.attempts {
+			c.deliveredSentAt = max(c.deliveredSentAt, answered.sentAt)
+		}
 		if c.pausedUntil <= now {
 			c.deferralCount, c.reason = 0, record.ReasonNone
 		}
@@ -91,7 +93,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	case protocol.VerdictFull:
 		e.applyDeferral(now, c, record.ReasonMailboxFull)
 	}
-	if index > 0 && c.sentCount > 0 && c.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
+	if c.sentCount > 0 && c.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
 		// Allow for reordering before the gap counts as a loss.
 		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.getRoundTrip(c).getMean()/8)))
 	}

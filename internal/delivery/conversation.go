@@ -34,6 +34,7 @@ type conversation struct {
 
 	// Evidence of loss from the recipient's answers.
 	highestDelivered, highestHeld, peerWatermark protocol.Sequence
+	deliveredSentAt                              clock.Instant // of the latest attempt that was delivered
 
 	retryAt, pausedUntil, cancelAt clock.Instant
 	cancelCount                    uint32 // since the last settlement

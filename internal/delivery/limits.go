@@ -22,7 +22,7 @@ func exceedsShare[T int | int64](own, total, limit T) bool { return own >= limit
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
 // is used. docs/delivery.md lists the defaults.
 type Limits struct {
-	// MessageTimeout is the time from saving a message to its delivered or failed event.
+	// MessageTimeout is the time from saving a message to its delivery or failure notice.
 	MessageTimeout clock.Duration `json:"message_timeout"`
 	// CommitTimeout is how long a client waits for a commit before it gets CodeUnavailable.
 	CommitTimeout clock.Duration `json:"commit_timeout"`

@@ -41,10 +41,16 @@ func (e *Engine) applyFailureHint(now clock.Instant, c *conversation, reason rec
 	}
 }
 
-// isMissing reports whether answers for later messages show that sent, or its receipt, was lost.
+// isMissing reports whether other answers show that sent, or its receipt, was lost: a later attempt
+// or a later message was delivered, or a later message is held behind a gap that includes it.
 func (c *conversation) isMissing(sent *outgoing) bool {
-	return sent.attempts < maxFastAttempts && (sent.Sequence.Less(c.highestDelivered) ||
-		!sent.isHeld && sent.Sequence.Less(c.highestHeld) && c.peerWatermark.Less(sent.Sequence))
+	switch {
+	case !sent.isHeld && sent.sentAt < c.deliveredSentAt:
+		return true
+	case sent.attempts >= maxFastAttempts:
+		return false
+	}
+	return sent.Sequence.Less(c.highestDelivered) || !sent.isHeld && sent.Sequence.Less(c.highestHeld) && c.peerWatermark.Less(sent.Sequence)
 }
 
 // retransmitOverdue sends again each message that is missing after one round trip or unanswered

@@ -50,7 +50,7 @@ type Submission struct {
 type Saved struct {
 	ID       ID
 	Epoch    uint64
-	Deadline time.Time // by then the sender has a delivered or failed event
+	Deadline time.Time // by then the message is delivered, or the sender has a failed event
 }
 
 // State is the stage of a saved message.

@@ -1,0 +1,95 @@
+package delivery_test
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const fakeRecordOverhead = 40
+
+// fakeLog is a delivery.Log that can lose what is not committed, and can stall.
+type fakeLog struct {
+	relay                          *testRelay
+	positions                      []store.Position
+	records                        [][]byte
+	start, end, synced, committed  store.Position
+	generation, dataLossGeneration uint64
+	isFull, isReplicaStalled       bool
+	flushAt                        clock.Instant
+}
+
+func (l *fakeLog) Start() store.Position      { return l.start }
+func (l *fakeLog) End() store.Position        { return l.end }
+func (l *fakeLog) Synced() store.Position     { return l.synced }
+func (l *fakeLog) Committed() store.Position  { return l.committed }
+func (l *fakeLog) Generation() uint64         { return l.generation }
+func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
+func (l *fakeLog) HasRoom() bool              { return !l.isFull }
+
+func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {
+	position := l.end
+	l.positions, l.records = append(l.positions, position), append(l.records, slices.Clone(data))
+	l.end += store.Position(len(data) + fakeRecordOverhead)
+	if urgent {
+		l.scheduleFlush(time.Millisecond)
+	} else {
+		l.scheduleFlush(time.Second)
+	}
+	return position
+}
+
+func (l *fakeLog) scheduleFlush(delay time.Duration) {
+	w := l.relay.world
+	if l.flushAt > w.now && l.flushAt <= w.now.Add(delay) {
+		return
+	}
+	l.flushAt = w.now.Add(delay)
+	l.relay.schedule(delay, func() {
+		end := l.end
+		l.synced = end
+		l.relay.engine.HandleLogProgress(w.now)
+		l.relay.schedule(w.replicaDelay, func() {
+			if !l.isReplicaStalled {
+				l.committed = max(l.committed, end)
+				l.relay.engine.HandleLogProgress(w.now)
+			}
+		})
+	})
+}
+
+func (l *fakeLog) resumeReplica() {
+	l.isReplicaStalled = false
+	l.scheduleFlush(time.Millisecond)
+}
+
+func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {
+	index, found := slices.BinarySearch(l.positions, position)
+	if !found {
+		l.relay.world.t.Fatalf("Read(%d): no record there; the log spans [%d, %d)", position, l.start, l.end)
+	}
+	data := l.records[index]
+	return append(buffer[:0], data...), position + store.Position(len(data)+fakeRecordOverhead), nil
+}
+
+func (l *fakeLog) Trim(_ clock.Instant, before store.Position) {
+	index, found := slices.BinarySearch(l.positions, before)
+	if !found && before != l.end || before > l.committed {
+		l.relay.world.t.Fatalf("Trim(%d): not a committed record boundary in [%d, %d]", before, l.start, l.committed)
+	}
+	l.start, l.positions, l.records = before, l.positions[index:], l.records[index:]
+}
+
+// truncate drops the records from position on, and returns them.
+func (l *fakeLog) truncate(position store.Position) [][]byte {
+	index, _ := slices.BinarySearch(l.positions, position)
+	lost := slices.Clone(l.records[index:])
+	if len(lost) > 0 {
+		l.end = l.positions[index]
+	}
+	l.positions, l.records = l.positions[:index], l.records[:index]
+	l.synced, l.committed, l.flushAt = l.end, l.end, 0
+	return lost
+}

@@ -1,0 +1,304 @@
+package delivery_test
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+var seedCount = flag.Int("seeds", 40, "number of seeds for TestPromisesHoldUnderRandomFaults")
+
+const modelTimeout = 20 * time.Second
+
+// trackedMessage is what clients know about one message.
+type trackedMessage struct {
+	body     string
+	from, to *user
+	id       message.ID
+	request  *result          // the latest Submit or Retry
+	engine   *delivery.Engine // that request went to
+	savedAt  clock.Instant
+
+	// A client's submissions keep their order unless it repeats one that was refused or failed.
+	number      int
+	isReordered bool
+
+	isRetrying, isReceived         bool
+	hasOutcome, hadDeliveredStatus bool
+	outcome                        message.Outcome // the latest that the sender saw
+	retryCount, noCount            int
+}
+
+// model drives random clients and faults, and checks the promises from what the clients see.
+type model struct {
+	*world
+	messages     []*trackedMessage
+	unconfirmed  []*trackedMessage
+	byID         map[message.ID]*trackedMessage
+	lastReceived map[[2]*user]int
+}
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			runModel(t, seed)
+		})
+	}
+}
+
+func TestSameSeedGivesSameLog(t *testing.T) {
+	first, second := runModel(t, 7), runModel(t, 7)
+	for index, relay := range first.relays {
+		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, bytes.Equal) {
+			t.Fatalf("the logs of relay %d differ between two runs of one seed", index)
+		}
+	}
+}
+
+func runModel(t *testing.T, seed uint64) *model {
+	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}}
+	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
+		limits.MessageTimeout.Duration, limits.CompactionSlackBytes = modelTimeout, 4<<10
+		if seed%3 == 0 {
+			limits.WindowBytes, limits.EarlyBytes, limits.MailboxBytes = 4<<10, 4<<10, 400<<10
+		}
+	})
+	m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
+	m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2
+	for range 1200 {
+		m.injectFault()
+		m.repeatUnconfirmed()
+		m.actAsClient()
+		m.runFor(time.Duration(m.random.ExpFloat64() * float64(150*time.Millisecond)))
+		m.readAllEvents()
+		m.checkDeadlines()
+	}
+	m.healAndCheckOutcomes()
+	return m
+}
+
+func (m *model) injectFault() {
+	relay := m.relays[m.random.IntN(len(m.relays))]
+	switch choice := m.random.IntN(400); {
+	case relay.engine == nil:
+		if choice < 40 {
+			relay.start()
+		}
+	case choice < 10:
+		// Any prefix that includes the committed records can survive.
+		relay.log.committed += store.Position(m.random.Uint64N(uint64(relay.log.end-relay.log.committed) + 1))
+		m.exemptExpiredFromOrder(relay)
+		relay.crash()
+	case choice < 18:
+		relay.isCutOff = !relay.isCutOff && choice < 14
+	case choice < 22:
+		relay.log.isReplicaStalled = true
+	case choice < 34:
+		relay.log.resumeReplica()
+	case choice < 50:
+		relay.log.isFull = choice < 36
+	case choice < 52:
+		relay.clockSkew = time.Duration(m.random.IntN(1200)-600) * time.Second
+	case choice < 54:
+		if m.changeEpoch(epochtest.Change{Add: []string{fmt.Sprint("new", m.now)}}); len(m.epochs) > 3 {
+			m.removeOldestEpoch()
+		}
+	case choice < 57:
+		moved := m.users[m.random.IntN(len(m.users))]
+		if old := moved.home; old != relay && old.engine != nil && !old.log.isReplicaStalled && !relay.log.isReplicaStalled && !relay.log.isFull {
+			moved.moveTo(relay)
+		}
+	}
+}
+
+// exemptExpiredFromOrder marks the messages that failed before they were ever confirmed. Later
+// messages have passed them, so repeating them after a crash amounts to a retry.
+func (m *model) exemptExpiredFromOrder(relay *testRelay) {
+	for _, data := range relay.log.records {
+		var stored record.Record
+		m.check(stored.Decode(data))
+		if stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
+			continue
+		}
+		content, err := protocol.DecodeContent(stored.Event.Content)
+		m.check(err)
+		number, err := strconv.Atoi(string(content.Body))
+		m.check(err)
+		if tracked := m.messages[number]; tracked.savedAt == 0 {
+			status, _ := relay.engine.GetStatus(tracked.from.session, stored.Event.ID)
+			tracked.isReordered = tracked.isReordered || status.State == message.StateFailed
+		}
+	}
+}
+
+func (m *model) sendRequest(tracked *trackedMessage) {
+	if tracked.engine = tracked.from.home.engine; tracked.isRetrying {
+		tracked.request = tracked.from.retry(tracked.id)
+		tracked.retryCount++
+	} else {
+		tracked.request = tracked.from.send(tracked.to, tracked.body)
+	}
+}
+
+// repeatUnconfirmed repeats, in order, the requests whose outcome is unknown.
+func (m *model) repeatUnconfirmed() {
+	m.unconfirmed = slices.DeleteFunc(m.unconfirmed, func(tracked *trackedMessage) bool {
+		if tracked.request.isDone && tracked.request.err == nil {
+			m.bindID(tracked, tracked.request.ID)
+			tracked.savedAt, tracked.isRetrying = m.now, false
+			return true
+		}
+		if engine := tracked.from.home.engine; engine != nil && (tracked.request.isDone || engine != tracked.engine) {
+			m.sendRequest(tracked)
+			tracked.isReordered = tracked.isReordered || tracked.request.err != nil
+		}
+		return false
+	})
+}
+
+func (m *model) actAsClient() {
+	from, to := m.users[m.random.IntN(len(m.users))], m.users[m.random.IntN(len(m.users))]
+	if from.home.engine == nil {
+		return
+	}
+	for range m.random.IntN(4) {
+		tracked := &trackedMessage{body: strconv.Itoa(len(m.messages)), number: len(m.messages) + 1, from: from, to: to}
+		m.messages = append(m.messages, tracked)
+		if m.sendRequest(tracked); tracked.request.err != nil {
+			tracked.outcome, tracked.noCount = message.OutcomeNo, 1 // a refusal promises that nothing is sent
+		} else {
+			m.unconfirmed = append(m.unconfirmed, tracked)
+		}
+	}
+	if m.random.IntN(10) == 0 {
+		from.home.engine.Acknowledge(m.now, from.session, from.cursor, func(error) {})
+	}
+}
+
+func (m *model) bindID(tracked *trackedMessage, id message.ID) {
+	if !tracked.id.IsZero() {
+		expectEqual(m.t, "ID of message "+tracked.body, id, tracked.id)
+	}
+	tracked.id, m.byID[id] = id, tracked
+}
+
+func (m *model) readAllEvents() {
+	for _, reader := range m.users {
+		if reader.home.engine != nil {
+			for _, event := range reader.readNewEvents() {
+				m.checkEvent(reader, &event)
+			}
+		}
+	}
+}
+
+func (m *model) checkEvent(reader *user, event *message.Event) {
+	if number, err := strconv.Atoi(string(event.Body)); err == nil {
+		m.bindID(m.messages[number], event.ID)
+	}
+	switch tracked := m.byID[event.ID]; {
+	case tracked == nil: // a notice can overtake the sent event of an unconfirmed message
+		expectEqual(m.t, "outcome of an unknown message", event.Outcome, message.OutcomeUnknown)
+	case event.Type == message.EventMessage:
+		m.checkReceived(reader, tracked, event)
+	case event.Type != message.EventSent:
+		m.checkOutcome(tracked, event)
+	}
+}
+
+func (m *model) checkReceived(reader *user, tracked *trackedMessage, event *message.Event) {
+	if tracked.isReceived || tracked.to != reader || event.Peer != tracked.from.handle {
+		m.t.Fatalf("%s received message %+v again, or from the wrong sender %s", reader.handle, tracked, event.Peer)
+	}
+	tracked.isReceived = true
+	if pair := [2]*user{tracked.from, reader}; !tracked.isReordered {
+		expectBetween(m.t, "number of the next message of a pair", tracked.number, m.lastReceived[pair], math.MaxInt)
+		m.lastReceived[pair] = tracked.number
+	}
+}
+
+func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
+	if tracked.outcome == message.OutcomeYes {
+		m.t.Fatalf("message %s has a %s event after it was delivered", tracked.body, event.Type)
+	}
+	tracked.hasOutcome, tracked.outcome = true, cmp.Or(event.Outcome, message.OutcomeYes)
+	if tracked.outcome == message.OutcomeNo {
+		tracked.noCount++
+	}
+	if tracked.outcome != message.OutcomeYes && tracked.savedAt != 0 && !tracked.isRetrying && m.lossRate > 0 && m.random.IntN(4) == 0 {
+		tracked.isRetrying, tracked.isReordered = true, true
+		m.sendRequest(tracked)
+		m.unconfirmed = append(m.unconfirmed, tracked)
+	}
+}
+
+// checkDeadlines requires delivery or a notice by the deadline, if the sender's relay has not
+// restarted. The delivered event itself can be later, because it needs a commit.
+func (m *model) checkDeadlines() {
+	for _, tracked := range m.messages {
+		if tracked.savedAt != 0 && !tracked.hasOutcome && tracked.engine == tracked.from.home.engine && m.now.Sub(tracked.savedAt) > modelTimeout {
+			tracked.hasOutcome = slices.ContainsFunc(tracked.from.events, func(event message.Event) bool {
+				return event.ID == tracked.id && event.Type == message.EventFailed
+			})
+			if !tracked.hasOutcome && tracked.from.getStatus(tracked.id).State == message.StateDelivered {
+				tracked.hasOutcome, tracked.hadDeliveredStatus = true, true
+			}
+			expectEqual(m.t, "presence of an outcome at the deadline of message "+tracked.body, tracked.hasOutcome, true)
+		}
+	}
+}
+
+func (m *model) healAndCheckOutcomes() {
+	m.lossRate, m.duplicationRate = 0, 0
+	for _, relay := range m.relays {
+		if relay.isCutOff, relay.log.isFull = false, false; relay.engine == nil {
+			relay.start()
+		}
+		relay.log.resumeReplica()
+	}
+	for range 40 {
+		m.repeatUnconfirmed()
+		m.runFor(5 * time.Second)
+		m.readAllEvents()
+		for _, reader := range m.users {
+			reader.acknowledge()
+		}
+	}
+	expectEqual(m.t, "number of unconfirmed requests", len(m.unconfirmed), 0)
+	receivedCount := 0
+	for _, tracked := range m.messages {
+		expected := message.OutcomeNo
+		if tracked.isReceived {
+			expected = message.OutcomeYes
+			receivedCount++
+			expectBetween(m.t, `number of "no" outcomes of received message `+tracked.body, tracked.noCount, 0, tracked.retryCount)
+		}
+		expectEqual(m.t, "false delivered status of message "+tracked.body, tracked.hadDeliveredStatus && !tracked.isReceived, false)
+		expectEqual(m.t, "final outcome of message "+tracked.body, tracked.outcome, expected)
+	}
+	expectBetween(m.t, "number of received messages", receivedCount, len(m.messages)/10, len(m.messages))
+	for _, relay := range m.relays {
+		status := relay.engine.Status()
+		expectEqual(m.t, "pending messages and destinations", [2]int{status.PendingMessages, status.Destinations}, [2]int{})
+		expectEqual(m.t, "HasMessagesInFlight", relay.engine.HasMessagesInFlight(), false)
+		expectEqual(m.t, "Deadline of an idle Engine", relay.engine.Deadline(), clock.Never)
+		relay.restart()
+		expectEqual(m.t, "mailbox bytes after a restart", relay.engine.Status().MailboxBytes, status.MailboxBytes)
+		expectEqual(m.t, "failed messages after a restart", relay.engine.Status().FailedMessages, status.FailedMessages)
+	}
+}

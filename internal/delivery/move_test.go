@@ -1,0 +1,58 @@
+package delivery_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+func TestMoveCarriesEventsCursorsWatermarksAndPendingSends(t *testing.T) {
+	w, moved, peer := newPair(t, nil)
+	oldHome := moved.home
+	peer.send(moved, "read")
+	w.runFor(time.Second)
+	moved.expectBodies("read")
+	w.dropReplies = true
+	unread := peer.sendNumbered(moved, strings.Repeat("x", 100), 3000)
+	moved.send(peer, "arrived")
+	w.runFor(100 * time.Millisecond)
+	peer.home.isCutOff = true
+	moved.send(peer, "pending")
+	moved.moveTo(w.relays[2])
+	moved.send(peer, "after the move")
+	peer.home.isCutOff, w.dropReplies = false, false
+	w.runFor(10 * time.Second)
+	moved.expectBodies(unread...)
+	peer.expectBodies("arrived", "pending", "after the move")
+	expectEqual(t, "pending messages of the peer", peer.home.engine.Status().PendingMessages, 0)
+
+	w.check(w.await(func(done func(error)) { oldHome.engine.DiscardExport(w.now, moved.account.ID, done) }))
+	oldHome.restart()
+	expectEqual(t, "IsRetired", oldHome.engine.IsRetired(moved.account.ID), true)
+	expectEqual(t, "events at the old home", oldHome.engine.Status().MailboxEvents, 0)
+}
+
+func TestInterruptedMoveCanBeRepeatedButAFinishedOneCannot(t *testing.T) {
+	w, moved, peer := newPair(t, nil)
+	bodies := peer.sendNumbered(moved, strings.Repeat("x", 100), 3000)
+	w.runFor(time.Second)
+	moved.exportPieces()
+	moved.home.restart()
+	expectCode(t, moved.send(peer, "a").err, message.CodeForbidden)
+	moveCounter, pieces := moved.exportPieces()
+	expectBetween(t, "size of a piece", len(pieces[0]), 1, message.MaxExportPieceSize)
+
+	newHome, damaged := w.relays[2], slices.Clone(pieces[0])
+	damaged[len(damaged)/2] ^= 1
+	expectCode(t, moved.importPieces(newHome, moveCounter, [][]byte{damaged}), message.CodeInvalid)
+	expectCode(t, moved.importPieces(newHome, moveCounter, pieces[1:]), message.CodeInvalid)
+	expectCode(t, moved.importPieces(newHome, moveCounter, pieces[:2]), message.CodeInvalid)
+	newHome.restart()
+	w.check(moved.importPieces(newHome, moveCounter, pieces))
+	expectCode(t, moved.importPieces(newHome, moveCounter, pieces), message.CodeConflict)
+	newHome.restart()
+	moved.expectBodies(bodies...)
+}

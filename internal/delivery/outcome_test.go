@@ -1,0 +1,179 @@
+package delivery_test
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const defaultTimeout = 270 * time.Second
+
+func TestFailureSaysNoOnlyIfNothingWasSent(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.isCutOff = true
+	sender.send(recipient, "probe")
+	w.runFor(4 * time.Second)
+	sender.send(recipient, "next probe")
+	queued := sender.send(recipient, "queued")
+	w.runFor(defaultTimeout - 4*time.Second)
+	sender.expectEvents("sent probe", "sent next probe", "sent queued", "failed no_route unknown", "failed no_route unknown", "failed no_route no")
+	recipient.home.isCutOff = false
+	w.runFor(5 * time.Second)
+	sender.expectEvents("settled no")
+	recipient.expectBodies()
+
+	retried := sender.retry(queued.ID)
+	w.runFor(2 * time.Second)
+	expectEqual(t, "ID of the retry", retried.ID, queued.ID)
+	sender.expectEvents("delivered")
+	recipient.expectBodies("queued")
+}
+
+func TestLostReceiptsAreSettledOrRetriedWithoutDuplicates(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	first := sender.send(recipient, "a")
+	sender.send(recipient, "b")
+	w.runFor(defaultTimeout)
+	sender.expectEvents("sent a", "sent b", "failed no_answer unknown", "failed no_answer unknown")
+	w.changeEpoch(epochtest.Change{})
+	w.removeOldestEpoch()
+	sender.retry(first.ID)
+	w.dropReplies = false
+	w.runFor(10 * time.Second)
+	sender.expectEvents("settled yes", "delivered")
+	recipient.expectBodies("a", "b")
+}
+
+func TestCancelledMessageStaysBarredAfterARestart(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.captureRequests, recipient.home.isCutOff = true, true
+	saved := sender.send(recipient, "a")
+	w.runFor(defaultTimeout)
+	recipient.home.isCutOff = false
+	w.runFor(5 * time.Second)
+	expectEqual(t, "outcome", sender.getStatus(saved.ID).Outcome, message.OutcomeNo)
+	recipient.home.restart()
+	w.deliverRequest(w.requests[0])
+	w.runFor(time.Second)
+	recipient.expectBodies()
+}
+
+func TestDeadlineSurvivesRestartAndClockStep(t *testing.T) {
+	for _, step := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute} {
+		w, sender, recipient := newPair(t, nil)
+		recipient.home.crash()
+		saved := sender.send(recipient, "a")
+		w.runFor(100 * time.Second)
+		sender.home.clockSkew = step
+		sender.home.restart()
+		w.runFor(100 * time.Second)
+		if step == 0 {
+			expectEqual(t, "state before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
+		}
+		w.runFor(70 * time.Second)
+		expectEqual(t, "state at the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
+	}
+}
+
+func TestNoticeOvertakesUncommittedEventsAndTheCursorSkipsNothing(t *testing.T) {
+	for _, losesDisk := range []bool{false, true} {
+		w, sender, recipient := newPair(t, nil)
+		recipient.home.crash()
+		sender.send(recipient, "probe")
+		w.runFor(4 * time.Second)
+		sender.send(recipient, "next probe")
+		sender.send(recipient, "queued")
+		w.runFor(time.Second)
+		sender.home.log.isReplicaStalled = true
+		w.runFor(time.Minute)
+		w.users[2].send(sender, "uncommitted")
+		w.runFor(defaultTimeout - 61*time.Second)
+		sender.expectEvents("sent probe", "sent next probe", "sent queued", "failed no_route unknown", "failed no_route unknown", "failed no_route unknown")
+		if losesDisk {
+			sender.home.restart()
+			w.runFor(5 * time.Second)
+			sender.expectBodies("uncommitted")
+		} else {
+			sender.home.log.resumeReplica()
+			w.runFor(time.Second)
+			sender.expectEvents("message uncommitted", "settled no")
+		}
+	}
+}
+
+func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	w.dropReplies = true
+	saved := sender.send(recipient, "a")
+	w.runFor(time.Second)
+	sender.home.crash()
+	recipient.expectBodies("a")
+	recipient.acknowledge()
+	w.changeEpoch(epochtest.Change{})
+	w.removeOldestEpoch()
+	w.dropReplies = false
+	w.runFor(2 * time.Hour)
+	bodies := w.users[2].sendNumbered(recipient, "filler", 50)
+	w.runFor(time.Second)
+	recipient.expectBodies(bodies...)
+	recipient.acknowledge()
+	w.runFor(time.Second)
+	recipient.home.restart()
+	expectEqual(t, "pairs", recipient.home.engine.Status().Pairs, 1)
+
+	sender.home.start()
+	w.runFor(time.Minute)
+	sender.retry(saved.ID)
+	w.runFor(time.Minute)
+	sender.send(recipient, "b")
+	w.runFor(time.Minute)
+	sender.expectEvents("sent a", "failed no_answer unknown", "failed forgotten unknown", "sent b", "delivered")
+	recipient.expectBodies("b")
+}
+
+func TestFullPairTableRecoversWithoutAnEpochChange(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.Pairs = 1 })
+	w.captureRequests = true
+	sender.send(recipient, "a")
+	w.runFor(time.Second)
+	w.users[2].send(recipient, "refused")
+	w.runFor(time.Second)
+	recipient.expectBodies("a")
+	recipient.acknowledge()
+	w.runFor(30 * time.Minute)
+	w.users[2].send(recipient, "b")
+	w.runFor(time.Second)
+	recipient.expectBodies("b")
+	recipient.acknowledge()
+	w.runFor(30 * time.Minute)
+	w.deliverRequest(w.requests[0])
+	w.runFor(time.Second)
+	recipient.expectBodies()
+	expectEqual(t, "forgotten requests", recipient.home.getCount("packets_rejected.forgotten"), 1)
+}
+
+func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
+	w, affected, peer := newPair(t, nil)
+	peer.send(affected, "in")
+	w.runFor(time.Second)
+	w.dropRequest = func(forward.Request) bool { return true }
+	affected.send(peer, "out")
+	w.runFor(time.Second)
+	home := affected.home
+	home.crash()
+	tail := home.log.truncate(0)
+	home.log.dataLossGeneration, w.dropRequest = home.log.generation+1, nil
+	for range 2 {
+		home.restart()
+		for _, late := range tail {
+			home.engine.HandleLateRecord(w.now, late)
+		}
+		w.runFor(5 * time.Second)
+	}
+	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled no")
+}

@@ -1,0 +1,278 @@
+package delivery_test
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// world runs Engines in virtual time over a seeded lossy network. Account uN starts on relay
+// N modulo the number of relays.
+type world struct {
+	t      testing.TB
+	now    clock.Instant
+	random *rand.Rand
+	limits delivery.Limits
+	tasks  []task // sorted by descending time
+	relays []*testRelay
+	users  []*user
+	epochs []*epoch.Epoch // the last is active
+
+	latency, jitter, replicaDelay time.Duration
+	lossRate, duplicationRate     float64
+	dropRequest                   func(forward.Request) bool
+	dropReplies                   bool
+	requests                      []capturedRequest // only while captureRequests is set
+	captureRequests               bool
+	requestCount                  int
+}
+
+type task struct {
+	at  clock.Instant
+	run func()
+}
+
+type capturedRequest struct {
+	forward.Request
+	origin *testRelay
+}
+
+type testRelay struct {
+	world     *world
+	index     int
+	engine    *delivery.Engine // nil while the relay is down
+	log       fakeLog
+	counters  *counter.Set
+	clockSkew time.Duration
+	isCutOff  bool
+	refusal   *message.Refusal
+}
+
+func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
+	w := &world{
+		t: t, now: clock.Instant(time.Second), random: rand.New(rand.NewPCG(seed, 0)), limits: delivery.DefaultLimits(),
+		epochs: []*epoch.Epoch{epochtest.New(userCount, 1)}, latency: 10 * time.Millisecond, replicaDelay: 5 * time.Millisecond,
+	}
+	if adjust != nil {
+		adjust(&w.limits)
+	}
+	w.check(w.limits.Validate())
+	for index := range relayCount {
+		relay := &testRelay{world: w, index: index}
+		relay.log.relay = relay
+		w.relays = append(w.relays, relay)
+	}
+	for number := range userCount {
+		handle := "u" + strconv.Itoa(number)
+		index, _ := w.epochs[0].Snapshot.FindHandle(handle)
+		hosted := epochtest.Account(w.epochs[0], index)
+		w.users = append(w.users, &user{
+			world: w, handle: handle, account: hosted, home: w.relays[number%relayCount],
+			session: message.Session{Account: hosted.ID, Token: message.HashToken(handle)},
+		})
+	}
+	for _, relay := range w.relays {
+		relay.start()
+	}
+	return w
+}
+
+func (w *world) check(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) schedule(delay time.Duration, run func()) {
+	at := w.now.Add(delay)
+	index := sort.Search(len(w.tasks), func(index int) bool { return w.tasks[index].at <= at })
+	w.tasks = slices.Insert(w.tasks, index, task{at, run})
+}
+
+func (w *world) runFor(duration time.Duration) {
+	for end := w.now.Add(duration); ; {
+		next := w.advanceEngines()
+		if last := len(w.tasks) - 1; last >= 0 && w.tasks[last].at <= min(next, end) {
+			due := w.tasks[last]
+			w.now, w.tasks = due.at, w.tasks[:last]
+			due.run()
+		} else if w.now = min(next, end); next > end {
+			return
+		}
+	}
+}
+
+// advanceEngines runs everything that is due, and returns the earliest deadline.
+func (w *world) advanceEngines() clock.Instant {
+	next := clock.Never
+	for _, relay := range w.relays {
+		if relay.engine == nil {
+			continue
+		}
+		for round := 0; relay.engine.Deadline() <= w.now; round++ {
+			if relay.engine.Advance(w.now); round > 1000 {
+				w.t.Fatalf("relay %d: Deadline stays due after %d calls of Advance", relay.index, round)
+			}
+		}
+		next = min(next, relay.engine.Deadline())
+	}
+	return next
+}
+
+func (w *world) changeEpoch(change epochtest.Change) *epoch.Epoch {
+	next := epochtest.Next(w.epochs[len(w.epochs)-1], change)
+	w.epochs = append(w.epochs, next)
+	for _, relay := range w.relays {
+		if relay.engine != nil {
+			relay.engine.AddEpoch(w.now, next)
+			relay.engine.ActivateEpoch(w.now, next)
+		}
+	}
+	return next
+}
+
+func (w *world) removeOldestEpoch() {
+	for _, relay := range w.relays {
+		if relay.engine != nil {
+			relay.engine.RemoveEpoch(w.now, w.epochs[0])
+		}
+	}
+	w.epochs = w.epochs[1:]
+}
+
+// transmit runs deliver zero, one or two times. A second copy can be several seconds late.
+func (w *world) transmit(deliver func()) {
+	if w.random.Float64() >= w.lossRate {
+		w.schedule(w.latency+time.Duration(w.random.Int64N(int64(w.jitter)+1)), deliver)
+	}
+	if w.random.Float64() < w.duplicationRate {
+		w.schedule(time.Duration(w.random.ExpFloat64()*float64(3*time.Second)), deliver)
+	}
+}
+
+func (r *testRelay) canReach(other *testRelay) bool {
+	return other.engine != nil && (r == other || !r.isCutOff && !other.isCutOff)
+}
+
+func (w *world) deliverRequest(request capturedRequest) {
+	if !slices.Contains(w.epochs, request.Epoch) {
+		return
+	}
+	target := request.Epoch.Snapshot.ID(request.Target)
+	home := w.users[slices.IndexFunc(w.users, func(u *user) bool { return u.account.ID == target })].home
+	if origin := request.origin; origin.canReach(home) {
+		path := binary.LittleEndian.AppendUint64([]byte{byte(origin.index)}, request.Token)
+		home.engine.HandleRequest(w.now, forward.Arrival{
+			Epoch: request.Epoch, Target: request.Target, Hops: 3, Return: forward.ReturnPath(path), Payload: request.Payload,
+		})
+	} else if origin.engine != nil && w.random.IntN(2) == 0 {
+		origin.engine.HandleFailure(w.now, request.Token, forward.FailureNoRoute)
+	}
+}
+
+// Send implements forward.Sender.
+func (r *testRelay) Send(_ clock.Instant, request forward.Request) bool {
+	w := r.world
+	if w.random.Float64() < w.lossRate/4 {
+		return false
+	}
+	w.requestCount++
+	request.Payload = slices.Clone(request.Payload)
+	if w.captureRequests {
+		w.requests = append(w.requests, capturedRequest{request, r})
+	}
+	if w.dropRequest == nil || !w.dropRequest(request) {
+		w.transmit(func() { w.deliverRequest(capturedRequest{request, r}) })
+	}
+	return true
+}
+
+// Reply implements forward.Sender.
+func (r *testRelay) Reply(_ clock.Instant, path forward.ReturnPath, payload []byte) {
+	w, origin, copied := r.world, r.world.relays[path[0]], slices.Clone(payload)
+	if w.dropReplies {
+		return
+	}
+	w.transmit(func() {
+		if r.canReach(origin) {
+			origin.engine.HandleReply(w.now, binary.LittleEndian.Uint64([]byte(path[1:])), copied)
+		}
+	})
+}
+
+// schedule runs a task unless the relay has crashed by then.
+func (r *testRelay) schedule(delay time.Duration, run func()) {
+	engine := r.engine
+	r.world.schedule(delay, func() {
+		if engine != nil && r.engine == engine {
+			run()
+		}
+	})
+}
+
+func (r *testRelay) readClock(now clock.Instant) time.Time {
+	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
+}
+
+func (r *testRelay) startWithoutRecovery() {
+	w := r.world
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
+	r.log.generation++
+	r.counters = &counter.Set{}
+	r.engine = delivery.New(delivery.Dependencies{
+		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
+		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
+		CheckAdmission: func() *message.Refusal { return r.refusal },
+		Offload: func(work func(), done func(clock.Instant)) {
+			r.schedule(time.Millisecond, func() { work(); done(w.now) })
+		},
+	})
+	for _, u := range w.users {
+		if u.home == r {
+			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken(u.handle)})
+		}
+	}
+	for _, held := range w.epochs {
+		r.engine.AddEpoch(w.now, held)
+	}
+	r.engine.ActivateEpoch(w.now, w.epochs[len(w.epochs)-1])
+}
+
+func (r *testRelay) start() {
+	r.startWithoutRecovery()
+	r.world.check(r.engine.Recover(r.world.now))
+}
+
+// crash stops the relay and loses every record that is not committed, as the loss of its disk would.
+func (r *testRelay) crash() {
+	r.engine, r.log.isReplicaStalled = nil, false
+	r.log.truncate(r.log.committed)
+}
+
+func (r *testRelay) restart() {
+	r.crash()
+	r.start()
+}
+
+func (r *testRelay) getCount(key string) int {
+	value, found := r.counters.Values()["delivery_"+key]
+	if !found {
+		r.world.t.Fatalf("no counter has the key delivery_%s", key)
+	}
+	return int(value)
+}
