@@ -14,5 +14,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("meshlab", "Measurement and test tools for hypermesh")
 	root.AddCommand(newGenerateCommand(), newBenchCommand(), newCheckCommand(), newPrepareCommand(), newMergeCommand())
+	root.AddCommand(newGenerateCommand(), newCheckCommand())
+	root.AddCommand(newRouteEvalCommand())
 	return root
 }

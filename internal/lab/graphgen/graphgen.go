@@ -93,12 +93,14 @@ func samplePareto(exponent float64, random *rand.Rand) float64 {
 	return math.Pow(1-random.Float64(), -1/(exponent-1))
 }
 
-// samplePopularities returns expected degrees up to a factor. The cap keeps the largest account
-// connected to a few percent of a large graph.
+// samplePopularities returns expected degrees up to a factor. Values above a cutoff are drawn again,
+// so that no account is connected to most of the graph.
 func samplePopularities(count int, random *rand.Rand) []float64 {
 	popularities := make([]float64, count)
 	for account := range popularities {
-		popularities[account] = min(samplePareto(exponent, random), max(1, float64(count)/30))
+		for popularities[account] == 0 || popularities[account] > max(8, float64(count)/30) {
+			popularities[account] = samplePareto(exponent, random)
+		}
 	}
 	return popularities
 }

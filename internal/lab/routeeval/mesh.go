@@ -1,0 +1,94 @@
+package routeeval
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/overlay"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// mesh is a converged overlay. It derives a relay's entries on demand, because the tables of 40,000
+// relays would take 17 GB.
+type mesh struct {
+	snapshot  *graph.Snapshot
+	addresses *embed.Table
+	limits    overlay.Limits
+	homes     []int32         // by account
+	hosted    [][]route.Entry // by relay, as other relays see them
+	ring      []graph.Index   // the hosted accounts in ring order
+	ringRanks []int32         // by account, its index in ring
+	isCrashed []bool          // by relay; crashed relays keep their entries in all tables
+}
+
+// convertToPeer returns the handle by which every other relay refers to relay.
+func convertToPeer(relay int32) link.Peer { return link.NoPeer + 1 + link.Peer(relay) }
+
+func convertToRelay(peer link.Peer) int32 { return int32(peer - link.NoPeer - 1) }
+
+func newMesh(snapshot *graph.Snapshot, addresses *embed.Table, limits overlay.Limits, homes []int32, relayCount int) *mesh {
+	m := &mesh{
+		snapshot: snapshot, addresses: addresses, limits: limits, homes: homes,
+		hosted: make([][]route.Entry, relayCount), ringRanks: make([]int32, len(homes)), isCrashed: make([]bool, relayCount),
+	}
+	for account, home := range homes {
+		if home != workload.NoRelay {
+			m.hosted[home] = append(m.hosted[home], m.makeEntry(graph.Index(account)))
+		}
+	}
+	for rank := range addresses.Len() {
+		if account := addresses.AccountAtRank(rank); homes[account] != workload.NoRelay {
+			m.ringRanks[account], m.ring = int32(len(m.ring)), append(m.ring, account)
+		}
+	}
+	return m
+}
+
+func (m *mesh) makeEntry(account graph.Index) route.Entry {
+	return route.Entry{Account: account, Address: m.addresses.Address(account), Peer: convertToPeer(m.homes[account])}
+}
+
+func (m *mesh) isLive(account graph.Index) bool {
+	return m.homes[account] != workload.NoRelay && !m.isCrashed[m.homes[account]]
+}
+
+// appendEntries appends the hosted, ring, follow and advertised entries of relay, some more than once.
+func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
+	entries = append(entries, m.hosted[relay]...)
+	var accounts []graph.Index
+	var ringPeers []int32
+	offsets := slices.DeleteFunc(m.limits.ListRingOffsets(len(m.hosted[relay])), func(offset int) bool { return offset > len(m.ring)/2 })
+	for _, own := range m.hosted[relay] {
+		accounts = append(accounts, own.Account)
+		for _, offset := range offsets {
+			for _, step := range [...]int{offset, len(m.ring) - offset} {
+				neighbor := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
+				if m.homes[neighbor] != relay {
+					entries, ringPeers = append(entries, m.makeEntry(neighbor)), append(ringPeers, m.homes[neighbor])
+				}
+			}
+		}
+	}
+	for _, account := range overlay.SelectFollows(m.snapshot, m.addresses, accounts, m.limits.FollowEntries) {
+		if m.homes[account] != workload.NoRelay {
+			entries = append(entries, m.makeEntry(account))
+		}
+	}
+	slices.Sort(ringPeers)
+	return m.appendAdvertisedEntries(entries, relay, slices.Compact(ringPeers))
+}
+
+// appendAdvertisedEntries takes from each ring peer a run of accounts whose start depends on relay.
+func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, ringPeers []int32) []route.Entry {
+	share, remaining := m.limits.ComputeAdvertisedShare(len(ringPeers)), m.limits.AdvertisedEntries
+	for index := range ringPeers {
+		offered := m.hosted[ringPeers[(index+int(relay))%len(ringPeers)]]
+		count := min(len(offered), share, remaining)
+		entries = append(entries, offered[int(relay)%(len(offered)-count+1):][:count]...)
+		remaining -= count
+	}
+	return entries
+}
