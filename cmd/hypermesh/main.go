@@ -19,7 +19,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInitCommand())
 	root.AddCommand(relay.NewCommands()...)
 	root.Version = relay.ReadVersion()
-	root.AddCommand(newNetworkCommand(), newEpochCommand(), newEpochWorkerCommand())
 	root.AddCommand(newClusterCommand())
 	return root
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }
@@ -14,7 +15,10 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("meshlab", "Measurement and test tools for hypermesh")
 	root.AddCommand(newGenerateCommand(), newBenchCommand(), newCheckCommand(), newPrepareCommand(), newMergeCommand())
-	root.AddCommand(newGenerateCommand(), newCheckCommand())
 	root.AddCommand(newRouteEvalCommand())
+	for _, command := range relay.NewCommands() { // bench runs its relays with this executable
+		command.Hidden = true
+		root.AddCommand(command)
+	}
 	return root
 }

@@ -80,6 +80,7 @@ func TestNewRefusesBadInputAndKeepsFiles(t *testing.T) {
 		"is not a cluster directory": {Directory: foreign},
 		"already running":            {Directory: busy},
 		"is not SECTION.NAME=VALUE":  {Directory: stopped, Limits: []string{"follow_entries=1"}},
+		"unknown field":              {Directory: stopped, Limits: []string{"overlay.follow_entry=1"}},
 		"a port from 1 to 65535":     {Directory: stopped, BasePort: 65530},
 		"needs --base-port":          {Directory: stopped, Shard: workload.Shard{Count: 2}},
 	} {

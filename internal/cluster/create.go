@@ -15,9 +15,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
-const bootstrapCount = 3
+const (
+	bootstrapCount = 3
+	minRelayCount  = 2 // a relay accepts sends only while a peer stores a replica of its log
+)
 
 // relayPlan is what the launcher writes to one relay's keys directory.
 type relayPlan struct {
@@ -27,6 +31,10 @@ type relayPlan struct {
 
 // create replaces any earlier cluster in the directory. It removes nothing until the plan is valid.
 func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placement *workload.Placement) error {
+	if placement.RelayCount < minRelayCount {
+		c.options.ReportProgress("using %d relays instead of %d, because a relay needs a peer for its replica", minRelayCount, placement.RelayCount)
+		placement.RelayCount = minRelayCount
+	}
 	plans, err := c.planRelays(snapshot, placement)
 	if err != nil {
 		return err
@@ -155,7 +163,7 @@ func (p *relayPlan) write(relay *Relay, network []byte, conditions config.Condit
 		return err
 	}
 	relay.AdminToken, err = keys.ReadAdminToken()
-	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions))
+	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions), replica.InitializeKeysDirectory(string(keys)))
 }
 
 func (c *Cluster) getPath(elements ...string) string {

@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/overlay"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 // accountsPerAdvertisedEntry is the ratio that the default limits give 2,000,000 accounts.
@@ -51,5 +52,9 @@ func (o *Options) buildLimits(placement *workload.Placement) (json.RawMessage, e
 			sections[section][name] = json.RawMessage(value)
 		}
 	}
-	return json.Marshal(sections)
+	encoded, err := json.Marshal(sections)
+	if err == nil {
+		_, err = relay.ParseLimits(encoded)
+	}
+	return encoded, err
 }

@@ -19,11 +19,12 @@ const (
 	counterAttempts         = "forward_originated.delivery"
 	counterGreedyArrivals   = "forward_arrivals.greedy"
 	counterRecoveryArrivals = "forward_arrivals.recovery"
-	counterFirstAttempts    = "delivery_delivered.first_attempt"
-	counterLaterAttempts    = "delivery_delivered.later_attempt"
+	counterFirstAttempts    = "delivery_first_attempts_delivered"
+	counterReceipts         = "delivery_messages_delivered"
 	counterDatagrams        = "link_datagrams_sent"
 	counterBytes            = "link_bytes_sent"
-	counterSyncs            = "disk_syncs"
+	counterOwnSyncs         = "replica_syncs.own"
+	counterReplicaSyncs     = "replica_syncs.held"
 )
 
 // Result is the checker's report with the cost of the run. Costs cover the measured interval, from
@@ -178,9 +179,10 @@ func (r *Result) deriveRatios() {
 	counters := r.Counters
 	r.CPUMicrosPerMessage = divide(r.RelayCPUSeconds*1e6, r.Delivered)
 	r.PacketsPerMessage, r.BytesPerMessage = divide(counters[counterDatagrams], r.Delivered), divide(counters[counterBytes], r.Delivered)
-	r.SyncsPerMessage, r.AttemptsPerMessage = divide(counters[counterSyncs], r.Delivered), divide(counters[counterAttempts], r.Delivered)
+	r.SyncsPerMessage = divide(counters[counterOwnSyncs]+counters[counterReplicaSyncs], r.Delivered)
+	r.AttemptsPerMessage = divide(counters[counterAttempts], r.Delivered)
 	r.GreedySuccess = divide(counters[counterGreedyArrivals], counters[counterGreedyArrivals]+counters[counterRecoveryArrivals])
-	r.FirstAttemptSuccess = divide(counters[counterFirstAttempts], counters[counterFirstAttempts]+counters[counterLaterAttempts])
+	r.FirstAttemptSuccess = divide(counters[counterFirstAttempts], counters[counterReceipts])
 }
 
 func mergeResources(summaries []*ShardSummary) []ResourceSample {

@@ -42,20 +42,21 @@ func (s *Shard) Set(text string) error {
 	return nil
 }
 
-func (w *Workload) isInShard(send Send) bool {
-	return w.Shard.Contains(int(w.Homes[send.Sender])) || w.Shard.Contains(int(w.Homes[send.Recipient]))
-}
-
 // Restrict reduces the trace of a whole workload to the rows that concern shard.
 func (w *Workload) Restrict(shard Shard) {
-	if w.Shard = shard; shard.Count <= 1 {
-		return
+	w.Shard = shard
+	w.Trace, w.Rows = w.selectRows(w.Trace, 0)
+}
+
+// selectRows returns the values of Trace and Rows for consecutive rows that start at firstRow.
+func (w *Workload) selectRows(all []Send, firstRow int) (sends []Send, rows []uint32) {
+	if w.Shard.Count <= 1 {
+		return all, nil
 	}
-	var kept []Send
-	for row, send := range w.Trace {
-		if w.isInShard(send) {
-			kept, w.Rows = append(kept, send), append(w.Rows, uint32(row))
+	for index, send := range all {
+		if w.Shard.Contains(int(w.Homes[send.Sender])) || w.Shard.Contains(int(w.Homes[send.Recipient])) {
+			sends, rows = append(sends, send), append(rows, uint32(firstRow+index))
 		}
 	}
-	w.Trace = kept
+	return sends, rows
 }

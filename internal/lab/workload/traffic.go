@@ -61,7 +61,7 @@ func (g *generator) generateTrace() error {
 	t.selectPair()
 	sends, rows := make([][]Send, len(blocks)), make([][]uint32, len(blocks))
 	parallel.ForEachChunk(0, len(blocks), 1, func(_, index, _ int) {
-		sends[index], rows[index] = t.generateBlock(blocks[index], g.newRandom(streamTrace, index))
+		sends[index], rows[index] = g.load.selectRows(t.generateBlock(blocks[index], g.newRandom(streamTrace, index)), blocks[index].firstRow)
 	})
 	g.load.Trace, g.load.Rows = slices.Concat(sends...), slices.Concat(rows...)
 	return nil
@@ -76,25 +76,20 @@ func (t *traffic) selectPair() {
 }
 
 // generateBlock gives each row an independent uniform offset, as a Poisson process does.
-func (t *traffic) generateBlock(block traceBlock, random *rand.Rand) (sends []Send, rows []uint32) {
+func (t *traffic) generateBlock(block traceBlock, random *rand.Rand) []Send {
 	counts := make([]int, block.lengthMS)
 	for range block.rowCount {
 		counts[random.IntN(block.lengthMS)]++
 	}
-	row := block.firstRow
+	sends := make([]Send, 0, block.rowCount)
 	for elapsedMS, count := range counts {
 		for range count {
 			send := Send{OffsetMS: uint32(block.startMS + elapsedMS), BodySize: uint32(t.drawBodySize(random))}
-			send.Sender, send.Recipient = t.drawPair(row, random)
-			if t.load.Shard.Count <= 1 {
-				sends = append(sends, send)
-			} else if t.load.isInShard(send) {
-				sends, rows = append(sends, send), append(rows, uint32(row))
-			}
-			row++
+			send.Sender, send.Recipient = t.drawPair(block.firstRow+len(sends), random)
+			sends = append(sends, send)
 		}
 	}
-	return sends, rows
+	return sends
 }
 
 func (t *traffic) drawBodySize(random *rand.Rand) int {
