@@ -41,6 +41,11 @@ func (f *Forwarder) detourUnacknowledged(now clock.Instant, peer link.Peer, down
 func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer link.Peer, down bool, packet *requestPacket) {
 	lastHop := packet.progress.Bound == 0 && packet.service != ServiceLookup
 	switch {
+	case down && !f.links.Info(peer).Silent:
+		// The peer restarted or closed the link, so it may well be reachable through other relays.
+		packet.progress = route.Start(packet.progress.Mode)
+		f.counters.detours.Increment()
+		f.forwardOrEnd(now, held, packet)
 	case lastHop && down:
 		f.fail(now, packet, FailureNoRoute)
 	case lastHop: // peer hosts the target, so only the link's retransmissions can help

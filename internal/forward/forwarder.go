@@ -60,6 +60,7 @@ type peerState struct {
 	busyUntil       clock.Instant // the peer asked to be routed around
 	nextBusyNotice  clock.Instant // when this relay may ask the same of the peer again
 	detouredThrough uint64        // position of the last unacknowledged frame already detoured
+	isClosing       bool          // during HandlePeerDown, when the route tables may still name the peer
 }
 
 // New returns a Forwarder. SetTopology must be called before any other method.
@@ -125,6 +126,7 @@ func (f *Forwarder) HandlePeerSilent(now clock.Instant, peer link.Peer, silent b
 
 // HandlePeerDown implements link.Handler.
 func (f *Forwarder) HandlePeerDown(now clock.Instant, peer link.Peer) {
+	f.getPeerState(peer).isClosing = true
 	f.detourUnacknowledged(now, peer, true)
 	*f.getPeerState(peer) = peerState{}
 }

@@ -46,7 +46,8 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 		}
 	}
 	if !found && packet.service != ServiceLookup {
-		if host, exists := table.Get(target); exists && host.Peer != link.NoPeer && !packet.rulesOut(f.links.Info(host.Peer)) {
+		host, exists := table.Get(target)
+		if exists && host.Peer != link.NoPeer && !f.getPeerState(host.Peer).isClosing && !packet.rulesOut(f.links.Info(host.Peer)) {
 			return host, route.Progress{Mode: packet.progress.Mode}, true
 		}
 	}
@@ -58,7 +59,7 @@ func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
 		return packet.service != ServiceLookup || len(packet.path) > 0
 	}
 	info := f.links.Info(peer)
-	return !info.Silent && !packet.rulesOut(info)
+	return !info.Silent && !f.getPeerState(peer).isClosing && !packet.rulesOut(info)
 }
 
 func (p *requestPacket) rulesOut(peer link.Info) bool {

@@ -95,6 +95,9 @@ func (o *Overlay) advanceFarPass(v *view) {
 		}
 		pass.level, pass.direction, pass.member = pass.level+int(pass.direction), pass.direction.getOpposite(), 0
 	}
+	if !pass.hasFinished {
+		o.scheduleFarPass(v, farRefreshDelay) // the informants' own entries may have been incomplete
+	}
 	pass.isRunning, pass.hasFinished = false, true
 	o.wakeAt(pass.startAt)
 }
@@ -139,7 +142,7 @@ func (o *Overlay) needsFarEntry(v *view, id slotID) bool {
 	}
 	gap := v.measureSlotGap(id)
 	if v.far.isCounted(level) {
-		return current.flags&slotStale != 0 || gap > maxCountedGapFactor*expected
+		return current.flags&slotStale != 0 || gap > 2*expected
 	}
 	return gap < expected/2 || gap > 2*expected
 }

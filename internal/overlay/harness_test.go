@@ -243,8 +243,8 @@ func (m *mesh) waitForGroupRing(held *epoch.Epoch, group []*testRelay, timeout t
 	}
 }
 
-// measureDelivery sends one attempt each between requestCount random pairs of accounts of group.
-func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) (deliveredShare, meanHops float64) {
+// sendRequests sends one attempt each between requestCount random pairs of accounts of group.
+func (m *mesh) sendRequests(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) {
 	ring := listRing(held, group)
 	m.arrived = map[uint64]int{}
 	for number := range requestCount {
@@ -253,6 +253,10 @@ func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCou
 			Recovery: recovery, Payload: []byte{byte(number >> 8), byte(number)},
 		})
 	}
+}
+
+func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) (deliveredShare, meanHops float64) {
+	m.sendRequests(held, group, requestCount, recovery)
 	m.RunUntil(5*time.Second, func() bool { return len(m.arrived) == requestCount })
 	hopSum := 0
 	for _, hops := range m.arrived {

@@ -1,0 +1,97 @@
+package overlay
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+func TestListRingOffsets(t *testing.T) {
+	for hostedCount, expected := range map[int][]int{
+		8: {1, 2, 4, 16, 64, 256}, 50: {1, 2, 4, 16, 64}, 10_000: {1, 2, 4}, 200_000: {1},
+	} {
+		if offsets := DefaultLimits().ListRingOffsets(hostedCount); !slices.Equal(offsets, expected) {
+			t.Errorf("offsets for %d accounts are %v, expected %v", hostedCount, offsets, expected)
+		}
+	}
+}
+
+func TestValidateRejectsInvalidLimits(t *testing.T) {
+	if err := DefaultLimits().Validate(); err != nil {
+		t.Error(err)
+	}
+	for _, limits := range []Limits{
+		{}, {RingOffsets: []int{2}}, {RingOffsets: []int{1, 1}}, {RingOffsets: []int{1, 4, 2}},
+		{RingOffsets: []int{1, math.MaxInt}}, {RingOffsets: []int{1}, FollowEntries: -1},
+	} {
+		if limits.Validate() == nil {
+			t.Errorf("limits %+v are accepted", limits)
+		}
+	}
+}
+
+func TestSelectFollowsKeepsTheShortestEdges(t *testing.T) {
+	held, hosted := epochtest.New(2000, 1), []graph.Index{0, 100, 200, 300, 400, 500, 600, 700}
+	gaps := map[graph.Index]geometry.Angle{}
+	for _, own := range hosted {
+		for _, remote := range slices.Concat(held.Snapshot.Follows(own), held.Snapshot.Followers(own)) {
+			gap := geometry.AngularGap(held.Addresses.Address(own).Angle, held.Addresses.Address(remote).Angle)
+			if known, exists := gaps[remote]; !exists || gap < known {
+				gaps[remote] = gap
+			}
+		}
+	}
+	for _, limit := range []int{0, 1, 10, math.MaxInt} {
+		selected := SelectFollows(held.Snapshot, held.Addresses, hosted, limit)
+		if len(selected) > limit || len(selected) < min(len(gaps), limit-limit/2) || !slices.IsSorted(selected) {
+			t.Fatalf("limit %d selects %v of %d accounts", limit, selected, len(gaps))
+		}
+		for remote, gap := range gaps {
+			if !slices.Contains(selected, remote) && slices.ContainsFunc(selected, func(kept graph.Index) bool { return gaps[kept] > gap }) {
+				t.Fatalf("limit %d omits account %d, whose edge is shorter than a selected one", limit, remote)
+			}
+		}
+	}
+}
+
+func TestConvergedTablesMatchTheLimits(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["small limits"])
+	m.RunFor(3 * trimDelay)
+	for _, relay := range m.relays {
+		v := relay.overlay.active
+		for peer := range relay.overlay.peers.listAll() {
+			share := m.limits.ComputeAdvertisedShare(relay.overlay.Status().RingPeers)
+			if count := v.countPeerEntries(peer.handle, entryAdvertised); count > share || count > 0 && !peer.isRingPeer {
+				t.Errorf("relay %d has %d advertised entries of peer %d, expected at most %d", relay.Index, count, peer.handle, share)
+			}
+		}
+		for level, offset := range m.limits.RingOffsets {
+			for index := range 2 * len(v.members) {
+				if gap := v.measureSlotGap(slotID(index).withLevel(level)); gap < (offset+1)/2 || gap > 2*offset {
+					t.Errorf("relay %d has a gap of %d ranks for offset %d", relay.Index, gap, offset)
+				}
+			}
+		}
+		if count := v.entryCounts[entryTransient]; count > anchorCount {
+			t.Errorf("relay %d keeps %d transient entries", relay.Index, count)
+		}
+	}
+}
+
+func TestLookupsForAccountsHostedNowhereBackOff(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 6, accountCount: 600, chooseHome: chooseSparseHome})
+	m.RunFor(2 * time.Hour)
+	before := m.sumCounters()["overlay_lookups"]
+	m.RunFor(2 * time.Hour)
+	rate := float64(m.sumCounters()["overlay_lookups"]-before) / (2 * time.Hour).Seconds() / float64(len(m.relays))
+	if rate > 0.2 {
+		t.Errorf("a relay makes %.2f lookups a second, expected at most 0.2", rate)
+	}
+}

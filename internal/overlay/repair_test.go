@@ -1,0 +1,196 @@
+package overlay
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+var seedCountFlag = flag.Int("seeds", 4, "number of seeds of TestRingConvergesAfterRandomFaults")
+
+// generateTraffic sends a few requests per relay, from which silence is detected before any keepalive.
+func (m *mesh) generateTraffic() { m.sendRequests(m.active, m.listRunning(), 4*len(m.relays), false) }
+
+func TestRingIsRepairedAfterMassFailure(t *testing.T) {
+	for _, name := range []string{"small limits", "90% hosted nowhere", "skewed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newConvergedMesh(t, topologies[name])
+			paused := m.relays[len(m.relays)*7/10:]
+			for _, relay := range paused {
+				relay.Pause()
+			}
+			m.generateTraffic()
+			m.waitForRing(m.active, 5*time.Second) // links time out only after 10 s
+			m.requireDelivery(m.active, m.listRunning())
+			m.RunFor(time.Minute)
+			for _, relay := range paused {
+				relay.Resume()
+			}
+			m.waitForRing(m.active, 8*time.Second)
+		})
+	}
+}
+
+func TestKeepalivesDetectFailureWithoutTraffic(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["nearest only"])
+	for _, relay := range m.relays[:12] {
+		relay.Kill()
+	}
+	m.waitForRing(m.active, 30*time.Second)
+}
+
+func TestRestartedRelayRejoinsAtOnce(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["90% hosted nowhere"])
+	for index, relay := range m.relays[:10] {
+		if index%2 == 0 {
+			relay.remembered = relay.overlay.ListRememberedEndpoints()
+		}
+		relay.Restart()
+		m.waitForRing(m.active, time.Second)
+		m.RunFor(time.Second)
+		m.requireDelivery(m.active, m.relays) // some peers still hold the former session
+	}
+}
+
+func TestPartitionedRingsMerge(t *testing.T) {
+	cutOneWay := func(m *mesh) (first, second []*testRelay) {
+		first, second = m.relays[:len(m.relays)/2], m.relays[len(m.relays)/2:]
+		for _, from := range first {
+			for _, to := range second {
+				m.Cut(from.Host, to.Host)
+			}
+		}
+		return first, second
+	}
+	for name, scenario := range map[string]struct {
+		topology  string
+		partition func(*mesh) (first, second []*testRelay)
+		duration  time.Duration
+	}{
+		"before links time out": {"small limits", (*mesh).partitionInHalves, 0},
+		"even":                  {"small limits", (*mesh).partitionInHalves, 20 * time.Minute},
+		"one way":               {"90% hosted nowhere", cutOneWay, 2 * time.Minute},
+		"two relays":            {"two relays", (*mesh).partitionInHalves, 20 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newConvergedMesh(t, topologies[scenario.topology])
+			first, second := scenario.partition(m)
+			m.generateTraffic()
+			m.waitForGroupRing(m.active, first, 15*time.Second)
+			m.waitForGroupRing(m.active, second, 15*time.Second)
+			m.RunFor(scenario.duration)
+			m.Heal()
+			m.waitForRing(m.active, 8*time.Second)
+		})
+	}
+}
+
+func TestPartitionThatSpansEpochChangesMergesInEveryEpoch(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 16, accountCount: 100, limits: getSmallLimits()})
+	_, second := m.partitionInHalves()
+	for range 3 {
+		next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
+		m.addEpoch(next)
+		m.RunFor(20 * time.Second)
+		m.activateEpoch(next)
+	}
+	m.waitForGroupRing(m.active, second, time.Second)
+	m.Heal()
+	m.RunFor(8 * time.Second)
+	for _, held := range m.epochs {
+		m.waitForRing(held, 0)
+	}
+}
+
+func TestIdleRelaysSendOnlyKeepalives(t *testing.T) {
+	t.Parallel()
+	const idleDuration = 200 * time.Second
+	m := newConvergedMesh(t, topologies["even"])
+	m.RunFor(5 * time.Minute)
+	before := m.sumCounters()["link_datagrams_sent"]
+	m.RunFor(idleDuration)
+	rate := float64(m.sumCounters()["link_datagrams_sent"]-before) / idleDuration.Seconds() / float64(len(m.relays))
+	if limit := 2 * float64(2*10+anchorCount) / keepaliveInterval.Seconds(); rate > limit {
+		t.Errorf("an idle relay with 10 accounts sends %.2f datagrams a second, expected at most %.2f", rate, limit)
+	}
+}
+
+// TestRingConvergesAfterRandomFaults applies random operations in quick succession, so that each
+// meets the unfinished work of earlier ones.
+func TestRingConvergesAfterRandomFaults(t *testing.T) {
+	for seed := range uint64(*seedCountFlag) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, meshOptions{
+				seed: seed, relayCount: 12, accountCount: 600, chooseHome: chooseSparseHome,
+				limits: getSmallLimits(), latency: 10 * time.Millisecond,
+			})
+			m.Conditions.LossRate = 0.02
+			for range 60 {
+				m.applyRandomFault()
+				m.RunFor(time.Millisecond << m.Random.IntN(15))
+				m.checkInvariants()
+			}
+			m.Heal()
+			m.Conditions.LossRate = 0
+			for _, relay := range m.relays {
+				if !relay.IsRunning() {
+					relay.Restart()
+				}
+			}
+			m.RunFor(time.Minute)
+			for _, held := range m.epochs {
+				m.waitForRing(held, 0)
+			}
+			if count := m.sumCounters()["overlay_peers_banned"]; count != 0 {
+				t.Errorf("%d honest peers were banned", count)
+			}
+		})
+	}
+}
+
+func (m *mesh) applyRandomFault() {
+	relay, other := m.relays[m.Random.IntN(len(m.relays))], m.relays[m.Random.IntN(len(m.relays))]
+	switch choice := m.Random.IntN(10); {
+	case choice == 0 || !relay.IsRunning():
+		relay.Restart()
+	case choice == 1:
+		relay.Kill()
+	case choice == 2:
+		m.Cut(relay.Host, other.Host)
+	case choice == 3:
+		m.Partition(m.Hosts()[:relay.Index]...)
+	case choice == 4:
+		m.Heal()
+	case choice == 5:
+		newest := m.epochs[len(m.epochs)-1]
+		if newest != m.active {
+			m.activateEpoch(newest)
+		}
+		m.addEpoch(makeShuffledEpoch(m.tb, newest, newest.Snapshot))
+	case choice == 6 && m.epochs[0] != m.active:
+		m.removeOldestEpoch()
+	case choice == 7 && len(relay.accounts) > 0:
+		relay.removeAccount(relay.accounts[m.Random.IntN(len(relay.accounts))].ID)
+	default:
+		account := graph.Index(m.Random.IntN(m.active.Addresses.Len()))
+		if !slices.ContainsFunc(listRing(m.active, m.relays), func(placed placedAccount) bool { return placed.account == account }) {
+			relay.addAccount(epochtest.Account(m.active, account))
+		}
+	}
+}
+
+func (r *testRelay) removeAccount(id identity.AccountID) {
+	r.accounts = slices.DeleteFunc(r.accounts, func(account identity.Account) bool { return account.ID == id })
+	r.overlay.RemoveAccount(r.Now(), id)
+}

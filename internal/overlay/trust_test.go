@@ -1,0 +1,219 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// faultyPeer is a relay without an overlay. It has a link to subject, sends the frames that a
+// test gives it, and answers none.
+type faultyPeer struct {
+	*simnet.Relay
+	mesh    *mesh
+	subject *testRelay
+	view    *view // of subject
+
+	hosted, neighbour, unhosted graph.Index // by subject, by its nearest ring peer, and nowhere
+}
+
+func newFaultyPeer(tb testing.TB) *faultyPeer {
+	m := newConvergedMesh(tb, meshOptions{relayCount: 6, accountCount: 200, chooseHome: chooseSparseHome})
+	ring := listRing(m.active, m.relays)
+	peer := &faultyPeer{Relay: m.AddRelay(func(*simnet.Relay) {}), mesh: m}
+	for index, own := range ring[:len(ring)-1] {
+		v, next := own.home.overlay.active, ring[index+1]
+		if next.home != own.home && v.measureGap(own.account, next.account, clockwise) > 1 {
+			peer.subject, peer.view = own.home, v
+			peer.hosted, peer.neighbour, peer.unhosted = own.account, next.account, v.getAccountAtGap(own.account, 1, clockwise)
+		}
+	}
+	peer.ConnectTo(peer.subject.Relay)
+	peer.sendFrame(helloFrame{hostsAccounts: true, epochs: []heldEpoch{peer.view.describeEpoch()}})
+	return peer
+}
+
+func (p *faultyPeer) sendFrame(message frame) {
+	p.Transport.Send(p.Now(), p.FindPeer(p.subject.Relay), encodeFrame(nil, message))
+	p.mesh.RunFor(100 * time.Millisecond)
+}
+
+func (p *faultyPeer) advertiseAccount(account graph.Index) {
+	p.subject.overlay.subscribeTo(p.subject.overlay.findPeer(p.subject.FindPeer(p.Relay)))
+	p.sendFrame(advertiseFrame{p.view.epoch.Tag, []accountAddress{p.view.describeAccount(account)}})
+}
+
+func (p *faultyPeer) requestLink(account graph.Index, claim identity.HostingClaim) {
+	p.sendFrame(linkRequest{linkFields{tag: p.view.epoch.Tag, token: 1, receiver: p.hosted, sender: p.view.describeAccount(account), claim: claim}})
+}
+
+type rawFrame []byte
+
+func (f rawFrame) appendTo(buffer []byte) []byte { return append(buffer, f...) }
+
+func TestFalseStatementsAreRejected(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		cause    string
+		isBanned bool
+		run      func(*faultyPeer)
+	}{
+		"truncated frame": {"malformed", true, func(p *faultyPeer) { p.sendFrame(rawFrame{byte(kindLinkRequest), 1}) }},
+		"future frame":    {"unknown_frame", false, func(p *faultyPeer) { p.sendFrame(rawFrame{200}) }},
+		"wrong address": {"wrong_address", true, func(p *faultyPeer) {
+			claimed := p.view.describeAccount(p.unhosted)
+			claimed.address.Radius--
+			p.sendFrame(advertiseFrame{p.view.epoch.Tag, []accountAddress{claimed}})
+		}},
+		"account outside the snapshot": {"wrong_address", true, func(p *faultyPeer) {
+			p.sendFrame(advertiseFrame{p.view.epoch.Tag, []accountAddress{{account: noAccount}}})
+		}},
+		"different digest": {"digest_mismatch", false, func(p *faultyPeer) {
+			p.sendFrame(helloFrame{epochs: []heldEpoch{{p.view.epoch.Tag, 1}}})
+			p.requestLink(p.unhosted, epochtest.Account(p.view.epoch, p.unhosted).SignHostingClaim(p.ID))
+		}},
+		"claim that names another relay": {"invalid_claim", true, func(p *faultyPeer) {
+			p.requestLink(p.neighbour, epochtest.Account(p.view.epoch, p.neighbour).SignHostingClaim(p.subject.ID))
+		}},
+		"equal move counter": {"duplicate_claim", false, func(p *faultyPeer) {
+			p.requestLink(p.neighbour, epochtest.Account(p.view.epoch, p.neighbour).SignHostingClaim(p.ID))
+		}},
+		"advertisement of a verified account": {"unanswered_claim", false, func(p *faultyPeer) {
+			p.advertiseAccount(p.neighbour)
+			p.mesh.waitForRing(p.view.epoch, 0)
+		}},
+		"advertisement of a nearer neighbour": {"unanswered_claim", false, func(p *faultyPeer) { p.advertiseAccount(p.unhosted) }},
+		"forged claim on first use": {"invalid_claim", true, func(p *faultyPeer) {
+			p.advertiseAccount(p.unhosted)
+			p.subject.forwarder.Send(p.Now(), forward.Request{Epoch: p.view.epoch, Target: p.unhosted})
+			p.sendFrame(claimReply{tag: p.view.epoch.Tag, account: p.unhosted, isHosted: true})
+		}},
+		"denial on first use": {"denied_claim", false, func(p *faultyPeer) {
+			p.advertiseAccount(p.unhosted)
+			p.subject.forwarder.Send(p.Now(), forward.Request{Epoch: p.view.epoch, Target: p.unhosted})
+			p.sendFrame(claimReply{tag: p.view.epoch.Tag, account: p.unhosted})
+		}},
+		"forged move": {"invalid_move", false, func(p *faultyPeer) {
+			p.sendFrame(movedFrame{p.view.epoch.Snapshot.ID(p.hosted), homeProof{p.ID, identity.HostingClaim{MoveCounter: 9}}})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peer := newFaultyPeer(t)
+			scenario.run(peer)
+			peer.mesh.RunFor(15 * time.Second)
+			if peer.subject.Counters.Values()["overlay_rejected."+scenario.cause] == 0 {
+				t.Errorf("cause %q was not counted", scenario.cause)
+			}
+			if isBanned := peer.ConnectTo(peer.subject.Relay) == link.NoPeer; isBanned != scenario.isBanned {
+				t.Errorf("banned is %t, expected %t", isBanned, scenario.isBanned)
+			}
+			if entry, exists := peer.view.getEntry(peer.unhosted); exists {
+				t.Errorf("an account hosted nowhere has the entry %+v", entry)
+			}
+			peer.mesh.waitForRing(peer.view.epoch, 0)
+		})
+	}
+}
+
+// forgingResponder answers lookups with a fixed function of the target.
+type forgingResponder struct {
+	*testRelay
+	makeReply func(target graph.Index) []byte
+}
+
+func (r forgingResponder) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+	r.forwarder.Reply(now, arrival.Return, r.makeReply(arrival.Target))
+}
+
+func TestForgedLookupRepliesCreateNoEntry(t *testing.T) {
+	for cause, makeAddress := range map[string]func(*mesh) relayAddress{
+		"malformed_reply": nil,
+		"false_contact":   func(m *mesh) relayAddress { return relayAddress{m.relays[1].ID, m.relays[1].Endpoint} },
+		"forbidden_endpoint": func(*mesh) relayAddress {
+			return relayAddress{identity.RelayID{1}, netip.MustParseAddrPort("127.0.0.1:9")} // the network is simulated
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			m := newConvergedMesh(t, meshOptions{relayCount: 4, accountCount: 400, chooseHome: chooseSparseHome})
+			forger, joiner := m.relays[0], m.relays[3]
+			forger.forwarder.Register(forward.ServiceLookup, forgingResponder{forger, func(target graph.Index) []byte {
+				if makeAddress == nil {
+					return appendLookupReply(nil, []contact{{account: noAccount}})
+				}
+				return appendLookupReply(nil, []contact{{forger.overlay.active.getAccountAtGap(target, 1, clockwise), makeAddress(m)}})
+			}})
+			joiner.Restart()
+			m.waitForRing(m.active, 10*time.Second)
+			if joiner.Counters.Values()["overlay_rejected."+cause] == 0 {
+				t.Errorf("cause %q was not counted", cause)
+			}
+		})
+	}
+}
+
+func TestHigherMoveCounterWins(t *testing.T) {
+	for name, isOldHomeDown := range map[string]bool{"old home running": false, "old home returns later": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newConvergedMesh(t, meshOptions{relayCount: 12, accountCount: 60})
+			oldHome, newHome := m.relays[4], m.relays[5]
+			account := oldHome.accounts[0]
+			account.MoveCounter++
+			if isOldHomeDown {
+				oldHome.Kill()
+			}
+			newHome.addAccount(account)
+			if m.RunFor(time.Second); isOldHomeDown {
+				oldHome.Restart()
+				m.RunFor(time.Second)
+			}
+			if !slices.Equal(oldHome.movedAway, []identity.AccountID{account.ID}) || len(newHome.movedAway) > 0 {
+				t.Fatalf("the old home lost %v and the new home %v, expected %v and none", oldHome.movedAway, newHome.movedAway, account.ID)
+			}
+			oldHome.removeAccount(account.ID)
+			m.waitForRing(m.active, time.Second)
+			index, _ := m.active.Snapshot.FindID(account.ID)
+			for _, relay := range m.relays {
+				entry, exists := relay.overlay.active.getEntry(index)
+				if exists && entry.Peer != relay.FindPeer(newHome.Relay) && (!isOldHomeDown || entry.Flags&route.Nearest != 0) {
+					t.Errorf("relay %d has the stale entry %+v", relay.Index, entry)
+				}
+			}
+			m.requireDelivery(m.active, m.relays)
+		})
+	}
+}
+
+// FuzzHandleFrame checks that no frame breaks an index or takes a ring slot without a valid claim.
+func FuzzHandleFrame(f *testing.F) {
+	peer := newFaultyPeer(f)
+	for _, message := range listSampleFrames(peer.view.epoch.Tag, peer.view.describeAccount(peer.unhosted), peer.hosted) {
+		f.Add(message.appendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		sender := *peer
+		sender.Relay = peer.mesh.AddRelay(func(*simnet.Relay) {})
+		sender.ConnectTo(peer.subject.Relay)
+		sender.sendFrame(helloFrame{epochs: []heldEpoch{peer.view.describeEpoch()}})
+		sender.sendFrame(rawFrame(body))
+		if err := peer.subject.overlay.checkInvariants(); err != nil {
+			t.Fatal(err)
+		}
+		if count := countWrongNeighbours(peer.view.epoch, listRing(peer.view.epoch, peer.mesh.relays)); count > 0 {
+			t.Fatalf("%d nearest neighbours are wrong", count)
+		}
+		sender.Transport.CloseAll(sender.Now())
+		sender.Kill()
+	})
+}
