@@ -25,17 +25,20 @@ type Account struct {
 
 // ValidateHandle checks that handle is 1 to MaxHandleSize bytes of UTF-8 without control characters.
 func ValidateHandle(handle string) error {
+	var problem string
 	switch {
 	case handle == "":
 		return errors.New("handle is empty")
 	case len(handle) > MaxHandleSize:
-		return fmt.Errorf("handle %.20q... has %d bytes, the limit is %d", handle, len(handle), MaxHandleSize)
+		problem = fmt.Sprintf("has %d bytes, the limit is %d", len(handle), MaxHandleSize)
 	case !utf8.ValidString(handle):
-		return fmt.Errorf("handle %q is not valid UTF-8", handle)
+		problem = "is not valid UTF-8"
 	case strings.ContainsFunc(handle, unicode.IsControl):
-		return fmt.Errorf("handle %q contains a control character", handle)
+		problem = "contains a control character"
+	default:
+		return nil
 	}
-	return nil
+	return fmt.Errorf("handle %.80q %s", strings.Clone(handle), problem) // the copy keeps handle from escaping
 }
 
 // followChunkLength bounds one allocation of a Builder, which so never copies its follows.

@@ -59,13 +59,16 @@ func (m *importer) readAccounts(ctx context.Context) error {
 			return fmt.Errorf("account %q has the same id as the account in line %d", account.Handle, first)
 		}
 		lineNumbers[account.ID] = row.lineNumber
-		_, err = m.addAccount(account)
-		return err
+		m.addAccount(account)
+		return nil
 	})
 }
 
 func parseAccount(row row) (account graph.Account, err error) {
 	account.Handle, account.Stake = normalizeHandle(row.values[handleColumn]), defaultStake
+	if err := graph.ValidateHandle(account.Handle); err != nil {
+		return account, err
+	}
 	if id := string(row.values[idColumn]); isFloatingPoint(id) {
 		return account, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
 	}

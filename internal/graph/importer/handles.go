@@ -21,24 +21,18 @@ func isFloatingPoint(text string) bool {
 func normalizeHandle(handle []byte) string { return string(norm.NFC.Bytes(handle)) }
 
 // internHandle returns the ordinal of the account with that handle, which it adds if necessary.
-func (m *importer) internHandle(text []byte) (int, error) {
-	if ordinal, found := m.ordinals[string(text)]; found {
-		return int(ordinal), nil
-	}
+func (m *importer) internHandle(text []byte) int32 {
 	handle := normalizeHandle(text)
 	if ordinal, found := m.ordinals[handle]; found {
-		return int(ordinal), nil
+		return ordinal
 	}
 	return m.addAccount(graph.Account{Handle: handle, Stake: m.unlistedStake})
 }
 
-func (m *importer) addAccount(account graph.Account) (int, error) {
-	if err := graph.ValidateHandle(account.Handle); err != nil {
-		return 0, err
-	}
-	ordinal := m.builder.AddAccount(account)
-	m.ordinals[account.Handle] = int32(ordinal)
-	return ordinal, nil
+func (m *importer) addAccount(account graph.Account) int32 {
+	ordinal := int32(m.builder.AddAccount(account))
+	m.ordinals[account.Handle] = ordinal
+	return ordinal
 }
 
 // checkHandles fails if a row was mistaken for a comment, and warns of handles that are legal but

@@ -34,16 +34,6 @@ type Options struct {
 	Log           io.Writer // receives progress and warnings; default io.Discard
 }
 
-var followSchema = schema{
-	columns: []column{
-		{"follower", []string{"followerid", "followerhandle", "source", "sourceid", "src", "from", "fromid", "fromnodeid", "node1", "id1"}},
-		{"followee", []string{"followeeid", "followeehandle", "followed", "followedid", "following", "followingid",
-			"target", "targetid", "dst", "dest", "destination", "to", "toid", "tonodeid", "node2", "id2"}},
-	},
-	requiredCount:  2,
-	headerOptional: true,
-}
-
 type importer struct {
 	options  Options
 	builder  graph.Builder
@@ -103,30 +93,6 @@ func (o Options) checkPaths() error {
 		return errors.New("only one input can be standard input")
 	}
 	return nil
-}
-
-func (m *importer) readFollows(ctx context.Context) error {
-	listedCount := len(m.ordinals)
-	err := m.readTable(ctx, m.options.FollowsPath, followSchema, func(row row) error {
-		follower, err := m.internHandle(row.values[0])
-		if err != nil {
-			return err
-		}
-		followee, err := m.internHandle(row.values[1])
-		if err != nil {
-			return err
-		}
-		m.builder.AddFollow(follower, followee)
-		if m.options.Undirected {
-			m.builder.AddFollow(followee, follower)
-		}
-		return nil
-	})
-	if unlisted := m.builder.Accounts()[listedCount:]; err == nil && len(unlisted) > 0 && m.options.AccountsPath != "" {
-		m.logf(m.options.AccountsPath, "%d accounts with follows are not listed and get stake %d, such as %q",
-			len(unlisted), m.unlistedStake, unlisted[0].Handle)
-	}
-	return err
 }
 
 // row is a data row, valid during one call of readTable's callback.

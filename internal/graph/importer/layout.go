@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	absent = -1 // the position of a column that a file does not have
+	absent = -1 // the position of a column that a file does not have, or an unknown ordinal
 	// minNumericRows is the number of numeric rows that show a first row of words not to be data.
 	minNumericRows = 8
 )

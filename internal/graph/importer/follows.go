@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"context"
+
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/parallel"
+)
+
+const (
+	handlesPerBatch = 1 << 17
+	handlesPerTask  = 1 << 10
+)
+
+var followSchema = schema{
+	columns: []column{
+		{"follower", []string{"followerid", "followerhandle", "source", "sourceid", "src", "from", "fromid", "fromnodeid", "node1", "id1"}},
+		{"followee", []string{"followeeid", "followeehandle", "followed", "followedid", "following", "followingid",
+			"target", "targetid", "dst", "dest", "destination", "to", "toid", "tonodeid", "node2", "id2"}},
+	},
+	requiredCount:  2,
+	headerOptional: true,
+}
+
+// handleBatch holds the handles of consecutive rows: a follower, then its followee, and so on.
+type handleBatch struct {
+	text    []byte
+	offsets []int32 // handle i is text[offsets[i]:offsets[i+1]]
+}
+
+func (b *handleBatch) handleCount() int { return len(b.offsets) - 1 }
+
+func (b *handleBatch) getHandle(index int) []byte { return b.text[b.offsets[index]:b.offsets[index+1]] }
+
+// readFollows parses on this goroutine while the other cores look up handles. A lookup among millions
+// of accounts is three dependent cache misses, and takes five times as long as parsing its row.
+func (m *importer) readFollows(ctx context.Context) error {
+	listedCount := len(m.ordinals)
+	batches, finished := make(chan handleBatch, 1), make(chan struct{})
+	go func() {
+		defer close(finished)
+		for batch := range batches {
+			m.addFollows(batch)
+		}
+	}()
+	batch := handleBatch{offsets: []int32{0}}
+	err := m.readTable(ctx, m.options.FollowsPath, followSchema, func(row row) error {
+		for _, handle := range row.values {
+			if err := graph.ValidateHandle(string(handle)); err != nil {
+				return err
+			}
+			batch.text = append(batch.text, handle...)
+			batch.offsets = append(batch.offsets, int32(len(batch.text)))
+		}
+		if batch.handleCount() == handlesPerBatch {
+			batches <- batch
+			batch = handleBatch{make([]byte, 0, cap(batch.text)), make([]int32, 1, len(batch.offsets))}
+		}
+		return nil
+	})
+	if err == nil {
+		batches <- batch
+	}
+	close(batches)
+	<-finished
+	if unlisted := m.builder.Accounts()[listedCount:]; err == nil && len(unlisted) > 0 && m.options.AccountsPath != "" {
+		m.logf(m.options.AccountsPath, "%d accounts with follows are not listed and get stake %d, such as %q",
+			len(unlisted), m.unlistedStake, unlisted[0].Handle)
+	}
+	return err
+}
+
+func (m *importer) addFollows(batch handleBatch) {
+	ordinals := make([]int32, batch.handleCount())
+	parallel.ForEachChunk(0, len(ordinals), handlesPerTask, func(_, start, end int) {
+		for index := start; index < end; index++ {
+			var found bool
+			if ordinals[index], found = m.ordinals[string(batch.getHandle(index))]; !found {
+				ordinals[index] = absent
+			}
+		}
+	})
+	for index, ordinal := range ordinals {
+		if ordinal == absent {
+			ordinals[index] = m.internHandle(batch.getHandle(index))
+		}
+	}
+	for ; len(ordinals) > 0; ordinals = ordinals[2:] {
+		m.builder.AddFollow(int(ordinals[0]), int(ordinals[1]))
+		if m.options.Undirected {
+			m.builder.AddFollow(int(ordinals[1]), int(ordinals[0]))
+		}
+	}
+}
