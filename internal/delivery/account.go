@@ -35,7 +35,7 @@ type accountState struct {
 
 	tokens   []record.Token
 	blocked  []identity.AccountID // sorted
-	absorbed []protocol.Sequence  // see record.Record.Absorbed
+	absorbed []protocol.Sequence  // sorted; see record.Record.Absorbed
 	// The three fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position

@@ -19,6 +19,7 @@ const (
 	// Compaction pauses while this much is uncommitted, so that it does not delay messages.
 	maxCompactionBacklog = 8 << 20
 	compactionBackoff    = 50 * time.Millisecond
+	fullLogPassInterval  = time.Second
 	compactionErrorPause = 10 * time.Second
 
 	// Estimates of sizes in the log, in bytes.
@@ -86,8 +87,11 @@ func (e *Engine) checkCompaction(now clock.Instant) {
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
-	if live := e.estimateLiveBytes(); size < 2*live+slack && (e.log.HasRoom() || size < live+live/4+slack/256) {
-		return
+	if live := e.estimateLiveBytes(); size < 2*live+slack {
+		if e.log.HasRoom() || size < live+live/4+slack/256 {
+			return
+		}
+		c.resumeAt = now.Add(fullLogPassInterval)
 	}
 	c.mark = end
 	for len(c.marks) > 0 && (c.mark == end || c.marks[0] <= start+span) {
@@ -198,7 +202,7 @@ func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
 		emitSettings(owner, state.tokens, emit)
 	}
 	if state.settingsPosition != noPosition {
-		c.measuredBytes += int64(1+len(state.tokens)+len(state.blocked)) * settingSize
+		c.measuredBytes += int64(1+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize
 	}
 	c.index, c.stamp = c.index+1, protocol.Sequence{}
 	return nil

@@ -30,32 +30,40 @@ func (e *Engine) reportDataLoss(now clock.Instant) {
 
 // HandleLateRecord takes the next record of a lost log tail that has turned up after a data loss.
 // A received message is added to the end of the mailbox. A sent one fails with an unknown outcome
-// and is then settled. Repeating records is harmless.
+// and is then settled. A token's revocation takes effect. Repeating records is harmless.
 func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	var late record.Record
 	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
-	// Compacted copies and retries have one role, and their originals are older records.
-	event := &late.Event
-	if late.Kind != record.KindEvent || !event.HasContent() || event.Roles&record.RoleMailbox == 0 && event.Outcome != record.OutcomePending {
-		return
+	switch token := late.Token; {
+	case late.Kind == record.KindEvent:
+		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
+	case late.Kind == record.KindToken && (token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}):
+		e.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
 	}
-	owner := e.accounts.getOrCreate(late.Account)
-	if owner.home.Phase != record.PhaseActive {
+}
+
+func (e *Engine) absorbEvent(now clock.Instant, owner *account, event *record.Event) {
+	state, stamp := owner.getState(), event.Stamp
+	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
+	switch {
+	case event.Type == record.TypeDelivered:
+		if failed := e.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
+			e.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
+		}
+	case event.Type != record.TypeMessage && !isPendingSend:
+	case owner.home.Phase != record.PhaseActive:
 		e.logger.Error("a late log tail holds a message of an account that has moved away", "account", owner.id, "message", event.ID)
-		return
+	case !state.holdsEvent(stamp) && state.markAbsorbed(stamp):
+		if isPendingSend {
+			e.absorbSent(now, owner, event)
+		} else {
+			e.absorbReceived(now, owner, event)
+		}
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}})
 	}
-	if owner.getState().holdsEvent(event.Stamp) || !owner.state.markAbsorbed(event.Stamp) {
-		return
-	}
-	if event.Type == record.TypeMessage {
-		e.absorbReceived(now, owner, event)
-	} else {
-		e.absorbSent(now, owner, event)
-	}
-	e.appendSetting(now, owner, newHomeRecord(owner))
 }
 
 func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
@@ -65,16 +73,13 @@ func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
 	return len(following) > 0 && following[0].Stamp == stamp
 }
 
-// markAbsorbed reports whether stamp is the highest so far of its incarnation, and records it if so.
+// markAbsorbed records stamp, and reports whether it is new.
 func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
-	index := slices.IndexFunc(s.absorbed, func(highest protocol.Sequence) bool { return highest.Incarnation == stamp.Incarnation })
-	if index < 0 {
-		s.absorbed = append(s.absorbed, stamp)
-		return true
+	index, found := slices.BinarySearchFunc(s.absorbed, stamp, protocol.Sequence.Compare)
+	if !found {
+		s.absorbed = slices.Insert(s.absorbed, index, stamp)
 	}
-	isNew := s.absorbed[index].Less(stamp)
-	s.absorbed[index].RaiseTo(stamp)
-	return isNew
+	return !found
 }
 
 func (e *Engine) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {

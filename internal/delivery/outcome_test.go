@@ -23,7 +23,7 @@ func TestFailureSaysNoOnlyIfNothingWasSent(t *testing.T) {
 	sender.expectEvents("sent probe", "sent next probe", "sent queued", "failed no_route unknown", "failed no_route unknown", "failed no_route no")
 	recipient.home.isCutOff = false
 	w.runFor(5 * time.Second)
-	sender.expectEvents("settled no")
+	sender.expectEvents("settled no", "settled no")
 	recipient.expectBodies()
 
 	retried := sender.retry(queued.ID)
@@ -161,6 +161,8 @@ func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
 	w, affected, peer := newPair(t, nil)
 	peer.send(affected, "in")
 	w.runFor(time.Second)
+	affected.send(peer, "delivered")
+	w.runFor(2 * time.Second)
 	w.dropRequest = func(forward.Request) bool { return true }
 	affected.send(peer, "out")
 	w.runFor(time.Second)
@@ -175,5 +177,5 @@ func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
 		}
 		w.runFor(5 * time.Second)
 	}
-	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled no")
+	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled yes", "failed data_loss unknown", "settled no")
 }

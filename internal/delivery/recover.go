@@ -113,8 +113,11 @@ func (e *Engine) applySetting(owner *account, setting *record.Record, position s
 		state.setBlocked(setting.Peer, setting.Blocked)
 	case record.KindHome:
 		owner.home = record.Home{MoveCounter: max(owner.home.MoveCounter, setting.Home.MoveCounter), Phase: setting.Home.Phase}
-		state.absorbed = setting.Absorbed
 		state.mailbox.Freed.RaiseTo(setting.Freed)
+	case record.KindAbsorbed:
+		for _, stamp := range setting.Absorbed {
+			state.markAbsorbed(stamp)
+		}
 	}
 }
 

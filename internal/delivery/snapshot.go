@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
@@ -24,11 +26,14 @@ func emitSettings(owner *account, tokens []record.Token, emit emitRecord) {
 	for _, block.Peer = range state.blocked {
 		emit(&block)
 	}
+	for stamps := range slices.Chunk(state.absorbed, record.MaxAccepted) {
+		emit(&record.Record{Kind: record.KindAbsorbed, Account: owner.id, Absorbed: stamps})
+	}
 }
 
 func newHomeRecord(owner *account) *record.Record {
 	state := owner.getState()
-	return &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed, Absorbed: state.absorbed}
+	return &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed}
 }
 
 func (e *Engine) newHorizonRecord() *record.Record {

@@ -23,7 +23,7 @@ const version = 1
 // MaxSize is the size limit of a record, in bytes.
 const MaxSize = 32 << 10
 
-// MaxAccepted is the limit on the number of message IDs in one record of KindPair.
+// MaxAccepted is the limit on the number of items in one record of KindPair or KindAbsorbed.
 const MaxAccepted = 512
 
 // Kind selects the fields of a Record.
@@ -31,14 +31,15 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent   Kind = iota // Event
-	KindPair                // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory             // History: delivered messages of any accounts
-	KindHorizon             // Horizon, NotifiedGeneration
-	KindToken               // Token, Freed
-	KindBlock               // Peer, Blocked
-	KindHome                // Home, Freed, Absorbed
-	KindPurge               // deletes the account's events, outgoing messages, tokens and block list
+	KindEvent    Kind = iota // Event
+	KindPair                 // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory              // History: delivered messages of any accounts
+	KindHorizon              // Horizon, NotifiedGeneration
+	KindToken                // Token, Freed
+	KindBlock                // Peer, Blocked
+	KindHome                 // Home, Freed
+	KindPurge                // deletes the account's events, outgoing messages, tokens and block list
+	KindAbsorbed             // Absorbed
 	kindLimit
 )
 
@@ -99,7 +100,7 @@ type Record struct {
 	Home    Home
 
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
-	Absorbed           []protocol.Sequence // per incarnation, the highest stamp taken from a late log tail
+	Absorbed           []protocol.Sequence // the original stamps of events taken from a late log tail
 }
 
 // Append appends the encoding of r.
@@ -129,6 +130,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
 		buffer = r.Freed.Append(append(binary.LittleEndian.AppendUint32(buffer, r.Home.MoveCounter), byte(r.Home.Phase)))
+	case KindAbsorbed:
 		for _, stamp := range r.Absorbed {
 			buffer = stamp.Append(buffer)
 		}
@@ -166,8 +168,9 @@ func (r *Record) Decode(data []byte) error {
 		r.Blocked = reader.Bool()
 	case KindHome:
 		r.Home = Home{reader.Uint32(), readEnum(&reader, phaseLimit)}
-		r.Freed, r.Absorbed = protocol.ReadSequence(&reader), nil
-		for reader.Len() > 0 {
+		r.Freed = protocol.ReadSequence(&reader)
+	case KindAbsorbed:
+		for r.Absorbed = nil; reader.Len() > 0; {
 			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))
 		}
 	}

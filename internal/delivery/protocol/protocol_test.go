@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+var testDescriptor = Descriptor{ID: message.ID{1}, Sequence: Sequence{2, 9}, Origin: Sequence{1, 300}, SavedAt: Timestamp{5, -1}}
+
+func newTestMessage() Message {
+	content := AppendContent(nil, &message.Content{Body: []byte("body"), ContentType: "text/plain", ReplyTo: message.ID{7}})
+	return Message{Descriptor: testDescriptor, Previous: Sequence{2, 8}, Floor: Sequence{1, 4}, Attempt: 3, Content: content}
+}
+
+func TestMoveOutranksEveryGeneration(t *testing.T) {
+	before, after := Sequence{NewIncarnation(0, MaxGeneration), math.MaxUint64}, Sequence{NewIncarnation(1, 1), 1}
+	if !before.Less(after) || after.Compare(before) != 1 {
+		t.Fatalf("%v does not precede %v", before, after)
+	}
+}
+
+func TestDecodeRejectsInconsistentMessages(t *testing.T) {
+	valid := newTestMessage()
+	var request Request
+	if err := request.Decode(valid.Append(nil), 5); err != nil || !reflect.DeepEqual(request.Message, valid) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", request.Message, err, valid)
+	}
+	for name, damage := range map[string]func(*Message){
+		"own predecessor":       func(m *Message) { m.Previous = m.Sequence },
+		"floor above sequence":  func(m *Message) { m.Floor = Sequence{3, 0} },
+		"origin above sequence": func(m *Message) { m.Origin = Sequence{3, 0} },
+		"future epoch":          func(m *Message) { m.SavedAt.Epoch = 6 },
+		"invalid UTF-8":         func(m *Message) { m.Content = append(m.Content, 0xff) },
+		"oversized body":        func(m *Message) { m.Content = append(m.Content, make([]byte, message.MaxBodySize)...) },
+	} {
+		damaged := newTestMessage()
+		if damage(&damaged); request.Decode(damaged.Append(nil), 5) == nil {
+			t.Errorf("%s: Decode returned no error", name)
+		}
+	}
+	if request.Decode(AppendCancels(nil, slices.Repeat([]Descriptor{testDescriptor}, MaxCancels+1)), 5) == nil {
+		t.Error("Decode accepted more than MaxCancels cancels")
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	seed := newTestMessage()
+	f.Add(seed.Append(nil))
+	f.Add(AppendCancels(nil, []Descriptor{testDescriptor, testDescriptor}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Request
+		if first.Decode(data, 5) != nil {
+			return
+		}
+		encoded := first.Message.Append(nil)
+		if len(first.Cancels) > 0 {
+			encoded = AppendCancels(nil, first.Cancels)
+		}
+		if err := second.Decode(encoded, 5); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v became %+v with error %v", first, second, err)
+		}
+	})
+}
+
+func FuzzReply(f *testing.F) {
+	seed := Answer{ID: message.ID{1}, Sequence: Sequence{2, 3}, Attempt: 4, Verdict: VerdictHeld}
+	f.Add(seed.Append(Sequence{2, 1}.Append(nil)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Reply
+		if first.Decode(data) != nil {
+			return
+		}
+		encoded := first.Watermark.Append(nil)
+		for _, answer := range first.Answers {
+			encoded = answer.Append(encoded)
+		}
+		if err := second.Decode(encoded); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v became %+v with error %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"reflect"
+	"slices"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+func listTestRecords() []Record {
+	account, peer := identity.AccountID{1}, identity.AccountID{2}
+	sequence, timestamp := protocol.Sequence{Incarnation: 3, Counter: 400}, protocol.Timestamp{Epoch: 5, UnixMicro: 6}
+	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp}
+	return []Record{
+		{Kind: KindEvent, Account: account, Event: Event{
+			Roles: RoleMailbox | RoleState, Stamp: sequence, Descriptor: descriptor, Peer: peer, PeerHandle: []byte("peer"),
+			Epoch: 5, Floor: sequence, Hops: 2, Content: protocol.AppendContent(nil, &message.Content{Body: []byte("body")}),
+		}},
+		{Kind: KindEvent, Account: account, Event: Event{
+			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, Attempts: 9,
+		}},
+		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
+			Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
+		}},
+		{Kind: KindHistory, History: []HistoryEntry{{account, history.Entry{ID: message.ID{7}, Epoch: 5, Deadline: 8, Attempts: 9}}}},
+		{Kind: KindHorizon, Horizon: timestamp, NotifiedGeneration: 3},
+		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
+		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
+		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported}},
+		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
+		{Kind: KindPurge, Account: account},
+	}
+}
+
+func checkRoundTrip(t *testing.T, expected *Record) {
+	t.Helper()
+	var decoded Record
+	if err := decoded.Decode(expected.Append(nil)); err != nil || !reflect.DeepEqual(&decoded, expected) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+	}
+}
+
+func TestEveryKindRoundTrips(t *testing.T) {
+	for _, expected := range listTestRecords() {
+		checkRoundTrip(t, &expected)
+	}
+}
+
+func TestPieceCannotChangeAnotherAccount(t *testing.T) {
+	for _, foreign := range listTestRecords() {
+		piece := Piece{Account: identity.AccountID{9}}
+		piece.AddRecord(foreign.Append(nil))
+		if _, _, err := DecodePiece(piece.Encode()); (err == nil) != (foreign.Kind == KindHorizon) {
+			t.Errorf("DecodePiece returned %v for another account's record of kind %d", err, foreign.Kind)
+		}
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	for _, seed := range listTestRecords() {
+		f.Add(seed.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded Record
+		if decoded.Decode(data) == nil {
+			checkRoundTrip(t, &decoded)
+		}
+	})
+}
+
+func FuzzPiece(f *testing.F) {
+	seed := Piece{Account: identity.AccountID{1}, MoveCounter: 1, Next: 2}
+	seed.AddRecord(listTestRecords()[0].Append(nil))
+	encoded := seed.Encode()
+	f.Add(encoded[:len(encoded)-crc32.Size])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = binary.LittleEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data))
+		if piece, _, err := DecodePiece(data); err == nil && !bytes.Equal(piece.Encode(), data) {
+			t.Fatalf("piece %+v does not encode to its input", piece)
+		}
+	})
+}

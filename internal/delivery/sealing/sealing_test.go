@@ -1,0 +1,84 @@
+package sealing
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+var testBinding = Binding{Epoch: 1, Sender: 2, Recipient: 3}
+
+func newTestPair(local, remote byte) Pair {
+	return Pair{identity.NewPrivateKey(identity.Seed{local}), identity.NewPrivateKey(identity.Seed{remote}).Public()}
+}
+
+func newTestSealer() *Sealer { return NewSealer(rand.NewChaCha8([32]byte{})) }
+
+func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
+	sealer, recipientKey := newTestSealer(), newTestPair(2, 1).DeriveKey()
+	_, sealed, _ := ParseRequest(sealer.SealRequest(newTestPair(1, 2).DeriveKey(), testBinding, []byte("text")))
+	for _, binding := range []Binding{{9, 2, 3}, {1, 3, 2}, {1, 2, 9}, {1, 9, 3}} {
+		if _, err := sealer.OpenRequest(recipientKey, binding, sealed); err == nil {
+			t.Errorf("the request opened with binding %v", binding)
+		}
+	}
+	if _, err := sealer.OpenReply(recipientKey, testBinding, sealed); err == nil {
+		t.Error("the request opened as a reply")
+	}
+	if _, err := sealer.OpenRequest(newTestPair(3, 1).DeriveKey(), testBinding, sealed); err == nil {
+		t.Error("the request opened with a third account's key")
+	}
+	if plaintext, err := sealer.OpenRequest(recipientKey, testBinding, sealed); err != nil || string(plaintext) != "text" {
+		t.Errorf("OpenRequest returned %q and %v", plaintext, err)
+	}
+}
+
+func TestLowOrderKeyGivesNoPairKey(t *testing.T) {
+	if key := (Pair{identity.NewPrivateKey(identity.Seed{}), identity.PublicKey{1}}).DeriveKey(); key != nil {
+		t.Fatal("the neutral element gave a key")
+	}
+}
+
+func TestKeyringKeepsUsedKeysWithinItsCapacity(t *testing.T) {
+	const capacity, otherCount = 8, 50
+	var agreements counter.Counter
+	keyring, hot := NewKeyring(capacity, 1, nil, &agreements), newTestPair(0, 255)
+	for remote := range byte(otherCount) {
+		now := clock.Instant(remote) * clock.Instant(time.Second)
+		keyring.GetKey(now, hot)
+		keyring.GetKey(now, newTestPair(0, remote))
+	}
+	if keyring.Len() > capacity || agreements.Value != otherCount+1 {
+		t.Fatalf("the keyring holds %d keys after %d agreements, expected at most %d after %d", keyring.Len(), agreements.Value, capacity, otherCount+1)
+	}
+}
+
+func FuzzOpenPacket(f *testing.F) {
+	sealer, key := newTestSealer(), newTestPair(1, 2).DeriveKey()
+	request := slices.Clone(sealer.SealRequest(key, testBinding, []byte("request")))
+	reply := slices.Clone(sealer.SealReply(key, testBinding, []byte("reply")))
+	f.Add(request)
+	f.Add(reply)
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		sender, sealed, err := ParseRequest(packet)
+		if err == nil {
+			_, err = sealer.OpenRequest(key, Binding{testBinding.Epoch, sender, testBinding.Recipient}, sealed)
+		}
+		if (err == nil) != bytes.Equal(packet, request) {
+			t.Fatalf("opening request %x returned %v", packet, err)
+		}
+		tag, sealed, err := ParseReply(packet)
+		if err == nil {
+			_, err = sealer.OpenReply(key, Binding{tag, testBinding.Sender, testBinding.Recipient}, sealed)
+		}
+		if (err == nil) != bytes.Equal(packet, reply) {
+			t.Fatalf("opening reply %x returned %v", packet, err)
+		}
+	})
+}
