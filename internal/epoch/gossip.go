@@ -74,7 +74,7 @@ func (m *Manager) runGossipRound(now clock.Instant) {
 		peers[index] = peers[len(peers)-1]
 		peers = peers[:len(peers)-1]
 	}
-	g.round, g.nextRoundAt, g.peers = g.round+1, roundUpToSecond(now.Add(delay)), nil
+	g.round, g.nextRoundAt, g.peers = g.round+1, computeCoarseDeadline(now, delay), nil
 }
 
 // isPolling reports whether the relay has no manifest, or lacks a snapshot.

@@ -20,15 +20,12 @@ const (
 )
 
 // selectRecord returns the record in the given stage to work on next, or nil. The epoch that should
-// be active comes first, then future epochs in order, then superseded ones, newest first.
+// be active comes first, then superseded ones, for which IsReloaded waits, then future ones.
 func (m *Manager) selectRecord(now clock.Instant, current stage) *record {
-	isReady := func(r *record) bool { return r.stage == current && r.supported && m.isDue(now, r.retryAt) }
-	newestDue := max(0, m.findNewestDue(now))
-	if index := slices.IndexFunc(m.records[newestDue:], isReady); index >= 0 {
-		return m.records[newestDue+index]
-	}
-	for _, r := range slices.Backward(m.records[:newestDue]) {
-		if isReady(r) {
+	candidates := slices.Clone(m.records)
+	slices.Reverse(candidates[:m.findNewestDue(now)+1])
+	for _, r := range candidates {
+		if r.stage == current && r.supported && m.isDue(now, r.retryAt) {
 			return r
 		}
 	}
@@ -70,7 +67,7 @@ func (m *Manager) startFetch(now clock.Instant) {
 			r.lastError = err
 		}
 		if !r.awaitsSource || len(r.sources) == 0 {
-			r.retryAt = roundUpToSecond(now.Add(min(maxRetryDelay, time.Duration(r.failureCount)*time.Second/failuresPerSecondOfDelay)))
+			r.retryAt = computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second/failuresPerSecondOfDelay))
 		}
 	})
 }
@@ -120,7 +117,7 @@ func (m *Manager) startLoad(now clock.Instant) {
 		// The snapshot may be damaged or gone, so it is fetched again.
 		r.failureCount++
 		r.stage, r.awaitsSource = stageManifest, false
-		r.retryAt = roundUpToSecond(now.Add(min(maxRetryDelay, time.Duration(r.failureCount)*time.Second)))
+		r.retryAt = computeCoarseDeadline(now, min(maxRetryDelay, time.Duration(r.failureCount)*time.Second))
 	})
 }
 
@@ -142,8 +139,7 @@ func (m *Manager) countHeld() int {
 	return count
 }
 
-// roundUpToSecond makes slow timers coincide. The result is after instant.
-func roundUpToSecond(instant clock.Instant) clock.Instant {
-	const second = clock.Instant(time.Second)
-	return (instant/second + 1) * second
+// computeCoarseDeadline returns the first whole second after now + delay, so that slow timers coincide.
+func computeCoarseDeadline(now clock.Instant, delay time.Duration) clock.Instant {
+	return now.Add(delay + time.Nanosecond).RoundUp(time.Second)
 }

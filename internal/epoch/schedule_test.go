@@ -143,3 +143,17 @@ func TestUnsupportedEpochNeedsUpgradeAndRetiresRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadDoesNotWaitForFutureEpoch(t *testing.T) {
+	m := newMesh(t, 1, 0)
+	for range 2 {
+		m.publishNext(0)
+		m.RunFor(time.Minute)
+	}
+	m.relays[0].loader.EmbedDelay = time.Minute
+	m.publishNext(5 * time.Minute)
+	m.RunFor(time.Second)
+	m.relays[0].Restart()
+	m.waitForAll(time.Second, "reloaded", func(r *testRelay) bool { return r.manager.IsReloaded() })
+	m.relays[0].expectHeld(1, 2)
+}

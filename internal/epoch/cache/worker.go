@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -34,19 +35,20 @@ func FindWorkerCommand() ([]string, error) {
 	return []string{executable, WorkerSubcommand}, err
 }
 
-// RunWorker executes the task on input. The end of input cancels it, since the relay has then exited.
+// RunWorker executes the task on input. It returns early at the end of input, when the relay has
+// exited; the process must then exit too.
 func RunWorker(ctx context.Context, input io.Reader) error {
 	var received task
 	if err := json.NewDecoder(input).Decode(&received); err != nil {
 		return fmt.Errorf("read task: %w", err)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	result := make(chan error, 2)
+	go func() { result <- received.execute(ctx) }()
 	go func() {
 		_, _ = io.Copy(io.Discard, input)
-		cancel()
+		result <- errors.New("the relay has exited")
 	}()
-	return received.execute(ctx)
+	return <-result
 }
 
 // runTask executes a task in a child process, whose memory and CPU time are then not the relay's.

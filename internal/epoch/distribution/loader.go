@@ -11,6 +11,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 )
 
+const (
+	minDownloadTimeout = time.Minute
+	maxDownloadTimeout = time.Hour
+)
+
 var errNoSource = errors.New("no peer has offered the snapshot yet")
 
 // FetchSnapshot implements epoch.Loader.
@@ -31,14 +36,28 @@ func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Inst
 // downloadSnapshot tries the sources in turn and returns the last one's error.
 func (s *Service) downloadSnapshot(request epoch.FetchRequest) (err error) {
 	for _, source := range request.Sources {
-		client := bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
-		err = client.DownloadDelta(s.ctx, request.Manifest.Snapshot, request.Bases, func(delta io.Reader) error {
-			return s.cache.StoreDelta(s.ctx, request.Manifest, delta)
-		})
-		if err == nil {
+		if err = s.downloadFrom(source, request); err == nil {
 			s.postCompletion(func(clock.Instant) { s.downloads.Increment() })
-			break
+			return nil
 		}
+	}
+	s.collectGarbage() // the disk may be full
+	return err
+}
+
+// downloadFrom abandons a slow source. The timeout doubles each time it expires, in case this relay's
+// own connection is the slow one, and halves after a fast download.
+func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) error {
+	ctx, cancel := context.WithTimeout(s.ctx, s.downloadTimeout)
+	defer cancel()
+	start, client := time.Now(), bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
+	err := client.DownloadDelta(ctx, request.Manifest.Snapshot, request.Bases, func(delta io.Reader) error {
+		return s.cache.StoreDelta(s.ctx, request.Manifest, delta)
+	})
+	if err != nil && ctx.Err() != nil {
+		s.downloadTimeout = min(2*s.downloadTimeout, maxDownloadTimeout)
+	} else if err == nil && time.Since(start) < s.downloadTimeout/4 {
+		s.downloadTimeout = max(s.downloadTimeout/2, minDownloadTimeout)
 	}
 	return err
 }
@@ -47,6 +66,9 @@ func (s *Service) downloadSnapshot(request epoch.FetchRequest) (err error) {
 func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
 	s.startGoroutine(func() {
 		entry, err := s.cache.OpenEpoch(s.ctx, s.config.Network, manifest)
+		if err != nil {
+			s.collectGarbage() // the disk may be full
+		}
 		s.postCompletion(func(now clock.Instant) {
 			if err != nil {
 				done(now, nil, err)
@@ -64,10 +86,14 @@ func (s *Service) ReleaseEpoch(released *epoch.Epoch) {
 	delete(s.entries, released)
 	s.startGoroutine(func() {
 		entry.Close()
-		if err := s.cache.CollectGarbage(time.Now()); err != nil {
-			s.config.Logger.Warn("cannot remove old files from the cache directory", "error", err)
-		}
+		s.collectGarbage()
 	})
+}
+
+func (s *Service) collectGarbage() {
+	if err := s.cache.CollectGarbage(time.Now()); err != nil {
+		s.config.Logger.Warn("cannot remove old files from the cache directory", "error", err)
+	}
 }
 
 // postCompletion drops the results of work that Close cancelled, which are not failures to report.

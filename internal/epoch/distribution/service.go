@@ -56,10 +56,11 @@ type Service struct {
 	startMutex sync.Mutex // orders starting a goroutine before Close waits for it
 	goroutines sync.WaitGroup
 
-	deltaMutex   sync.Mutex  // anonymous requests may keep at most one worker busy
-	unsavedState chan []byte // holds the latest state only
-	checkMutex   sync.Mutex  // held during a reachability check, which alone reads nonces
-	nonces       chan bulk.Nonce
+	downloadTimeout time.Duration // belongs to the one outstanding fetch
+	deltaMutex      sync.Mutex    // anonymous requests may keep at most one worker busy
+	unsavedState    chan []byte   // holds the latest state only
+	checkMutex      sync.Mutex    // held during a reachability check, which alone reads nonces
+	nonces          chan bulk.Nonce
 
 	// The driver's mutex guards the remaining fields.
 	manager    *epoch.Manager
@@ -76,13 +77,14 @@ func Open(config Config) (*Service, error) {
 			limits.UploadBytesPerSecond, limits.MaxUploads, limits.EmbedWorkers, bulk.MinBytesPerSecondPerUpload)
 	}
 	s := &Service{
-		config:       config,
-		cache:        cache.Cache{Directory: config.CacheDirectory, WorkerCommand: config.WorkerCommand, EmbedWorkers: config.Limits.EmbedWorkers},
-		unsavedState: make(chan []byte, 1),
-		nonces:       make(chan bulk.Nonce, 8),
-		entries:      map[*epoch.Epoch]*cache.Entry{},
-		downloads:    config.Counters.Register("bulk_snapshots_downloaded"),
-		rejections:   map[bulk.Rejection]*counter.Counter{},
+		config:          config,
+		cache:           cache.Cache{Directory: config.CacheDirectory, WorkerCommand: config.WorkerCommand, EmbedWorkers: config.Limits.EmbedWorkers},
+		downloadTimeout: minDownloadTimeout,
+		unsavedState:    make(chan []byte, 1),
+		nonces:          make(chan bulk.Nonce, 8),
+		entries:         map[*epoch.Epoch]*cache.Entry{},
+		downloads:       config.Counters.Register("bulk_snapshots_downloaded"),
+		rejections:      map[bulk.Rejection]*counter.Counter{},
 	}
 	for _, cause := range bulk.Rejections {
 		s.rejections[cause] = config.Counters.RegisterCause("bulk_requests_rejected", string(cause))

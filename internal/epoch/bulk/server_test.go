@@ -1,0 +1,72 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// fileBackend serves one file as every delta.
+type fileBackend struct {
+	Backend
+	path       string
+	rejections chan Rejection
+}
+
+func (b fileBackend) OpenDelta(graph.Hash, []graph.Hash) (*os.File, error) { return os.Open(b.path) }
+
+func (b fileBackend) CountRejection(cause Rejection) { b.rejections <- cause }
+
+func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, fileBackend) {
+	backend := fileBackend{path: filepath.Join(t.TempDir(), "delta"), rejections: make(chan Rejection, 8)}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(err, os.WriteFile(backend.path, content, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	config := ServerConfig{identity.NewPrivateKey(identity.Seed{}), backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler)}
+	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
+	return Client{listener.Addr().String(), identity.RelayID(config.Key.Public())}, backend
+}
+
+func TestUploadsAreLimitedInRateAndNumber(t *testing.T) {
+	content := bytes.Repeat([]byte("data"), 5*chunkSize/4)
+	client, backend := startServer(t, content, 2*chunkSize)
+	start := time.Now()
+	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, func(body io.Reader) error {
+		if client.DownloadDelta(t.Context(), graph.Hash{}, nil, nil) == nil || <-backend.rejections != RejectionBusy {
+			t.Error("a second upload was not refused")
+		}
+		received, err := io.ReadAll(body)
+		if !bytes.Equal(received, content) {
+			t.Error("received other bytes than were served")
+		}
+		return err
+	})
+	if elapsed := time.Since(start); err != nil || elapsed < 2*time.Second {
+		t.Fatalf("got error %v after %s; the rate limit implies at least 2s", err, elapsed)
+	}
+}
+
+func TestFailuresAreCountedAndRevealNoPath(t *testing.T) {
+	client, backend := startServer(t, nil, chunkSize)
+	if client.DownloadDelta(t.Context(), graph.Hash{}, make([]graph.Hash, epoch.MaxBases+1), nil) == nil || <-backend.rejections != RejectionMalformed {
+		t.Error("too many bases were not refused")
+	}
+	_ = os.Remove(backend.path)
+	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, nil)
+	if err == nil || strings.Contains(err.Error(), backend.path) || <-backend.rejections != RejectionInternal {
+		t.Errorf("got error %v", err)
+	}
+}
