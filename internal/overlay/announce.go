@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"math"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -15,6 +14,9 @@ const (
 	trimDelay = 20 * time.Second
 	// joinQuota caps a subscription while the number of ring peers, and so the share, is unknown.
 	joinQuota = 64
+	// maxQuota and minResubscribeDelay bound the advertisements that one peer can request.
+	maxQuota            = 1 << 15
+	minResubscribeDelay = trimDelay / 2
 )
 
 // announcer is a paced pass over all peers that brings each up to date.
@@ -33,7 +35,8 @@ type announcer struct {
 type subscription struct {
 	quota       int32
 	sentCount   int32
-	memberCount int32 // members from which the sent accounts were chosen
+	memberCount int32         // members from which the sent accounts were chosen
+	restartAt   clock.Instant // until then a new request only changes quota
 }
 
 func (o *Overlay) startPeerPass() {
@@ -156,7 +159,7 @@ func (o *Overlay) computeQuota() int32 {
 	if !o.isJoined {
 		return int32(min(share, joinQuota))
 	}
-	return int32(min(share, math.MaxInt32/2))
+	return int32(min(share, maxQuota))
 }
 
 func (o *Overlay) subscribeTo(peer *peerState) {
@@ -167,7 +170,10 @@ func (o *Overlay) subscribeTo(peer *peerState) {
 }
 
 func (o *Overlay) handleSubscribe(peer *peerState, request subscribeFrame) {
-	peer.subscription = subscription{quota: int32(min(request.quota, math.MaxInt32))}
+	if o.now >= peer.subscription.restartAt {
+		peer.subscription = subscription{restartAt: o.now.Add(minResubscribeDelay)}
+	}
+	peer.subscription.quota = int32(min(request.quota, maxQuota))
 	o.advertiseAccounts(peer)
 }
 

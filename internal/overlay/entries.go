@@ -161,7 +161,7 @@ func (o *Overlay) classifyEntry(v *view, entry route.Entry, flags route.Flags) r
 func (o *Overlay) admitEntry(v *view, peer *peerState, account graph.Index, verified route.Flags) {
 	entry := v.makeEntry(account, peer.handle)
 	if !o.fitsAdvertisedLimit(v, entry) && o.fitsAdvertisedShare(v, entry) {
-		o.evictAdvertisedEntry(v)
+		o.evictAdvertisedEntry(v, o.computeViewShare(v))
 	}
 	entry.Flags = o.classifyEntry(v, entry, verified)
 	// An anchor gets one entry whatever the limits, or a relay without accounts could not route.
@@ -177,36 +177,46 @@ func (o *Overlay) getAdvertisedLimit(v *view) int {
 	return o.limits.AdvertisedEntries
 }
 
+// minReducedShare concentrates a reduced view's entries on few peers, since the index of one peer
+// takes as much memory as several entries.
+const minReducedShare = 16
+
+func (o *Overlay) computeViewShare(v *view) int {
+	share := computeShare(o.getAdvertisedLimit(v), o.peers.ringPeerCount)
+	if v.isReduced {
+		return max(share, minReducedShare)
+	}
+	return share
+}
+
 func (o *Overlay) getAdvertisedShare(v *view, peer link.Peer) int {
 	if o.peers.states[peer].requestedQuota == 0 {
 		return 0
 	}
-	return computeShare(o.getAdvertisedLimit(v), o.peers.ringPeerCount)
+	return o.computeViewShare(v)
 }
 
+// fitsAdvertisedShare reports whether entry can become, or remain, an advertised entry of its peer.
 func (o *Overlay) fitsAdvertisedShare(v *view, entry route.Entry) bool {
-	return fitsLimit(entry, v.countPeerEntries(entry.Peer, entryAdvertised), o.getAdvertisedShare(v, entry.Peer))
+	count, share := v.countPeerEntries(entry.Peer, entryAdvertised), o.getAdvertisedShare(v, entry.Peer)
+	return count < share || count == share && entry.Flags&route.Advertised != 0
 }
 
+// fitsAdvertisedLimit holds for every existing advertised entry. If the limit falls, a review
+// applies the shares first and then evicts what is still in excess.
 func (o *Overlay) fitsAdvertisedLimit(v *view, entry route.Entry) bool {
-	return fitsLimit(entry, int(v.entryCounts[entryAdvertised]), o.getAdvertisedLimit(v))
-}
-
-// fitsLimit reports whether entry can be, or remain, one of count advertised entries.
-func fitsLimit(entry route.Entry, count, limit int) bool {
-	return count < limit || count == limit && entry.Flags&route.Advertised != 0
+	return entry.Flags&route.Advertised != 0 || int(v.entryCounts[entryAdvertised]) < o.getAdvertisedLimit(v)
 }
 
 // evictionCursor remembers where the search for a peer above its share stopped.
 type evictionCursor struct {
-	peer           int
-	exhaustedShare int // no peer had more than this share when the last search failed
+	peer       int
+	countBound int // every peer had fewer advertised entries when the last search failed
 }
 
-// evictAdvertisedEntry removes one advertised entry of a peer that has more than the current share.
-func (o *Overlay) evictAdvertisedEntry(v *view) {
-	share := computeShare(o.getAdvertisedLimit(v), o.peers.ringPeerCount)
-	if share == v.eviction.exhaustedShare {
+// evictAdvertisedEntry removes one advertised entry of a peer that has more than share.
+func (o *Overlay) evictAdvertisedEntry(v *view, share int) {
+	if share+1 == v.eviction.countBound {
 		return
 	}
 	for range o.peers.states {
@@ -221,5 +231,5 @@ func (o *Overlay) evictAdvertisedEntry(v *view) {
 		}
 		v.eviction.peer = (v.eviction.peer + 1) % len(o.peers.states)
 	}
-	v.eviction.exhaustedShare = share
+	v.eviction.countBound = share + 1
 }

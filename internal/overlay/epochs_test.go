@@ -108,7 +108,7 @@ func TestSupersededEpochsShrinkAndStayRoutable(t *testing.T) {
 	}
 	epochs := m.relays[5].overlay.Status().Epochs
 	if active, oldest := epochs[0], epochs[len(epochs)-1]; !oldest.Reduced || oldest.FollowEntries > 0 ||
-		oldest.AdvertisedEntries > m.limits.ReducedAdvertisedEntries || oldest.RingEntries >= active.RingEntries {
+		oldest.AdvertisedEntries != m.limits.ReducedAdvertisedEntries || oldest.RingEntries >= active.RingEntries {
 		t.Errorf("the oldest epoch is %+v, the active one %+v", oldest, active)
 	}
 	m.relays[6].Kill()

@@ -148,6 +148,7 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 					relay.Restart()
 				}
 			}
+			m.activateNewestEpoch() // until then it may wait for late neighbours
 			m.RunFor(time.Minute)
 			for _, held := range m.epochs {
 				m.waitForRing(held, 0)
@@ -156,6 +157,12 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 				t.Errorf("%d honest peers were banned", count)
 			}
 		})
+	}
+}
+
+func (m *mesh) activateNewestEpoch() {
+	if newest := m.epochs[len(m.epochs)-1]; newest != m.active {
+		m.activateEpoch(newest)
 	}
 }
 
@@ -173,11 +180,8 @@ func (m *mesh) applyRandomFault() {
 	case choice == 4:
 		m.Heal()
 	case choice == 5:
-		newest := m.epochs[len(m.epochs)-1]
-		if newest != m.active {
-			m.activateEpoch(newest)
-		}
-		m.addEpoch(makeShuffledEpoch(m.tb, newest, newest.Snapshot))
+		m.activateNewestEpoch()
+		m.addEpoch(makeShuffledEpoch(m.tb, m.active, m.active.Snapshot))
 	case choice == 6 && m.epochs[0] != m.active:
 		m.removeOldestEpoch()
 	case choice == 7 && len(relay.accounts) > 0:

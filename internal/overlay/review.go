@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"maps"
+
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -46,13 +48,23 @@ func (o *Overlay) advanceReview(v *view) {
 			review.current = link.NoPeer
 		}
 	}
+	for ; o.budget > 0 && int(v.entryCounts[entryAdvertised]) > o.getAdvertisedLimit(v); o.budget -= 2 * entryCost {
+		o.evictAdvertisedEntry(v, 0)
+		review.removedCount++
+	}
 	if o.budget > 0 && review.peers.Cap() > 0 {
 		review.peers = deque.Deque[link.Peer]{}
-		if review.removedCount > v.table.Len()/4 && v.table.Len() <= maxCompactedEntries {
-			v.table.DeleteFunc(func(route.Entry) bool { return false }) // merges sparse chunks
-			review.removedCount = 0
-			o.budget -= v.table.Len() / 4
-		}
+		o.compactView(v)
+	}
+}
+
+// compactView releases the memory of removed entries, which neither the table nor a map does itself.
+func (o *Overlay) compactView(v *view) {
+	if v.review.removedCount > v.table.Len()/4 && v.table.Len() <= maxCompactedEntries {
+		v.table.DeleteFunc(func(route.Entry) bool { return false })
+		v.peerEntries = maps.Collect(maps.All(v.peerEntries))
+		v.review.removedCount = 0
+		o.budget -= v.table.Len() / 4
 	}
 }
 
