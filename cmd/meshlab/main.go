@@ -20,5 +20,6 @@ func newRootCommand() *cobra.Command {
 		command.Hidden = true
 		root.AddCommand(command)
 	}
+	root.AddCommand(newSimulateCommand())
 	return root
 }

@@ -39,15 +39,16 @@ type Host struct {
 	Endpoint  netip.AddrPort // changed by ChangeEndpoint only
 	ClockSkew time.Duration  // added to Wall
 
-	network     *Network
-	timeline    *timeline // the network's, unless that is parallel
-	exchange    exchange
-	random      *rand.Rand
-	side        int
-	process     Process
-	incarnation int // rises on Kill, which cancels the actions scheduled before it
-	isPaused    bool
-	deferred    []func() // events that arrived while paused
+	network         *Network
+	timeline        *timeline // the network's, unless that is parallel
+	exchange        exchange
+	random          *rand.Rand
+	side            int
+	receivesFromAll bool // also from other sides
+	process         Process
+	incarnation     int // rises on Kill, which cancels the actions scheduled before it
+	isPaused        bool
+	deferred        []func() // events that arrived while paused
 
 	wakeAt       clock.Instant // of the earliest wake-up in the event queue
 	advancedAt   clock.Instant
@@ -129,6 +130,13 @@ func (h *Host) After(delay time.Duration, action func()) {
 		}
 	})
 }
+
+// RunAt schedules action outside the host's process, so Pause and Kill do not affect it. It must
+// call into no other host.
+func (h *Host) RunAt(instant clock.Instant, action func()) { h.timeline.events.push(instant, action) }
+
+// NewRandom is like Network.NewRandom, but a process in a parallel network may call it.
+func (h *Host) NewRandom() *rand.ChaCha8 { return rand.NewChaCha8(drawSeed(h.random)) }
 
 // Offload runs work and then done after 0.1 to 1 ms. It is the Offload dependency of state machines.
 func (h *Host) Offload(work func(), done func(now clock.Instant)) {

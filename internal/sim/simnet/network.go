@@ -60,12 +60,15 @@ func (n *Network) Now() clock.Instant { return n.now }
 // Hosts returns every host, in order of Host.Index.
 func (n *Network) Hosts() []*Host { return n.hosts }
 
-// NewRandom returns an independent random source derived from the network's seed.
-func (n *Network) NewRandom() *rand.ChaCha8 { return rand.NewChaCha8(n.drawSeed()) }
+// FindHost returns the host at endpoint, or nil.
+func (n *Network) FindHost(endpoint netip.AddrPort) *Host { return n.byEndpoint[endpoint] }
 
-func (n *Network) drawSeed() (seed [32]byte) {
+// NewRandom returns an independent random source derived from the network's seed.
+func (n *Network) NewRandom() *rand.ChaCha8 { return rand.NewChaCha8(drawSeed(n.Random)) }
+
+func drawSeed(random *rand.Rand) (seed [32]byte) {
 	for i := 0; i < len(seed); i += 8 {
-		binary.LittleEndian.PutUint64(seed[i:], n.Random.Uint64())
+		binary.LittleEndian.PutUint64(seed[i:], random.Uint64())
 	}
 	return seed
 }
@@ -113,9 +116,18 @@ func (n *Network) Cut(from, to *Host) { n.cuts[[2]*Host{from, to}] = true }
 
 // Partition separates hosts, as one group, from all other hosts.
 func (n *Network) Partition(hosts ...*Host) {
+	n.addSide(hosts, false)
+}
+
+// PartitionOneWay is like Partition, but hosts still receive what the others send.
+func (n *Network) PartitionOneWay(hosts ...*Host) {
+	n.addSide(hosts, true)
+}
+
+func (n *Network) addSide(hosts []*Host, receivesFromAll bool) {
 	n.sideCount++
 	for _, host := range hosts {
-		host.side = n.sideCount
+		host.side, host.receivesFromAll = n.sideCount, receivesFromAll
 	}
 }
 
@@ -123,13 +135,13 @@ func (n *Network) Partition(hosts ...*Host) {
 func (n *Network) Heal() {
 	clear(n.cuts)
 	for _, host := range n.hosts {
-		host.side = 0
+		host.side, host.receivesFromAll = 0, false
 	}
 }
 
 // IsReachable reports whether no cut or partition blocks the path from one host to another.
 func (n *Network) IsReachable(from, to *Host) bool {
-	return from.side == to.side && !n.cuts[[2]*Host{from, to}]
+	return (from.side == to.side || to.receivesFromAll) && !n.cuts[[2]*Host{from, to}]
 }
 
 func (n *Network) getConditions(from, to *Host) Conditions {

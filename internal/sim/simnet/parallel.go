@@ -18,10 +18,11 @@ const (
 
 // exchange holds what crosses from one host to others in a parallel network.
 type exchange struct {
-	mutex     sync.Mutex
-	arrivals  []event // guarded by mutex
-	postCount uint64
-	shared    []func()
+	mutex      sync.Mutex
+	arrivals   []event // guarded by mutex
+	postCount  uint64
+	shared     []func()
+	wasRunning bool
 }
 
 // NewParallel returns a network whose hosts run concurrently. No datagram takes less than
@@ -53,6 +54,15 @@ func (h *Host) RunShared(action func()) {
 	h.exchange.shared = append(h.exchange.shared, action)
 }
 
+// WasRunning is IsRunning for the processes of other hosts. In a parallel network it refers to the
+// start of the current window.
+func (h *Host) WasRunning() bool {
+	if h.network.lookahead == 0 {
+		return h.IsRunning()
+	}
+	return h.exchange.wasRunning
+}
+
 func (h *Host) postEvent(target *Host, delay time.Duration, action func()) {
 	at := h.Now().Add(max(delay, h.network.lookahead))
 	if h.timeline == target.timeline {
@@ -70,6 +80,9 @@ func (h *Host) postEvent(target *Host, delay time.Duration, action func()) {
 // before limit.
 func (n *Network) runWindow(limit clock.Instant) bool {
 	last := min(limit, n.now.Add(n.lookahead)-1)
+	for _, host := range n.hosts {
+		host.exchange.wasRunning = host.IsRunning()
+	}
 	parallel.ForEachChunk(n.workerCount, len(n.hosts), hostsPerChunk, func(_, start, end int) {
 		for _, host := range n.hosts[start:end] {
 			host.runThrough(last)

@@ -33,7 +33,7 @@ type Relay struct {
 // AddRelay adds and starts a relay. boot runs now and on every Restart: it builds the state
 // machines, registers them with Relay.Transport and passes them to Relay.AddMachine.
 func (n *Network) AddRelay(boot func(*Relay)) *Relay {
-	key := identity.NewPrivateKey(n.drawSeed())
+	key := identity.NewPrivateKey(drawSeed(n.Random))
 	relay := &Relay{Host: n.AddHost(), Key: key, ID: identity.RelayID(key.Public()), Limits: transport.DefaultLimits(), boot: boot}
 	relay.Restart()
 	return relay

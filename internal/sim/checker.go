@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	// recoveryTimeout is the time from Plan.QuietAt by which every relay is ready and every waiting
+	// message has arrived. From then on, no send is refused and each arrives within deliveryTimeout.
+	recoveryTimeout = 30 * time.Second
+	deliveryTimeout = 5 * time.Second
+	// minMessageLifetime is how long a relay keeps trying a saved message, at least.
+	minMessageLifetime = 255 * time.Second
+	// isolationTimeout is the time after which a relay that reaches no peer must refuse sends.
+	isolationTimeout = 20 * time.Second
+	maxViolations    = 10
+)
+
+// checker makes the checks that package history cannot: liveness, retried messages and the
+// relays' own state.
+type checker struct {
+	messages   map[message.ID]*messageState
+	saved      []*messageState // in order of their replies
+	retried    []*messageState
+	violations []string
+}
+
+type messageState struct {
+	id                  message.ID
+	number              history.Number
+	sender              workload.Account
+	savedAt, receivedAt time.Duration
+	receiveCount        int
+	outcome             message.Outcome // in the sender's latest notice
+
+	// A retry starts a second life, with another epoch and position in the pair's order. The history
+	// covers only the first.
+	isRetried          bool
+	isPendingInHistory bool
+	isRecipientHosted  bool
+}
+
+func newChecker() checker { return checker{messages: map[message.ID]*messageState{}} }
+
+func (c *checker) addViolation(format string, arguments ...any) {
+	if len(c.violations) < maxViolations {
+		c.violations = append(c.violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) getMessage(id message.ID) *messageState {
+	if c.messages[id] == nil {
+		c.messages[id] = &messageState{id: id}
+	}
+	return c.messages[id]
+}
+
+func (c *checker) recordRetry(failure *message.Event) {
+	m := c.getMessage(failure.ID)
+	m.isRetried, m.isPendingInHistory = true, failure.Outcome == message.OutcomeUnknown && m.isRecipientHosted
+	c.retried = append(c.retried, m)
+}
+
+func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved) {
+	w.recorder.RecordSaved(offset, number, saved)
+	m := w.checker.getMessage(saved.ID)
+	sender := w.clients[w.plan.Workload.Trace[number].Sender].relay
+	// The reply to a repeated send comes later than the save that its deadline refers to.
+	remaining := saved.Deadline.Sub(sender.Wall(w.traceStart.Add(offset)))
+	m.number, m.savedAt = number, offset
+	if w.isDeliverable(number) && offset+remaining-w.plan.Limits.Delivery.MessageTimeout.Duration+minMessageLifetime >= w.getArrivalDeadline(m) {
+		w.checker.saved = append(w.checker.saved, m)
+	}
+}
+
+func (w *world) getArrivalDeadline(m *messageState) time.Duration {
+	return max(m.savedAt+deliveryTimeout, w.plan.QuietAt+recoveryTimeout)
+}
+
+func (w *world) isDeliverable(number history.Number) bool {
+	return w.plan.QuietAt > 0 && w.clients[w.plan.Workload.Trace[number].Recipient] != nil
+}
+
+func (w *world) recordUnsaved(offset time.Duration, number history.Number, cause string, isCertainlyUnsent bool) {
+	if isCertainlyUnsent {
+		w.recorder.RecordRefused(offset, number, cause)
+	} else {
+		w.recorder.RecordUnconfirmed(offset, number, cause)
+	}
+	if w.isDeliverable(number) && offset > w.plan.QuietAt+recoveryTimeout {
+		w.checker.addViolation("liveness: message %d was refused as %s %v after the last fault", number, cause, offset-w.plan.QuietAt)
+	}
+}
+
+func (w *world) recordEvent(offset time.Duration, account workload.Account, event *message.Event) {
+	m := w.checker.getMessage(event.ID)
+	switch event.Type {
+	case message.EventDataLoss:
+		w.checker.addViolation("P7: account %d was notified of data loss at %v", account, offset)
+	case message.EventMessage:
+		m.receiveCount++
+		m.receivedAt = offset
+	case message.EventDelivered:
+		m.outcome = message.OutcomeYes
+	case message.EventFailed, message.EventSettled:
+		recipient := w.plan.Workload.FindAccount(event.Peer)
+		m.isRecipientHosted = m.isRecipientHosted || recipient != workload.NoAccount && w.clients[recipient] != nil
+		m.sender, m.outcome = account, event.Outcome
+	}
+	if !m.isRetried {
+		w.recorder.RecordEvent(offset, account, event)
+	}
+}
+
+// countPendingMessages returns the number of messages whose senders still expect a notice.
+func (w *world) countPendingMessages() int {
+	count := w.recorder.PendingCount()
+	for _, m := range w.checker.retried {
+		if m.isPendingInHistory {
+			count--
+		}
+		if !w.hasRetryEnded(m) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasRetryEnded reports whether the status of a retried message is final and matches its notices.
+func (w *world) hasRetryEnded(m *messageState) bool {
+	c := w.clients[m.sender]
+	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled {
+		return false
+	}
+	status, err := c.relay.node.Delivery.GetStatus(c.connection.session, m.id)
+	if err == nil && status.State == message.StateFailed {
+		return status.Outcome == m.outcome && (m.outcome != message.OutcomeUnknown || !m.isRecipientHosted)
+	}
+	return err == nil && status.State == message.StateDelivered && m.outcome == message.OutcomeYes
+}
+
+// checkMessages runs at the end.
+func (w *world) checkMessages() {
+	for _, m := range w.checker.retried {
+		if m.receiveCount > 1 || (m.receiveCount == 1) != (m.outcome == message.OutcomeYes) {
+			w.checker.addViolation("P2: retried message %s was received %d times, and its last notice says %q", m.id, m.receiveCount, m.outcome)
+		}
+	}
+	for _, m := range w.checker.saved {
+		if deadline := w.getArrivalDeadline(m); m.receiveCount == 0 || m.receivedAt > deadline {
+			w.checker.addViolation("liveness: message %d (%s), saved at %v, had not arrived by %v; arrival: %v",
+				m.number, m.id, m.savedAt, deadline, m.receivedAt)
+		}
+		if m.savedAt < w.plan.QuietAt {
+			w.result.RecoverySeconds = max(w.result.RecoverySeconds, (m.receivedAt - w.plan.QuietAt).Seconds())
+		}
+	}
+}
+
+// checkRelaysReady runs when every relay should have recovered.
+func (w *world) checkRelaysReady() {
+	for _, r := range w.relays {
+		if r.node == nil {
+			w.checker.addViolation("liveness: relay %d is down", r.Index)
+		} else if err := r.node.CheckReady(); err != nil {
+			w.checker.addViolation("liveness: relay %d is not ready at %v: %v; replication: %s",
+				r.Index, w.getOffset(w.network.Now()), err, r.node.Replicator.Status().Summary)
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	repeatInterval   = time.Second
+	acknowledgeDelay = 5 * time.Second
+	pageSize         = 16
+)
+
+// client uses one account through message.Service. Its timers run inside the relay's process, so
+// a kill cancels them and a pause delays them, as it would a blocked request.
+type client struct {
+	relay   *relay
+	account workload.Account
+	profile ClientProfile
+	cursor  message.Cursor
+	sends   []*send      // without a definite reply, in trace order
+	retries []message.ID // failed messages whose retry is not confirmed yet
+	retried map[message.ID]bool
+
+	connection connection
+}
+
+// connection is the state that a client loses with its relay's process.
+type connection struct {
+	session                message.Session
+	isOpen                 bool
+	isReadScheduled        bool
+	isAcknowledgeScheduled bool
+}
+
+type send struct {
+	number       history.Number
+	attemptCount int
+	isWaiting    bool // for a reply, or for repeatInterval
+}
+
+func (w *world) addClient(account workload.Account) {
+	if home := w.plan.Workload.Homes[account]; home != workload.NoRelay && w.clients[account] == nil {
+		c := &client{relay: w.relays[home], account: account, profile: getProfile(w.plan.Clients, int(account))}
+		if c.profile.RetriesFailed {
+			c.retried = map[message.ID]bool{}
+		}
+		w.clients[account], c.relay.clients = c, append(c.relay.clients, c)
+	}
+}
+
+func (c *client) openSession(now clock.Instant) {
+	service, handle := c.relay.node.Delivery, c.relay.world.plan.Workload.Handles[c.account]
+	session, err := service.Authenticate(handle, message.HashToken(handle))
+	if err == nil {
+		_, err = service.Watch(session, c.scheduleRead)
+	}
+	if err != nil { // the account may be in no epoch that the relay holds yet
+		c.relay.scheduleInput(pollInterval, c.openSession)
+		return
+	}
+	c.connection = connection{session: session, isOpen: true}
+	c.scheduleRead()
+	c.submitSends(now)
+	for _, id := range c.retries {
+		c.scheduleRetry(id)
+	}
+}
+
+func (c *client) handleDisconnect() {
+	c.connection = connection{}
+	for _, s := range slices.Clone(c.sends) {
+		if s.isWaiting = false; !c.profile.RepeatsUnconfirmed {
+			c.abandonSend(s, "relay_down", s.attemptCount == 0)
+		}
+	}
+}
+
+// enqueueSend runs at the scheduled time of a row, whatever the state of the relay's process.
+func (c *client) enqueueSend(number history.Number) {
+	s := &send{number: number}
+	if !c.connection.isOpen {
+		c.abandonSend(s, "relay_down", true)
+		return
+	}
+	c.sends = append(c.sends, s)
+	c.relay.scheduleInput(0, c.submitSends)
+}
+
+// submitSends pipelines first attempts. A repeated send blocks the later ones, since it can be
+// refused and they must not overtake it.
+func (c *client) submitSends(now clock.Instant) {
+	for _, s := range slices.Clone(c.sends) {
+		if !s.isWaiting {
+			c.submitSend(now, s)
+		}
+		if s.attemptCount > 1 {
+			return
+		}
+	}
+}
+
+func (c *client) submitSend(now clock.Instant, s *send) {
+	load := c.relay.world.plan.Workload
+	row := load.Trace[s.number]
+	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildContent(nil, uint32(s.number), int(row.BodySize))}
+	if c.profile.RepeatsUnconfirmed {
+		submission.IdempotencyKey = strconv.Itoa(int(s.number))
+	}
+	s.attemptCount++
+	s.isWaiting = true
+	c.relay.node.Delivery.Submit(now, c.connection.session, &submission, func(saved message.Saved, err error) { c.handleReply(s, saved, err) })
+	if since := c.relay.isolatedSince; since != 0 && now.Sub(since) > isolationTimeout && s.attemptCount == 1 && slices.Contains(c.sends, s) {
+		c.relay.reportViolation("P5: relay %d accepted message %d after %v without a peer", c.relay.Index, s.number, now.Sub(since))
+	}
+}
+
+func (c *client) handleReply(s *send, saved message.Saved, err error) {
+	w, code := c.relay.world, getCode(err)
+	c.relay.logger.Debug("reply", "message", s.number, "to_relay", w.plan.Workload.Homes[w.plan.Workload.Trace[s.number].Recipient],
+		"id", saved.ID, "epoch", saved.Epoch, "error", err)
+	switch {
+	case err == nil:
+		c.removeSend(s)
+		c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, s.number, saved) })
+	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && isTemporary(code)):
+		c.relay.scheduleInput(repeatInterval, func(now clock.Instant) {
+			s.isWaiting = false
+			c.submitSends(now)
+		})
+		return
+	default:
+		c.abandonSend(s, string(code), code != message.CodeUnavailable && s.attemptCount == 1)
+	}
+	if s.attemptCount > 1 {
+		c.relay.scheduleInput(0, c.submitSends)
+	}
+}
+
+func (c *client) removeSend(s *send) {
+	c.sends = slices.DeleteFunc(c.sends, func(other *send) bool { return other == s })
+}
+
+func (c *client) abandonSend(s *send, cause string, isCertainlyUnsent bool) {
+	c.removeSend(s)
+	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordUnsaved(offset, s.number, cause, isCertainlyUnsent) })
+}
+
+func (c *client) scheduleRead() {
+	if c.connection.isReadScheduled {
+		return
+	}
+	c.connection.isReadScheduled = true
+	delay := c.profile.ReadDelay
+	if w := c.relay.world; w.plan.QuietAt > 0 { // the liveness checks time the relays, not the clients
+		delay = min(delay, max(w.plan.QuietAt-w.getOffset(c.relay.Now()), 0))
+	}
+	c.relay.scheduleInput(delay, c.readEvents)
+}
+
+// readEvents continues from the client's cursor, which must stay valid through every fault.
+func (c *client) readEvents(clock.Instant) {
+	c.connection.isReadScheduled = false
+	for eventCount := pageSize; eventCount == pageSize; {
+		var page message.Page
+		cursor, err := c.relay.node.Delivery.ReadEvents(c.connection.session, c.cursor, pageSize, &page)
+		if err != nil {
+			c.repeatOrReport("ReadEvents", err, c.readEvents)
+			return
+		}
+		c.cursor, eventCount = cursor, len(page.Events)
+		for index := range page.Events {
+			c.handleEvent(&page.Events[index])
+		}
+	}
+}
+
+func (c *client) handleEvent(event *message.Event) {
+	c.relay.logger.Debug("event", "account", c.account, "type", event.Type, "id", event.ID, "epoch", event.Epoch,
+		"outcome", event.Outcome, "reason", event.Reason)
+	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordEvent(offset, c.account, event) })
+	if event.Type == message.EventFailed && c.profile.RetriesFailed && !c.retried[event.ID] {
+		c.retried[event.ID], c.retries = true, append(c.retries, event.ID)
+		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(event) })
+		c.scheduleRetry(event.ID)
+	}
+	if !c.connection.isAcknowledgeScheduled {
+		c.connection.isAcknowledgeScheduled = true
+		c.relay.scheduleInput(acknowledgeDelay, c.acknowledgeEvents)
+	}
+}
+
+func (c *client) acknowledgeEvents(now clock.Instant) {
+	c.connection.isAcknowledgeScheduled = false
+	c.relay.node.Delivery.Acknowledge(now, c.connection.session, c.cursor, func(err error) {
+		c.repeatOrReport("Acknowledge", err, c.acknowledgeEvents)
+	})
+}
+
+// scheduleRetry waits up to 13 s, so that retries race with the settlement of unknown outcomes.
+func (c *client) scheduleRetry(id message.ID) {
+	c.relay.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
+		c.relay.node.Delivery.Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
+			c.relay.logger.Debug("retry", "id", id, "error", err)
+			if err == nil {
+				c.retries = slices.DeleteFunc(c.retries, func(other message.ID) bool { return other == id })
+			}
+			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(id) })
+		})
+	})
+}
+
+// repeatOrReport handles the result of a request that a relay may refuse only temporarily.
+func (c *client) repeatOrReport(request string, err error, repeat func(clock.Instant)) {
+	if isTemporary(getCode(err)) {
+		c.relay.scheduleInput(repeatInterval, repeat)
+	} else if err != nil {
+		c.relay.reportViolation("P7: %s of account %d on relay %d: %v", request, c.account, c.relay.Index, err)
+	}
+}
+
+func getCode(err error) message.Code {
+	if refusal, ok := errors.AsType[*message.Refusal](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+func isTemporary(code message.Code) bool {
+	return code == message.CodeUnavailable || code == message.CodeNotReady || code == message.CodeOverloaded
+}

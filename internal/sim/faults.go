@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// The actions that only the simulator can inject. Those from LosePower to FlipBits leave their
+// relays down until a workload.Restart.
+const (
+	LosePower    workload.Action = "lose_power"    // writes in progress are torn
+	RestoreData  workload.Action = "restore_data"  // copy the backup over the data directory
+	RestoreImage workload.Action = "restore_image" // the same at block level, which keeps file identities
+	RestoreKeys  workload.Action = "restore_keys"  // copy the backup over the keys directory
+	FlipBits     workload.Action = "flip_bits"     // in the data directory
+
+	TakeBackup    workload.Action = "take_backup" // of the keys and data directories
+	FillDisk      workload.Action = "fill_disk"
+	FailWrites    workload.Action = "fail_writes"
+	RepairDisk    workload.Action = "repair_disk" // undoes FillDisk and FailWrites
+	ChangeAddress workload.Action = "change_address"
+	CutPaths      workload.Action = "cut_paths" // from each relay to the next listed, one way, until workload.Heal
+	Degrade       workload.Action = "degrade"   // apply Plan.Degraded
+	Repair        workload.Action = "repair"    // undoes Degrade
+)
+
+const republishInterval = 5 * time.Second
+
+var errInjectedWrite = errors.New("injected write error")
+
+type backup struct {
+	keys, data disk.Backup
+	files      driverFiles
+}
+
+func (w *world) injectFault(fault workload.Fault) {
+	w.newLogger(w.network.Now).Info("fault", "action", fault.Action, "relays", fault.Relays)
+	switch fault.Action {
+	case workload.Epoch:
+		w.publishNextEpoch(w.plan.LeadTime)
+	case workload.Heal, workload.Partition, workload.PartitionOneWay, CutPaths:
+		w.replacePartition(fault)
+	case Degrade, Repair:
+		w.isDegraded = fault.Action == Degrade
+	default:
+		for _, index := range fault.Relays {
+			w.relays[index].injectFault(fault.Action)
+		}
+	}
+}
+
+func (w *world) replacePartition(fault workload.Fault) {
+	now := w.network.Now()
+	w.network.Heal()
+	w.recorder.RecordPartition(w.getOffset(now), fault.Relays)
+	for _, r := range w.relays {
+		r.isolatedSince = 0
+	}
+	hosts := make([]*simnet.Host, len(fault.Relays))
+	for position, index := range fault.Relays {
+		hosts[position] = w.relays[index].Host
+	}
+	switch fault.Action {
+	case workload.Partition:
+		w.network.Partition(hosts...)
+	case workload.PartitionOneWay:
+		w.network.PartitionOneWay(hosts...)
+	case CutPaths:
+		for position := range len(hosts) - 1 {
+			w.network.Cut(hosts[position], hosts[position+1])
+		}
+		return
+	}
+	if len(hosts) == 1 {
+		w.relays[hosts[0].Index].isolatedSince = now
+	}
+}
+
+func (r *relay) injectFault(action workload.Action) {
+	switch action {
+	case workload.Pause, workload.Outage:
+		r.Pause()
+		r.recordAvailability()
+	case workload.Resume:
+		r.Resume()
+		r.recordAvailability()
+	case workload.Restart:
+		r.stopProcess()
+		r.startProcess()
+	case TakeBackup:
+		if r.node != nil {
+			r.files.remembered = r.node.Overlay.ListRememberedEndpoints()
+		}
+		r.backup = backup{r.keys.TakeBackup(), r.data.TakeBackup(), r.files}
+	case FillDisk:
+		r.data.Capacity = r.data.UsedBytes()
+	case FailWrites:
+		r.data.WriteError = errInjectedWrite
+	case RepairDisk:
+		r.data.Capacity, r.data.WriteError = math.MaxInt64, nil
+	case ChangeAddress:
+		r.ChangeEndpoint()
+	default:
+		r.changeDisks(action)
+		r.stopProcess()
+	}
+}
+
+func (r *relay) changeDisks(action workload.Action) {
+	switch action {
+	case LosePower:
+		r.keys.LosePower()
+		r.data.LosePower()
+	case workload.Wipe:
+		r.data.Erase()
+		r.loader.EraseSnapshots()
+		r.files = driverFiles{}
+	case RestoreData:
+		r.data.RestoreFiles(r.backup.data)
+		r.files = r.backup.files
+	case RestoreImage:
+		r.data.RestoreImage(r.backup.data)
+		r.files = r.backup.files
+	case RestoreKeys:
+		r.keys.RestoreFiles(r.backup.keys)
+	case FlipBits:
+		r.isDamaged = true
+		for range 1 + r.world.network.Random.IntN(8) {
+			r.data.FlipRandomBit()
+		}
+	}
+}
+
+func (w *world) publishNextEpoch(leadTime time.Duration) {
+	content := w.plan.Epochs[0]
+	if w.manifest != nil {
+		content = w.plan.Epochs[w.manifest.Number]
+	}
+	issuedAt := simnet.StartTime.Add(w.network.Now().Sub(simnet.StartInstant))
+	w.manifest = w.publisher.SignNext(content, issuedAt, leadTime)
+	w.uploadEpoch(w.manifest)
+}
+
+// uploadEpoch hands the latest epoch to one relay, and again whenever no running relay has its
+// snapshot. Everything else is left to gossip.
+func (w *world) uploadEpoch(manifest *epoch.SignedManifest) {
+	if manifest != w.manifest {
+		return
+	}
+	w.network.After(republishInterval, func() { w.uploadEpoch(manifest) })
+	first := slices.IndexFunc(w.relays, (*relay).IsRunning)
+	if first < 0 || slices.ContainsFunc(w.relays, func(r *relay) bool { return r.hasSnapshot(manifest.Number) }) {
+		return
+	}
+	r := w.relays[first]
+	r.loader.StoreSnapshot(manifest.Snapshot)
+	if err := r.node.Epochs.Publish(r.Now(), manifest); err != nil {
+		w.checker.addViolation("relay %d rejected the manifest of epoch %d: %v", first, manifest.Number, err)
+	}
+}
+
+func (r *relay) hasSnapshot(number uint64) bool {
+	return r.IsRunning() && slices.ContainsFunc(r.node.Epochs.Status(r.Now()).Epochs, func(info epoch.Info) bool {
+		return info.Number == number && info.State != epoch.StateFetching
+	})
+}

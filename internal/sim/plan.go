@@ -1,0 +1,90 @@
+// Package sim runs whole relays (node.Node) and their clients under a virtual clock, network and
+// disk, and checks the delivery promises. A run is a pure function of its Plan.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/graph/importer"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// Plan determines a run.
+type Plan struct {
+	Seed     uint64
+	Workload *workload.Workload // its faults may use this package's actions too
+	// Epochs holds the content of epoch 1, and then that of each Epoch fault.
+	Epochs   []*epoch.Epoch
+	LeadTime time.Duration // from the publication of an epoch to its activation
+	Limits   node.Limits
+	// Warmup is the time from all relays being ready to the start of the trace.
+	Warmup time.Duration
+
+	Conditions simnet.Conditions // of every path
+	Degraded   simnet.Conditions // of every path from Degrade to Repair
+	Relays     []RelayProfile    // by relay; relays beyond its end have the zero profile
+	Clients    []ClientProfile   // by account, likewise
+
+	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
+	// time to embed the last epoch. It enables the liveness checks.
+	QuietAt time.Duration
+}
+
+// RelayProfile describes a relay's machine.
+type RelayProfile struct {
+	ClockSkew   time.Duration
+	EmbedDelay  time.Duration // for each epoch from the start of the trace until Plan.QuietAt
+	DiskLatency time.Duration // 0 selects 1 ms
+	Latency     time.Duration // added to the paths from and to the relay
+}
+
+// ClientProfile describes how an account's client behaves. The zero value submits each message
+// once and reads each event at once.
+type ClientProfile struct {
+	RepeatsUnconfirmed bool // uses idempotency keys, and repeats a send whose reply was lost
+	RetriesFailed      bool // asks its relay to retry a failed message, once
+	ReadDelay          time.Duration
+}
+
+// NewPlan returns a plan with default limits, uniform machines and no faults but those of load.
+func NewPlan(seed uint64, load *workload.Workload, epochs ...*epoch.Epoch) *Plan {
+	return &Plan{
+		Seed: seed, Workload: load, Epochs: epochs, LeadTime: 10 * time.Second, Limits: node.DefaultLimits(),
+		Warmup: 20 * time.Second, Conditions: simnet.Conditions{Latency: 40 * time.Millisecond},
+	}
+}
+
+// LoadPlan returns the plan that replays the workload in directory.
+func LoadPlan(ctx context.Context, seed uint64, directory string) (*Plan, error) {
+	load, err := workload.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	plan, files := NewPlan(seed, load), []string{workload.FollowsFile}
+	for _, fault := range load.Faults {
+		if fault.Action == workload.Epoch {
+			files = append(files, fault.File)
+		}
+	}
+	for index, file := range files {
+		snapshot, err := importer.Import(ctx, importer.Options{FollowsPath: load.GetPath(file), AccountsPath: load.GetAccountsPath(), TestKeys: true})
+		if err != nil {
+			return nil, fmt.Errorf("import epoch %d: %w", index+1, err)
+		}
+		plan.Epochs = append(plan.Epochs, epochtest.FromSnapshot(uint64(index+1), snapshot))
+	}
+	return plan, nil
+}
+
+func getProfile[T any](profiles []T, index int) (profile T) {
+	if index < len(profiles) {
+		return profiles[index]
+	}
+	return profile
+}

@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// faultPeriod is the part of a random scenario in which faults start.
+const faultPeriod = time.Minute
+
+// generator draws a random scenario. Each seed enables its own subset of the fault kinds, which
+// reaches deep states of one kind more often than a uniform mixture does.
+type generator struct {
+	*rand.Rand
+	plan   *Plan
+	load   *workload.Workload
+	hosted []workload.Account
+	pairs  [][2]workload.Account // the conversations that carry most messages
+}
+
+// NewRandomPlan returns the scenario of seed: a small mesh whose limits force multi-hop routes, a
+// minute of overlapping faults under load, and sends after the recovery. At most one relay's disks
+// lose data, which is the fault model of the promises.
+func NewRandomPlan(seed uint64) *Plan {
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), load: new(workload.Workload)}
+	g.load.RelayCount = choose(g, 3, 4, 6, 8, 12, 16, 24)
+	g.plan = NewPlan(seed, g.load, epochtest.New(20+g.load.RelayCount*choose(g, 1, 2, 4), seed))
+	g.placeAccounts()
+	g.drawEnvironment()
+	g.scaleLimits()
+	for _, addFaults := range []func(){
+		g.addProcessFaults, g.addPartitions, g.addDegradation, g.addDiskLoss, g.addDiskErrors, g.addEpochs,
+	} {
+		if g.IntN(2) == 0 {
+			addFaults()
+		}
+	}
+	g.addRareFaults()
+	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
+	g.plan.QuietAt = g.computeQuietOffset()
+	g.addSends(0, faultPeriod, 150)
+	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
+	g.addSends(g.plan.QuietAt+recoveryTimeout, 2*time.Second, 30)
+	slices.SortStableFunc(g.load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
+	return g.plan
+}
+
+func choose[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
+
+func (g *generator) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(g.Int64N(int64(limit) + 1))
+}
+
+func (g *generator) placeAccounts() {
+	snapshot, hostedShare, isSkewed := g.plan.Epochs[0].Snapshot, choose(g, 0.3, 0.9, 0.9), g.IntN(4) == 0
+	for index := range graph.Index(snapshot.AccountCount()) {
+		account := g.load.AddAccount(snapshot.Handle(index))
+		if index >= 2 && g.Float64() >= hostedShare {
+			continue
+		}
+		home := g.IntN(g.load.RelayCount)
+		if isSkewed && g.IntN(2) == 0 {
+			home = g.load.RelayCount - 1
+		}
+		g.load.HostAccount(snapshot.Handle(index), home)
+		g.hosted = append(g.hosted, account)
+	}
+	for range 8 {
+		g.pairs = append(g.pairs, [2]workload.Account{choose(g, g.hosted...), choose(g, g.hosted...)})
+	}
+	if g.IntN(8) == 0 { // possibly an account that is hosted nowhere
+		g.pairs[0][1] = workload.Account(g.IntN(len(g.load.Homes)))
+	}
+}
+
+func (g *generator) drawEnvironment() {
+	const millisecond = time.Millisecond
+	plan := g.plan
+	plan.Warmup = choose(g, 0, 10*time.Second)
+	plan.Conditions = simnet.Conditions{Latency: choose(g, millisecond/10, 5*millisecond, 40*millisecond), Jitter: millisecond}
+	plan.Degraded = simnet.Conditions{
+		Latency: g.drawDuration(150 * millisecond), Jitter: g.drawDuration(200 * millisecond),
+		LossRate: choose(g, 0.01, 0.1, 0.3), DuplicationRate: choose(g, 0, 0.2), ReorderRate: choose(g, 0, 0.3),
+	}
+	skewRange := choose(g, 0, 10*time.Minute)
+	for range g.load.RelayCount {
+		plan.Relays = append(plan.Relays, RelayProfile{
+			ClockSkew:   choose(g, 0, skewRange, g.drawDuration(skewRange)) - skewRange/2,
+			DiskLatency: choose(g, millisecond/5, millisecond, 8*millisecond, 50*millisecond),
+			Latency:     g.drawDuration(plan.Conditions.Latency / 2),
+		})
+	}
+	for range g.load.Homes {
+		plan.Clients = append(plan.Clients, ClientProfile{
+			RepeatsUnconfirmed: g.IntN(2) == 0, RetriesFailed: g.IntN(3) == 0, ReadDelay: choose(g, 0, 0, g.drawDuration(20*time.Second)),
+		})
+	}
+}
+
+// scaleLimits makes routes take several hops, and logs compact within a scenario.
+func (g *generator) scaleLimits() {
+	limits := &g.plan.Limits
+	if g.IntN(8) > 0 {
+		limits.Overlay.RingOffsets, limits.Overlay.MinRingEntries = choose(g, []int{1, 2}, []int{1, 2, 4}), 0
+		limits.Overlay.FollowEntries, limits.Overlay.AdvertisedEntries = choose(g, 0, 2), choose(g, 0, 4)
+	}
+	if g.IntN(2) == 0 {
+		limits.Delivery.CompactionSlackBytes, limits.Replica.MinSegmentBytes = 16<<10, 16<<10
+	}
+}
+
+// addSends adds count sends at random offsets from start to start + duration.
+func (g *generator) addSends(start, duration time.Duration, count int) {
+	for range count {
+		pair := choose(g, choose(g, g.pairs...), [2]workload.Account{choose(g, g.hosted...), choose(g, g.hosted...)})
+		g.addSend(start+g.drawDuration(duration), pair)
+	}
+}
+
+func (g *generator) addSend(offset time.Duration, pair [2]workload.Account) {
+	maxSize := 400
+	if g.IntN(20) == 0 {
+		maxSize = message.MaxBodySize
+	}
+	g.load.Trace = append(g.load.Trace, workload.Send{
+		OffsetMS: uint32(max(offset, 0).Milliseconds()), Sender: pair[0], Recipient: pair[1], BodySize: uint32(g.IntN(maxSize + 1)),
+	})
+}
+
+// addEpochs publishes epochs in which accounts move, appear and change keys, and makes some
+// relays embed them late.
+func (g *generator) addEpochs() {
+	plan := g.plan
+	plan.LeadTime = choose(g, 0, 10*time.Second, time.Minute)
+	for number := range 1 + g.IntN(3) {
+		plan.Epochs = append(plan.Epochs, epochtest.Next(plan.Epochs[number], epochtest.Change{
+			Seed: g.Uint64(), RewiredShare: choose(g, 0.1, 1), Add: []string{fmt.Sprint("new", number)},
+			Rekey: []graph.Index{graph.Index(g.IntN(len(g.load.Homes)))},
+		}))
+		g.addFault(g.drawDuration(faultPeriod), workload.Epoch)
+	}
+	for _, index := range g.drawRelays() {
+		plan.Relays[index].EmbedDelay = g.drawDuration(choose(g, time.Second, 20*time.Second, 2*time.Minute))
+	}
+}
+
+// computeQuietOffset allows the slowest relay to embed every epoch after the last fault.
+func (g *generator) computeQuietOffset() time.Duration {
+	offset := faultPeriod
+	for _, fault := range g.load.Faults {
+		offset = max(offset, fault.Offset)
+	}
+	slowest := slices.MaxFunc(g.plan.Relays, func(a, b RelayProfile) int { return cmp.Compare(a.EmbedDelay, b.EmbedDelay) })
+	return offset + time.Duration(len(g.plan.Epochs))*slowest.EmbedDelay
+}

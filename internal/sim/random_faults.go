@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+func (g *generator) addFault(offset time.Duration, action workload.Action, relays ...int) {
+	g.load.Faults = append(g.load.Faults, workload.Fault{Offset: offset, Action: action, Relays: relays})
+}
+
+// addOutage adds a fault and its end, and returns the offset of the end. Bursts from and to an
+// affected account precede it, so that the fault finds messages at every step of their lives.
+func (g *generator) addOutage(offset time.Duration, action, undo workload.Action, relays ...int) time.Duration {
+	affected := slices.DeleteFunc(slices.Clone(g.hosted), func(account workload.Account) bool {
+		return !slices.Contains(relays, int(g.load.Homes[account]))
+	})
+	if len(affected) > 0 {
+		local, remote := choose(g, affected...), choose(g, g.hosted...)
+		for step := range 9 {
+			g.addSend(offset-g.drawDuration(2*time.Millisecond<<step), [2]workload.Account{local, remote})
+			g.addSend(offset-g.drawDuration(2*time.Millisecond<<step), [2]workload.Account{remote, local})
+		}
+	}
+	// The longest outages exceed the deadline of a message.
+	end := offset + g.drawDuration(choose[time.Duration](g, 0, 1, 3, 15, 15, 40, 40, 420)*time.Second)
+	g.addFault(offset, action, relays...)
+	g.addFault(end, undo, relays...)
+	return end
+}
+
+// drawRelays returns one relay, 30% of them or half of them.
+func (g *generator) drawRelays() []int {
+	total := g.load.RelayCount
+	return g.Perm(total)[:max(1, choose(g, 1, 1, total*3/10, total/2))]
+}
+
+// addProcessFaults adds faults that may overlap, also on one relay.
+func (g *generator) addProcessFaults() {
+	for range 1 + g.IntN(5) {
+		action, undo := choose(g, workload.Kill, LosePower, workload.Pause), workload.Restart
+		if action == workload.Pause {
+			undo = workload.Resume
+		}
+		g.addOutage(g.drawDuration(faultPeriod), action, undo, g.drawRelays()...)
+	}
+}
+
+func (g *generator) addPartitions() {
+	for offset := g.drawDuration(faultPeriod / 2); offset < faultPeriod; offset += g.drawDuration(faultPeriod / 2) {
+		action := choose(g, workload.Partition, workload.Partition, workload.PartitionOneWay, CutPaths)
+		offset = g.addOutage(offset, action, workload.Heal, g.drawRelays()...)
+	}
+}
+
+func (g *generator) addDegradation() { g.addOutage(g.drawDuration(faultPeriod/2), Degrade, Repair) }
+
+// addDiskLoss takes data from one relay, possibly several times, and sometimes interrupts the restore.
+func (g *generator) addDiskLoss() {
+	relay := int(g.load.Homes[choose(g, g.hosted...)])
+	for offset := g.drawDuration(faultPeriod / 3); offset < faultPeriod; offset += g.drawDuration(faultPeriod / 2) {
+		g.addFault(offset, TakeBackup, relay)
+		offset += g.drawDuration(faultPeriod / 2)
+		if g.IntN(3) == 0 {
+			g.addFault(offset, RestoreKeys, relay)
+		}
+		action := choose(g, workload.Wipe, workload.Wipe, RestoreData, RestoreImage, FlipBits, FlipBits, RestoreKeys)
+		offset = g.addOutage(offset, action, workload.Restart, relay)
+		if g.IntN(3) == 0 {
+			offset = g.addOutage(offset+g.drawDuration(4*time.Second>>g.IntN(6)), LosePower, workload.Restart, relay)
+		}
+	}
+}
+
+func (g *generator) addDiskErrors() {
+	g.addOutage(g.drawDuration(faultPeriod), choose(g, FillDisk, FailWrites), RepairDisk, g.IntN(g.load.RelayCount))
+}
+
+func (g *generator) addRareFaults() {
+	all := g.Perm(g.load.RelayCount)
+	if g.IntN(2) == 0 { // the relays remember their peers' endpoints from here on
+		g.addFault(0, TakeBackup, all...)
+	}
+	if g.IntN(5) == 0 {
+		g.addOutage(g.drawDuration(faultPeriod), choose(g, workload.Kill, LosePower), workload.Restart, all...)
+	}
+	if all[0] >= bootstrapCount && g.IntN(5) == 0 {
+		g.addFault(g.drawDuration(faultPeriod), ChangeAddress, all[0])
+	}
+}
