@@ -19,6 +19,7 @@ type hostedAccount struct {
 	identity.Account
 	claim    identity.HostingClaim
 	isSigned bool
+	next     *hostedAccount // the same account with another key
 }
 
 func newAccountSet(accounts []identity.Account) accountSet {
@@ -33,16 +34,24 @@ func (s *accountSet) putAccount(account identity.Account) {
 	if s.byID[account.ID] == nil {
 		s.ids = append(s.ids, account.ID)
 	}
-	s.byID[account.ID] = &hostedAccount{Account: account}
+	if existing := s.findAccount(accountKey{account.ID, account.Key.Public()}); existing != nil {
+		existing.Account, existing.isSigned = account, false
+		return
+	}
+	s.byID[account.ID] = &hostedAccount{Account: account, next: s.byID[account.ID]}
+}
+
+func (s *accountSet) findAccount(key accountKey) *hostedAccount {
+	hosted := s.byID[key.id]
+	for hosted != nil && hosted.Key.Public() != key.key {
+		hosted = hosted.next
+	}
+	return hosted
 }
 
 // findHosted returns the hosted account that has the ID and key of account in v, or nil.
 func (o *Overlay) findHosted(v *view, account graph.Index) *hostedAccount {
-	hosted := o.accounts.byID[v.epoch.Snapshot.ID(account)]
-	if hosted == nil || hosted.Key.Public() != v.epoch.Snapshot.PublicKey(account) {
-		return nil
-	}
-	return hosted
+	return o.accounts.findAccount(v.getAccountKey(account))
 }
 
 // getClaim returns the hosting claim of hosted, which it signs on first use.
@@ -54,12 +63,9 @@ func (o *Overlay) getClaim(hosted *hostedAccount) identity.HostingClaim {
 }
 
 // AddAccount starts to host account in every epoch that has its ID with its public key.
-// It replaces a hosted account with the same ID.
+// Other keys of the same ID stay, for the epochs that list them.
 func (o *Overlay) AddAccount(now clock.Instant, account identity.Account) {
 	o.beginInput(now)
-	if existing := o.accounts.byID[account.ID]; existing != nil && existing.Key.Public() != account.Key.Public() {
-		o.RemoveAccount(now, account.ID)
-	}
 	if len(o.accounts.ids) == 0 {
 		o.announceHello()
 	}
@@ -71,7 +77,7 @@ func (o *Overlay) AddAccount(now clock.Instant, account identity.Account) {
 	o.restartFollows(2 * followSelectionDelay)
 }
 
-// RemoveAccount stops hosting an account, and withdraws it from every peer.
+// RemoveAccount stops hosting an account under any key, and withdraws it from every peer.
 func (o *Overlay) RemoveAccount(now clock.Instant, id identity.AccountID) {
 	if o.accounts.byID[id] == nil {
 		return

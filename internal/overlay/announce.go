@@ -118,7 +118,10 @@ func (o *Overlay) flushAnnouncements(peer *peerState) bool {
 }
 
 func (o *Overlay) makeHello(peer *peerState) helloFrame {
-	hello := helloFrame{hostsAccounts: len(o.accounts.ids) > 0, isJoined: o.isJoined, observed: o.links.Info(peer.handle).Endpoint}
+	hello := helloFrame{
+		hostsAccounts: len(o.accounts.ids) > 0, isJoined: o.isJoined,
+		observed: o.links.Info(peer.handle).Endpoint, advertised: o.config.Advertise,
+	}
 	for _, v := range o.views {
 		if v.isAnnounced && len(hello.epochs) < maxHelloEpochs {
 			hello.epochs = append(hello.epochs, v.describeEpoch())

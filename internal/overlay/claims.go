@@ -178,7 +178,7 @@ func (o *Overlay) handleDenial(v *view, peer *peerState, account graph.Index) bo
 // acceptClaim checks peer's claim to account. If the result is true, the account has a verified
 // entry for peer in v, and no entry for another peer in any epoch with the same key.
 func (o *Overlay) acceptClaim(v *view, peer *peerState, account graph.Index, claim identity.HostingClaim) bool {
-	key := accountKey{v.epoch.Snapshot.ID(account), v.epoch.Snapshot.PublicKey(account)}
+	key := v.getAccountKey(account)
 	existing, exists := v.getEntry(account)
 	if exists && existing.Peer == peer.handle && existing.Flags&route.Verified != 0 && claim.MoveCounter == o.claims.getMove(key).claim.MoveCounter {
 		return true

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -46,7 +45,7 @@ type discovery struct {
 	visitDelay            time.Duration
 	revisitAt             clock.Instant // as a bootstrap relay requested
 
-	ownEndpoint netip.AddrPort // as most peers observe it
+	ownEndpoint netip.AddrPort // Config.Advertise, or else as most peers observe it
 	ownVotes    int
 
 	// State of a bootstrap relay.
@@ -54,14 +53,23 @@ type discovery struct {
 	visitors      deque.Deque[*peerState]
 }
 
-func newDiscovery(config Config, random *rand.Rand) discovery {
-	shuffleEndpoints := func(endpoints []netip.AddrPort) (shuffled []netip.AddrPort) {
-		for _, index := range random.Perm(len(endpoints)) {
-			shuffled = append(shuffled, normalizeEndpoint(endpoints[index]))
+// shuffleEndpoints returns endpoints in random order, without this relay's own if that is known.
+func (o *Overlay) shuffleEndpoints(endpoints []netip.AddrPort) []netip.AddrPort {
+	var shuffled []netip.AddrPort
+	for _, index := range o.random.Perm(len(endpoints)) {
+		if endpoint := normalizeEndpoint(endpoints[index]); endpoint != normalizeEndpoint(o.config.Advertise) {
+			shuffled = append(shuffled, endpoint)
 		}
-		return shuffled
 	}
-	return discovery{bootstrap: shuffleEndpoints(config.Bootstrap), remembered: shuffleEndpoints(config.Remembered)}
+	return shuffled
+}
+
+// SetBootstrap replaces Config.Bootstrap, for example after its names were resolved again.
+func (o *Overlay) SetBootstrap(now clock.Instant, endpoints []netip.AddrPort) {
+	o.beginInput(now)
+	state := &o.discovery
+	state.bootstrap = o.shuffleEndpoints(endpoints)
+	state.visiting = slices.DeleteFunc(state.visiting, func(endpoint netip.AddrPort) bool { return !slices.Contains(state.bootstrap, endpoint) })
 }
 
 // ListRememberedEndpoints returns a few endpoints for Config.Remembered of the relay's next run.
@@ -70,7 +78,7 @@ func (o *Overlay) ListRememberedEndpoints() []netip.AddrPort {
 	var endpoints []netip.AddrPort
 	for peer := range o.peers.listAll() {
 		if peer.hold == holdKeepalive && !peer.isSuspected && len(endpoints) < maxRememberedEndpoints {
-			endpoints = append(endpoints, o.links.Info(peer.handle).Endpoint)
+			endpoints = append(endpoints, o.getPeerAddress(peer).endpoint)
 		}
 	}
 	fallbacks := slices.Clone(o.config.Remembered) // for a relay that stops while it is cut off

@@ -95,6 +95,7 @@ type helloFrame struct {
 	hostsAccounts bool
 	isJoined      bool
 	observed      netip.AddrPort // the receiver's endpoint, as the sender sees it
+	advertised    netip.AddrPort // the sender's Config.Advertise
 	epochs        []heldEpoch
 }
 
@@ -105,13 +106,14 @@ type heldEpoch struct {
 
 func (f helloFrame) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(kindHello), wireVersion), f.hostsAccounts), f.isJoined)
-	return appendList(appendEndpoint(buffer, f.observed), f.epochs, func(buffer []byte, held heldEpoch) []byte {
+	buffer = appendEndpoint(appendEndpoint(buffer, f.observed), f.advertised)
+	return appendList(buffer, f.epochs, func(buffer []byte, held heldEpoch) []byte {
 		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(held.tag)), held.digest)
 	})
 }
 
 func readHello(reader *wire.Reader) helloFrame {
-	return helloFrame{reader.Bool(), reader.Bool(), readEndpoint(reader),
+	return helloFrame{reader.Bool(), reader.Bool(), readEndpoint(reader), readEndpoint(reader),
 		readList(reader, maxHelloEpochs, func(reader *wire.Reader) heldEpoch {
 			return heldEpoch{epoch.Tag(reader.Uint64()), reader.Uint64()}
 		})}

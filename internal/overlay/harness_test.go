@@ -44,6 +44,7 @@ type testRelay struct {
 	*simnet.Relay
 	mesh       *mesh
 	accounts   []identity.Account
+	advertise  netip.AddrPort
 	bootstrap  []netip.AddrPort
 	remembered []netip.AddrPort
 	movedAway  []identity.AccountID
@@ -108,7 +109,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		Self: host.ID, Links: host.Transport, Limits: forward.DefaultLimits(), Random: host.Random, Counters: host.Counters,
 	})
 	r.overlay = New(Config{
-		Self: host.ID, Accounts: r.accounts, Bootstrap: r.bootstrap, Remembered: r.remembered,
+		Self: host.ID, Accounts: r.accounts, Advertise: r.advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Random: host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
 		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"maps"
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -93,6 +94,31 @@ func TestRelayWithoutPeersDoesNotJoin(t *testing.T) {
 	}
 	m.Heal()
 	m.waitForRing(m.active, 15*time.Second)
+}
+
+func TestSetBootstrapJoinsALoneRelay(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{relayCount: 5, accountCount: 100})
+	lone := m.relays[4]
+	lone.advertise, lone.bootstrap = lone.Endpoint, []netip.AddrPort{lone.Endpoint}
+	lone.Restart()
+	if m.RunFor(time.Minute); !lone.overlay.IsJoined() || lone.Transport.PeerCount() > 0 {
+		t.Fatalf("a relay that is its only bootstrap relay has status %+v", lone.overlay.Status())
+	}
+	lone.overlay.SetBootstrap(m.Now(), []netip.AddrPort{lone.Endpoint, m.relays[0].Endpoint})
+	m.waitForRing(m.active, time.Second)
+}
+
+func TestContactsNameTheAdvertisedEndpoint(t *testing.T) {
+	t.Parallel()
+	m := newMesh(t, meshOptions{relayCount: 2, accountCount: 10})
+	relay, other := m.relays[1], m.relays[0]
+	relay.advertise = netip.AddrPortFrom(relay.Endpoint.Addr(), 1)
+	relay.Restart()
+	m.waitForRing(m.active, time.Second)
+	if found := other.overlay.listContacts(other.overlay.active, relay.overlay.active.members[0])[0]; found.endpoint != relay.advertise {
+		t.Errorf("contact has endpoint %v, expected %v", found.endpoint, relay.advertise)
+	}
 }
 
 func TestBootstrapRelaysCloseVisitorLinks(t *testing.T) {

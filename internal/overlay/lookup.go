@@ -34,8 +34,7 @@ func (o *Overlay) makeContact(entry route.Entry) contact {
 	if entry.Peer == link.NoPeer {
 		return contact{entry.Account, relayAddress{o.config.Self, o.discovery.ownEndpoint}}
 	}
-	info := o.links.Info(entry.Peer)
-	return contact{entry.Account, relayAddress{info.Relay, info.Endpoint}}
+	return contact{entry.Account, o.getPeerAddress(o.peers.states[entry.Peer])}
 }
 
 // listContacts returns the live entry of target, if there is one, and the nearest on each side.

@@ -1,6 +1,9 @@
 package overlay
 
 import (
+	"cmp"
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/route"
@@ -42,8 +45,9 @@ func (o *Overlay) resolveConflict(v *view, peer *peerState, account graph.Index,
 	case proof.claim.MoveCounter > best.claim.MoveCounter:
 		o.claims.recordMove(key, proof)
 		if hosted != nil {
-			o.surrenderAccount(key, proof)
-		} else if incumbent != nil {
+			return o.surrenderAccount(key, proof)
+		}
+		if incumbent != nil {
 			o.sendFrame(incumbent, movedFrame{key.id, proof})
 		}
 	case hosted != nil:
@@ -62,24 +66,42 @@ func (o *Overlay) resolveConflict(v *view, peer *peerState, account graph.Index,
 
 // handleMoved needs no trust in the sender, because the claim is signed with the account's own key.
 func (o *Overlay) handleMoved(message movedFrame) {
-	hosted, proof := o.accounts.byID[message.account], message.proof
-	if hosted == nil {
-		return
+	proof := message.proof
+	for hosted := o.accounts.byID[message.account]; hosted != nil; hosted = hosted.next {
+		key := accountKey{hosted.ID, hosted.Key.Public()}
+		if proof.claim.MoveCounter > hosted.MoveCounter && proof.home != o.config.Self && proof.claim.Verify(key.id, key.key, proof.home) {
+			o.claims.recordMove(key, proof)
+			o.surrenderAccount(key, proof)
+			return
+		}
+		if hosted.next == nil {
+			o.counters.invalidMove.Increment()
+		}
 	}
-	key := accountKey{hosted.ID, hosted.Key.Public()}
-	if proof.claim.MoveCounter <= hosted.MoveCounter || proof.home == o.config.Self || !proof.claim.Verify(key.id, key.key, proof.home) {
-		o.counters.invalidMove.Increment()
-		return
-	}
-	o.claims.recordMove(key, proof)
-	o.surrenderAccount(key, proof)
 }
 
-func (o *Overlay) surrenderAccount(key accountKey, proof homeProof) {
+// isKeyReplaced reports whether the newest epoch lists another key for the account. The former
+// key may have been stolen, so it cannot move the account.
+func (o *Overlay) isKeyReplaced(key accountKey) bool {
+	if len(o.views) == 0 {
+		return true // unknown
+	}
+	newest := slices.MaxFunc(o.views, func(a, b *view) int { return cmp.Compare(a.epoch.Number, b.epoch.Number) })
+	account, exists := newest.epoch.Snapshot.FindID(key.id)
+	return exists && newest.getAccountKey(account) != key
+}
+
+// surrenderAccount stops hosting an account that has a newer home, and reports whether it did.
+func (o *Overlay) surrenderAccount(key accountKey, proof homeProof) bool {
+	if o.isKeyReplaced(key) {
+		o.counters.invalidMove.Increment()
+		return false
+	}
 	o.counters.accountsMoved.Increment()
 	o.config.Logger.Warn("account moved to another relay", "account", key.id, "relay", proof.home, "move_counter", proof.claim.MoveCounter)
 	o.RemoveAccount(o.now, key.id)
 	if o.config.HandleAccountMoved != nil {
 		o.config.HandleAccountMoved(o.now, key.id, proof.claim.MoveCounter)
 	}
+	return true
 }

@@ -22,9 +22,10 @@ import (
 // Config holds the inputs and dependencies of an Overlay.
 type Config struct {
 	Self       identity.RelayID
-	Accounts   []identity.Account
-	Bootstrap  []netip.AddrPort // without this relay's own endpoint; may be empty on a bootstrap relay
-	Remembered []netip.AddrPort // an earlier run's ListRememberedEndpoints
+	Accounts   []identity.Account // may repeat an ID with another key
+	Advertise  netip.AddrPort     // at which others should dial this relay; if zero, where its datagrams come from
+	Bootstrap  []netip.AddrPort   // may include this relay, and may be empty on a bootstrap relay
+	Remembered []netip.AddrPort   // an earlier run's ListRememberedEndpoints
 	Links      link.Links
 	Sender     forward.Sender
 	Limits     Limits // must pass Validate
@@ -86,7 +87,8 @@ func New(config Config) *Overlay {
 		accounts: newAccountSet(config.Accounts), detector: newFailureDetector(),
 		claims: newClaimState(), prober: newProber(), announcer: announcer{helloVersion: 1, trimAt: clock.Never},
 	}
-	o.discovery = newDiscovery(config, o.random)
+	o.discovery.remembered, o.discovery.ownEndpoint = o.shuffleEndpoints(config.Remembered), normalizeEndpoint(config.Advertise)
+	o.discovery.bootstrap = o.shuffleEndpoints(config.Bootstrap)
 	return o
 }
 

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -44,7 +45,8 @@ type peerState struct {
 	isGreeted     bool
 	hostsAccounts bool
 	isJoined      bool
-	otherEpochs   []heldEpoch // that this relay did not hold then
+	advertised    netip.AddrPort // or zero
+	otherEpochs   []heldEpoch    // that this relay did not hold then
 
 	awaitsReferral bool
 	needsProbe     bool // the link may lead to another ring
@@ -87,6 +89,12 @@ func (o *Overlay) findPeer(handle link.Peer) *peerState {
 	return nil
 }
 
+// getPeerAddress returns where other relays should dial peer.
+func (o *Overlay) getPeerAddress(peer *peerState) relayAddress {
+	info := o.links.Info(peer.handle)
+	return relayAddress{info.Relay, cmp.Or(peer.advertised, info.Endpoint)}
+}
+
 // HandlePeerUp implements link.Handler.
 func (o *Overlay) HandlePeerUp(now clock.Instant, handle link.Peer) {
 	o.beginInput(now)
@@ -109,7 +117,7 @@ func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
 	o.beginInput(now)
 	peer, info := o.peers.states[handle], o.links.Info(handle)
 	if info.Silent && peer.isGreeted {
-		o.recordLostRelay(relayAddress{info.Relay, info.Endpoint})
+		o.recordLostRelay(o.getPeerAddress(peer))
 	}
 	o.removeAnchor(peer)
 	for _, v := range o.views {
@@ -160,7 +168,12 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 
 func (o *Overlay) handleHello(peer *peerState, hello helloFrame) {
 	peer.isGreeted, peer.hostsAccounts, peer.isJoined, peer.otherEpochs = true, hello.hostsAccounts, hello.isJoined, nil
-	o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle).Inbound)
+	if !o.config.Advertise.IsValid() {
+		o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle).Inbound)
+	}
+	if o.discovery.isAllowed(hello.advertised) {
+		peer.advertised = hello.advertised
+	}
 	for _, held := range hello.epochs {
 		if o.findView(held.tag) == nil {
 			peer.otherEpochs = append(peer.otherEpochs, held)

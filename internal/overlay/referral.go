@@ -46,8 +46,7 @@ func (o *Overlay) samplePeers(requester *peerState) []relayAddress {
 			if peer == requester || !peer.isGreeted || peer.silentSince != 0 || mustBeUseful && !o.isUseful(peer) {
 				continue
 			}
-			info := o.links.Info(peer.handle)
-			if address := (relayAddress{info.Relay, info.Endpoint}); !slices.Contains(sample, address) {
+			if address := o.getPeerAddress(peer); !slices.Contains(sample, address) {
 				sample = append(sample, address)
 				return true
 			}
@@ -106,7 +105,7 @@ func (o *Overlay) dialRelay(address relayAddress) bool {
 }
 
 // isAllowed keeps peers from directing handshakes into this relay's host or private network.
-// Such endpoints are allowed only if a bootstrap endpoint, which the operator chose, is one too.
+// Such endpoints are allowed only if a bootstrap endpoint, which the operator chose, is as local.
 // A relay without bootstrap endpoints compares with its own.
 func (d *discovery) isAllowed(endpoint netip.AddrPort) bool {
 	address, trusted := endpoint.Addr(), d.bootstrap
@@ -117,7 +116,7 @@ func (d *discovery) isAllowed(endpoint netip.AddrPort) bool {
 		return address.IsGlobalUnicast()
 	}
 	return slices.ContainsFunc(trusted, func(reference netip.AddrPort) bool {
-		return reference.Addr().IsLoopback() == address.IsLoopback() && reference.Addr().IsPrivate() == address.IsPrivate()
+		return reference.Addr().IsLoopback() || reference.Addr().IsPrivate() && address.IsPrivate()
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 // Status describes an Overlay.
 type Status struct {
 	Joined    bool           `json:"joined"`
-	Endpoint  netip.AddrPort `json:"endpoint"` // of this relay, as its peers observe it
+	Endpoint  netip.AddrPort `json:"endpoint"` // at which other relays are told to dial this one
 	Anchors   int            `json:"anchors"`
 	RingPeers int            `json:"ring_peers"`
 	Epochs    []EpochStatus  `json:"epochs"` // the active epoch first

@@ -195,6 +195,20 @@ func TestHigherMoveCounterWins(t *testing.T) {
 	}
 }
 
+func TestReplacedKeyServesItsEpochButCannotMoveTheAccount(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	m, stolen := peer.mesh, epochtest.Account(peer.view.epoch, peer.hosted)
+	next := epochtest.Next(m.active, epochtest.Change{Rekey: []graph.Index{peer.hosted}})
+	peer.subject.addAccount(epochtest.Account(next, peer.hosted))
+	m.addEpoch(next)
+	stolen.MoveCounter++
+	peer.sendFrame(movedFrame{stolen.ID, homeProof{peer.ID, stolen.SignHostingClaim(peer.ID)}})
+	for _, held := range m.epochs {
+		m.waitForRing(held, time.Second)
+	}
+}
+
 // FuzzHandleFrame checks that no frame breaks an index or takes a ring slot without a valid claim.
 func FuzzHandleFrame(f *testing.F) {
 	peer := newFaultyPeer(f)

@@ -89,6 +89,10 @@ func (v *view) describeAccount(account graph.Index) accountAddress {
 	return accountAddress{account, v.epoch.Addresses.Address(account)}
 }
 
+func (v *view) getAccountKey(account graph.Index) accountKey {
+	return accountKey{v.epoch.Snapshot.ID(account), v.epoch.Snapshot.PublicKey(account)}
+}
+
 func (v *view) getEntry(account graph.Index) (route.Entry, bool) {
 	return v.table.Get(v.epoch.Addresses.Address(account))
 }
