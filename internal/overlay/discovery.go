@@ -245,8 +245,3 @@ func (o *Overlay) isAlone(v *view) bool {
 		return o.isDue(since.Add(aloneDelay))
 	}
 }
-
-// SetBootstrap replaces Config.Bootstrap, for example after a DNS name changed.
-func (o *Overlay) SetBootstrap(_ clock.Instant, endpoints []netip.AddrPort) {
-	o.discovery.bootstrap = newDiscovery(Config{Bootstrap: endpoints}, o.random).bootstrap
-}

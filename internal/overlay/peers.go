@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"iter"
+	"net/netip"
 	"slices"
 	"time"
 
