@@ -38,6 +38,7 @@ type Config struct {
 	Key        *identity.PrivateKey
 	Network    epoch.Network
 	Accounts   []Account
+	Advertise  netip.AddrPort
 	Bootstrap  []netip.AddrPort
 	Remembered []netip.AddrPort // see overlay.Config
 	Limits     Limits
@@ -118,7 +119,7 @@ func (n *Node) buildMesh(config Config) {
 		accounts[index] = account.Account
 	}
 	n.Overlay = overlay.New(overlay.Config{
-		Self: self, Accounts: accounts, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
+		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
 		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {

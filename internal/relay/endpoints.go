@@ -68,18 +68,34 @@ func (r *Relay) listBootstrapNames() []string {
 // resolveBootstrap returns the addresses of the bootstrap relays other than this one.
 func (r *Relay) resolveBootstrap(ctx context.Context) (endpoints []netip.AddrPort) {
 	for _, name := range r.listBootstrapNames() {
-		host, port := splitEndpoint(name)
-		lookup, cancel := context.WithTimeout(ctx, resolveTimeout)
-		addresses, err := net.DefaultResolver.LookupNetIP(lookup, "ip", host)
-		cancel()
-		if err != nil {
-			r.logger.Warn("bootstrap endpoint does not resolve", "endpoint", name, "error", err)
+		if name != r.settings.Advertise {
+			endpoints = append(endpoints, r.resolveEndpoint(ctx, name)...)
 		}
-		for _, address := range addresses {
-			if endpoint := netip.AddrPortFrom(address.Unmap(), port); endpoint != r.output.LocalEndpoint() && name != r.settings.Advertise {
-				endpoints = append(endpoints, endpoint)
-			}
+	}
+	return slices.DeleteFunc(endpoints, func(endpoint netip.AddrPort) bool { return endpoint == r.output.LocalEndpoint() })
+}
+
+// resolveAdvertised returns the zero endpoint unless Settings.Advertise is set and resolves.
+// It prefers IPv4, which every peer can dial.
+func (r *Relay) resolveAdvertised(ctx context.Context) netip.AddrPort {
+	if r.settings.Advertise != "" {
+		if endpoints := r.resolveEndpoint(ctx, r.settings.Advertise); len(endpoints) > 0 {
+			return slices.MinFunc(endpoints, netip.AddrPort.Compare)
 		}
+	}
+	return netip.AddrPort{}
+}
+
+func (r *Relay) resolveEndpoint(ctx context.Context, name string) (endpoints []netip.AddrPort) {
+	host, port := splitEndpoint(name)
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		r.logger.Warn("endpoint does not resolve", "endpoint", name, "error", err)
+	}
+	for _, address := range addresses {
+		endpoints = append(endpoints, netip.AddrPortFrom(address.Unmap(), port))
 	}
 	return endpoints
 }

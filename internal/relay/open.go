@@ -121,7 +121,7 @@ func (r *Relay) openNode(ctx context.Context) error {
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	r.node, err = node.New(r.readClock(), node.Config{
 		Key: r.key, Network: r.network, Accounts: expandAccounts(accounts), Limits: r.limits.Limits,
-		Bootstrap: r.resolveBootstrap(ctx), Remembered: r.readRememberedEndpoints(),
+		Advertise: r.resolveAdvertised(ctx), Bootstrap: r.resolveBootstrap(ctx), Remembered: r.readRememberedEndpoints(),
 		Output: r.output, Keys: keys, Data: data, Offload: r.offload,
 		Loader:     conditionedLoader{r.distribution, &r.driver},
 		EpochState: r.distribution.State(), SaveEpochState: r.distribution.SaveState,
