@@ -1,9 +1,24 @@
-// Package embed computes the hyperbolic address of every account from a snapshot, with integers
-// only, so that every relay obtains the same bits.
+// Package embed computes the hyperbolic address of every account from a snapshot.
+//
+// The radius falls with an account's stake-weighted followers (radius.go). The angle puts accounts
+// near the accounts that they are connected to:
+//
+//  1. network.go extracts the undirected graph of staked follows, best-connected nodes first.
+//  2. spectral.go orders a small core around the circle by two eigenvectors.
+//  3. layout.go adds the other nodes in layers. In each sweep a node moves to the angle that best
+//     fits its neighbours (anchors.go), and then all nodes are spread out again (spacing.go).
+//  4. ring.go fixes rotation and reflection, and inserts the accounts that are not nodes.
+//
+// The result is a pure function of the snapshot. The package uses integers only, fixed iteration
+// counts and total orders, and no parallel loop reads what another of its iterations writes.
+// docs/addresses.md specifies the function; any change to its result needs a new Version.
 package embed
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"runtime"
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -14,24 +29,35 @@ const Version = 1
 
 // Options control the resources of Compute, never its result.
 type Options struct {
-	// Workers is the number of goroutines; 0 selects GOMAXPROCS.
+	// Workers is the largest number of goroutines; 0 selects GOMAXPROCS.
 	Workers int
+	// ReportProgress, if not nil, receives the completed share of the work on the calling goroutine.
+	ReportProgress func(percent int)
 }
 
-// Compute returns the addresses of the accounts of snapshot.
-func Compute(ctx context.Context, snapshot *graph.Snapshot, _ Options) (*Table, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+// Compute returns the addresses of the accounts of snapshot. It fails only for invalid options or
+// when ctx is cancelled.
+func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*Table, error) {
+	if options.Workers < 0 {
+		return nil, fmt.Errorf("worker count %d is negative", options.Workers)
 	}
-	weights := computeStakeWeights(snapshot)
+	const minFollowsPerWorker = 1 << 14
+	pool := &workerPool{
+		done: ctx.Done(), progress: options.ReportProgress,
+		workerCount: min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), 1+snapshot.FollowCount()/minFollowsPerWorker),
+	}
 	addresses := make([]geometry.Address, snapshot.AccountCount())
-	for account := range addresses {
-		var followerWeight uint64
-		for _, follower := range snapshot.Followers(graph.Index(account)) {
-			followerWeight += uint64(weights.byAccount[follower])
-		}
-		addresses[account].Radius = weights.computeRadius(followerWeight)
-		addresses[account].Angle = geometry.Angle(uint64(account) << 32 / uint64(len(addresses)))
+	weights := computeStakeWeights(pool, snapshot)
+	followCounts := assignRadii(pool, snapshot, weights, addresses)
+	network := buildNetwork(pool, snapshot, weights, followCounts)
+	if pool.isCancelled() {
+		return nil, ctx.Err()
 	}
-	return NewTable(snapshot.Hash(), addresses)
+	layout := computeLayout(pool, network)
+	if pool.isCancelled() {
+		return nil, ctx.Err()
+	}
+	layout.assignAngles(snapshot, addresses)
+	defer pool.reportProgress(100)
+	return newTable(pool, snapshot.Hash(), addresses)
 }

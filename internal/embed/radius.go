@@ -18,30 +18,52 @@ type stakeWeights struct {
 }
 
 // computeStakeWeights treats a snapshot in which no account has a stake as one with equal stakes.
-func computeStakeWeights(snapshot *graph.Snapshot) stakeWeights {
-	weights := stakeWeights{byAccount: make([]uint32, snapshot.AccountCount())}
+func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeights {
+	weights := make([]uint32, snapshot.AccountCount())
 	var maxStake, total, stakedCount uint64
-	for account := range weights.byAccount {
+	for account := range weights {
 		maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))
 	}
 	shift := bits.LeadingZeros64(maxStake) &^ 1 // gives the roots of small stakes fractional bits
-	for account := range weights.byAccount {
-		weight := uint64(1)
-		if maxStake > 0 {
-			weight = fixed.Sqrt(snapshot.Stake(graph.Index(account)) << shift)
+	pool.forEachChunk(len(weights), blockSize, func(_, start, end int) {
+		for account := start; account < end; account++ {
+			weights[account] = 1
+			if maxStake > 0 {
+				weights[account] = uint32(fixed.Sqrt(snapshot.Stake(graph.Index(account)) << shift))
+			}
 		}
-		weights.byAccount[account] = uint32(weight)
-		total += weight // below 2^32 * graph.MaxAccounts = 2^60
-		stakedCount += min(weight, 1)
+	})
+	for _, weight := range weights {
+		total += uint64(weight) // below 2^32 * graph.MaxAccounts = 2^60
+		stakedCount += uint64(min(weight, 1))
 	}
-	weights.unit = max(1, total/max(1, stakedCount))
-	weights.unitLog = fixed.Log2(weights.unit, radiusLogBits)
-	return weights
+	unit := max(1, total/max(1, stakedCount))
+	return stakeWeights{weights, unit, fixed.Log2(unit, radiusLogBits)}
 }
 
-// computeRadius returns DiskRadius - ln(1 + followerWeight/unit) / 2. The quotient is about the
-// account count at most, so the radius exceeds 14.
+// computeRadius returns DiskRadius - ln(1 + followerWeight/unit) / 2. The quotient is below twice
+// the account count, so the radius exceeds 13.9.
 func (w stakeWeights) computeRadius(followerWeight uint64) geometry.Radius {
 	logarithm := fixed.Mul(fixed.Log2(w.unit+followerWeight, radiusLogBits)-w.unitLog, fixed.Ln2)
 	return geometry.DiskRadius - geometry.Radius(logarithm*uint64(geometry.RadiusUnit/2)>>radiusLogBits)
+}
+
+// assignRadii sets the radius of every address. From the same pass over the followers it returns
+// the number of staked follows from or to each account.
+func assignRadii(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, addresses []geometry.Address) []uint32 {
+	followCounts := make([]uint32, len(addresses))
+	pool.forEachAccount(snapshot, func(account graph.Index) {
+		var followerWeight uint64
+		var followCount uint32
+		for _, follower := range snapshot.Followers(account) {
+			weight := weights.byAccount[follower]
+			followerWeight += uint64(weight)
+			followCount += min(weight, 1)
+		}
+		if weights.byAccount[account] != 0 {
+			followCount += uint32(len(snapshot.Follows(account)))
+		}
+		addresses[account].Radius, followCounts[account] = weights.computeRadius(followerWeight), followCount
+	})
+	return followCounts
 }

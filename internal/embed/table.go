@@ -44,6 +44,10 @@ type Table struct {
 
 // NewTable returns the table of addresses, which are in account order and must have unique angles.
 func NewTable(snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
+	return newTable(&workerPool{workerCount: 1}, snapshotHash, addresses)
+}
+
+func newTable(pool *workerPool, snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
 	t := &Table{snapshotHash: snapshotHash, digest: computeDigest(addresses)}
 	t.mapSections(mmap.CastSlice[byte](make([]uint64, tableHeaderSize/8+bytesPerAccount/8*len(addresses))))
 	header := append(t.data[:0], tableMagic...)
@@ -57,8 +61,7 @@ func NewTable(snapshotHash graph.Hash, addresses []geometry.Address) (*Table, er
 	for account, address := range addresses {
 		keys[account] = newSortKey(uint32(address.Angle), uint32(account))
 	}
-	sortKeys(keys)
-	for rank, key := range keys {
+	for rank, key := range sortKeys(pool, keys, make([]sortKey, len(keys))) {
 		t.ring[rank], t.ranks[key.payload()] = graph.Index(key.payload()), uint32(rank)
 	}
 	if err := t.verifyRing(); err != nil {

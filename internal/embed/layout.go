@@ -1,0 +1,132 @@
+package embed
+
+import (
+	"math"
+
+	"mosaiccommons.example/hypermesh/internal/fixed"
+)
+
+const (
+	fullTurn    = 1 << 32
+	halfTurn    = fullTurn / 2
+	quarterTurn = fullTurn / 4
+)
+
+const (
+	coreSizeFactor  = 4 // times the square root of the node count
+	coreSweepCount  = 20
+	layerSweepCount = 2
+	// An edge's expected length is degree(u) · degree(v) / volume turns, over one of these divisors.
+	// The first fits the graph. The second, for the last sweep, moves each node next to individual
+	// neighbours, where greedy routing finds it.
+	fittingLengthDivisor = 4
+	routingLengthDivisor = 64
+	// batchGrowthDivisor sets the size of a batch of simultaneous moves, relative to the nodes before it.
+	batchGrowthDivisor = 8
+)
+
+// nodeState is all that a sweep reads of a neighbour, in one memory access.
+type nodeState struct {
+	angle  uint32
+	degree uint16 // saturated
+	// weight is 8 · degree^(1/4), below 2^7. Routes descend from well-connected nodes, so a node
+	// gains more from being near those.
+	weight uint16
+}
+
+// layout holds the angles of the network's nodes.
+type layout struct {
+	*network
+	pool          *workerPool
+	states        []nodeState
+	sweepCount    uint64
+	keys, scratch []sortKey
+	buffers       []anchorBuffer // by worker
+}
+
+// computeLayout returns an incomplete layout if pool is cancelled.
+func computeLayout(pool *workerPool, n *network) *layout {
+	nodeCount := len(n.accounts)
+	l := newLayout(pool, n)
+	if nodeCount == 0 {
+		return l
+	}
+	size := min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
+	l.placeCore(size)
+	for size < nodeCount && !pool.isCancelled() {
+		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
+		size = l.addLayer(size)
+	}
+	l.moveNodes(0, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
+	return l
+}
+
+func newLayout(pool *workerPool, n *network) *layout {
+	nodeCount := len(n.accounts)
+	l := &layout{
+		network: n, pool: pool, states: make([]nodeState, nodeCount),
+		keys: make([]sortKey, nodeCount), scratch: make([]sortKey, nodeCount), buffers: make([]anchorBuffer, pool.workerCount),
+	}
+	pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
+		for node := start; node < end; node++ {
+			degree := uint64(min(n.degrees[node], math.MaxUint16))
+			l.states[node] = nodeState{angle: n.seeds[node], degree: uint16(degree), weight: uint16(fixed.Sqrt(fixed.Sqrt(degree << 12)))}
+		}
+	})
+	return l
+}
+
+func (l *layout) makeLengthModel(divisor int) lengthModel {
+	return lengthModel{scale: fullTurn << lengthFractionBits / max(1, l.volume) / uint64(divisor), floor: 1}
+}
+
+// placeCore starts from the spectral order and anneals it: the length floor halves every second
+// sweep, so that large-scale structure settles before detail.
+func (l *layout) placeCore(size int) {
+	for node, angle := range computeSpectralAngles(l.pool, l.network, size) {
+		l.states[node].angle = angle
+	}
+	l.spreadNodes(size)
+	model := l.makeLengthModel(fittingLengthDivisor)
+	for sweep := range coreSweepCount {
+		model.floor = fullTurn / 16 >> (sweep / 2)
+		l.moveNodes(0, size, size, model)
+		l.spreadNodes(size)
+	}
+}
+
+// addLayer doubles the number of placed nodes and returns the new number.
+func (l *layout) addLayer(placedCount int) int {
+	size, model := min(len(l.states), 2*placedCount), l.makeLengthModel(fittingLengthDivisor)
+	l.moveNodes(placedCount, size, 0, model)
+	l.spreadNodes(size)
+	for range layerSweepCount {
+		l.moveNodes(0, size, size, model)
+		l.spreadNodes(size)
+	}
+	return size
+}
+
+// moveNodes is one sweep over the nodes from first to size. The anchors of a node are its neighbours
+// below placedCount or in earlier batches.
+//
+// The nodes of a batch move at once and in parallel, and each batch sees the moves of those before
+// it. So a node follows its better-connected neighbours to where they are now, not where they were.
+func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
+	const maxChunkSize, minChunkCount = 256, 32
+	l.sweepCount++
+	for first < size && !l.pool.isCancelled() {
+		moves := l.keys[:min(size-first, 1+first/batchGrowthDivisor)]
+		l.pool.forEachChunk(len(moves), min(maxChunkSize, 4+len(moves)/minChunkCount), func(worker, start, end int) {
+			for node := first + start; node < first+end; node++ {
+				anchors := l.buffers[worker].collectAnchors(l.states, l.getNeighbors(node), max(first, placedCount), model)
+				angle := chooseAngle(anchors, l.states[node].angle, fixed.Hash(l.sweepCount<<32|uint64(l.seeds[node])))
+				moves[node-first] = newSortKey(angle, uint32(node))
+			}
+		})
+		for _, move := range moves {
+			l.states[move.payload()].angle = move.value()
+		}
+		first += len(moves)
+	}
+}

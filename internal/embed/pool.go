@@ -1,0 +1,52 @@
+package embed
+
+import (
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/parallel"
+)
+
+// blockSize is the number of iterations per task in loops whose iterations take nanoseconds.
+const blockSize = 1 << 15
+
+// workerPool runs loops whose iterations are independent, so that results do not depend on workerCount.
+type workerPool struct {
+	workerCount int
+	done        <-chan struct{}   // may be nil
+	progress    func(percent int) // may be nil
+}
+
+func (p *workerPool) isCancelled() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *workerPool) reportProgress(percent int) {
+	if p.progress != nil {
+		p.progress(percent)
+	}
+}
+
+func (p *workerPool) forEachChunk(count, chunkSize int, body func(worker, start, end int)) {
+	parallel.ForEachChunk(p.workerCount, count, chunkSize, body)
+}
+
+func countBlocks(count int) int { return (count + blockSize - 1) / blockSize }
+
+// forEachAccount calls body for each account, and stops early on cancellation. It releases the
+// snapshot's pages as it advances, because the follows and the network's copy of them would double
+// the peak memory if both were resident.
+func (p *workerPool) forEachAccount(snapshot *graph.Snapshot, body func(graph.Index)) {
+	const batchSize, chunkSize = 1 << 17, 512
+	for first := 0; first < snapshot.AccountCount() && !p.isCancelled(); first += batchSize {
+		p.forEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(_, start, end int) {
+			for account := first + start; account < first+end; account++ {
+				body(graph.Index(account))
+			}
+		})
+		snapshot.ReleasePages()
+	}
+}

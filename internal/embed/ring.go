@@ -1,0 +1,150 @@
+package embed
+
+import (
+	"sort"
+
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+const (
+	// reflectionNodeCount is the number of best-connected nodes that decide the reflection.
+	reflectionNodeCount = 64
+	// evenShareDivisor sets the share of the circle that is divided evenly among the nodes. The rest
+	// keeps the gaps of the layout, so groups stay tighter than the space between them, while no arc
+	// has more than evenShareDivisor times the mean density of nodes.
+	evenShareDivisor = 4
+	// gapCapacityFactor bounds the passive accounts between two nodes, relative to the mean.
+	gapCapacityFactor = 4
+	// minOverflowLength is the least length of the overflow arc. Up to this many passive accounts
+	// have no effect at all on the angles of nodes.
+	minOverflowLength = 1 << 22
+)
+
+// assignAngles gives every account a unique angle.
+//
+// An account that is not a node is passive: it follows no node with a stake of its own behind the
+// follow, and so must not move one. It goes into the gap after the node where its follows put it.
+// A gap takes only a few, so that free accounts cannot surround a chosen one; the others go to an
+// overflow arc opposite the reference direction.
+func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Address) {
+	var passive []graph.Index
+	for account := range graph.Index(len(addresses)) {
+		if l.getNode(account) == noNode {
+			passive = append(passive, account)
+		}
+	}
+	nodeCount := len(l.states)
+	if nodeCount == 0 {
+		for account := range addresses {
+			addresses[account].Angle = geometry.Angle(uint64(account) * fullTurn / uint64(len(addresses)))
+		}
+		return
+	}
+	l.orient(l.findTopNode(addresses))
+	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: max(minOverflowLength, uint64(len(passive))+1)}
+	l.pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
+		for rank := start; rank < end; rank++ {
+			angle, _ := r.locateGap(rank)
+			addresses[l.accounts[r.keys[rank].payload()]].Angle = geometry.Angle(angle)
+		}
+	})
+	r.fillGaps(l.chooseGaps(snapshot, r, passive), addresses)
+}
+
+// findTopNode returns the node with the smallest radius, and the lowest among ties.
+func (l *layout) findTopNode(addresses []geometry.Address) uint32 {
+	top := ^sortKey(0)
+	for account, address := range addresses {
+		top = min(top, newSortKey(uint32(address.Radius), l.getNode(graph.Index(account))))
+	}
+	return top.payload()
+}
+
+// orient removes the two symmetries of a layout. It rotates top to angle 0, where it is alone, and
+// reflects the circle if the best-connected nodes lie mostly in its second half. Their moment is
+// continuous in angles and degrees, so a small change of the graph rarely reverses its sign.
+func (l *layout) orient(top uint32) {
+	origin := l.states[top].angle
+	var moment int64 // below 2^30 * volume
+	for node, state := range l.states[:min(len(l.states), reflectionNodeCount)] {
+		offset := state.angle - origin - quarterTurn
+		triangleSine := quarterTurn - int64(min(offset, -offset))
+		moment += triangleSine * int64(l.degrees[node])
+	}
+	for node, state := range l.states {
+		angle := state.angle - origin
+		if moment < 0 {
+			angle = -angle
+		}
+		l.states[node].angle = max(1, angle)
+	}
+	l.states[top].angle = 0
+}
+
+// chooseGaps returns (rank of the preceding node, account) for each passive account, sorted.
+func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.Index) []sortKey {
+	const chunkSize = 256
+	choices, model := make([]sortKey, len(passive)), l.makeLengthModel(routingLengthDivisor)
+	l.pool.forEachChunk(len(passive), chunkSize, func(worker, start, end int) {
+		var followees []uint32
+		for index, account := range passive[start:end] {
+			followees = l.appendUnion(followees[:0], snapshot.Follows(account), nil)
+			anchors, seed := l.buffers[worker].collectAnchors(l.states, followees, len(l.states), model), deriveSeed(snapshot, account)
+			angle := chooseAngle(anchors, seed, fixed.Hash(uint64(seed)))
+			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].value() > angle }) - 1
+			choices[start+index] = newSortKey(uint32(rank), uint32(account))
+		}
+	})
+	return sortKeys(l.pool, choices, make([]sortKey, len(choices)))
+}
+
+// ring maps the nodes, in order of their oriented angles, to final angles.
+type ring struct {
+	keys           []sortKey
+	overflowLength uint64 // at most graph.MaxAccounts
+}
+
+// computePosition returns the final angle of the node at rank, not counting the overflow arc.
+// It increases by 3 or more from one rank to the next. rank may equal the node count.
+func (r ring) computePosition(rank int) uint64 {
+	length := fullTurn - r.overflowLength
+	if rank == len(r.keys) {
+		return length
+	}
+	evenLength := length / uint64(evenShareDivisor)
+	return evenLength*uint64(rank)/uint64(len(r.keys)) + (length-evenLength)*uint64(r.keys[rank].value())>>32
+}
+
+// getOverflowRank returns the rank of the node that follows the overflow arc.
+func (r ring) getOverflowRank() int { return len(r.keys) / 2 }
+
+// locateGap returns the final angle of the node at rank and the length of the gap that starts there.
+func (r ring) locateGap(rank int) (start, length uint64) {
+	start = r.computePosition(rank)
+	length = r.computePosition(rank+1) - start
+	if rank >= r.getOverflowRank() {
+		start += r.overflowLength
+	}
+	return start, length
+}
+
+func (r ring) fillGaps(choices []sortKey, addresses []geometry.Address) {
+	spreadAccounts := func(accounts []sortKey, start, length uint64) {
+		for index, key := range accounts {
+			addresses[key.payload()].Angle = geometry.Angle(start + length*uint64(index+1)/uint64(len(accounts)+1))
+		}
+	}
+	capacity := uint64(gapCapacityFactor * (1 + len(choices)/len(r.keys)))
+	var overflow []sortKey
+	for len(choices) > 0 {
+		rank := choices[0].value()
+		count := sort.Search(len(choices), func(index int) bool { return choices[index].value() > rank })
+		start, length := r.locateGap(int(rank))
+		acceptedCount := min(uint64(count), capacity, length-1)
+		spreadAccounts(choices[:acceptedCount], start, length)
+		overflow, choices = append(overflow, choices[acceptedCount:count]...), choices[count:]
+	}
+	spreadAccounts(overflow, r.computePosition(r.getOverflowRank()), r.overflowLength)
+}
