@@ -20,5 +20,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(relay.NewCommands()...)
 	root.Version = relay.ReadVersion()
 	root.AddCommand(newClusterCommand())
+	root.AddCommand(newEmbedCommand())
 	return root
 }

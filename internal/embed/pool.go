@@ -10,9 +10,10 @@ const blockSize = 1 << 15
 
 // workerPool runs loops whose iterations are independent, so that results do not depend on workerCount.
 type workerPool struct {
-	workerCount int
-	done        <-chan struct{}   // may be nil
-	progress    func(percent int) // may be nil
+	workerCount     int
+	done            <-chan struct{}   // may be nil
+	progress        func(percent int) // may be nil
+	reportedPercent int
 }
 
 func (p *workerPool) isCancelled() bool {
@@ -24,8 +25,10 @@ func (p *workerPool) isCancelled() bool {
 	}
 }
 
+// reportProgress reports multiples of 10, once each.
 func (p *workerPool) reportProgress(percent int) {
-	if p.progress != nil {
+	if percent -= percent % 10; p.progress != nil && percent > p.reportedPercent {
+		p.reportedPercent = percent
 		p.progress(percent)
 	}
 }
