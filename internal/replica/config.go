@@ -26,8 +26,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Limits     Limits
 	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
-	// tail that a replica turns out to hold. It may receive a record twice. The replica keeps the
-	// tail until everything that these calls appended is committed.
+	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
+	// until everything that these calls appended is committed.
 	HandleLateRecord func(now clock.Instant, record []byte)
 	// LocalAddresses are this machine's own. Peers at them or on loopback are the last choice.
 	LocalAddresses []netip.Addr

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -10,14 +9,13 @@ import (
 )
 
 // fetch is a transfer of the records [start, end) from a replica: into the log during recovery,
-// and to Config.HandleLateRecord afterwards.
+// and into the spool of late records afterwards.
 type fetch struct {
 	id               requestID
 	start, next, end store.Position
 	limit            store.Position // of the requests so far
 	progressAt       clock.Instant
-	needsReset       bool           // the records replace the whole local log
-	absorbedEnd      store.Position // the log's end after the last late record was handled
+	needsReset       bool // the records replace the whole local log
 }
 
 func (o *owner) beginFetch(now clock.Instant, r *remote, start, end store.Position) {
@@ -46,7 +44,7 @@ func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, b
 		o.counters.rejectedStale.Increment()
 		return
 	}
-	f, acceptRecord := r.fetch, o.absorbRecord
+	f, acceptRecord := r.fetch, o.spoolRecord
 	if o.phase == phaseRestoring {
 		acceptRecord = o.restoreRecord
 		defer o.log.ScheduleSync(now)
@@ -74,8 +72,8 @@ func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, b
 // restoreRecord appends the authentic record at f.next if it continues the lineage. Local records
 // are discarded only now that a replacement is known to be authentic.
 func (o *owner) restoreRecord(_ clock.Instant, f *fetch, sealed, record []byte) bool {
-	header, lineage := parseRecordHeader(sealed), o.recovery.lineage
-	if count := lineage.countSpansBefore(f.next + 1); count > 0 && lineage[count-1].term != header.term {
+	header := parseRecordHeader(sealed)
+	if expected := o.recovery.lineage.getTermAt(f.next); expected != 0 && expected != header.term {
 		return false
 	}
 	if f.needsReset {
@@ -93,55 +91,5 @@ func (o *owner) restoreRecord(_ clock.Instant, f *fetch, sealed, record []byte) 
 	}
 	o.log.Append(sealed)
 	o.counters.restoredBytes.Add(len(sealed) + store.EntryOverhead)
-	return true
-}
-
-// findLateTail returns where a replica's copy leaves the lineage, if records after that point may
-// have been committed. Any other divergent tail was never acknowledged, and is discarded.
-func (o *owner) findLateTail(held extent) (start store.Position, found bool) {
-	lineage, lastTerm := o.membership.lineage, held.history.getLastTerm()
-	fork, isRelated := held.findFork(lineage)
-	if !isRelated {
-		return held.start, held.committed > 0 && held.start < held.end && !o.isTermForgotten(lastTerm)
-	}
-	wasSkipped := held.committed > 0 && lastTerm < o.membership.lossTerm
-	return max(fork, held.start), fork < held.end && (wasSkipped || held.committed > fork)
-}
-
-// isTermForgotten reports whether t is older than a lineage that has reached its size limit.
-func (o *owner) isTermForgotten(t term) bool {
-	return len(o.membership.lineage) == maxHistorySize && t < o.membership.lineage[0].term
-}
-
-// absorbLateTail reports whether r's copy may be truncated. If not, it transfers the late tail.
-func (o *owner) absorbLateTail(now clock.Instant, r *remote) bool {
-	start, found := o.findLateTail(r.report.extent)
-	if !found {
-		return true
-	}
-	if r.fetch == nil {
-		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
-		o.beginFetch(now, r, start, r.report.end)
-		o.requestReview()
-	}
-	if r.fetch.next >= r.fetch.end && o.committed >= r.fetch.absorbedEnd {
-		return true
-	}
-	o.hasPassed(now, now.Add(minAckTimeout)) // commits and free space cause no review
-	o.continueFetch(now, r, (*Log)(o).HasRoom())
-	return false
-}
-
-// absorbRecord passes the authentic record at f.next on, unless it belongs to the lineage.
-func (o *owner) absorbRecord(now clock.Instant, f *fetch, sealed, record []byte) bool {
-	header, lineage := parseRecordHeader(sealed), o.membership.lineage
-	if count := lineage.countSpansBefore(f.next + 1); count > 0 && lineage[count-1].term == header.term || o.isTermForgotten(header.term) {
-		return false
-	}
-	if !header.isMarker() {
-		o.counters.lateRecords.Increment()
-		o.HandleLateRecord(now, slices.Clone(record)) // Append reuses record's memory
-		f.absorbedEnd = o.log.End()
-	}
 	return true
 }

@@ -45,6 +45,11 @@ func (h history) countSpansBefore(position store.Position) int {
 	return sort.Search(len(h), func(index int) bool { return h[index].start >= position })
 }
 
+// getTermAt returns the term of the record at position, or 0 if that precedes the first span.
+func (h history) getTermAt(position store.Position) term {
+	return h[:h.countSpansBefore(position+1)].getLastTerm()
+}
+
 func (h history) getRecentSpans() history { return h[max(0, len(h)-maxHistorySize):] }
 
 // addAncestors returns a copy of h with the spans that precede it in older, if older reaches h.
@@ -102,4 +107,12 @@ func (e extent) findFork(lineage history) (fork store.Position, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// findUsableEnd returns the end of e's records that follow lineage, or 0 if it has none.
+func (e extent) findUsableEnd(lineage history) store.Position {
+	if fork, _ := e.findFork(lineage); fork > e.start {
+		return fork
+	}
+	return 0
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // MaxRecordSize is the size limit of a record passed to Log.Append, in bytes.
-const MaxRecordSize = store.MaxRecordSize - recordHeaderSize - tagSize
+const MaxRecordSize = 60 << 10
 
 // Log is a relay's own replicated log. Until IsReady, only HasRoom, Synced and Committed may be
 // called. Positions are not dense: obtain them from Append, Read, Start and End only.
@@ -43,7 +43,9 @@ func (l *Log) Committed() store.Position { return l.committed }
 // HasRoom reports whether new messages may be accepted: the local disk and a replica have space,
 // and the uncommitted backlog is below its limit. Append works regardless.
 func (l *Log) HasRoom() bool {
-	return l.IsReady() && l.log.HasRoom() && !l.areReplicasFull &&
+	// A trim of the whole log frees its space only once another record follows.
+	awaitsRecord := l.requestedTrim == l.log.End() && int64(l.log.End()-l.log.Start()) >= l.Limits.MinSegmentBytes
+	return l.IsReady() && (l.log.HasRoom() && !l.areReplicasFull || awaitsRecord) &&
 		int64(l.log.End()-l.committed) < l.Limits.MaxUncommittedBytes
 }
 

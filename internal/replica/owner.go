@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,7 @@ type owner struct {
 	*environment
 	keyring  *keyring
 	log      *indexedLog
+	spool    spool
 	register *store.Register
 
 	phase    phase
@@ -70,11 +72,14 @@ func openOwner(environment *environment) (*owner, error) {
 		return nil, err
 	}
 	o.register = register
-	if o.log, err = openIndexedLog(ownLogName, o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)); err != nil {
-		register.Close()
-		return nil, err
+	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
+	if o.log, err = openIndexedLog(ownLogName, options); err == nil {
+		o.spool.Log, err = store.Open(spoolName, options, func(store.Position, []byte) {})
 	}
-	if err := o.assessDirectories(encodedState); err != nil {
+	if err == nil {
+		err = o.assessDirectories(encodedState)
+	}
+	if err != nil {
 		o.closeFiles()
 		return nil, err
 	}
@@ -83,21 +88,27 @@ func openOwner(environment *environment) (*owner, error) {
 
 func (o *owner) closeFiles() {
 	o.register.Close()
-	o.log.Close()
+	for _, log := range []*store.Log{o.log.Log, o.spool.Log} {
+		if log != nil {
+			log.Close()
+		}
+	}
 }
 
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.flushAt, o.streamAt, o.reviewAt, o.log.Deadline())
+	return min(o.flushAt, o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
 }
 
 func (o *owner) requestReview() { o.reviewAt = 0 }
 
+func (o *owner) scheduleReview(deadline clock.Instant) { o.reviewAt = min(o.reviewAt, deadline) }
+
 // hasPassed reports whether deadline has passed, and otherwise schedules a review for then.
 func (o *owner) hasPassed(now, deadline clock.Instant) bool {
 	if now < deadline {
-		o.reviewAt = min(o.reviewAt, deadline)
+		o.scheduleReview(deadline)
 	}
 	return now >= deadline
 }
@@ -115,7 +126,8 @@ func (o *owner) advance(now clock.Instant) {
 		o.flushAt, o.streamAt = clock.Never, clock.Never
 	}
 	o.log.Advance(now)
-	o.fail(o.log.Err())
+	o.spool.Advance(now)
+	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
 }
 
 func (o *owner) review(now clock.Instant) {
@@ -129,6 +141,9 @@ func (o *owner) review(now clock.Instant) {
 		o.reviewMembership(now)
 	case o.keysStamp.id != 0 && o.dataStamp.id != 0:
 		o.advanceRecovery(now)
+	}
+	if o.isReady() {
+		o.drainSpool(now)
 	}
 	for _, r := range slices.Clone(o.remotes) {
 		o.reviewRemote(now, r)

@@ -218,7 +218,7 @@ func (o *owner) chooseUpgrade(now clock.Instant, worst cost) (recruit member, fo
 	}
 	p.upgradeInterval = min(p.upgradeInterval+p.upgradeInterval/4+time.Second/4, maxUpgradeInterval)
 	p.upgradeAt = now.Add(p.upgradeInterval).RoundUp(time.Second)
-	o.reviewAt = min(o.reviewAt, p.upgradeAt)
+	o.scheduleReview(p.upgradeAt)
 	return o.chooseCandidate(now, worst)
 }
 
@@ -248,7 +248,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member
 		p.refusalCount += refusalsPerStep
 		return o.chooseCandidate(now, bound)
 	case p.isSearching:
-		o.hasPassed(now, now.Add(maxContactInterval).RoundUp(time.Second))
+		o.scheduleReview(now.Add(maxContactInterval).RoundUp(time.Second))
 	}
 	return candidate, tieCount > 0
 }

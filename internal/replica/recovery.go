@@ -27,8 +27,11 @@ type recovery struct {
 	firstPeerAt      clock.Instant // timeouts count from here; zero until a link exists
 	fencedAt         clock.Instant // when the members were first sent the new term
 
-	lineage   history    // of the log that is being restored
-	successor membership // in phaseSuperseded
+	lineage history // of the log that is being restored
+	// requiredEnd covers every committed record of the lineage. Once the required members have
+	// established it, any copy that reaches it will do. It is zero before then.
+	requiredEnd store.Position
+	successor   membership // in phaseSuperseded
 }
 
 // assessDirectories decides what the two directories prove by themselves.
@@ -153,6 +156,11 @@ func (o *owner) isMembershipMissing() bool {
 }
 
 func (o *owner) isBlocked() bool {
+	if required, lineage := o.recovery.requiredEnd, o.recovery.lineage; required > 0 {
+		if _, sourceEnd := o.chooseSource(lineage); max(sourceEnd, o.log.getExtent().findUsableEnd(lineage)) >= required {
+			return false
+		}
+	}
 	return o.isMembershipMissing() || o.hasRemote(o.isAwaited)
 }
 
@@ -221,8 +229,11 @@ func (o *owner) compareLogs(now clock.Instant) {
 	if local.history.getLastTerm() > lineage.getLastTerm() {
 		lineage = local.history.addAncestors(lineage)
 	}
-	localEnd, _ := local.findFork(lineage)
+	localEnd := local.findUsableEnd(lineage)
 	source, sourceEnd := o.chooseSource(lineage)
+	if o.recovery.lineage = lineage; o.recovery.requiredEnd == 0 && o.recovery.dataProblem != "" && !o.isBlocked() {
+		o.recovery.requiredEnd = max(localEnd, sourceEnd)
+	}
 	isBehind := sourceEnd > localEnd
 	isAppendOnly := isBehind && localEnd == local.end && max(source.report.start, source.report.committed) <= localEnd
 
@@ -237,7 +248,7 @@ func (o *owner) compareLogs(now clock.Instant) {
 		o.recovery.dataProblem = "the data directory is out of date"
 		o.saveMembership(next)
 	default:
-		o.phase, o.recovery.lineage = phaseRestoring, lineage
+		o.phase = phaseRestoring
 		o.beginFetch(now, source, max(localEnd, source.report.start), sourceEnd)
 		source.fetch.needsReset = localEnd == 0 || source.report.start > localEnd
 		o.Logger.Info("restoring the log", "replica", source.id, "bytes", sourceEnd-source.fetch.next, "reason", o.recovery.dataProblem)
@@ -249,9 +260,8 @@ func (o *owner) chooseSource(lineage history) (source *remote, end store.Positio
 		if !r.isMember || !o.hasAnswered(r) {
 			continue
 		}
-		fork, _ := r.report.findFork(lineage)
-		if fork > r.report.start && (fork > end || fork == end && r.id == o.membership.primary) {
-			source, end = r, fork
+		if usableEnd := r.report.findUsableEnd(lineage); usableEnd > end || usableEnd == end && r.id == o.membership.primary {
+			source, end = r, usableEnd
 		}
 	}
 	return source, end

@@ -144,14 +144,14 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case o.phase == phaseRestoring && r.fetch != nil:
 		o.continueFetch(now, r, o.log.Synced()+fetchWindow >= o.log.End())
 	case o.membership.lineage.getLastTerm() != o.header.term || r.stream.id != 0:
-	case !o.absorbLateTail(now, r):
+	case !o.collectLateTail(now, r):
 	case r.isMember:
 		o.sendRewind(now, r)
 	case o.isPrimaryCurrent() && o.saving == nil:
 		o.sendFrame(now, r.peer, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kindRetire, 0)))
 		o.removeRemote(now, r) // a replica that does not get the frame reports again
 	default:
-		o.hasPassed(now, now.Add(retryInterval).RoundUp(time.Second))
+		o.scheduleReview(now.Add(retryInterval).RoundUp(time.Second))
 	}
 }
 
@@ -161,7 +161,7 @@ func (o *owner) connectRemote(now clock.Instant, r *remote) {
 		r.connectInterval = min(r.connectInterval+time.Second, maxContactInterval)
 		r.connectAt = now.Add(r.connectInterval).RoundUp(time.Second)
 	}
-	o.reviewAt = min(o.reviewAt, r.connectAt)
+	o.scheduleReview(r.connectAt)
 }
 
 func (o *owner) buildConfigureFrame() configureFrame {
@@ -175,7 +175,7 @@ func (o *owner) sendRequest(now clock.Instant, r *remote, kind frameKind, append
 		frame = appendBody(frame)
 	}
 	r.request.id, r.request.kind, r.request.sentAt = o.lastRequestID, kind, now
-	o.reviewAt = min(o.reviewAt, now.Add(stallTimeout))
+	o.scheduleReview(now.Add(stallTimeout))
 	if !o.sendFrame(now, r.peer, frame) {
 		o.failRemote(now, r)
 	}

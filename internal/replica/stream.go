@@ -20,7 +20,7 @@ type stream struct {
 
 	// A trim reaches the member only after it has acknowledged trimGuard, so that its copy always
 	// includes the records that replace the dead ones.
-	trim, stagedTrim, trimGuard store.Position
+	sentTrim, trim, stagedTrim, trimGuard store.Position
 
 	waitingSince clock.Instant // for any progress towards requested; zero if that is reached
 	latency      time.Duration // smoothed time from a request to progress
@@ -46,8 +46,11 @@ func (o *owner) isPrimaryCurrent() bool {
 func (o *owner) sendRewind(now clock.Instant, r *remote) {
 	fork, isRelated := r.report.findFork(o.membership.lineage)
 	frame := rewindFrame{term: o.header.term, position: fork, completeAt: o.getRequiredEnd()}
+	// What the replica trimmed is live again if the replacements were in a tail that has been lost.
+	_, hasLateTail := o.findLateTail(r.report.extent)
+	lacksLiveRecords := hasLateTail && r.report.start > o.log.Start()
 	switch {
-	case !isRelated || fork < max(r.report.start, o.log.Start()) || !o.isRecordBoundary(fork):
+	case !isRelated || lacksLiveRecords || fork < max(r.report.start, o.log.Start()) || !o.isRecordBoundary(fork):
 		frame.position, frame.isReset = o.log.Start(), true
 	case r.id == o.membership.primary && r.report.state == copyComplete:
 		frame.completeAt = o.committed // it stays complete while it receives what was never committed
@@ -127,7 +130,7 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
 		o.failRemote(now, r)
 		return
 	}
-	if s.acknowledged >= s.trimGuard {
+	for s.trim != o.log.Start() && s.acknowledged >= s.trimGuard {
 		s.trim, s.stagedTrim, s.trimGuard = s.stagedTrim, o.log.Start(), o.committed
 	}
 	switch {
@@ -137,6 +140,9 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
 		}
 	case s.sent < o.flushed:
 		o.sendLazily(now, r)
+	}
+	if int64(s.trim-s.sentTrim) >= o.Limits.MinSegmentBytes {
+		o.sendAppend(now, r, urgencyLazy, s.sent)
 	}
 	o.checkProgress(now, r, isUrgent)
 }
@@ -180,7 +186,7 @@ func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end stor
 		return false
 	}
 	o.counters.sentBytes.Add(len(frame))
-	s.sent = next
+	s.sent, s.sentTrim = next, s.trim
 	return true
 }
 

@@ -32,7 +32,8 @@ const (
 
 	keepaliveInterval = 3 * time.Second
 	retryInterval     = time.Second
-	sendRetryInterval = 2 * time.Millisecond // while a link's backlog is full
+	spoolPollInterval = 100 * time.Millisecond // while late records are in transit
+	sendRetryInterval = 2 * time.Millisecond   // while a link's backlog is full
 	// A replica reconnects to its owner every maxContactInterval, and after an hour of absence
 	// every absentContactInterval.
 	maxContactInterval    = 8 * time.Second

@@ -123,9 +123,12 @@ func (l *Log) Trim(before Position) {
 // Truncate discards the record at position end and all later ones. A crash leaves either all of
 // them or none. It returns ErrDamaged, and changes nothing, if the preceding block is unreadable.
 func (l *Log) Truncate(end Position) error {
+	if err := l.checkRange(end); err != nil && end != l.end {
+		return err
+	}
 	if end < l.tail.start {
 		tail := window{disk.AlignDown(end), make([]byte, end%disk.BlockSize)}
-		if l.readSegments(tail.data, tail.start) < len(tail.data) {
+		if end > l.start && l.readSegments(tail.data, tail.start) < len(tail.data) {
 			return l.describeDamage(tail.start)
 		}
 		l.tail = tail

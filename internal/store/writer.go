@@ -168,6 +168,8 @@ func (l *Log) extendTail(size int) {
 		l.tail = window{from, append(buffer, kept...)}
 	}
 	l.end += Position(size)
-	l.isActive, l.allocator.isEnabled = true, true
-	l.hasWork = l.hasWork || l.needsSegment()
+	if !l.allocator.isEnabled || l.needsSegment() {
+		l.allocator.isEnabled = true
+		l.requestAdvance()
+	}
 }

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+func TestNoDiskHoldsPlaintext(t *testing.T) {
+	c := startCluster(t, 2)
+	c.nodes[0].commitRecords(20)
+	for _, n := range c.nodes {
+		names, _ := n.data.List()
+		for _, name := range names {
+			file, _ := n.data.Open(name)
+			content := make([]byte, file.Info().Size)
+			if _, err := file.ReadAt(content, 0); err != nil || bytes.Contains(content, []byte("plain:")) {
+				t.Errorf("%s of node %d holds plaintext, or gave error %v", name, n.Index, err)
+			}
+		}
+	}
+}
+
+func TestRollbackRepeatsNoKeyAndNonce(t *testing.T) {
+	c := startCluster(t, 2)
+	owner := c.nodes[0]
+	owner.ClockSkew = -100_000 * time.Hour // the calendar does not separate the generations
+	keys, data, replicaData := owner.keys.TakeBackup(), owner.data.TakeBackup(), c.nodes[1].data.TakeBackup()
+	headers, generations := map[recordHeader]bool{}, map[uint64]bool{}
+	for range 5 {
+		owner.keys.RestoreImage(keys)
+		owner.data.RestoreImage(data)
+		c.nodes[1].data.RestoreImage(replicaData)
+		owner.generation = 0
+		owner.start()
+		c.nodes[1].start()
+		owner.waitUntilRecovered()
+		headers[owner.replicator.owner.header], generations[owner.generation] = true, true
+	}
+	if len(headers) != 5 || len(generations) != 1 {
+		t.Fatalf("%d distinct terms and salts in %d generations, expected 5 in 1", len(headers), len(generations))
+	}
+}
+
+func TestAlteredRecordIsNotRestored(t *testing.T) {
+	c := startCluster(t, 3)
+	owner := c.nodes[0]
+	owner.commitRecords(10)
+	c.RunFor(10 * time.Second)
+
+	held, position := owner.listMembers()[0].findCopy(owner), owner.committed[9].position
+	original, _ := held.log.Read(position)
+	altered := bytes.Clone(original)
+	altered[recordHeaderSize] ^= 1
+	if err := held.log.Truncate(position); err != nil {
+		t.Fatal(err)
+	}
+	held.log.Append(altered) // with a valid checksum
+
+	owner.data.Erase()
+	owner.start()
+	if owner.waitUntilRecovered(); owner.replicator.counters.rejectedForged.Value != 1 {
+		t.Fatalf("%d forgeries were counted, expected 1", owner.replicator.counters.rejectedForged.Value)
+	}
+}
+
+// recordingLinks keeps the last frame of each kind.
+type recordingLinks struct {
+	link.Links
+	frames map[byte][]byte
+}
+
+func (l recordingLinks) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
+	l.frames[frame[1]] = bytes.Clone(frame)
+	return l.Links.Send(now, peer, frame)
+}
+
+// No frame from a peer, which is both an owner and a replica, stops a relay or damages its log.
+func FuzzHandleFrame(f *testing.F) {
+	c, frames := startCluster(f, 2), map[byte][]byte{}
+	c.nodes[0].commitRecords(2)
+	c.nodes[0].data.Erase()
+	for _, n := range c.nodes {
+		n.wrapLinks = func(links link.Links) link.Links { return recordingLinks{links, frames} }
+		n.start()
+	}
+	c.waitUntilStable()
+	for _, frame := range frames {
+		f.Add(frame)
+	}
+	f.Add(ackFrame{synced: store.MaxPosition}.appendTo(beginFrame(nil, kindAck, 2)))
+
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		c := startCluster(t, 2)
+		n := c.nodes[0]
+		n.commitRecords(2)
+		n.replicator.HandleFrame(c.Now(), n.FindPeer(c.nodes[1].Relay), frame)
+		if c.RunFor(time.Second); errors.Is(n.replicator.Err(), ErrSuperseded) {
+			return // the corpus has an authentic membership of a later generation
+		}
+		n.commitRecords(1)
+		n.start()
+		n.waitUntilRecovered()
+	})
+}
+
+func FuzzDecodeStoredValues(f *testing.F) {
+	f.Add((&membership{members: make([]member, 2), lineage: history{{1, 0}, {2, 100}}}).encode())
+	f.Add(heldMetadata{sealedMembership: []byte("sealed")}.encode())
+	f.Add(savedState{sealedMembership: []byte("sealed")}.encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		checkRoundTrip(t, encoded, decodeMembership, func(m membership) []byte { return m.encode() })
+		checkRoundTrip(t, encoded, decodeHeldMetadata, heldMetadata.encode)
+		checkRoundTrip(t, encoded, decodeSavedState, savedState.encode)
+	})
+}
+
+func checkRoundTrip[T any](t *testing.T, encoded []byte, decode func([]byte) (T, error), encode func(T) []byte) {
+	if value, err := decode(encoded); err == nil {
+		if again, err := decode(encode(value)); err != nil || !bytes.Equal(encode(again), encode(value)) {
+			t.Fatalf("round trip gave %+v and error %v, expected %+v", again, err, value)
+		}
+	}
+}

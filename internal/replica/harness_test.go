@@ -1,0 +1,343 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// cluster is a set of Replicators on real transports, a virtual network and virtual disks.
+type cluster struct {
+	*simnet.Network
+	t      testing.TB
+	limits Limits
+	nodes  []*node
+}
+
+// node is a relay with a client of its log. The fields of the model survive restarts, and every
+// recovery is checked against them.
+type node struct {
+	*simnet.Relay
+	cluster    *cluster
+	keys, data *disk.Memory
+	replicator *Replicator
+	// wrapLinks, if set, intercepts what the relay sends from its next start on.
+	wrapLinks func(link.Links) link.Links
+
+	isAlive, isRecovered bool
+	writeInterval        time.Duration // zero for no background writes
+	maxRecordSize        int
+	pending              []modelRecord
+	latencies            []time.Duration
+
+	committed          []modelRecord // and not trimmed
+	lost               []modelRecord // committed, but absent after an accepted data loss
+	lateRecords        map[uint64]int
+	trimmedSerial      uint64 // records up to it are dead, although a restart may bring them back
+	lastSerial         uint64
+	generation         uint64
+	dataLossGeneration uint64
+	toleratesLoss      bool // the test has left the fault model
+}
+
+type modelRecord struct {
+	position   store.Position
+	serial     uint64
+	appendedAt clock.Instant
+}
+
+func newCluster(t testing.TB, seed uint64) *cluster {
+	c := &cluster{Network: simnet.New(seed), t: t, limits: DefaultLimits()}
+	c.limits.MinSegmentBytes, c.limits.MinFreeBytes = 16<<10, 64<<10
+	return c
+}
+
+// startCluster returns a cluster in which every log is ready and fully replicated.
+func startCluster(t testing.TB, nodeCount int) *cluster {
+	c := newCluster(t, 1)
+	c.addNodes(nodeCount)
+	c.waitUntilStable()
+	return c
+}
+
+func (c *cluster) addNodes(count int) {
+	for range count {
+		c.addNode().start()
+	}
+}
+
+// addNode returns a node that has initialized keys, but has never run.
+func (c *cluster) addNode() *node {
+	n := &node{cluster: c, maxRecordSize: 600, lateRecords: map[uint64]int{}}
+	n.Relay = c.AddRelay(func(*simnet.Relay) {
+		if n.isAlive {
+			n.boot()
+		}
+	})
+	schedule := func(delay time.Duration, event func(clock.Instant)) { n.After(delay, func() { event(n.Now()) }) }
+	n.keys, n.data = disk.NewMemory(c.Random.Uint64(), schedule), disk.NewMemory(c.Random.Uint64(), schedule)
+	isInitialized := false
+	InitializeKeys(n.keys, func(_ clock.Instant, err error) { isInitialized = err == nil })
+	c.waitUntil("the keys are initialized", time.Second, func() bool { return isInitialized })
+	n.Kill()
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *cluster) waitUntil(description string, timeout time.Duration, condition func() bool) time.Duration {
+	c.t.Helper()
+	start := c.Now()
+	if !c.RunUntil(timeout, condition) {
+		for _, n := range c.nodes {
+			if n.isAlive {
+				c.t.Logf("node %d (%v): %+v", n.Index, n.ID.Tag(), n.replicator.Status())
+			}
+		}
+		c.t.Fatalf("timeout of %v waiting until %s", timeout, description)
+	}
+	return c.Now().Sub(start)
+}
+
+func (c *cluster) listAliveNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.isAlive })
+}
+
+// isStable reports whether every live node has its full number of replicas, all caught up.
+func (c *cluster) isStable() bool {
+	alive := c.listAliveNodes()
+	for _, n := range alive {
+		o, caughtUpCount := n.replicator.owner, 0
+		for _, r := range o.remotes {
+			if holder := c.findNode(r.id); r.isCaughtUp() && holder.isAlive && holder.isStreaming(n, r.stream.id) {
+				caughtUpCount++
+			} else if r.id == o.membership.primary {
+				return false
+			}
+		}
+		if !n.isRecovered || o.saving != nil || caughtUpCount != min(replicaCount, len(alive)-1) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) waitUntilStable() time.Duration {
+	c.t.Helper()
+	return c.waitUntil("the cluster is stable", 2*time.Minute, c.isStable)
+}
+
+func (c *cluster) findNode(id identity.RelayID) *node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.ID == id })]
+}
+
+func (n *node) findCopy(owner *node) *heldLog {
+	for _, h := range n.replicator.service.held {
+		if h.ownerID == owner.ID {
+			return h
+		}
+	}
+	return nil
+}
+
+func (n *node) isStreaming(owner *node, id requestID) bool {
+	h := n.findCopy(owner)
+	return h != nil && h.streamID == id
+}
+
+// listMembers returns the node's replicas, the primary first.
+func (n *node) listMembers() []*node {
+	current := n.replicator.owner.membership
+	members := []*node{n.cluster.findNode(current.primary)}
+	for _, m := range current.members {
+		if m.id != current.primary {
+			members = append(members, n.cluster.findNode(m.id))
+		}
+	}
+	return members
+}
+
+func (n *node) getLog() *Log { return n.replicator.Log() }
+
+func (n *node) start() {
+	n.stop()
+	n.isAlive = true
+	n.Restart()
+}
+
+func (n *node) stop() {
+	n.Kill()
+	n.keys.Crash()
+	n.data.Crash()
+	n.isAlive, n.isRecovered, n.pending = false, false, nil
+}
+
+func (n *node) losePower() {
+	n.keys.LosePower()
+	n.data.LosePower()
+	n.stop()
+}
+
+func (n *node) buildConfig() Config {
+	config := Config{
+		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
+		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits,
+		HandleLateRecord: func(_ clock.Instant, record []byte) {
+			n.Advance(0)
+			n.lateRecords[n.decodeRecord(record)]++
+			n.appendRecord(false)
+		},
+	}
+	if n.wrapLinks != nil {
+		config.Links = n.wrapLinks(config.Links)
+	}
+	return config
+}
+
+func (n *node) boot() {
+	var err error
+	if n.replicator, err = New(n.Now(), n.buildConfig()); err != nil {
+		n.failTest("New: %v", err)
+	}
+	n.Transport.Register(link.ProtocolReplica, n.replicator)
+	n.AddMachine(n.replicator)
+	n.AddMachine(n)
+	n.After(0, n.maintainLinks)
+	n.After(0, n.writePeriodically)
+}
+
+// maintainLinks stands in for the overlay.
+func (n *node) maintainLinks() {
+	for _, other := range n.cluster.nodes {
+		if peer := n.FindPeer(other.Relay); peer != link.NoPeer {
+			n.Transport.Hold(n.Now(), peer, link.ProtocolOverlay, 0)
+		} else if other != n && other.isAlive && n.cluster.IsReachable(n.Host, other.Host) {
+			n.Transport.Connect(n.Now(), other.Endpoint, other.ID)
+		}
+	}
+	n.After(2*time.Second, n.maintainLinks)
+}
+
+func (n *node) writePeriodically() {
+	if n.writeInterval == 0 {
+		n.After(time.Second, n.writePeriodically)
+		return
+	}
+	if n.isRecovered && n.getLog().HasRoom() {
+		n.appendRecord(true)
+	}
+	n.After(time.Duration(n.cluster.Random.Int64N(2*int64(n.writeInterval))), n.writePeriodically)
+}
+
+func encodeRecord(serial uint64, size int) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64([]byte("plain:"), serial), 1+size/14)
+}
+
+func (n *node) decodeRecord(record []byte) uint64 {
+	serial := binary.BigEndian.Uint64(record[6:])
+	if !bytes.Equal(record, encodeRecord(serial, len(record)-1)) {
+		n.failTest("record %d has wrong content", serial)
+	}
+	return serial
+}
+
+func (n *node) appendRecord(isUrgent bool) {
+	n.lastSerial++
+	position := n.getLog().Append(n.Now(), encodeRecord(n.lastSerial, n.cluster.Random.IntN(n.maxRecordSize)), isUrgent)
+	n.pending = append(n.pending, modelRecord{position, n.lastSerial, n.Now()})
+}
+
+func (n *node) commitRecords(count int) {
+	n.cluster.t.Helper()
+	for range count {
+		n.appendRecord(true)
+		n.cluster.waitUntil("the record is committed", 30*time.Second, func() bool { return len(n.pending) == 0 })
+	}
+}
+
+// trimRecords declares the first count committed records dead.
+func (n *node) trimRecords(count int) {
+	before := n.getLog().Committed()
+	if count > 0 {
+		n.trimmedSerial = n.committed[count-1].serial
+	}
+	if n.committed = n.committed[count:]; len(n.committed) > 0 {
+		before = n.committed[0].position
+	}
+	n.getLog().Trim(n.Now(), before)
+}
+
+func (n *node) waitUntilRecovered() time.Duration {
+	n.cluster.t.Helper()
+	return n.cluster.waitUntil("the log is ready", time.Minute, func() bool { return n.isRecovered })
+}
+
+func (n *node) failTest(format string, arguments ...any) {
+	n.cluster.t.Fatalf("node %d at %v: %s", n.Index, time.Duration(n.Now()), fmt.Sprintf(format, arguments...))
+}
+
+// Deadline implements simnet.Machine for the client.
+func (n *node) Deadline() clock.Instant {
+	if log := n.getLog(); log.IsReady() != n.isRecovered || len(n.pending) > 0 && n.pending[0].position < log.Committed() {
+		return 0
+	}
+	return clock.Never
+}
+
+// Advance implements simnet.Machine for the client.
+func (n *node) Advance(now clock.Instant) {
+	if !n.isRecovered {
+		n.isRecovered = true
+		n.checkRecovery()
+	}
+	for len(n.pending) > 0 && n.pending[0].position < n.getLog().Committed() {
+		n.latencies = append(n.latencies, now.Sub(n.pending[0].appendedAt))
+		n.committed, n.pending = append(n.committed, n.pending[0]), n.pending[1:]
+	}
+}
+
+// checkRecovery asserts promise P7: every committed record is still at its position, unless the log
+// reports a data loss.
+func (n *node) checkRecovery() {
+	log := n.getLog()
+	if log.Generation() <= n.generation {
+		n.failTest("generation %d follows generation %d", log.Generation(), n.generation)
+	}
+	var recovered []modelRecord
+	serials := map[store.Position]uint64{}
+	for position := log.Start(); position < log.End(); {
+		record, next, err := log.Read(position, nil)
+		if err != nil {
+			n.failTest("Read(%d): %v", position, err)
+		}
+		serials[position] = n.decodeRecord(record)
+		if len(recovered) > 0 && recovered[len(recovered)-1].serial >= serials[position] {
+			n.failTest("record %d at position %d is out of order", serials[position], position)
+		}
+		recovered, position = append(recovered, modelRecord{position: position, serial: serials[position]}), next
+	}
+	for _, expected := range n.committed {
+		if serials[expected.position] == expected.serial {
+			continue
+		}
+		if log.DataLossGeneration() <= n.dataLossGeneration && !n.toleratesLoss {
+			n.failTest("committed record %d at position %d is lost; the log is [%d, %d)", expected.serial, expected.position, log.Start(), log.End())
+		}
+		n.lost = append(n.lost, expected)
+	}
+	if log.DataLossGeneration() > n.dataLossGeneration {
+		n.trimmedSerial = 0 // the records that replaced the dead ones may be lost
+	}
+	recovered = slices.DeleteFunc(recovered, func(r modelRecord) bool { return r.serial <= n.trimmedSerial })
+	n.committed, n.generation, n.dataLossGeneration = recovered, log.Generation(), log.DataLossGeneration()
+}

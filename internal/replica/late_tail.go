@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"fmt"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const spoolName = "log-late"
+
+// spool is a local queue of late records: each is its original position and its sealed form. It lets
+// a replica give up a late tail before the log is ready, which may need that very replica.
+type spool struct {
+	*store.Log
+	next       store.Position // the first record that Config.HandleLateRecord has not received
+	handledEnd store.Position // the end of the relay's own log after the last such call
+}
+
+// findLateTail returns where a replica's copy leaves the lineage, if records after that point may
+// have been committed. Any other divergent tail was never acknowledged, and is discarded.
+func (o *owner) findLateTail(held extent) (start store.Position, found bool) {
+	lineage, lastTerm := o.membership.lineage, held.history.getLastTerm()
+	fork, isRelated := held.findFork(lineage)
+	if !isRelated {
+		return held.start, held.committed > 0 && held.start < held.end && !o.isTermForgotten(lastTerm)
+	}
+	wasSkipped := held.committed > 0 && lastTerm < o.membership.lossTerm
+	return max(fork, held.start), fork < held.end && (wasSkipped || held.committed > fork)
+}
+
+// isTermForgotten reports whether t is older than a lineage that has reached its size limit.
+func (o *owner) isTermForgotten(t term) bool {
+	return len(o.membership.lineage) == maxHistorySize && t < o.membership.lineage[0].term
+}
+
+// collectLateTail reports whether r's copy may be truncated. If not, it transfers the late tail.
+func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
+	start, found := o.findLateTail(r.report.extent)
+	if !found {
+		return true
+	}
+	if r.fetch == nil {
+		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
+		o.beginFetch(now, r, start, r.report.end)
+	}
+	o.continueFetch(now, r, o.spool.Synced()+fetchWindow >= o.spool.End())
+	o.scheduleReview(now.Add(spoolPollInterval))
+	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
+	isDurable := o.spool.End() == 0 || o.spool.Synced() == o.spool.End() && !o.hasRemote(isResponsive)
+	return r.fetch != nil && r.fetch.next >= r.fetch.end && isDurable
+}
+
+// spoolRecord queues the authentic record at f.next, unless it belongs to the lineage.
+func (o *owner) spoolRecord(now clock.Instant, f *fetch, sealed, _ []byte) bool {
+	header := parseRecordHeader(sealed)
+	if header.term == o.membership.lineage.getTermAt(f.next) || o.isTermForgotten(header.term) {
+		return false
+	}
+	if !header.isMarker() {
+		o.spool.Append(append(appendPosition(nil, f.next), sealed...))
+		o.spool.ScheduleSync(now)
+	}
+	return true
+}
+
+// drainSpool passes late records on, and empties the spool once their effects are committed.
+func (o *owner) drainSpool(now clock.Instant) {
+	s := &o.spool
+	for limit := s.next + fetchWindow; s.next < min(s.End(), limit) && (*Log)(o).HasRoom(); {
+		entry, err := s.Read(s.next)
+		reader := wire.NewReader(entry)
+		record, isAuthentic := o.keyring.openRecord(nil, readPosition(&reader), reader.Rest())
+		if err != nil {
+			o.fail(fmt.Errorf("read a late record: %w", err))
+			return
+		}
+		if s.next = s.next.Next(entry); isAuthentic {
+			o.counters.lateRecords.Increment()
+			o.HandleLateRecord(now, record)
+			s.handledEnd = o.log.End()
+		}
+	}
+	switch {
+	case s.End() == 0:
+	case s.next == s.End() && o.committed >= s.handledEnd:
+		s.Reset(0)
+		s.next = 0
+	default:
+		o.scheduleReview(now.Add(spoolPollInterval))
+	}
+}

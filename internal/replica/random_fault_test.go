@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+var seedCount = flag.Uint64("seeds", 24, "number of seeds for each random fault test")
+
+// Any crashes and network faults, and one disk fault at a time: nothing is lost, and every relay
+// recovers without its operator.
+func TestRandomFaultsWithOneFailedDisk(t *testing.T) {
+	runSeeds(t, func(f *faultInjector) {
+		for range 4 {
+			f.injectTransientFaults()
+			if victim := f.chooseNode(); f.Random.IntN(4) == 0 {
+				f.rollBackKeys(victim)
+			} else {
+				f.damageData(victim)
+				f.injectTransientFaults()
+			}
+			f.repairAll()
+			f.waitUntilStable()
+		}
+	})
+}
+
+// Any number of data directories fail together: a relay may need its operator, but it never starts
+// without a committed record and without reporting a data loss.
+func TestRandomFaultsWithManyFailedDisks(t *testing.T) {
+	runSeeds(t, func(f *faultInjector) {
+		for range 3 {
+			for range 3 {
+				f.injectTransientFaults()
+				f.damageData(f.chooseNode())
+			}
+			f.repairAll()
+			for attempt := 0; attempt < 4 && !f.RunUntil(25*time.Second, f.isStable); attempt++ {
+				for _, n := range f.nodes {
+					_ = n.replicator.AcceptDataLoss(f.Now()) // fails on the relays that are not blocked
+				}
+			}
+			f.waitUntilStable()
+		}
+	})
+}
+
+func runSeeds(t *testing.T, scenario func(*faultInjector)) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFaultInjector(t, seed)
+			scenario(f)
+			for _, n := range f.nodes {
+				n.writeInterval = 0
+				n.commitRecords(1)
+			}
+		})
+	}
+}
+
+type faultInjector struct {
+	*cluster
+	keysBackups, dataBackups map[*node][]disk.Backup
+}
+
+func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
+	f := &faultInjector{newCluster(t, seed), map[*node][]disk.Backup{}, map[*node][]disk.Backup{}}
+	f.Conditions.Latency = f.chooseDuration(60 * time.Millisecond)
+	if f.Random.IntN(2) == 0 {
+		f.Conditions = simnet.Conditions{Latency: f.Conditions.Latency, Jitter: 5 * time.Millisecond, LossRate: 0.03, DuplicationRate: 0.02, ReorderRate: 0.05}
+	}
+	for range 2 + f.Random.IntN(5) {
+		n := f.addNode()
+		n.keys.Latency, n.data.Latency = f.chooseDuration(60*time.Millisecond), f.chooseDuration(60*time.Millisecond)
+		n.writeInterval, n.ClockSkew = 300*time.Millisecond, time.Duration(f.Random.IntN(1200)-600)*time.Second
+		if f.Random.IntN(8) == 0 {
+			n.maxRecordSize = 20_000
+		}
+		f.takeBackups(n)
+		n.start()
+	}
+	return f
+}
+
+func (f *faultInjector) chooseNode() *node { return f.nodes[f.Random.IntN(len(f.nodes))] }
+
+// chooseDuration is roughly log-uniform, so that faults hit both short and long windows.
+func (f *faultInjector) chooseDuration(limit time.Duration) time.Duration {
+	return time.Duration(1 + f.Random.Int64N(int64(limit)>>f.Random.IntN(10)))
+}
+
+func (f *faultInjector) takeBackups(n *node) {
+	f.keysBackups[n] = append(f.keysBackups[n], n.keys.TakeBackup())
+	f.dataBackups[n] = append(f.dataBackups[n], n.data.TakeBackup())
+}
+
+func (f *faultInjector) injectTransientFaults() {
+	for range f.Random.IntN(16) {
+		f.injectTransientFault(f.chooseNode())
+		f.RunFor(f.chooseDuration(16 * time.Second))
+	}
+}
+
+// startWrites leaves records of n at various stages of their commit.
+func (f *faultInjector) startWrites(n *node) {
+	for range 4 {
+		if n.isRecovered && n.IsRunning() {
+			n.appendRecord(f.Random.IntN(4) > 0)
+			f.RunFor(f.chooseDuration(100 * time.Millisecond))
+		}
+	}
+}
+
+func (f *faultInjector) injectTransientFault(n *node) {
+	f.startWrites(n)
+	switch choice := f.Random.IntN(10); {
+	case !n.isAlive || choice == 0:
+		n.start()
+	case !n.IsRunning():
+		n.Resume()
+	case choice == 1:
+		n.stop()
+	case choice == 2:
+		n.losePower()
+	case choice == 3:
+		n.Pause()
+	case choice == 4:
+		f.Partition(n.Host, f.chooseNode().Host)
+	case choice == 5:
+		f.Cut(n.Host, f.chooseNode().Host)
+	case choice == 6:
+		f.Heal()
+	case choice == 7:
+		f.takeBackups(n)
+	case n.isRecovered:
+		n.trimRecords(f.Random.IntN(len(n.committed) + 1))
+	}
+}
+
+func (f *faultInjector) damageData(n *node) {
+	f.startWrites(n)
+	n.stop()
+	switch names, _ := n.data.List(); f.Random.IntN(4) {
+	case 0:
+		n.data.Erase()
+	case 1:
+		n.data.RestoreFiles(f.dataBackups[n][f.Random.IntN(len(f.dataBackups[n]))])
+	case 2:
+		for _, name := range slices.DeleteFunc(names, func(string) bool { return f.Random.IntN(4) > 0 }) {
+			_ = n.data.Remove(name) // it was just listed
+		}
+	default:
+		for range 1 + f.Random.IntN(12) {
+			n.data.FlipRandomBit()
+		}
+	}
+	n.start()
+}
+
+// rollBackKeys ends the network faults, because the fault model requires that replicas can reach
+// an owner whose keys directory is old.
+func (f *faultInjector) rollBackKeys(n *node) {
+	if f.Random.IntN(4) > 0 {
+		f.damageData(n)
+	}
+	n.stop()
+	n.keys.RestoreFiles(f.keysBackups[n][f.Random.IntN(len(f.keysBackups[n]))])
+	f.repairAll()
+}
+
+func (f *faultInjector) repairAll() {
+	f.Heal()
+	for _, n := range f.nodes {
+		if !n.isAlive {
+			n.start()
+		} else if !n.IsRunning() {
+			n.Resume()
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+func TestCommitNeedsBothDisks(t *testing.T) {
+	for slowIndex := range 2 {
+		c := startCluster(t, 2)
+		c.nodes[slowIndex].data.Latency = 2 * time.Second
+		owner := c.nodes[0]
+		if owner.commitRecords(1); owner.latencies[0] < time.Second {
+			t.Errorf("committed after %v, before disk %d had synced", owner.latencies[0], slowIndex)
+		}
+	}
+}
+
+func TestCommitCostsTwoDatagramsAndTwoSyncs(t *testing.T) {
+	const commitCount = 200
+	c := startCluster(t, 2)
+	c.RunFor(time.Minute)
+	datagramCount, owner := 0, c.nodes[0]
+	c.Filter = func(*simnet.Host, netip.AddrPort, []byte) bool { datagramCount++; return true }
+	countSyncs := func() uint64 {
+		return owner.replicator.counters.ownSyncs.Value + c.nodes[1].replicator.counters.heldSyncs.Value
+	}
+	before := countSyncs()
+	owner.maxRecordSize = 100
+	for range commitCount {
+		owner.commitRecords(1)
+		c.RunFor(250 * time.Millisecond)
+	}
+	if syncCount := countSyncs() - before; datagramCount > 2*commitCount+10 || syncCount > 2*commitCount+10 {
+		t.Fatalf("%d commits took %d datagrams and %d syncs", commitCount, datagramCount, syncCount)
+	}
+}
+
+func TestLazyRecordsReachEveryReplica(t *testing.T) {
+	c := startCluster(t, 3)
+	owner := c.nodes[0]
+	owner.appendRecord(false)
+	c.waitUntil("the record is committed", lazyFlushInterval+100*time.Millisecond, func() bool { return len(owner.pending) == 0 })
+	follower := owner.listMembers()[1].findCopy(owner)
+	c.waitUntil("the second replica has synced it", lazyFlushInterval+lazySyncDelay, func() bool { return follower.log.Synced() == owner.getLog().End() })
+}
+
+func TestCommitsContinueWhenReplicasFail(t *testing.T) {
+	cases := map[string]struct {
+		fail       func(members []*node)
+		maxLatency time.Duration
+	}{
+		"primary is silent":     {func(members []*node) { members[0].stop() }, 500 * time.Millisecond},
+		"primary restarts":      {func(members []*node) { members[0].start() }, 500 * time.Millisecond},
+		"primary's disk stalls": {func(members []*node) { members[0].data.Latency = time.Hour }, 500 * time.Millisecond},
+		"follower is silent":    {func(members []*node) { members[1].stop() }, 100 * time.Millisecond},
+		"both are silent":       {func(members []*node) { members[0].stop(); members[1].stop() }, 1200 * time.Millisecond},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.Conditions.Latency = 40 * time.Millisecond
+			c.addNodes(6)
+			c.waitUntilStable()
+			owner := c.nodes[0]
+			owner.writeInterval = 30 * time.Millisecond
+			c.RunFor(5 * time.Second)
+			test.fail(owner.listMembers())
+			c.RunFor(30 * time.Second)
+			t.Logf("the slowest commit took %v", slices.Max(owner.latencies))
+			if status := owner.replicator.Status(); slices.Max(owner.latencies) > test.maxLatency || len(owner.pending) > 20 || status.Summary != "the log is on 2 of 2 replicas" {
+				t.Fatalf("expected at most %v; status: %+v", test.maxLatency, status)
+			}
+		})
+	}
+}
+
+func TestBothSidesOfAPartitionCommit(t *testing.T) {
+	c := startCluster(t, 16)
+	var side []*simnet.Host
+	for _, n := range c.nodes[:8] {
+		side = append(side, n.Host)
+	}
+	c.Partition(side...)
+	for _, n := range c.nodes {
+		n.appendRecord(true)
+	}
+	c.waitUntil("every relay has committed", 5*time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return len(n.pending) > 0 })
+	})
+}
+
+func TestLogsAreSpreadEvenly(t *testing.T) {
+	c := startCluster(t, 24)
+	c.RunFor(20 * time.Second)
+	total := 0
+	for _, n := range c.nodes {
+		heldCount := n.replicator.Status().HeldLogs
+		if total += heldCount; heldCount > fairHeldLogs+1 {
+			t.Errorf("node %d holds %d logs", n.Index, heldCount)
+		}
+	}
+	if total != replicaCount*len(c.nodes) {
+		t.Errorf("%d logs are held in all", total)
+	}
+}
+
+func TestLogMovesToMuchNearerPeers(t *testing.T) {
+	c := newCluster(t, 1)
+	isNear := func(host *simnet.Host) bool { return host.Index == 0 || host.Index > 2 }
+	c.PathConditions = func(from, to *simnet.Host) simnet.Conditions {
+		if isNear(from) == isNear(to) {
+			return simnet.Conditions{Latency: time.Millisecond}
+		}
+		return simnet.Conditions{Latency: 40 * time.Millisecond}
+	}
+	c.addNodes(3)
+	owner := c.nodes[0]
+	owner.writeInterval = 10 * time.Millisecond
+	c.RunFor(10 * time.Second)
+	c.addNodes(3)
+	c.RunFor(30 * time.Second)
+	if members := owner.listMembers(); len(members) != 2 || !isNear(members[0].Host) || !isNear(members[1].Host) {
+		t.Fatalf("status: %+v", owner.replicator.Status())
+	}
+	if slowest := slices.Max(owner.latencies); slowest > 200*time.Millisecond {
+		t.Errorf("the move delayed a commit by %v", slowest)
+	}
+}
+
+func TestPeersOnOtherMachinesArePreferred(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addNodes(6)
+	owner := c.nodes[0]
+	for _, n := range c.nodes[:4] {
+		owner.replicator.LocalAddresses = append(owner.replicator.LocalAddresses, n.Endpoint.Addr())
+	}
+	c.RunFor(time.Minute)
+	if members := owner.listMembers(); len(members) != 2 || members[0].Index < 4 || members[1].Index < 4 {
+		t.Fatalf("status: %+v", owner.replicator.Status())
+	}
+}
+
+func TestTrimFreesEveryDisk(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MaxSegmentBytes = 32 << 10
+	c.addNodes(3)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	for range 200 {
+		owner.commitRecords(20)
+		owner.trimRecords(20)
+		c.RunFor(2 * time.Second)
+	}
+	for _, n := range c.nodes {
+		if used := n.data.UsedBytes(); used > 256<<10 {
+			t.Errorf("node %d uses %d bytes after %d were written and trimmed", n.Index, used, owner.getLog().End())
+		}
+	}
+}
+
+func TestFullDiskRefusesMessagesButKeepsWorking(t *testing.T) {
+	for fullIndex, name := range []string{"owner", "replica"} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2)
+			owner, full := c.nodes[0], c.nodes[fullIndex]
+			full.data.Capacity, full.keys.Capacity = full.data.UsedBytes(), full.keys.UsedBytes()
+			for owner.getLog().HasRoom() {
+				owner.commitRecords(1)
+			}
+			owner.commitRecords(3)
+			full.start()
+			owner.waitUntilRecovered()
+			owner.commitRecords(3)
+			full.data.Capacity = math.MaxInt64
+			c.waitUntil("the log has room", 3*time.Second, owner.getLog().HasRoom)
+		})
+	}
+}
+
+func TestHeldBytesAreCapped(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MaxHeldBytes = 200 << 10
+	c.addNodes(2)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	for owner.getLog().HasRoom() {
+		owner.commitRecords(1)
+	}
+	owner.trimRecords(len(owner.committed) - 1)
+	c.waitUntil("the trim makes room", 3*time.Second, owner.getLog().HasRoom)
+
+	for range 2000 {
+		owner.appendRecord(true)
+	}
+	c.RunFor(time.Minute)
+	if held := c.nodes[1].replicator.Status().HeldBytes; held > c.limits.MaxHeldBytes {
+		t.Fatalf("%d bytes are held", held)
+	}
+}
+
+func TestUncommittedBacklogIsLimited(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MaxUncommittedBytes = 10_000
+	c.addNodes(2)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	c.nodes[1].stop()
+	owner.writeInterval = 10 * time.Millisecond
+	if c.RunFor(10 * time.Second); owner.getLog().HasRoom() || owner.getLog().Synced() != owner.getLog().End() {
+		t.Fatalf("status: %+v", owner.replicator.Status())
+	}
+	c.nodes[1].start()
+	c.waitUntil("the log has room", 5*time.Second, owner.getLog().HasRoom)
+}
+
+func TestSyncErrorStopsTheRelay(t *testing.T) {
+	c := startCluster(t, 2)
+	owner, injected := c.nodes[0], errors.New("injected I/O error")
+	owner.data.WriteError = injected
+	owner.appendRecord(true)
+	if c.RunFor(time.Minute); !errors.Is(owner.replicator.Err(), injected) || len(owner.pending) != 1 {
+		t.Fatalf("error %v with %d uncommitted records", owner.replicator.Err(), len(owner.pending))
+	}
+}
+
+func TestAbandonedLogExpiresOnlyWhenItsRoomIsNeeded(t *testing.T) {
+	for _, newcomerDelay := range []time.Duration{0, 3 * time.Hour} {
+		c := newCluster(t, 1)
+		c.limits.MaxHeldLogs, c.limits.AbandonTimeout = 1, clock.Duration{Duration: 2 * time.Hour}
+		c.addNodes(2)
+		c.waitUntilStable()
+		absent, holder := c.nodes[0], c.nodes[1]
+		absent.stop()
+		if c.RunFor(newcomerDelay); holder.findCopy(absent) == nil {
+			t.Fatal("the log was deleted without need")
+		}
+		c.addNodes(1)
+		c.RunFor(time.Minute)
+		isExpected := newcomerDelay > c.limits.AbandonTimeout.Duration
+		if isDeleted := holder.findCopy(absent) == nil; isDeleted != isExpected || c.nodes[2].isRecovered != isExpected {
+			t.Fatalf("after %v: deleted %t, newcomer ready %t", newcomerDelay, isDeleted, c.nodes[2].isRecovered)
+		}
+	}
+}
