@@ -12,6 +12,7 @@ const (
 	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
 	EventFailed    EventType = "failed"    // the relay stopped retrying it
 	EventSettled   EventType = "settled"   // an unknown delivery became known
+	EventDataLoss  EventType = "data_loss" // the operator restarted the relay without its newest data
 )
 
 // The types of control events, which occur only in streams and pass every filter.
@@ -61,8 +62,8 @@ type EventPage struct {
 // In a subscription, an empty Cursor means the last one that Token acknowledged.
 type AccountCursor struct {
 	Account string `json:"account"`
-	Token   string `json:"token,omitzero"`
-	Cursor  string `json:"cursor,omitzero"`
+	Token   string `json:"token,omitempty"`
+	Cursor  string `json:"cursor,omitempty"`
 }
 
 // Operation selects what a StreamCommand does.
@@ -79,6 +80,11 @@ const (
 type StreamCommand struct {
 	Operation Operation `json:"op"`
 	AccountCursor
+}
+
+// Acknowledgement is the request body that acknowledges one account's events.
+type Acknowledgement struct {
+	Cursor string `json:"cursor"`
 }
 
 // AcknowledgementBatch is the request body of a batched acknowledgement.

@@ -11,13 +11,13 @@ type Credential struct {
 // Message is what a sender writes.
 type Message struct {
 	To   string `json:"to"`
-	Body string `json:"body,omitzero"` // UTF-8 text of at most 16,384 bytes
-	// BinaryBody, if it is not nil, replaces Body.
-	BinaryBody  []byte `json:"body_base64,omitzero"`
-	ContentType string `json:"content_type,omitzero"`
-	ReplyTo     string `json:"reply_to,omitzero"` // the ID of an earlier message
+	Body string `json:"body"` // UTF-8 text of at most 16,384 bytes
+	// BinaryBody, if it is not empty, replaces Body.
+	BinaryBody  []byte `json:"body_base64,omitempty"`
+	ContentType string `json:"content_type,omitempty"`
+	ReplyTo     string `json:"reply_to,omitempty"` // the ID of an earlier message
 	// IdempotencyKey makes a send repeatable: the same key and content yield the same message.
-	IdempotencyKey string `json:"idempotency_key,omitzero"`
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
 }
 
 // Saved confirms that a message is durable. By Deadline it has a delivered or failed event.
@@ -30,13 +30,13 @@ type Saved struct {
 // SendRequest is one request line of a send stream.
 type SendRequest struct {
 	// From and Token name the sender. If both are empty, it is the account that opened the stream.
-	From  string `json:"from,omitzero"`
-	Token string `json:"token,omitzero"`
+	From  string `json:"from,omitempty"`
+	Token string `json:"token,omitempty"`
 	Message
 	// Resume accepts this line even if the stream's previous line from From to To got a temporary
 	// refusal. Without it the line is refused with CodePredecessorRefused, so that the client can
 	// resend both in order. A client that never resends a refused line sets Resume on every line.
-	Resume bool `json:"resume,omitzero"`
+	Resume bool `json:"resume,omitempty"`
 }
 
 // SendResult is one response line of a send stream: either Saved or Error is set.

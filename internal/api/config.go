@@ -4,7 +4,10 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net/url"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -51,4 +54,20 @@ type Settings struct {
 	TLSKeyFile         string `json:"tls_key_file,omitzero"`
 	// MaxConnections limits the open client connections; the default is 4,096.
 	MaxConnections int `json:"max_connections,omitzero"`
+}
+
+// Validate checks the form of the settings.
+func (s Settings) Validate() error {
+	for _, origin := range s.AllowedOrigins {
+		if parsed, err := url.Parse(origin); origin != anyOrigin && (err != nil || parsed.Host == "" || origin != parsed.Scheme+"://"+parsed.Host) {
+			return fmt.Errorf("allowed_origins contains %q, expected SCHEME://HOST[:PORT] without a path, or %q", origin, anyOrigin)
+		}
+	}
+	if (s.TLSCertificateFile == "") != (s.TLSKeyFile == "") {
+		return errors.New("tls_certificate_file and tls_key_file must be set together")
+	}
+	if s.MaxConnections < 0 {
+		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
+	}
+	return nil
 }

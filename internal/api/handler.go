@@ -2,38 +2,141 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"net"
+	"log/slog"
 	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // Handler routes the API's requests.
-type Handler struct{ *http.ServeMux }
+type Handler struct {
+	config     Config
+	backend    Backend
+	adminToken message.TokenHash
+	mux        *http.ServeMux
+	refusals   refusalCounts
+	streams    streamCounts
+	tickets    ticketSealer
+
+	running     context.Context // ends when the streams must end
+	stopStreams context.CancelFunc
+}
+
+// handlerFunc returns an error only if it has written no response.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+type route struct {
+	method, path string
+	handle       handlerFunc
+}
+
+// listRoutes returns the operations that the OpenAPI file describes.
+func (h *Handler) listRoutes() []route {
+	const get, post, put, remove = http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete
+	return []route{
+		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
+		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
+		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},
+		{get, "/v1/accounts/{account}/events", h.readEvents},
+		{post, "/v1/accounts/{account}/events/ack", h.requireAccount(h.acknowledgeEvents)},
+		{post, "/v1/accounts/{account}/events/tickets", h.requireAccount(h.createTicket)},
+		{get, "/v1/accounts/{account}/blocks", h.requireAccount(h.listBlocked)},
+		{put, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
+		{remove, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
+
+		{post, "/v1/streams/messages", enableFullDuplex(h.requireAccount(h.limitStreams(h.serveSendStream)))},
+		{post, "/v1/streams/events", enableFullDuplex(h.requireAccount(h.limitStreams(h.serveEventStream)))},
+		{post, "/v1/acks", h.requireAccount(h.acknowledgeBatch)},
+
+		{get, "/v1/addresses/{handle}", h.getAddress},
+		{get, "/v1/traces/{handle}", h.traceRoute},
+
+		{get, "/v1/status", h.requireAdmin(h.getStatus)},
+		{get, "/v1/peers", h.requireAdmin(h.listPeers)},
+		{get, "/v1/routes", h.requireAdmin(h.listRouteEntries)},
+
+		{get, "/healthz", checkHealth},
+		{get, "/readyz", h.checkReady},
+		{get, "/metrics", h.newMetricsHandler()},
+	}
+}
 
 // NewHandler returns the handler for config.
 func NewHandler(config Config) (*Handler, error) {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if config.Backend.CheckReady() != nil {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		_ = json.NewEncoder(w).Encode(struct{}{})
-	})
-	return &Handler{mux}, nil
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	tickets, err := newTicketSealer()
+	if err != nil {
+		return nil, err
+	}
+	h := &Handler{
+		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
+		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
+	}
+	h.running, h.stopStreams = context.WithCancel(context.Background())
+	h.registerRoutes()
+	h.registerProfiler()
+	return h, nil
 }
 
-// Serve runs the API on listener until ctx ends, then ends the streams and returns nil.
-// The Backend must keep running until Serve returns, so that sends in progress get their results.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	handler, err := NewHandler(config)
-	if err != nil {
-		return err
+func (h *Handler) registerRoutes() {
+	methodsByPath := map[string][]string{}
+	for _, route := range h.listRoutes() {
+		h.registerHandler(route.method+" "+route.path, route.handle)
+		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
-	server := &http.Server{Handler: handler}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	for path, methods := range methodsByPath {
+		allowed := strings.Join(methods, ", ")
+		h.registerHandler(path, func(w http.ResponseWriter, r *http.Request) error {
+			w.Header().Set("Allow", allowed)
+			return message.Refuse(codeMethodNotAllowed, "method is %.16q, expected %s", r.Method, allowed)
+		})
 	}
-	return nil
+	h.registerHandler("/", func(_ http.ResponseWriter, r *http.Request) error {
+		return message.Refuse(message.CodeNotFound, "path %.200q does not exist; /v1/openapi.yaml lists the paths", r.URL.Path)
+	})
 }
+
+func (h *Handler) registerProfiler() {
+	for name, serve := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		h.registerHandler("GET /debug/pprof/"+name, h.requireAdmin(func(w http.ResponseWriter, r *http.Request) error {
+			serve(w, r)
+			return nil
+		}))
+	}
+}
+
+func (h *Handler) registerHandler(pattern string, handle handlerFunc) {
+	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := handle(w, r); err != nil {
+			h.writeError(w, err)
+		}
+	})
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	err := h.checkHost(r)
+	if err == nil {
+		err = h.checkOrigin(w.Header(), r)
+	}
+	switch {
+	case err != nil:
+		w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
+		h.writeError(w, err)
+	case isPreflight(r):
+		answerPreflight(w)
+	default:
+		h.mux.ServeHTTP(w, r)
+	}
+}
+
+// Close ends the open streams and long polls. Send streams first write their outstanding results.
+func (h *Handler) Close() { h.stopStreams() }

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+	"unsafe"
+
+	fastjson "github.com/segmentio/encoding/json"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
+)
+
+const (
+	maxRequestSize = ndjson.MaxLineSize
+	// maxHandleSize bounds the handles that a stream retains or repeats in errors.
+	maxHandleSize = 512
+	// absentBody marks a request without a "body" member. It is not UTF-8, so no request contains it.
+	absentBody = "\xff"
+)
+
+// decodeJSON decodes one object strictly. Strings in value alias text.
+func decodeJSON(text []byte, value any) error {
+	if !utf8.Valid(text) {
+		return message.Refuse(message.CodeInvalid, "the request is not valid UTF-8; send binary data as body_base64")
+	}
+	const flags = fastjson.DontCopyString | fastjson.DisallowUnknownFields | fastjson.DontMatchCaseInsensitiveStructFields
+	if rest, err := fastjson.Parse(text, value, flags); err != nil || len(rest) > 0 {
+		return describeJSONError(text, value, err)
+	}
+	if hasUnpairedSurrogate(text) {
+		return message.Refuse(message.CodeInvalid, `the request has a \u escape of an unpaired UTF-16 surrogate`)
+	}
+	return nil
+}
+
+// describeJSONError decodes text again with the standard library, whose errors name the offset or
+// member. Those of the fast decoder quote the input, which can contain a token.
+func describeJSONError(text []byte, value any, fastError error) error {
+	err := json.Unmarshal(text, value)
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return message.Refuse(message.CodeInvalid, "invalid JSON at byte %d: %v", syntaxError.Offset, err)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && typeError.Field != "" {
+		name := typeError.Field[strings.LastIndexByte(typeError.Field, '.')+1:]
+		return message.Refuse(message.CodeInvalid, "field %q cannot be a JSON %.40s", name, typeError.Value)
+	}
+	if _, ok := errors.AsType[base64.CorruptInputError](err); ok {
+		return message.Refuse(message.CodeInvalid, "body_base64 is not padded standard base64: %v", err)
+	}
+	if fastError != nil {
+		if name, found := strings.CutPrefix(fastError.Error(), "json: unknown field "); found {
+			return message.Refuse(message.CodeInvalid, "unknown field %.80s", name)
+		}
+	}
+	return message.Refuse(message.CodeInvalid, "the request must be one JSON object")
+}
+
+// hasUnpairedSurrogate reports whether valid JSON has an escape that decoding would replace with U+FFFD.
+func hasUnpairedSurrogate(text []byte) bool {
+	for {
+		index := bytes.IndexByte(text, '\\')
+		if index < 0 || index+2 > len(text) {
+			return false
+		}
+		text = text[index:]
+		if unit := parseUnicodeEscape(text); utf16.IsSurrogate(unit) {
+			text = text[len(`\uXXXX`):]
+			if utf16.DecodeRune(unit, parseUnicodeEscape(text)) == utf8.RuneError {
+				return true
+			}
+		}
+		text = text[2:]
+	}
+}
+
+// parseUnicodeEscape returns the code unit of the \u escape that starts text, or 0.
+func parseUnicodeEscape(text []byte) rune {
+	if len(text) < len(`\uXXXX`) || text[0] != '\\' || text[1] != 'u' {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(string(text[2:6]), 16, 16)
+	return rune(unit)
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, message.Refuse(message.CodeTooLarge, "the request exceeds the limit of %d bytes", limit)
+	} else if err != nil {
+		return nil, message.Refuse(message.CodeInvalid, "the request body is incomplete")
+	}
+	return body, nil
+}
+
+func decodeRequest[T any](w http.ResponseWriter, r *http.Request, limit int64) (value T, err error) {
+	body, err := readBody(w, r, limit)
+	if err == nil {
+		err = decodeJSON(body, &value)
+	}
+	return value, err
+}
+
+// decodeSubmission decodes text into request, of which decoded is the message part, and converts
+// that part. The submission aliases text and must not be modified.
+func decodeSubmission(text []byte, request any, decoded *client.Message, submission *message.Submission) error {
+	decoded.Body = absentBody
+	if err := decodeJSON(text, request); err != nil {
+		return err
+	}
+	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey}
+	submission.ContentType = decoded.ContentType
+	switch {
+	case decoded.To == "" || len(decoded.To) > maxHandleSize:
+		return message.Refuse(message.CodeInvalid, `field "to" must be the recipient's handle`)
+	case decoded.BinaryBody == nil && decoded.Body != absentBody:
+		submission.Body = unsafe.Slice(unsafe.StringData(decoded.Body), len(decoded.Body))
+	case decoded.BinaryBody != nil && (decoded.Body == absentBody || decoded.Body == ""):
+		submission.Body, submission.Binary = decoded.BinaryBody, true
+	default:
+		return message.Refuse(message.CodeInvalid, `the message must have exactly one of the fields "body" and "body_base64"`)
+	}
+	if decoded.ReplyTo != "" {
+		if err := submission.ReplyTo.UnmarshalText([]byte(decoded.ReplyTo)); err != nil {
+			return message.Refuse(message.CodeInvalid, "reply_to: %v", err)
+		}
+	}
+	return nil
+}
+
+// parseLimit returns the query parameter "limit", capped at maximum.
+func parseLimit(query url.Values, defaultLimit, maximum int) (int, error) {
+	text := query.Get("limit")
+	if text == "" {
+		return defaultLimit, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 {
+		return 0, message.Refuse(message.CodeInvalid, "limit is %.40q, expected a positive integer", text)
+	}
+	return min(limit, maximum), nil
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+	"time"
+	"unsafe"
+
+	fastjson "github.com/segmentio/encoding/json"
+
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// The functions of this file write the JSON of client.Event and client.SendResult directly from the
+// relay's types, because a conversion would allocate. See journal/api-json.md.
+
+// appendEvent appends the JSON of the client.Event that corresponds to event.
+func appendEvent(output []byte, account string, event *message.Event) []byte {
+	output = append(append(output, `{"type":"`...), event.Type...)
+	output = append(append(output, `","cursor":"`...), event.Cursor...) // URL-safe, so it needs no escapes
+	output = appendID(output, `","id":`, event.ID)
+	output = appendOptionalString(output, `,"account":`, account)
+	if event.Type == message.EventMessage {
+		output = appendOptionalString(output, `,"from":`, event.Peer)
+		output = strconv.AppendInt(append(output, `,"hops":`...), int64(event.Hops), 10)
+	} else {
+		output = appendOptionalString(output, `,"to":`, event.Peer)
+	}
+	if event.Type == message.EventMessage || event.Type == message.EventSent {
+		output = appendTime(output, `,"sent_at":`, event.SentAt)
+		output = strconv.AppendUint(append(output, `,"epoch":`...), event.Epoch, 10)
+		output = appendContent(output, &event.Content)
+	} else {
+		output = appendOptionalString(output, `,"reason":`, event.Reason)
+		output = appendOptionalString(output, `,"delivery":`, string(event.Outcome))
+	}
+	return append(output, '}')
+}
+
+func appendContent(output []byte, content *message.Content) []byte {
+	output = appendOptionalString(output, `,"content_type":`, content.ContentType)
+	if !content.ReplyTo.IsZero() {
+		output = appendID(output, `,"reply_to":`, content.ReplyTo)
+	}
+	if content.Binary {
+		return append(base64.StdEncoding.AppendEncode(append(output, `,"body_base64":"`...), content.Body), '"')
+	}
+	return fastjson.AppendEscape(append(output, `,"body":`...), unsafe.String(unsafe.SliceData(content.Body), len(content.Body)), 0)
+}
+
+// appendSaved appends the JSON of a client.SendResult without an error.
+func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
+	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
+	output = appendID(output, `,"id":`, saved.ID)
+	output = strconv.AppendUint(append(output, `,"epoch":`...), saved.Epoch, 10)
+	return append(appendTime(output, `,"deadline":`, saved.Deadline), '}')
+}
+
+// appendValue appends an infrequent line, such as an error, by reflection.
+func appendValue(output []byte, value any) []byte {
+	encoded, _ := json.Marshal(value) // the stream types hold only strings and integers
+	return append(output, encoded...)
+}
+
+func appendOptionalString(output []byte, prefix, value string) []byte {
+	if value == "" {
+		return output
+	}
+	return fastjson.AppendEscape(append(output, prefix...), value, 0)
+}
+
+func appendID(output []byte, prefix string, id message.ID) []byte {
+	return append(hex.AppendEncode(append(append(output, prefix...), '"'), id[:]), '"')
+}
+
+func appendTime(output []byte, prefix string, value time.Time) []byte {
+	return append(value.UTC().AppendFormat(append(append(output, prefix...), '"'), time.RFC3339Nano), '"')
+}

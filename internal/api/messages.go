@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+func convertSaved(saved message.Saved) client.Saved {
+	return client.Saved{ID: saved.ID.String(), Epoch: saved.Epoch, Deadline: saved.Deadline.UTC()}
+}
+
+func parseMessageID(r *http.Request) (id message.ID, err error) {
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return id, message.Refuse(message.CodeNotFound, "%v", err)
+	}
+	return id, nil
+}
+
+func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account caller) error {
+	body, err := readBody(w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	var request client.Message
+	var submission message.Submission
+	if err := decodeSubmission(body, &request, &request, &submission); err != nil {
+		return err
+	}
+	return h.writeSaved(w, r, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+		service.Submit(now, account.session, &submission, done)
+	})
+}
+
+func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account caller) error {
+	id, err := parseMessageID(r)
+	if err != nil {
+		return err
+	}
+	return h.writeSaved(w, r, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+		service.Retry(now, account.session, id, done)
+	})
+}
+
+// writeSaved answers 202 once save has made a message durable.
+func (h *Handler) writeSaved(w http.ResponseWriter, r *http.Request, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
+	saved, err := AwaitResult(r.Context(), h.backend, save)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusAccepted, convertSaved(saved))
+}
+
+func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, account caller) error {
+	id, err := parseMessageID(r)
+	if err != nil {
+		return err
+	}
+	status, err := queryService(h.backend, func(service message.Service) (message.Status, error) {
+		return service.GetStatus(account.session, id)
+	})
+	return writeResult(w, client.MessageStatus{
+		Saved: convertSaved(status.Saved), State: client.State(status.State),
+		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome),
+	}, err)
+}
+
+func (h *Handler) listBlocked(w http.ResponseWriter, _ *http.Request, account caller) error {
+	handles, err := queryService(h.backend, func(service message.Service) ([]string, error) {
+		return service.ListBlocked(account.session)
+	})
+	return writeResult(w, client.BlockList{Blocked: replaceNil(handles)}, err)
+}
+
+func (h *Handler) setBlocked(w http.ResponseWriter, r *http.Request, account caller) error {
+	err := AwaitCommit(r.Context(), h.backend, func(now clock.Instant, service message.Service, done func(error)) {
+		service.SetBlocked(now, account.session, r.PathValue("handle"), r.Method == http.MethodPut, done)
+	})
+	return writeResult(w, struct{}{}, err)
+}

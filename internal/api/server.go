@@ -1,0 +1,93 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	defaultMaxConnections = 4096
+	maxHeaderSize         = 16 << 10
+
+	headerTimeout = 10 * time.Second
+	// requestTimeout bounds the reading of a request and the writing of its response, streams excepted.
+	requestTimeout  = 30 * time.Second
+	idleTimeout     = 60 * time.Second
+	shutdownTimeout = 3 * time.Second
+
+	certificateReloadInterval = time.Minute
+)
+
+// Serve runs the API on listener until ctx ends, then ends the streams and returns nil.
+// The Backend must keep running until Serve returns, so that sends in progress get their results.
+func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	handler, err := NewHandler(config)
+	if err != nil {
+		return err
+	}
+	defer handler.Close()
+	server := &http.Server{
+		Handler: handler, MaxHeaderBytes: maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
+	}
+	defer server.Close()
+	listener = netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))
+	serve := func() error { return server.Serve(listener) }
+	if config.TLSCertificateFile != "" {
+		loader := &certificateLoader{config: handler.config}
+		if _, err := loader.getCertificate(nil); err != nil {
+			return err
+		}
+		server.TLSConfig = &tls.Config{GetCertificate: loader.getCertificate}
+		serve = func() error { return server.ServeTLS(listener, "", "") }
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- serve() }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	handler.Close()
+	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	_ = server.Shutdown(shutdown) // on timeout, the deferred Close aborts the remaining connections
+	return nil
+}
+
+// certificateLoader rereads the TLS files, so that a renewed certificate needs no restart.
+type certificateLoader struct {
+	config      Config
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadedAt    time.Time
+}
+
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.loadedAt) < certificateReloadInterval {
+		return l.certificate, nil
+	}
+	loaded, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
+	switch {
+	case err == nil:
+		l.certificate = &loaded
+	case l.certificate == nil:
+		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	default:
+		l.config.Logger.Warn("TLS certificate reload failed; the previous certificate stays in use", "error", err)
+	}
+	l.loadedAt = time.Now()
+	return l.certificate, nil
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	traceTimeout      = 5 * time.Second
+	defaultRouteLimit = 2000
+	maxRouteLimit     = 20000
+)
+
+func checkHealth(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, map[string]bool{"healthy": true})
+}
+
+func (h *Handler) checkReady(w http.ResponseWriter, _ *http.Request) error {
+	if err := h.backend.CheckReady(); err != nil {
+		return message.Refuse(message.CodeNotReady, "%v", err)
+	}
+	return writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
+}
+
+// collectStatus returns the backend's status with this layer's counters added.
+func (h *Handler) collectStatus() client.RelayStatus {
+	status := h.backend.GetStatus()
+	status.Problems, status.HeldEpochs, status.Replicas = replaceNil(status.Problems), replaceNil(status.HeldEpochs), replaceNil(status.Replicas)
+	if status.Counters == nil {
+		status.Counters = map[string]uint64{}
+	}
+	for code, count := range h.refusals {
+		status.Counters["api_requests_refused."+string(code)] = count.Load()
+	}
+	return status
+}
+
+func (h *Handler) getStatus(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, h.collectStatus())
+}
+
+func (h *Handler) listPeers(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, client.PeerList{Peers: replaceNil(h.backend.ListPeers())})
+}
+
+func (h *Handler) listRouteEntries(w http.ResponseWriter, r *http.Request) error {
+	limit, err := parseLimit(r.URL.Query(), defaultRouteLimit, maxRouteLimit)
+	if err != nil {
+		return err
+	}
+	table := h.backend.ListRoutes(limit)
+	table.Routes = replaceNil(table.Routes)
+	return writeJSON(w, http.StatusOK, table)
+}
+
+// getAddress needs no token, because anyone can compute an address from the public snapshot.
+func (h *Handler) getAddress(w http.ResponseWriter, r *http.Request) error {
+	address, err := h.backend.GetAddress(r.PathValue("handle"))
+	return writeResult(w, address, err)
+}
+
+func (h *Handler) traceRoute(w http.ResponseWriter, r *http.Request) error {
+	if h.authenticateAdmin(r) != nil {
+		if _, err := h.authenticateAccount(r); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), traceTimeout)
+	defer cancel()
+	trace, err := h.backend.TraceRoute(ctx, r.PathValue("handle"))
+	trace.Hops = replaceNil(trace.Hops)
+	return writeResult(w, trace, err)
+}
