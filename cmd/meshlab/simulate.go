@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/relay"
 	"mosaiccommons.example/hypermesh/internal/sim"
 )
 
@@ -18,6 +21,7 @@ type simulateFlags struct {
 	seed                           uint64
 	seedCount, workerCount         int
 	roundTrip, warmup              time.Duration
+	limits                         cluster.Options
 	printsLog                      bool
 }
 
@@ -41,6 +45,7 @@ func newSimulateCommand() *cobra.Command {
 	set.DurationVar(&flags.roundTrip, "rtt", 80*time.Millisecond, "round trip between the relays of a workload")
 	set.DurationVar(&flags.warmup, "warmup", 20*time.Second, "time from all relays being ready to the start of a workload's trace")
 	set.BoolVar(&flags.printsLog, "log", false, "print faults, relay logs and client events on standard error")
+	flags.limits.AddLimitFlags(set)
 	for _, name := range []string{"workload", "history", "log"} {
 		command.MarkFlagsMutuallyExclusive("seeds", name)
 	}
@@ -54,8 +59,8 @@ func runSimulate(command *cobra.Command, flags *simulateFlags) error {
 		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
 	case flags.workerCount < 0 || flags.roundTrip < 0 || flags.warmup < 0:
 		return errors.New("--workers, --rtt and --warmup must not be negative")
-	case !isSet("workload") && (isSet("rtt") || isSet("warmup")):
-		return errors.New("--rtt and --warmup need --workload; a random scenario draws its own")
+	case !isSet("workload") && slices.ContainsFunc([]string{"rtt", "warmup", "limit", "product-limits"}, isSet):
+		return errors.New("--rtt, --warmup, --limit and --product-limits need --workload; a random scenario draws its own")
 	}
 	options := sim.Options{Workers: flags.workerCount, Progress: command.ErrOrStderr()}
 	if isSet("seeds") {
@@ -95,6 +100,11 @@ func buildSimulationPlan(command *cobra.Command, flags *simulateFlags) (*sim.Pla
 	if err != nil {
 		return nil, err
 	}
-	plan.Conditions.Latency, plan.Warmup = flags.roundTrip/2, flags.warmup
-	return plan, nil
+	overrides, err := flags.limits.BuildLimits(&plan.Workload.Placement)
+	if err != nil {
+		return nil, err
+	}
+	limits, err := relay.ParseLimits(overrides)
+	plan.Limits, plan.Conditions.Latency, plan.Warmup = limits.Limits, flags.roundTrip/2, flags.warmup
+	return plan, err
 }

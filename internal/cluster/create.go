@@ -116,7 +116,7 @@ func (p *relayPlan) checkKeys(snapshot *graph.Snapshot) error {
 }
 
 func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement) error {
-	limits, err := c.options.buildLimits(placement)
+	limits, err := c.options.BuildLimits(placement)
 	if err != nil {
 		return err
 	}

@@ -29,8 +29,8 @@ func ScaleOverlayLimits(placement *workload.Placement) overlay.Limits {
 	return limits
 }
 
-// buildLimits returns the limits member of each relay's settings.
-func (o *Options) buildLimits(placement *workload.Placement) (json.RawMessage, error) {
+// BuildLimits returns the limits member of each relay's settings.
+func (o *Options) BuildLimits(placement *workload.Placement) (json.RawMessage, error) {
 	sections := map[string]map[string]any{}
 	if !o.ProductLimits {
 		scaled := ScaleOverlayLimits(placement)

@@ -37,14 +37,19 @@ type Options struct {
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
 	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
-	flags.BoolVar(&o.ProductLimits, "product-limits", false, "use the default route table limits, which link a small cluster completely")
-	flags.StringArrayVar(&o.Limits, "limit", nil, "set a relay limit, as `SECTION.NAME=VALUE`, such as overlay.follow_entries=2048; repeatable")
+	o.AddLimitFlags(flags)
 	flags.StringVar(&o.Executable, "relay-binary", "", "run the relays with this hypermesh or meshlab `FILE` instead of this program")
 	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
 	flags.Var(&o.Shard, "shard", "run only this machine's part: the relays whose index is INDEX modulo COUNT")
 	flags.StringVar(&o.Host, "host", "", "name or address at which other machines reach this one (default: loopback only)")
 	flags.IntVar(&o.BasePort, "base-port", 0, "first port; each relay takes a peer port and then an API port (default: free ports)")
 	flags.StringSliceVar(&o.Bootstrap, "bootstrap", nil, "`HOST:PORT` list, the same on every machine (default: the first three relays)")
+}
+
+// AddLimitFlags registers the flags that BuildLimits applies.
+func (o *Options) AddLimitFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&o.ProductLimits, "product-limits", false, "use the default route table limits, which link a small cluster completely")
+	flags.StringArrayVar(&o.Limits, "limit", nil, "set a relay limit, as `SECTION.NAME=VALUE`, such as overlay.follow_entries=2048; repeatable")
 }
 
 // Validate checks the options without touching the directory.
@@ -57,7 +62,7 @@ func (o *Options) Validate() error {
 	case o.Shard.Count > 1 && (o.BasePort == 0 || len(o.Bootstrap) == 0):
 		return errors.New("a shard needs --base-port and --bootstrap, so that the machines can find each other")
 	}
-	_, err := o.buildLimits(&workload.Placement{})
+	_, err := o.BuildLimits(&workload.Placement{})
 	return err
 }
 

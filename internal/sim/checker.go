@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -28,6 +30,13 @@ type checker struct {
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
 	violations []string
+	// keyedSends holds the sends that a client may repeat with an idempotency key.
+	keyedSends map[history.Number]*keyedSend
+}
+
+type keyedSend struct {
+	activeEpochs                          []uint64 // of the sender's relay, at each submission
+	firstEpoch, savedEpoch, receivedEpoch uint64   // 0 until observed
 }
 
 type messageState struct {
@@ -45,7 +54,37 @@ type messageState struct {
 	isRecipientHosted  bool
 }
 
-func newChecker() checker { return checker{messages: map[message.ID]*messageState{}} }
+func newChecker() checker {
+	return checker{messages: map[message.ID]*messageState{}, keyedSends: map[history.Number]*keyedSend{}}
+}
+
+func (c *checker) recordSubmission(number history.Number, activeEpoch uint64) {
+	if c.keyedSends[number] == nil {
+		c.keyedSends[number] = new(keyedSend)
+	}
+	c.keyedSends[number].activeEpochs = append(c.keyedSends[number].activeEpochs, activeEpoch)
+}
+
+// reconcileEpoch returns the epoch to record for a reply or event, which the history requires to
+// be the same for all of one message. There is one exception. A relay forwards a submission before
+// it is saved, and can then crash; the client's repetition is saved in the epoch of its own time.
+// So a message may be received in the epoch of an earlier submission than the one that was saved.
+func (c *checker) reconcileEpoch(number history.Number, observed uint64, isReception bool) uint64 {
+	s := c.keyedSends[number]
+	if s == nil {
+		return observed
+	}
+	own := &s.savedEpoch
+	if isReception {
+		own = &s.receivedEpoch
+	}
+	s.firstEpoch, *own = cmp.Or(s.firstEpoch, observed), cmp.Or(*own, observed)
+	index := slices.Index(s.activeEpochs, s.receivedEpoch)
+	if *own == observed && index >= 0 && slices.Contains(s.activeEpochs[index+1:], s.savedEpoch) {
+		return s.firstEpoch
+	}
+	return observed
+}
 
 func (c *checker) addViolation(format string, arguments ...any) {
 	if len(c.violations) < maxViolations {
@@ -67,6 +106,7 @@ func (c *checker) recordRetry(failure *message.Event) {
 }
 
 func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved) {
+	saved.Epoch = w.checker.reconcileEpoch(number, saved.Epoch, false)
 	w.recorder.RecordSaved(offset, number, saved)
 	m := w.checker.getMessage(saved.ID)
 	sender := w.clients[w.plan.Workload.Trace[number].Sender].relay
@@ -113,6 +153,7 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 		m.sender, m.outcome = account, event.Outcome
 	}
 	if !m.isRetried {
+		event.Epoch = w.checker.reconcileEpoch(w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
 		w.recorder.RecordEvent(offset, account, event)
 	}
 }

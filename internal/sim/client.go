@@ -113,6 +113,9 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildContent(nil, uint32(s.number), int(row.BodySize))}
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
+		if active := c.relay.node.Epochs.Active(); active != nil {
+			c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, active.Number) })
+		}
 	}
 	s.attemptCount++
 	s.isWaiting = true

@@ -59,6 +59,9 @@ func (w *world) injectFault(fault workload.Fault) {
 func (w *world) replacePartition(fault workload.Fault) {
 	now := w.network.Now()
 	w.network.Heal()
+	if fault.Action == workload.Heal {
+		fault.Relays = nil
+	}
 	w.recorder.RecordPartition(w.getOffset(now), fault.Relays)
 	for _, r := range w.relays {
 		r.isolatedSince = 0

@@ -5,11 +5,12 @@ package sim
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
-	"mosaiccommons.example/hypermesh/internal/graph/importer"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
@@ -60,24 +61,27 @@ func NewPlan(seed uint64, load *workload.Workload, epochs ...*epoch.Epoch) *Plan
 	}
 }
 
-// LoadPlan returns the plan that replays the workload in directory.
+// LoadPlan returns the plan that replays the workload in directory. Its snapshots stay mapped.
 func LoadPlan(ctx context.Context, seed uint64, directory string) (*Plan, error) {
-	load, err := workload.Load(directory)
+	load, snapshot, err := workload.Open(ctx, directory, workload.Shard{})
 	if err != nil {
 		return nil, err
 	}
-	plan, files := NewPlan(seed, load), []string{workload.FollowsFile}
-	for _, fault := range load.Faults {
-		if fault.Action == workload.Epoch {
-			files = append(files, fault.File)
-		}
+	snapshotDirectory, err := os.MkdirTemp("", "meshlab-simulate-")
+	if err != nil {
+		return nil, err
 	}
-	for index, file := range files {
-		snapshot, err := importer.Import(ctx, importer.Options{FollowsPath: load.GetPath(file), AccountsPath: load.GetAccountsPath(), TestKeys: true})
-		if err != nil {
-			return nil, fmt.Errorf("import epoch %d: %w", index+1, err)
+	defer os.RemoveAll(snapshotDirectory)
+	plan := NewPlan(seed, load, epochtest.FromSnapshot(1, snapshot))
+	for _, fault := range load.Faults {
+		if fault.Action != workload.Epoch {
+			continue
 		}
-		plan.Epochs = append(plan.Epochs, epochtest.FromSnapshot(uint64(index+1), snapshot))
+		number := uint64(len(plan.Epochs) + 1)
+		if snapshot, err = load.BuildEpoch(ctx, fault, snapshot, filepath.Join(snapshotDirectory, fmt.Sprint(number))); err != nil {
+			return nil, fmt.Errorf("build epoch %d: %w", number, err)
+		}
+		plan.Epochs = append(plan.Epochs, epochtest.FromSnapshot(number, snapshot))
 	}
 	return plan, nil
 }

@@ -51,7 +51,11 @@ func (g *generator) addProcessFaults() {
 func (g *generator) addPartitions() {
 	for offset := g.drawDuration(faultPeriod / 2); offset < faultPeriod; offset += g.drawDuration(faultPeriod / 2) {
 		action := choose(g, workload.Partition, workload.Partition, workload.PartitionOneWay, CutPaths)
-		offset = g.addOutage(offset, action, workload.Heal, g.drawRelays()...)
+		relays := g.drawRelays()
+		if action == CutPaths {
+			relays = g.Perm(g.load.RelayCount)
+		}
+		offset = g.addOutage(offset, action, workload.Heal, relays...)
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -63,7 +64,7 @@ type driverFiles struct {
 }
 
 func newRelay(w *world) *relay {
-	r := &relay{Host: w.network.AddHost(), world: w, pastCounts: map[string]uint64{}}
+	r := &relay{Host: w.network.AddHost(), world: w, counters: new(counter.Set), pastCounts: map[string]uint64{}}
 	r.logger = w.newLogger(r.Now).With("relay", r.Index)
 	var seed identity.Seed
 	binary.LittleEndian.PutUint64(seed[:], w.network.Random.Uint64())
@@ -103,6 +104,16 @@ func (r *relay) scheduleInput(delay time.Duration, action func(now clock.Instant
 	r.After(delay, func() {
 		r.hasInput = true
 		action(r.Now())
+	})
+}
+
+func (r *relay) initializeAndStart() {
+	replica.InitializeKeys(r.keys, func(_ clock.Instant, err error) {
+		if err != nil {
+			r.handleExit(err)
+			return
+		}
+		r.startProcess()
 	})
 }
 

@@ -116,7 +116,7 @@ func (w *world) getPathConditions(from, to *simnet.Host) simnet.Conditions {
 func (w *world) runStartup(ctx context.Context) bool {
 	for batch := range slices.Chunk(w.relays, len(w.relays)/20+1) {
 		for _, r := range batch {
-			r.startProcess()
+			r.initializeAndStart()
 		}
 		w.network.RunFor(50 * time.Millisecond)
 	}

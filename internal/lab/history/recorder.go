@@ -115,12 +115,12 @@ func (r *Recorder) RecordEvent(now time.Duration, account workload.Account, even
 	record := Record{Time: now, Account: account, ID: takeFingerprint(event.ID)}
 	switch event.Type {
 	case message.EventMessage:
-		record.Kind, record.Message = KindReceived, r.identify(&event.Content)
+		record.Kind, record.Message = KindReceived, r.IdentifyContent(&event.Content)
 		record.Peer, record.Epoch, record.Value = r.resolveSender(record.Message, event.Peer), event.Epoch, uint64(event.Hops)
 		record.Flag = record.Message != NoNumber && !r.isIntact(record.Message, &event.Content)
 		r.add(&record)
 	case message.EventSent: // replaces a reply that was lost or has not arrived yet
-		if number := r.identify(&event.Content); number != NoNumber && !r.ledger.getEntry(number).has(flagSaved) {
+		if number := r.IdentifyContent(&event.Content); number != NoNumber && !r.ledger.getEntry(number).has(flagSaved) {
 			r.RecordSaved(now, number, message.Saved{ID: event.ID, Epoch: event.Epoch})
 		}
 	default:
@@ -129,7 +129,8 @@ func (r *Recorder) RecordEvent(now time.Duration, account workload.Account, even
 	}
 }
 
-func (r *Recorder) identify(content *message.Content) Number {
+// IdentifyContent returns the recorded send that content belongs to, or NoNumber.
+func (r *Recorder) IdentifyContent(content *message.Content) Number {
 	if row, ok := parseRow(content); ok {
 		if index, found := r.workload.FindRow(row); found && index < r.SendCount() {
 			return Number(index)

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomScenariosKeepEveryPromise")
+	seedCount = flag.Int("seeds", 100, "number of seeds in TestRandomScenariosKeepEveryPromise")
+)
+
+func TestRandomScenariosKeepEveryPromise(t *testing.T) {
+	count := *seedCount
+	if testing.Short() {
+		count = 10
+	}
+	sweep, err := RunSweep(t.Context(), *firstSeed, count, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	sweep.WriteText(t.Output())
+	if err := sweep.Err(); err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []string{"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced"} {
+		if sweep.Counters[key] == 0 {
+			t.Errorf("counter %s is 0: the scenarios do not exercise it", key)
+		}
+	}
+}
+
+func newTestPlan(t *testing.T, relayCount int, faults ...workload.FaultRule) *Plan {
+	t.Helper()
+	content := epochtest.New(2*relayCount, 1)
+	scenario := workload.NewScenario(1, relayCount, workload.Phase{Rate: 50, Duration: 10 * time.Second})
+	scenario.Faults = faults
+	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan := NewPlan(1, load, content)
+	plan.QuietAt = load.Duration()
+	return plan
+}
+
+func runPlan(t *testing.T, plan *Plan, options Options) *Result {
+	t.Helper()
+	result, err := Run(t.Context(), plan, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestLargeMeshIsMultiHopAndIndependentOfWorkerCount(t *testing.T) {
+	plan := newTestPlan(t, largeRelayCount, workload.FaultRule{At: 3 * time.Second, Action: workload.Kill, Share: 0.3, Duration: 4 * time.Second})
+	limits := &plan.Limits.Overlay
+	limits.RingOffsets, limits.MinRingEntries, limits.FollowEntries, limits.AdvertisedEntries = []int{1, 2, 4}, 0, 2, 0
+	single, concurrent := runPlan(t, plan, Options{Workers: 1}), runPlan(t, plan, Options{Workers: 3})
+	if err := single.Err(); err != nil || single.StrangerMeanHops < 2.5 {
+		t.Errorf("Err() = %v, StrangerMeanHops = %.2f; expected nil and at least 2.5", err, single.StrangerMeanHops)
+	}
+	if single.Fingerprint != concurrent.Fingerprint {
+		t.Errorf("fingerprints differ: %s with 1 worker, %s with 3", single.Fingerprint, concurrent.Fingerprint)
+	}
+}
+
+// These plans leave the fault model, so the checks must fail.
+func TestChecksDetectViolations(t *testing.T) {
+	all := []int{0, 1, 2, 3}
+	for expected, faults := range map[string][]workload.Fault{
+		"had not arrived": {
+			{Action: workload.Kill, Relays: all[3:]}, {Offset: 2 * time.Minute, Action: workload.Restart, Relays: all[3:]},
+		},
+		"is not ready": {{Offset: 5 * time.Second, Action: workload.Wipe, Relays: all}},
+		"lost=":        {{Offset: 5 * time.Second, Action: RestoreKeys, Relays: all}, {Offset: 5 * time.Second, Action: workload.Wipe, Relays: all}},
+	} {
+		plan := newTestPlan(t, len(all))
+		plan.Workload.Faults, plan.Clients = faults, slices.Repeat([]ClientProfile{{ReadDelay: 3 * time.Second}}, 2*len(all))
+		if err := runPlan(t, plan, Options{}).Err(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Err() = %v, expected it to contain %q", err, expected)
+		}
+	}
+}
