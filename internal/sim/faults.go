@@ -92,6 +92,9 @@ func (r *relay) injectFault(action workload.Action) {
 		r.Pause()
 		r.recordAvailability()
 	case workload.Resume:
+		if !r.IsRunning() && r.isolatedSince != 0 {
+			r.isolatedSince = r.Now() // a paused process cannot notice its isolation
+		}
 		r.Resume()
 		r.recordAvailability()
 	case workload.Restart:

@@ -170,10 +170,10 @@ func (l *Log) Advance(now clock.Instant) {
 // Deadline returns when Advance is next needed.
 func (l *Log) Deadline() clock.Instant {
 	switch {
+	case l.hasWork: // also after a failed write, so that the caller sees Err
+		return 0
 	case l.err != nil:
 		return clock.Never
-	case l.hasWork:
-		return 0
 	case l.canWriteRecords():
 		return min(l.retryAt, l.writer.shrinkAt, l.writer.syncAt)
 	}

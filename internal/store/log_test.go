@@ -203,6 +203,17 @@ func TestWriteErrorStopsTheLog(t *testing.T) {
 	}
 }
 
+func TestWriteErrorMakesAdvanceDue(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendAndSync(1, 10)
+	f.disk.WriteError = errors.New("injected I/O error")
+	f.appendRandom(10)
+	f.ScheduleSync(0)
+	if !f.network.RunUntil(time.Minute, func() bool { return f.Err() != nil }) || f.Deadline() > f.network.Now() {
+		t.Fatalf("error %v and deadline %d, expected an error and a due deadline", f.Err(), f.Deadline())
+	}
+}
+
 func TestFullDiskKeepsAReserveAndRecovers(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 100)
