@@ -32,8 +32,8 @@ type generator struct {
 // lose data, which is the fault model of the promises.
 func NewRandomPlan(seed uint64) *Plan {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), load: new(workload.Workload)}
-	g.load.RelayCount = choose(g, 3, 4, 6, 8, 12, 16, 24)
-	g.plan = NewPlan(seed, g.load, epochtest.New(20+g.load.RelayCount*choose(g, 1, 2, 4), seed))
+	g.load.RelayCount = choose(g, 3, 4, 6, 10, 16, 24, 32)
+	g.plan = NewPlan(seed, g.load, epochtest.New(8+g.load.RelayCount*choose(g, 1, 1, 3), seed))
 	g.placeAccounts()
 	g.drawEnvironment()
 	g.scaleLimits()
@@ -106,7 +106,7 @@ func (g *generator) drawEnvironment() {
 	}
 }
 
-// scaleLimits makes routes take several hops, and logs compact within a scenario.
+// scaleLimits makes routes take several hops, and logs compact and buffers overflow within a scenario.
 func (g *generator) scaleLimits() {
 	limits := &g.plan.Limits
 	if g.IntN(8) > 0 {
@@ -115,6 +115,9 @@ func (g *generator) scaleLimits() {
 	}
 	if g.IntN(2) == 0 {
 		limits.Delivery.CompactionSlackBytes, limits.Replica.MinSegmentBytes = 16<<10, 16<<10
+	}
+	if g.IntN(4) == 0 {
+		limits.Delivery.EarlyBytes, limits.Delivery.WindowBytes, limits.Delivery.PairKeys = 4<<10, choose[int64](g, 4<<10, 64<<10), 4
 	}
 }
 

@@ -90,6 +90,12 @@ func (g *generator) addRareFaults() {
 	if g.IntN(5) == 0 {
 		g.addOutage(g.drawDuration(faultPeriod), choose(g, workload.Kill, LosePower), workload.Restart, all...)
 	}
+	if g.IntN(30) == 0 { // longer than an epoch is retained
+		relays, offset := g.drawRelays(), g.drawDuration(faultPeriod/2)
+		outage := choose(g, [2]workload.Action{workload.Kill, workload.Restart}, [2]workload.Action{workload.Pause, workload.Resume})
+		g.addFault(offset, outage[0], relays...)
+		g.addFault(offset+10*time.Minute+g.drawDuration(5*time.Minute), outage[1], relays...)
+	}
 	if all[0] >= bootstrapCount && g.IntN(5) == 0 {
 		g.addFault(g.drawDuration(faultPeriod), ChangeAddress, all[0])
 	}
