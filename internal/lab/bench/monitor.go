@@ -238,5 +238,6 @@ func (m *monitor) summarize() *ShardSummary {
 			m.summary.Faults = append(m.summary.Faults, FaultSummary{fault.Offset.Seconds(), fault.Action, len(fault.Relays)})
 		}
 	}
+	m.summary.StartupTime = m.startupTime
 	return &m.summary
 }
