@@ -34,7 +34,7 @@ type Cluster struct {
 	options    Options
 	descriptor *Descriptor
 	lock       io.Closer
-	ports      portReservation
+	ports      PortReservation
 	watchdog   *watchdog // nil if the relays are detached
 }
 
@@ -166,7 +166,7 @@ func SignalAll(processes []*Process, signal syscall.Signal) {
 // Release frees the launcher's resources. Only detached relays survive it.
 func (c *Cluster) Release() {
 	c.watchdog.killGroup()
-	c.ports.release()
+	c.ports.Release()
 	for _, process := range c.Processes {
 		process.Client.Close()
 	}

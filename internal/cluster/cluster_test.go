@@ -116,9 +116,9 @@ func TestAccountWithItsOwnKeyIsNotHosted(t *testing.T) {
 func TestReservationsDoNotOverlap(t *testing.T) {
 	var all []int
 	for range 4 {
-		var reservation portReservation
-		defer reservation.release()
-		ports, err := reservation.reserve(1000)
+		var reservation PortReservation
+		defer reservation.Release()
+		ports, err := reservation.Reserve(1000)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -148,7 +148,7 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 
 func (c *Cluster) choosePorts(count int) ([]int, error) {
 	if c.options.BasePort == 0 {
-		return c.ports.reserve(count)
+		return c.ports.Reserve(count)
 	}
 	ports := make([]int, count)
 	for index := range ports {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -40,7 +41,7 @@ func lockDirectory(directory string) (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := state.Lock()
-	if err == nil && len(findRunningRelays(directory)) > 0 {
+	if err == nil && hasRunningRelays(directory) {
 		lock.Close()
 		err = config.ErrLocked
 	}
@@ -48,6 +49,17 @@ func lockDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("a cluster is already running in %s; stop it with \"hypermesh cluster down\", or choose another --dir", directory)
 	}
 	return lock, err
+}
+
+// hasRunningRelays allows a second for the relays of a launcher that was just killed to die too.
+func hasRunningRelays(directory string) bool {
+	for range 10 {
+		if len(findRunningRelays(directory)) == 0 {
+			return false
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return true
 }
 
 // findRunningRelays returns the keys directories that a process holds, whoever started it.

@@ -23,13 +23,13 @@ const (
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-// portReservation keeps other launchers away from blocks of ports. A launcher takes a block only if
+// PortReservation keeps other launchers away from blocks of ports. A launcher takes a block only if
 // every port in it is free, and listens on the block's first port for as long as it runs. After a
 // detached launcher exits, any running relay of the block has the same effect.
-type portReservation struct{ guards []io.Closer }
+type PortReservation struct{ guards []io.Closer }
 
-// reserve returns count free loopback ports.
-func (r *portReservation) reserve(count int) ([]int, error) {
+// Reserve returns count free loopback ports. They are consecutive within a block.
+func (r *PortReservation) Reserve(count int) ([]int, error) {
 	var ports []int
 	for _, block := range rand.Perm((lastPort + 1 - firstPort) / portBlockSize) {
 		if len(ports) >= count {
@@ -43,7 +43,7 @@ func (r *portReservation) reserve(count int) ([]int, error) {
 	return ports[:count], nil
 }
 
-func (r *portReservation) claimBlock(start int) (ports []int) {
+func (r *PortReservation) claimBlock(start int) (ports []int) {
 	guard, err := net.Listen("tcp", joinHostPort(loopbackHost, start))
 	if err != nil {
 		return nil
@@ -59,7 +59,8 @@ func (r *portReservation) claimBlock(start int) (ports []int) {
 	return ports
 }
 
-func (r *portReservation) release() {
+// Release lets other launchers take the ports that are not in use.
+func (r *PortReservation) Release() {
 	for _, guard := range r.guards {
 		guard.Close()
 	}

@@ -13,7 +13,9 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // crashRestartDelay is how long a relay that exited by itself stays down, as under a supervisor.
@@ -22,10 +24,11 @@ const crashRestartDelay = time.Second
 // relayClient is the client of all the accounts of one relay.
 type relayClient struct {
 	*cluster.Process
-	run       *run
-	accounts  []workload.Account
-	submitter submitter
-	opener    atomic.Uint32 // selects the account whose token opens streams
+	run      *run
+	accounts []workload.Account
+	single   *singleSubmitter
+	stream   *streamSubmitter // nil with Options.SingleSends
+	opener   atomic.Uint32    // selects the account whose token opens streams
 
 	mutex      sync.Mutex // orders starts against kills
 	isKilled   bool       // by the fault schedule
@@ -51,10 +54,18 @@ func (c *relayClient) connect(ctx context.Context) {
 		return
 	}
 	startEventReader(ctx, c)
-	if c.run.options.SingleSends {
-		c.submitter = newSingleSubmitter(c)
+	if c.single = newSingleSubmitter(c); !c.run.options.SingleSends {
+		c.stream = startStreamSubmitter(ctx, c)
+	}
+}
+
+// submit sends a trace row without blocking. Calls come from one goroutine, in trace order. An
+// oversized row gets its own request, because a relay may end the stream after refusing it.
+func (c *relayClient) submit(ctx context.Context, number history.Number) {
+	if c.stream == nil || c.run.load.Trace[number].BodySize > message.MaxBodySize {
+		c.single.submit(ctx, number)
 	} else {
-		c.submitter = startStreamSubmitter(ctx, c)
+		c.stream.submit(number)
 	}
 }
 

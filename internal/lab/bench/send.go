@@ -27,12 +27,6 @@ const (
 // ahead, and a message that arrives before its row is recorded would count as a phantom.
 const shardClockTolerance = time.Second
 
-// submitter sends trace rows to one relay.
-type submitter interface {
-	// submit must not block. Calls come from one goroutine, in trace order.
-	submit(ctx context.Context, number history.Number)
-}
-
 // replayTrace hands each row to its relay's submitter at its scheduled time, whatever happened to
 // earlier rows. Rows from before skipBefore were due while no bench was running.
 func (r *run) replayTrace(ctx context.Context, skipBefore time.Duration) {
@@ -72,7 +66,7 @@ func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipB
 		r.recordRefusals(causeBenchDown, number)
 	default:
 		r.maxDispatchLag = max(r.maxDispatchLag, now-send.Offset())
-		r.relays[home].submitter.submit(ctx, number)
+		r.relays[home].submit(ctx, number)
 	}
 }
 

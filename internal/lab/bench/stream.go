@@ -29,7 +29,7 @@ func startStreamSubmitter(ctx context.Context, relay *relayClient) *streamSubmit
 	return s
 }
 
-func (s *streamSubmitter) submit(_ context.Context, number history.Number) {
+func (s *streamSubmitter) submit(number history.Number) {
 	s.mutex.Lock()
 	s.queued.PushBack(number)
 	s.mutex.Unlock()
