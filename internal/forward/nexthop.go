@@ -22,7 +22,7 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 		f.getPeerState(entry.Peer).busyUntil = now.Add(busyPeriod)
 		return FailureOverloaded
 	}
-	if entry.Flags&route.Verified == 0 {
+	if entry.Flags&route.Verified == 0 && packet.service != ServiceLookup { // a lookup's result is verified instead
 		f.topology.VerifyEntry(now, held, entry)
 	}
 	return 0

@@ -130,9 +130,12 @@ func (o *Overlay) makeHello(peer *peerState) helloFrame {
 	return hello
 }
 
-// trimPeer adjusts this relay's subscription to the current share, and queues the removal of
-// the peer's surplus entries.
+// trimPeer adjusts this relay's keepalive and subscription to the current number of ring peers,
+// and queues the removal of the peer's surplus entries.
 func (o *Overlay) trimPeer(peer *peerState) {
+	if peer.hold == holdKeepalive {
+		o.startKeepalive(peer)
+	}
 	switch quota := o.computeQuota(); {
 	case !peer.isRingPeer:
 		peer.requestedQuota = 0

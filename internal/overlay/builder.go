@@ -127,7 +127,7 @@ func (o *Overlay) finishRound(v *view) {
 
 func (o *Overlay) finishBuild(v *view) {
 	v.isBuilt = true
-	o.scheduleFarPass(v, minRoundPause+roundPauseRoundTrips*o.peers.roundTrip)
+	o.scheduleFarPass(v, 0)
 	if !v.isReduced {
 		o.restartAudit()
 	}

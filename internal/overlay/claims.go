@@ -16,7 +16,7 @@ import (
 
 const (
 	claimTimeout            = time.Second
-	maxClaimRequests        = 4 // for one entry; replies are unreliable
+	maxClaimRequests        = 4 // for one entry
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 	maxMoves                = 4096 // per generation
@@ -41,8 +41,8 @@ type claimKey struct {
 
 type claimTimer struct {
 	claimKey
-	deadline     clock.Instant
-	requestCount int
+	sentAt, deadline clock.Instant
+	requestCount     int
 }
 
 // accountKey includes the public key, so that a replaced key cannot outbid its successor.
@@ -90,12 +90,17 @@ func (o *Overlay) requestClaim(v *view, peer *peerState, account graph.Index) {
 	o.sendClaimRequest(claimTimer{claimKey: key})
 }
 
-// sendClaimRequest counts only the requests that a responsive peer can have received.
+// isResponsive reports whether the peer has been heard since the last request, which it has then
+// probably received.
+func (o *Overlay) isResponsive(timer claimTimer) bool {
+	return timer.peer.silentSince == 0 && o.links.Info(timer.peer.handle).LastHeard > timer.sentAt
+}
+
 func (o *Overlay) sendClaimRequest(timer claimTimer) {
-	if timer.peer.silentSince == 0 && o.sendFrame(timer.peer, claimRequest{timer.tag, timer.account}) {
-		timer.requestCount++
+	if o.isResponsive(timer) && o.sendFrame(timer.peer, claimRequest{timer.tag, timer.account, timer.requestCount > 0}) {
+		timer.requestCount, timer.sentAt = timer.requestCount+1, o.now
 	}
-	timer.deadline = o.startTimer(claimTimeout)
+	timer.deadline = o.startTimer(o.throttle.extendTimeout(o.now, claimTimeout))
 	o.claims.timeouts.PushBack(timer)
 }
 
@@ -110,7 +115,7 @@ func (o *Overlay) advanceClaims() {
 			return
 		case o.peers.states[timer.peer.handle] != timer.peer:
 			o.claims.finishRequest(timer.claimKey)
-		case timer.requestCount < maxClaimRequests || timer.peer.silentSince != 0:
+		case timer.requestCount < maxClaimRequests || !o.isResponsive(timer):
 			o.sendClaimRequest(timer)
 		default:
 			o.claims.finishRequest(timer.claimKey)
@@ -141,13 +146,17 @@ func (o *Overlay) addStrikes(peer *peerState, count uint8) {
 	}
 }
 
-// handleClaimRequest replies unreliably, so that the reply rides on the acknowledgement and needs none.
+// handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
 func (o *Overlay) handleClaimRequest(peer *peerState, request claimRequest) {
 	reply := claimReply{tag: request.tag, account: request.account}
 	if v := o.findView(request.tag); v != nil && v.hasAccount(request.account) {
 		if hosted := o.findHosted(v, request.account); hosted != nil {
 			reply.isHosted, reply.claim = true, o.getClaim(hosted)
 		}
+	}
+	if request.isRetry {
+		o.sendFrame(peer, reply)
+		return
 	}
 	o.frameBuffer = encodeFrame(o.frameBuffer[:0], reply)
 	o.links.SendUnreliable(o.now, peer.handle, o.frameBuffer)

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	farRepairDelay  = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
-	farRefreshDelay = 10 * time.Second // after a change of nearest neighbour, or a failed task
+	farRepairDelay    = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
+	farRefreshDelay   = 10 * time.Second // after a change of nearest neighbour, or a failed task
+	stableRingDelay   = 250 * time.Millisecond
+	maxStableRingWait = 20 * time.Second
 
 	spacingUnit       = 256 // the fixed-point form of 1 rank
 	maxSpacingSamples = 512
@@ -29,7 +31,9 @@ const (
 // knows the exact account. Any other level is estimated from the density of live accounts.
 type farPass struct {
 	startAt      clock.Instant // of the next pass
+	startedAt    clock.Instant
 	isRunning    bool
+	isFilling    bool  // the running pass has stopped waiting for the ring
 	hasFinished  bool  // at least once
 	offsets      []int // by level
 	spacing      int64 // mean ranks between live accounts, times spacingUnit; 0 if unknown
@@ -72,11 +76,11 @@ func (o *Overlay) advanceFarPass(v *view) {
 			return
 		}
 		*pass = farPass{
-			startAt: clock.Never, isRunning: true, hasFinished: pass.hasFinished, level: 1,
+			startAt: clock.Never, isRunning: true, hasFinished: pass.hasFinished, level: 1, startedAt: o.now,
 			offsets: o.limits.ListRingOffsets(len(v.memberIndexes)), spacing: v.estimateSpacing(),
 		}
 	}
-	if !o.resizeFarSlots(v) {
+	if !o.resizeFarSlots(v) || !o.waitForStableRing(v) {
 		return
 	}
 	for pass.level < len(pass.offsets) {
@@ -100,6 +104,18 @@ func (o *Overlay) advanceFarPass(v *view) {
 	}
 	pass.isRunning, pass.hasFinished = false, true
 	o.wakeAt(pass.startAt)
+}
+
+// waitForStableRing reports whether the pass may go on. The first one waits until the nearest
+// neighbours stop changing, since entries chosen while other relays join would be replaced.
+func (o *Overlay) waitForStableRing(v *view) bool {
+	if pass := &v.far; !pass.isFilling {
+		stableAt := v.builder.changedAt.Add(o.throttle.extendTimeout(o.now, stableRingDelay) + 2*roundPauseRoundTrips*o.peers.roundTrip)
+		if pass.isFilling = pass.hasFinished || o.isDue(min(stableAt, pass.startedAt.Add(maxStableRingWait))); pass.isFilling {
+			pass.spacing = v.estimateSpacing()
+		}
+	}
+	return v.far.isFilling
 }
 
 // resizeFarSlots gives each level the slots that the limits allow, and reports whether it finished.

@@ -79,7 +79,7 @@ func decodeFrame(data []byte) (frame, error) {
 	case kindLinkReply:
 		message = readLinkReply(&reader)
 	case kindClaimRequest:
-		message = claimRequest{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32())}
+		message = claimRequest{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32()), reader.Bool()}
 	case kindClaimReply:
 		message = claimReply{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32()), reader.Bool(), readClaim(&reader)}
 	case kindMoved:
@@ -240,10 +240,12 @@ func readLinkFields(reader *wire.Reader) linkFields {
 type claimRequest struct {
 	tag     epoch.Tag
 	account graph.Index
+	isRetry bool // the reply is then sent reliably
 }
 
 func (f claimRequest) appendTo(buffer []byte) []byte {
-	return binary.LittleEndian.AppendUint32(appendEpochHeader(buffer, kindClaimRequest, f.tag), uint32(f.account))
+	buffer = binary.LittleEndian.AppendUint32(appendEpochHeader(buffer, kindClaimRequest, f.tag), uint32(f.account))
+	return wire.AppendBool(buffer, f.isRetry)
 }
 
 type claimReply struct {

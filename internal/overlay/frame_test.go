@@ -34,7 +34,7 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 		withdrawFrame{[]identity.AccountID{{1}, {2}}},
 		linkRequest{fields},
 		linkReply{fields, linkRedirected, sampleContacts},
-		claimRequest{tag, receiver},
+		claimRequest{tag, receiver, true},
 		claimReply{tag, sender.account, true, claim},
 		movedFrame{identity.AccountID{1}, homeProof{identity.RelayID{2}, claim}},
 	}

@@ -14,6 +14,8 @@ const (
 	// suspicionDelay is how long a peer stays silent before its ring entries are replaced. The
 	// forwarder routes around it meanwhile, and most stalls are shorter.
 	suspicionDelay = 250 * time.Millisecond
+	// maxStallDuration separates the silence of an overloaded peer from that of a paused or cut-off one.
+	maxStallDuration = 3 * time.Second
 	// Failures are correlated, so each suspicion pings pingsPerSuspicion other ring peers. That
 	// dies out after one failure, and reaches every peer if more than an eighth of them have failed.
 	pingsPerSuspicion = 8
@@ -61,6 +63,9 @@ func (o *Overlay) HandlePeerSilent(now clock.Instant, handle link.Peer, silent b
 		o.detector.silences.PushBack(silence{peer, now})
 		return
 	}
+	if now.Sub(peer.silentSince) < maxStallDuration {
+		o.throttle.raiseLevel(now)
+	}
 	if peer.silentSince = 0; peer.isSuspected {
 		o.setSuspected(peer, false)
 		o.considerAnchor(peer)
@@ -74,7 +79,7 @@ func (o *Overlay) advanceFailureDetector() {
 		if o.peers.states[oldest.peer.handle] != oldest.peer || oldest.peer.silentSince != oldest.since {
 			continue
 		}
-		if !o.isDue(oldest.since.Add(suspicionDelay)) {
+		if !o.isDue(oldest.since.Add(o.throttle.extendTimeout(o.now, suspicionDelay))) {
 			break
 		}
 		o.counters.suspicions.Increment()

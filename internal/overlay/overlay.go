@@ -75,6 +75,7 @@ type Overlay struct {
 	follows   followFiller
 	prober    prober
 	tasks     []*task
+	throttle  throttle
 
 	frameBuffer []byte
 }

@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// keepaliveInterval costs a relay with 100 nearest peers 10 packets a second, in and out.
-	keepaliveInterval = 20 * time.Second
-	banDuration       = time.Hour
+	// keepaliveInterval costs a relay with keepalivePeerCount nearest peers 10 packets a second, in and out.
+	// A relay with more extends it in proportion, and so detects mass failures just as soon.
+	keepaliveInterval  = 20 * time.Second
+	keepalivePeerCount = 100
+	maxKeepaliveFactor = 6
+	banDuration        = time.Hour
 )
 
 type peerSet struct {
@@ -253,12 +256,18 @@ func (o *Overlay) updateHold(peer *peerState) {
 	}
 	switch peer.hold = hold; hold {
 	case holdKeepalive:
-		o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, o.addJitter(keepaliveInterval))
+		o.startKeepalive(peer)
 	case holdOpen:
 		o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, 0)
 	case holdNone:
 		o.links.Release(o.now, peer.handle, link.ProtocolOverlay)
 	}
+}
+
+func (o *Overlay) startKeepalive(peer *peerState) {
+	nearestPeerBound := min(2*len(o.accounts.ids), o.peers.ringPeerCount, maxKeepaliveFactor*keepalivePeerCount)
+	interval := keepaliveInterval * time.Duration(max(nearestPeerBound, keepalivePeerCount)) / keepalivePeerCount
+	o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, o.addJitter(interval))
 }
 
 // banPeer ends the link of a peer that sent what no correct relay sends.
