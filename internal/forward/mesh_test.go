@@ -38,8 +38,10 @@ type testRelay struct {
 	deadEndCount int
 }
 
-func (r *testRelay) Table(*epoch.Epoch) *route.Table                        { return &r.table }
-func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry)   {}
+func (r *testRelay) Table(*epoch.Epoch) *route.Table                      { return &r.table }
+func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry) {}
+func (r *testRelay) IsReduced(*epoch.Epoch) bool                          { return false }
+
 func (r *testRelay) ReportDeadEnd(clock.Instant, *epoch.Epoch, graph.Index) { r.deadEndCount++ }
 
 func (r *testRelay) HandleRequest(now clock.Instant, arrival Arrival) {

@@ -15,7 +15,7 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		attempt: f.config.Random.Uint64(), token: request.Token,
 		progress: route.Start(route.Greedy), payload: request.Payload,
 	}
-	if request.Recovery {
+	if request.Recovery || f.topology.IsReduced(request.Epoch) {
 		packet.progress = route.Start(route.Recovery)
 	}
 	for _, tag := range request.Avoid[:min(len(request.Avoid), MaxAvoided)] {
