@@ -96,7 +96,7 @@ func computeCost(anchors []anchor, angle uint32) (cost uint64) {
 
 // approximateLog2 returns 1 + log2(value) in Q8, interpolated linearly between powers of two.
 func approximateLog2(value uint32) uint64 {
-	exponent := uint64(bits.Len32(value|1)-1) % 32 // the modulus removes a range check from the shift
+	exponent := uint64(bits.Len64(uint64(value)|1)-1) % 32 // the modulus removes a range check from the shift
 	return exponent<<8 + uint64(value)<<8>>exponent
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 const (
@@ -64,8 +65,8 @@ func computeLayout(pool *workerPool, n *network) *layout {
 func newLayout(pool *workerPool, n *network) *layout {
 	nodeCount := len(n.accounts)
 	l := &layout{
-		network: n, pool: pool, states: make([]nodeState, nodeCount),
-		keys: make([]sortKey, nodeCount), scratch: make([]sortKey, nodeCount), buffers: make([]anchorBuffer, pool.workerCount),
+		network: n, pool: pool, states: mmap.MakeHugeSlice[nodeState](nodeCount),
+		keys: mmap.MakeHugeSlice[sortKey](nodeCount), scratch: mmap.MakeHugeSlice[sortKey](nodeCount), buffers: make([]anchorBuffer, pool.workerCount),
 	}
 	pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
 		for node := start; node < end; node++ {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 const (
@@ -35,7 +36,7 @@ func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] 
 func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) *network {
 	n := numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
-	n.seeds, n.degrees, n.neighbors = make([]uint32, nodeCount), make([]uint32, nodeCount), make([]uint32, n.offsets[nodeCount])
+	n.seeds, n.degrees, n.neighbors = make([]uint32, nodeCount), make([]uint32, nodeCount), mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
 	pool.forEachAccount(snapshot, func(account graph.Index) {
 		node, follows := n.getNode(account), snapshot.Follows(account)
 		if node == noNode {
@@ -55,7 +56,7 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 
 // numberNodes fills nodes, accounts and offsets. A list's capacity counts a mutual follow twice.
 func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) *network {
-	n := &network{nodes: make([]uint32, len(followCounts))}
+	n := &network{nodes: mmap.MakeHugeSlice[uint32](len(followCounts))}
 	keys := make([]sortKey, 0, len(followCounts))
 	for account, followCount := range followCounts {
 		if followCount > 0 {

@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 const radiusLogBits = 16
@@ -19,7 +20,7 @@ type stakeWeights struct {
 
 // computeStakeWeights treats a snapshot in which no account has a stake as one with equal stakes.
 func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeights {
-	weights := make([]uint32, snapshot.AccountCount())
+	weights := mmap.MakeHugeSlice[uint32](snapshot.AccountCount())
 	var maxStake, total, stakedCount uint64
 	for account := range weights {
 		maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package mmap
+
+// MakeHugeSlice is make([]T, count). Only Linux offers transparent huge pages.
+func MakeHugeSlice[T any](count int) []T { return make([]T, count) }
