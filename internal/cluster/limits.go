@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -10,22 +11,34 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
-// accountsPerAdvertisedEntry is the ratio that the default limits give 2,000,000 accounts.
-const accountsPerAdvertisedEntry = 61
+// sizeClass holds the scaled limits for clusters with at least minRelayCount hosting relays.
+type sizeClass struct {
+	minRelayCount              int
+	accountsPerAdvertisedEntry int   // the default limits give 2,000,000 accounts a ratio of 61
+	ringOffsets                []int // nil selects the default
+}
 
-// ScaleOverlayLimits returns limits under which a relay knows about the same share of the hosted
-// accounts as in a full-size network. The defaults would make every route in a small one direct.
-func ScaleOverlayLimits(placement *workload.Placement) overlay.Limits {
-	hostedCount := 0
-	for _, home := range placement.Homes {
-		if home != workload.NoRelay {
-			hostedCount++
-		}
+// sizeClasses put strangers 2.5 to 3 hops apart, as at full size. Fewer than 30 relays are too few
+// for that. journal/scaled-limits.md has the measurements.
+var sizeClasses = []sizeClass{
+	{3000, 61, nil}, {1800, 40, nil}, {128, 30, nil}, {88, 61, nil},
+	{56, 30, []int{1, 4, 16}}, {44, 61, []int{1, 4, 16}}, {30, 61, []int{1, 4}}, {0, 61, nil},
+}
+
+// scaleOverlayLimits returns limits for a small network, in which the defaults would make every
+// route direct.
+func scaleOverlayLimits(placement *workload.Placement) overlay.Limits {
+	hostedCount, relayCount := 0, 0
+	for _, accounts := range placement.GroupByRelay() {
+		hostedCount, relayCount = hostedCount+len(accounts), relayCount+min(len(accounts), 1)
 	}
+	class := sizeClasses[slices.IndexFunc(sizeClasses, func(class sizeClass) bool { return relayCount >= class.minRelayCount })]
 	limits := overlay.DefaultLimits()
-	advertised := min(hostedCount/accountsPerAdvertisedEntry, limits.AdvertisedEntries)
-	limits.FollowEntries = limits.FollowEntries * advertised / limits.AdvertisedEntries
-	limits.AdvertisedEntries = advertised
+	advertised := min(hostedCount/class.accountsPerAdvertisedEntry, limits.AdvertisedEntries)
+	limits.FollowEntries, limits.AdvertisedEntries = limits.FollowEntries*advertised/limits.AdvertisedEntries, advertised
+	if class.ringOffsets != nil {
+		limits.RingOffsets, limits.MinRingEntries = class.ringOffsets, 0
+	}
 	return limits
 }
 
@@ -33,7 +46,7 @@ func ScaleOverlayLimits(placement *workload.Placement) overlay.Limits {
 func (o *Options) BuildLimits(placement *workload.Placement) (json.RawMessage, error) {
 	sections := map[string]map[string]any{}
 	if !o.ProductLimits {
-		scaled := ScaleOverlayLimits(placement)
+		scaled := scaleOverlayLimits(placement)
 		sections["overlay"] = map[string]any{
 			"ring_offsets": scaled.RingOffsets, "min_ring_entries": scaled.MinRingEntries,
 			"follow_entries": scaled.FollowEntries, "advertised_entries": scaled.AdvertisedEntries,
