@@ -1,36 +1,25 @@
 package embed
 
-import "math/bits"
+import "slices"
 
 const (
 	// A node samples at most baseAnchorCount + degree/degreePerAnchor of its neighbours.
 	baseAnchorCount = 96
 	degreePerAnchor = 16
-	maxAnchorCount  = 1 << 13 // bounds the sums of computeMeanShift
-	// candidateCount is the number of anchors whose angles a node tries in one sweep.
-	candidateCount = 4
+	maxAnchorCount  = 1 << 12 // bounds the sums of computeCost and computeMeanShift
 
-	maxEdgeLength       = fullTurn / 8
-	lengthFractionBits  = 12
-	closenessResolution = 9 // bits
+	maxEdgeLength      = fullTurn / 8
+	lengthFractionBits = 12
+	// vectorWidth is the number of anchors that the vector code reads at once.
+	vectorWidth = 8
 )
 
-// anchor is a neighbour, as it attracts the node that is being moved. The cost of an angle is
-//
-//	Σ weight · log(gap + length)
-//
-// which is the shape of the negative log-likelihood of the node's edges in a hyperbolic random
-// graph. The logarithm makes distant neighbours nearly irrelevant, so a node joins its densest group
-// of neighbours and does not settle between groups.
-type anchor struct {
-	angle  uint32
-	length uint32 // the expected angular length of the edge; gaps below it cost about the same
-	weight uint32
-}
-
-// measureDistance returns gap + length, which is between 1 and 2^31 + 2^30.
-func (a anchor) measureDistance(angle uint32) uint32 {
-	return min(angle-a.angle, a.angle-angle) + a.length
+// anchors are the sampled neighbours of one node, as they attract it. Beyond their common length
+// the slices are readable up to a multiple of vectorWidth, with weights of 0.
+type anchors struct {
+	angles  []uint32
+	lengths []uint32 // the expected angular length of each edge, from 1 to 2^30
+	weights []uint32
 }
 
 // lengthModel gives an edge between nodes u and v the expected length
@@ -40,82 +29,59 @@ type lengthModel struct {
 	floor uint32
 }
 
-// anchorBuffer is the scratch memory of one worker.
-type anchorBuffer struct {
-	nodes   []uint32
-	anchors []anchor
+// sampler is the scratch memory in which one worker collects the anchors of a chunk of nodes. It
+// loads the states of the whole chunk's neighbours in one loop, so that their cache misses overlap.
+type sampler struct {
+	nodes   []uint32 // the samples of the chunk, concatenated
+	ends    []int    // of each sample in nodes
+	degrees []uint64 // of each sampled node, saturated
+	states  []nodeState
+	anchors anchors
+	_       [64]byte // keeps the samplers of two workers off one cache line
 }
 
-// collectAnchors returns the anchors for the first of neighbors that are below placedCount.
-func (b *anchorBuffer) collectAnchors(states []nodeState, neighbors []uint32, placedCount int, model lengthModel) []anchor {
-	limit := min(len(neighbors), baseAnchorCount+len(neighbors)/degreePerAnchor, maxAnchorCount)
-	if limit > len(b.nodes) {
-		b.nodes, b.anchors = make([]uint32, limit), make([]anchor, limit)
+// collectSamples samples, for each index below count, the first neighbours that are below placedCount.
+func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbors func(index int) []uint32) {
+	s.nodes, s.ends, s.degrees = s.nodes[:0], append(s.ends[:0], 0), s.degrees[:0]
+	for index := range count {
+		neighbors := getNeighbors(index)
+		s.nodes = appendSample(s.nodes, neighbors, uint32(placedCount))
+		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbors), maxDegree)))
 	}
-	// Filtering without a branch, apart from the loads of states, lets their cache misses overlap.
-	nodes, count := b.nodes[:limit], 0
+	sampled := slices.Grow(s.states[:0], len(s.nodes))[:len(s.nodes)]
+	for index, node := range s.nodes {
+		sampled[index] = states[node]
+	}
+	s.states = sampled
+}
+
+func appendSample(nodes, neighbors []uint32, placedCount uint32) []uint32 {
+	limit := min(baseAnchorCount+len(neighbors)/degreePerAnchor, maxAnchorCount)
+	nodes = slices.Grow(nodes, limit)
+	sample, count := nodes[len(nodes):][:limit], uint(0)
 	for _, neighbor := range neighbors {
-		if count >= len(nodes) {
+		if count >= uint(len(sample)) {
 			break
 		}
-		nodes[count] = neighbor
-		count += int((neighbor - uint32(placedCount)) >> 31)
+		sample[count] = neighbor
+		count += uint((neighbor - placedCount) >> 31) // neighbor < placedCount, without a branch
 	}
-	anchors, scale := b.anchors[:count], model.scale*uint64(len(neighbors))
-	for index, node := range nodes[:count] {
-		state := states[node]
-		length := min(maxEdgeLength, scale*uint64(state.degree)>>lengthFractionBits)
-		anchors[index] = anchor{state.angle, model.floor + uint32(length), uint32(state.weight)}
-	}
-	return anchors
+	return nodes[:len(nodes)+int(count)]
 }
 
-// chooseAngle takes the cheapest of current and a few anchors' angles, selected by hash, and moves
-// from there towards the local minimum of the cost.
-func chooseAngle(anchors []anchor, current uint32, hash uint64) uint32 {
-	if len(anchors) == 0 {
-		return current
+// buildAnchors returns the anchors of the sample at index. They are valid until the next call.
+func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
+	states, scale := s.states[s.ends[index]:s.ends[index+1]], model.scale*s.degrees[index]
+	a, count := &s.anchors, len(states)
+	if size := count + vectorWidth; size > cap(a.angles) {
+		*a = anchors{make([]uint32, size), make([]uint32, size), make([]uint32, size)}
 	}
-	best, bestCost := current, computeCost(anchors, current)
-	for index := range min(candidateCount, len(anchors)) {
-		candidate := anchors[(uint32(hash>>40)+uint32(index))%uint32(len(anchors))].angle
-		if cost := computeCost(anchors, candidate); cost < bestCost {
-			best, bestCost = candidate, cost
-		}
+	angles, lengths, weights := a.angles[:count], a.lengths[:count], a.weights[:count]
+	for position, state := range states {
+		angles[position], weights[position] = state.angle, uint32(state.weight)
+		lengths[position] = model.floor + uint32(min(maxEdgeLength, scale*uint64(state.degree)>>lengthFractionBits))
 	}
-	side := uint32(hash&2) - 1 // -1 or 1: the leaves of a node fall on both sides of it
-	return best + computeMeanShift(anchors, best) + side
-}
-
-func computeCost(anchors []anchor, angle uint32) (cost uint64) {
-	for _, a := range anchors {
-		cost += uint64(a.weight) * approximateLog2(a.measureDistance(angle))
-	}
-	return cost
-}
-
-// approximateLog2 returns 1 + log2(value) in Q8, interpolated linearly between powers of two.
-func approximateLog2(value uint32) uint64 {
-	exponent := uint64(bits.Len64(uint64(value)|1)-1) % 32 // the modulus removes a range check from the shift
-	return exponent<<8 + uint64(value)<<8>>exponent
-}
-
-// computeMeanShift returns one step of iteratively reweighted least squares from angle: the mean
-// offset to the anchors, weighted by weight/distance².
-func computeMeanShift(anchors []anchor, angle uint32) uint32 {
-	nearest := anchors[0].measureDistance(angle)
-	for _, a := range anchors {
-		nearest = min(nearest, a.measureDistance(angle))
-	}
-	// closeness is nearest/distance in Q9; the shift makes it a 32-bit division.
-	shift := uint(max(0, bits.Len32(nearest)+closenessResolution-32)) % 32
-	numerator := nearest >> shift << closenessResolution
-	// closeness · |offset| is about numerator at most, so a term is below 2^(33+9+7) = 2^49.
-	var sum, total int64
-	for _, a := range anchors {
-		closeness := int64(numerator / (a.measureDistance(angle) >> shift))
-		weight := closeness * closeness * int64(a.weight)
-		sum, total = sum+weight*int64(int32(a.angle-angle)>>shift), total+weight
-	}
-	return uint32(sum/total) << shift
+	*(*[vectorWidth]uint32)(weights[count : count+vectorWidth]) = [vectorWidth]uint32{}
+	*a = anchors{angles, lengths, weights}
+	return a
 }

@@ -1,8 +1,6 @@
 package embed
 
 import (
-	"math"
-
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
@@ -26,10 +24,13 @@ const (
 	batchGrowthDivisor = 8
 )
 
+// maxDegree is the value at which degrees saturate in lengths, weights and widths.
+const maxDegree = 1<<16 - 1
+
 // nodeState is all that a sweep reads of a neighbour, in one memory access.
 type nodeState struct {
 	angle  uint32
-	degree uint16 // saturated
+	degree uint16 // at most maxDegree
 	// weight is 8 · degree^(1/4), below 2^7. Routes descend from well-connected nodes, so a node
 	// gains more from being near those.
 	weight uint16
@@ -42,7 +43,7 @@ type layout struct {
 	states        []nodeState
 	sweepCount    uint64
 	keys, scratch []sortKey
-	buffers       []anchorBuffer // by worker
+	samplers      []sampler // by worker
 }
 
 // computeLayout returns an incomplete layout if pool is cancelled.
@@ -66,11 +67,11 @@ func newLayout(pool *workerPool, n *network) *layout {
 	nodeCount := len(n.accounts)
 	l := &layout{
 		network: n, pool: pool, states: mmap.MakeHugeSlice[nodeState](nodeCount),
-		keys: mmap.MakeHugeSlice[sortKey](nodeCount), scratch: mmap.MakeHugeSlice[sortKey](nodeCount), buffers: make([]anchorBuffer, pool.workerCount),
+		keys: mmap.MakeHugeSlice[sortKey](nodeCount), scratch: mmap.MakeHugeSlice[sortKey](nodeCount), samplers: make([]sampler, pool.workerCount),
 	}
 	pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
 		for node := start; node < end; node++ {
-			degree := uint64(min(n.degrees[node], math.MaxUint16))
+			degree := uint64(min(n.degrees[node], maxDegree))
 			l.states[node] = nodeState{angle: n.seeds[node], degree: uint16(degree), weight: uint16(fixed.Sqrt(fixed.Sqrt(degree << 12)))}
 		}
 	})
@@ -114,14 +115,16 @@ func (l *layout) addLayer(placedCount int) int {
 // The nodes of a batch move at once and in parallel, and each batch sees the moves of those before
 // it. So a node follows its better-connected neighbours to where they are now, not where they were.
 func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
-	const maxChunkSize, minChunkCount = 256, 32
+	const maxChunkSize, minChunkCount = 128, 32
 	l.sweepCount++
 	for first < size && !l.pool.isCancelled() {
 		moves := l.keys[:min(size-first, 1+first/batchGrowthDivisor)]
 		l.pool.forEachChunk(len(moves), min(maxChunkSize, 4+len(moves)/minChunkCount), func(worker, start, end int) {
-			for node := first + start; node < first+end; node++ {
-				anchors := l.buffers[worker].collectAnchors(l.states, l.getNeighbors(node), max(first, placedCount), model)
-				angle := chooseAngle(anchors, l.states[node].angle, fixed.Hash(l.sweepCount<<32|uint64(l.seeds[node])))
+			sampler, base := &l.samplers[worker], first+start
+			sampler.collectSamples(l.states, max(first, placedCount), end-start, func(index int) []uint32 { return l.getNeighbors(base + index) })
+			for node := base; node < first+end; node++ {
+				hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[node]))
+				angle := sampler.buildAnchors(node-base, model).chooseAngle(l.states[node].angle, hash)
 				moves[node-first] = newSortKey(angle, uint32(node))
 			}
 		})

@@ -2,6 +2,7 @@ package embed
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
@@ -37,16 +38,22 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 	n := numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
 	n.seeds, n.degrees, n.neighbors = make([]uint32, nodeCount), make([]uint32, nodeCount), mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
-	pool.forEachAccount(snapshot, func(account graph.Index) {
-		node, follows := n.getNode(account), snapshot.Follows(account)
-		if node == noNode {
-			return
+	buffers := make([][]uint32, pool.workerCount)
+	pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
+		list := buffers[worker]
+		for account := start; account < end; account++ {
+			node, follows := n.getNode(account), snapshot.Follows(account)
+			if node == noNode {
+				continue
+			}
+			if n.nodes[account]&unstakedFlag != 0 {
+				follows = nil
+			}
+			list = n.mergeNeighbors(list, follows, snapshot.Followers(account))
+			copy(n.neighbors[n.offsets[node]:], list)
+			n.seeds[node], n.degrees[node] = deriveSeed(snapshot, account), uint32(len(list))
 		}
-		if n.nodes[account]&unstakedFlag != 0 {
-			follows = nil
-		}
-		list := n.appendUnion(n.neighbors[n.offsets[node]:][:0], follows, snapshot.Followers(account))
-		n.seeds[node], n.degrees[node] = deriveSeed(snapshot, account), uint32(len(list))
+		buffers[worker] = list
 	})
 	for _, degree := range n.degrees {
 		n.volume += uint64(degree)
@@ -76,20 +83,28 @@ func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) 
 	return n
 }
 
-// appendUnion appends the nodes of follows and of the staked followers, in account order and once each.
-func (n *network) appendUnion(list []uint32, follows, followers []graph.Index) []uint32 {
-	for _, follower := range followers {
+// mergeNeighbors returns the nodes of follows and of the staked followers, in account order and once
+// each. It overwrites buffer.
+func (n *network) mergeNeighbors(buffer []uint32, follows, followers []graph.Index) []uint32 {
+	list := slices.Grow(buffer[:0], len(follows)+len(followers))
+	for _, follower := range followers { // flags the accounts that count only if they have a stake
 		for ; len(follows) > 0 && follows[0] < follower; follows = follows[1:] {
-			list = append(list, n.getNode(follows[0]))
+			list = append(list, uint32(follows[0]))
 		}
-		if node := n.nodes[follower]; node&unstakedFlag == 0 && (len(follows) == 0 || follows[0] != follower) {
-			list = append(list, node)
+		if len(follows) == 0 || follows[0] != follower {
+			list = append(list, uint32(follower)|unstakedFlag)
 		}
 	}
 	for _, followee := range follows {
-		list = append(list, n.getNode(followee))
+		list = append(list, uint32(followee))
 	}
-	return list
+	count := uint32(0)
+	for _, account := range list { // has no branch, so that the cache misses overlap
+		node := n.nodes[account&^unstakedFlag]
+		list[count] = node &^ unstakedFlag
+		count += 1 - (node&account)/unstakedFlag
+	}
+	return list[:count]
 }
 
 // deriveSeed returns the source of an account's pseudo-random choices. It comes from the ID, so the

@@ -39,16 +39,14 @@ func (p *workerPool) forEachChunk(count, chunkSize int, body func(worker, start,
 
 func countBlocks(count int) int { return (count + blockSize - 1) / blockSize }
 
-// forEachAccount calls body for each account, and stops early on cancellation. It releases the
+// forEachAccountChunk calls body for chunks of all accounts, until cancellation. It releases the
 // snapshot's pages as it advances, because the follows and the network's copy of them would double
 // the peak memory if both were resident.
-func (p *workerPool) forEachAccount(snapshot *graph.Snapshot, body func(graph.Index)) {
+func (p *workerPool) forEachAccountChunk(snapshot *graph.Snapshot, body func(worker int, start, end graph.Index)) {
 	const batchSize, chunkSize = 1 << 17, 512
 	for first := 0; first < snapshot.AccountCount() && !p.isCancelled(); first += batchSize {
-		p.forEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(_, start, end int) {
-			for account := first + start; account < first+end; account++ {
-				body(graph.Index(account))
-			}
+		p.forEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(worker, start, end int) {
+			body(worker, graph.Index(first+start), graph.Index(first+end))
 		})
 		snapshot.ReleasePages()
 	}

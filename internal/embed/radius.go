@@ -53,18 +53,20 @@ func (w stakeWeights) computeRadius(followerWeight uint64) geometry.Radius {
 // the number of staked follows from or to each account.
 func assignRadii(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, addresses []geometry.Address) []uint32 {
 	followCounts := make([]uint32, len(addresses))
-	pool.forEachAccount(snapshot, func(account graph.Index) {
-		var followerWeight uint64
-		var followCount uint32
-		for _, follower := range snapshot.Followers(account) {
-			weight := weights.byAccount[follower]
-			followerWeight += uint64(weight)
-			followCount += min(weight, 1)
+	pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
+		for account := start; account < end; account++ {
+			var followerWeight uint64
+			var followCount uint32
+			for _, follower := range snapshot.Followers(account) {
+				weight := weights.byAccount[follower]
+				followerWeight += uint64(weight)
+				followCount += min(weight, 1)
+			}
+			if weights.byAccount[account] != 0 {
+				followCount += uint32(len(snapshot.Follows(account)))
+			}
+			addresses[account].Radius, followCounts[account] = weights.computeRadius(followerWeight), followCount
 		}
-		if weights.byAccount[account] != 0 {
-			followCount += uint32(len(snapshot.Follows(account)))
-		}
-		addresses[account].Radius, followCounts[account] = weights.computeRadius(followerWeight), followCount
 	})
 	return followCounts
 }

@@ -1,6 +1,7 @@
 package embed
 
 import (
+	"slices"
 	"sort"
 
 	"mosaiccommons.example/hypermesh/internal/fixed"
@@ -24,8 +25,8 @@ const (
 
 // assignAngles gives every account a unique angle.
 //
-// An account that is not a node is passive: it follows no node with a stake of its own behind the
-// follow, and so must not move one. It goes into the gap after the node where its follows put it.
+// An account that is not a node is passive: no staked follow involves it, so it costs nothing to
+// create and must move nobody. It goes into the gap after the node where its follows put it.
 // A gap takes only a few, so that free accounts cannot surround a chosen one; the others go to an
 // overflow arc opposite the reference direction.
 func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Address) {
@@ -85,16 +86,17 @@ func (l *layout) orient(top uint32) {
 
 // chooseGaps returns (rank of the preceding node, account) for each passive account, sorted.
 func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.Index) []sortKey {
-	const chunkSize = 256
 	choices, model := make([]sortKey, len(passive)), l.makeLengthModel(routingLengthDivisor)
-	l.pool.forEachChunk(len(passive), chunkSize, func(worker, start, end int) {
+	l.pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		var followees []uint32
-		for index, account := range passive[start:end] {
-			followees = l.appendUnion(followees[:0], snapshot.Follows(account), nil)
-			anchors, seed := l.buffers[worker].collectAnchors(l.states, followees, len(l.states), model), deriveSeed(snapshot, account)
-			angle := chooseAngle(anchors, seed, fixed.Hash(uint64(seed)))
+		sampler := &l.samplers[worker]
+		for index, _ := slices.BinarySearch(passive, start); index < len(passive) && passive[index] < end; index++ {
+			account, seed := passive[index], deriveSeed(snapshot, passive[index])
+			followees = l.mergeNeighbors(followees, snapshot.Follows(account), nil)
+			sampler.collectSamples(l.states, len(l.states), 1, func(int) []uint32 { return followees })
+			angle := sampler.buildAnchors(0, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
 			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].value() > angle }) - 1
-			choices[start+index] = newSortKey(uint32(rank), uint32(account))
+			choices[index] = newSortKey(uint32(rank), uint32(account))
 		}
 	})
 	return sortKeys(l.pool, choices, make([]sortKey, len(choices)))

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package embed
+
+func (a *anchors) computeCost(angle uint32) uint32 { return a.computePortableCost(angle) }
