@@ -44,7 +44,8 @@ type node struct {
 	committed          []modelRecord // and not trimmed
 	lost               []modelRecord // committed, but absent after an accepted data loss
 	lateRecords        map[uint64]int
-	trimmedSerial      uint64 // records up to it are dead, although a restart may bring them back
+	trims              []modelTrim
+	committedSerial    uint64 // the highest
 	lastSerial         uint64
 	generation         uint64
 	dataLossGeneration uint64
@@ -56,6 +57,10 @@ type modelRecord struct {
 	serial     uint64
 	appendedAt clock.Instant
 }
+
+// modelTrim says that the records up to deadSerial are dead, provided that the log reaches
+// replacementSerial. A restart may bring dead records back.
+type modelTrim struct{ deadSerial, replacementSerial uint64 }
 
 func newCluster(t testing.TB, seed uint64) *cluster {
 	c := &cluster{Network: simnet.New(seed), t: t, limits: DefaultLimits()}
@@ -269,7 +274,7 @@ func (n *node) commitRecords(count int) {
 func (n *node) trimRecords(count int) {
 	before := n.getLog().Committed()
 	if count > 0 {
-		n.trimmedSerial = n.committed[count-1].serial
+		n.trims = append(n.trims, modelTrim{n.committed[count-1].serial, n.committedSerial})
 	}
 	if n.committed = n.committed[count:]; len(n.committed) > 0 {
 		before = n.committed[0].position
@@ -302,6 +307,7 @@ func (n *node) Advance(now clock.Instant) {
 	}
 	for len(n.pending) > 0 && n.pending[0].position < n.getLog().Committed() {
 		n.latencies = append(n.latencies, now.Sub(n.pending[0].appendedAt))
+		n.committedSerial = n.pending[0].serial
 		n.committed, n.pending = append(n.committed, n.pending[0]), n.pending[1:]
 	}
 }
@@ -336,8 +342,14 @@ func (n *node) checkRecovery() {
 		n.lost = append(n.lost, expected)
 	}
 	if log.DataLossGeneration() > n.dataLossGeneration {
-		n.trimmedSerial = 0 // the records that replaced the dead ones may be lost
+		n.committedSerial = 0
+		if len(recovered) > 0 {
+			n.committedSerial = recovered[len(recovered)-1].serial
+		}
+		n.trims = slices.DeleteFunc(n.trims, func(trim modelTrim) bool { return trim.replacementSerial > n.committedSerial })
 	}
-	recovered = slices.DeleteFunc(recovered, func(r modelRecord) bool { return r.serial <= n.trimmedSerial })
+	for _, trim := range n.trims {
+		recovered = slices.DeleteFunc(recovered, func(r modelRecord) bool { return r.serial <= trim.deadSerial })
+	}
 	n.committed, n.generation, n.dataLossGeneration = recovered, log.Generation(), log.DataLossGeneration()
 }

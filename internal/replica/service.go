@@ -101,18 +101,21 @@ func (s *service) getDeadline() clock.Instant {
 	return deadline
 }
 
-// advance asks the owners of the larger logs to leave while the held bytes exceed their cap.
+// advance reports a lack of space well before the cap, which leaves an owner time to move its log,
+// and room for notices if it cannot.
 func (s *service) advance(now clock.Instant) {
 	for _, h := range s.held {
 		if now >= h.getDeadline() {
-			logCount, byteCount := s.measureUsage()
-			h.advance(now, byteCount > s.getSoftByteLimit() && h.getSize()*int64(logCount) >= byteCount)
+			h.advance(now, s.exceedsShare(h, s.Limits.MaxHeldBytes/8*7))
 		}
 	}
 }
 
-// getSoftByteLimit leaves an owner time to move its log, and room for notices if it cannot.
-func (s *service) getSoftByteLimit() int64 { return s.Limits.MaxHeldBytes / 8 * 7 }
+// exceedsShare reports whether the held records exceed maxBytes and h is one of the larger logs.
+func (s *service) exceedsShare(h *heldLog, maxBytes int64) bool {
+	logCount, byteCount := s.measureUsage()
+	return byteCount > maxBytes && h.getSize()*int64(logCount) >= byteCount
+}
 
 func (s *service) handlePeerUp(peer link.Peer) {
 	id := s.Links.Info(peer).Relay
@@ -221,14 +224,13 @@ func (s *service) handleRewind(now clock.Instant, peer link.Peer, id requestID, 
 
 func (s *service) handleAppend(now clock.Instant, peer link.Peer, id requestID, header appendHeader, batch store.Batch) {
 	h := s.findHeldLog(peer)
-	_, byteCount := s.measureUsage()
 	switch {
 	case h == nil || id == 0 || id != h.streamID:
 		s.counters.rejectedStale.Increment()
 	case batch.Start() != h.log.End() || header.trimBefore > h.log.Synced():
 		s.counters.rejectedUnexpected.Increment()
 		h.endTransfers()
-	case byteCount-int64(max(header.trimBefore, h.log.Start())-h.log.Start()) > s.Limits.MaxHeldBytes && h.isLowOnSpace,
+	case s.exceedsShare(h, s.Limits.MaxHeldBytes+h.getSize()-int64(batch.End()-max(header.trimBefore, h.log.Start()))),
 		h.log.End()-h.log.Synced() > streamWindow+store.MaxEntrySize:
 		s.counters.refusedSpace.Increment()
 		h.endTransfers()
