@@ -48,7 +48,7 @@ func (o *owner) sendRewind(now clock.Instant, r *remote) {
 	frame := rewindFrame{term: o.header.term, position: fork, completeAt: o.getRequiredEnd()}
 	// What the replica trimmed is live again if the replacements were in a tail that has been lost.
 	_, hasLateTail := o.findLateTail(r.report.extent)
-	lacksLiveRecords := hasLateTail && r.report.start > o.log.Start()
+	lacksLiveRecords := (hasLateTail || r.report.state != copyComplete) && r.report.start > o.log.Start()
 	switch {
 	case !isRelated || lacksLiveRecords || fork < max(r.report.start, o.log.Start()) || !o.isRecordBoundary(fork):
 		frame.position, frame.isReset = o.log.Start(), true
