@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 // driver runs a node in real time.
@@ -17,12 +18,13 @@ type driver struct {
 	started time.Time
 	fail    context.CancelCauseFunc // stops the relay
 
-	mutex    sync.Mutex
-	node     *node.Node
-	output   *conditionedOutput
-	timer    *time.Timer
-	deadline clock.Instant // that timer is set to
-	stopped  bool
+	mutex      sync.Mutex
+	node       *node.Node
+	output     *conditionedOutput
+	timer      *rawio.Timer
+	deadline   clock.Instant // that timer is set to
+	stopped    bool
+	processors processorScaler
 }
 
 // startInstant leaves room for state machines to treat the zero Instant as long past.
@@ -67,6 +69,7 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 func (d *driver) advance(now clock.Instant) {
 	d.node.Advance(now)
 	d.output.flush()
+	d.processors.adjustCount(now)
 	if err := d.node.Err(); err != nil {
 		d.stopped = true
 		d.fail(err)

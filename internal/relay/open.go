@@ -8,12 +8,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -49,6 +49,10 @@ func (r *Relay) open(ctx context.Context) (err error) {
 	if err := os.MkdirAll(r.getDataDirectory(), 0o700); err != nil {
 		return err
 	}
+	if r.timer, err = rawio.NewTimer(r.handleTimer); err != nil {
+		return err
+	}
+	r.cleanups = append(r.cleanups, r.timer.Close)
 	if err := r.openDistribution(); err != nil {
 		return err
 	}
@@ -56,7 +60,7 @@ func (r *Relay) open(ctx context.Context) (err error) {
 		return err
 	}
 	r.distribution.Serve(bulkListener, r.node.Epochs, r.node.Transport)
-	r.timer = time.AfterFunc(0, r.handleTimer)
+	r.timer.Reset(0)
 	return nil
 }
 
@@ -75,6 +79,7 @@ func (r *Relay) openSockets() (bulkListener net.Listener, err error) {
 		return nil, err
 	}
 	r.closeLater(r.apiListener)
+	r.apiListener = rawio.WrapListener(r.apiListener)
 	if bulkListener, err = net.Listen("tcp", r.settings.Listen); err != nil {
 		return nil, err
 	}

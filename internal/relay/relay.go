@@ -47,7 +47,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := &Relay{driver: driver{started: time.Now(), fail: fail}, configuration: loaded, logger: logger}
+	relay := &Relay{driver: driver{started: time.Now(), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -101,7 +101,6 @@ func (r *Relay) close() {
 	r.mutex.Lock()
 	r.stopped = true
 	if r.node != nil {
-		r.timer.Stop()
 		r.output.conditions.RoundTrip.Duration = 0 // no timer would send a delayed datagram
 		r.node.Transport.CloseAll(r.readClock())
 		r.output.flush()
