@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	heavySenderShare  = 0.1 // of the senders, who send
-	heavyTrafficShare = 0.8 // of the messages
-	sampleAttempts    = 16  // after which a draw gives up its conditions, as a tiny graph requires
+	heavySenderShare   = 0.1 // of the senders, who send
+	heavyTrafficShare  = 0.8 // of the messages
+	candidateBatchSize = 256
+	sampleAttempts     = 16 // after which a draw gives up its conditions, as a tiny graph requires
 )
 
 // traceBlock is up to one second of the trace. Blocks are generated independently.
@@ -43,8 +44,7 @@ type traffic struct {
 	hot        Account
 	hotSenders []Account // every hosted account but hot
 	pair       [2]Account
-	// isSparse says that under 0.1% of random pairs share a follow, so drawStranger need not check.
-	// Every shard draws every row, and that check is most of the cost in a large graph.
+	// isSparse says that under 0.1% of random pairs share a follow, so a stranger needs no check.
 	isSparse bool
 }
 
@@ -81,15 +81,51 @@ func (t *traffic) generateBlock(block traceBlock, random *rand.Rand) []Send {
 	for range block.rowCount {
 		counts[random.IntN(block.lengthMS)]++
 	}
-	sends := make([]Send, 0, block.rowCount)
+	sends, batch := make([]Send, 0, block.rowCount), make([]candidates, candidateBatchSize)
 	for elapsedMS, count := range counts {
 		for range count {
+			if len(sends)%candidateBatchSize == 0 {
+				t.drawCandidates(batch[:min(candidateBatchSize, block.rowCount-len(sends))], random)
+			}
 			send := Send{OffsetMS: uint32(block.startMS + elapsedMS), BodySize: uint32(t.drawBodySize(random))}
-			send.Sender, send.Recipient = t.drawPair(block.firstRow+len(sends), random)
+			send.Sender, send.Recipient = t.choosePair(block.firstRow+len(sends), &batch[len(sends)%candidateBatchSize], random)
 			sends = append(sends, send)
 		}
 	}
 	return sends
+}
+
+// candidates holds the first draw of each account that a row may need.
+type candidates struct {
+	sender, stranger, neighbour Account
+	follows, followers          []graph.Index // of sender
+}
+
+// drawCandidates has one loop for each level of indirection, so that the cache misses of different
+// rows overlap. Every shard draws every row, and those misses are most of the cost.
+func (t *traffic) drawCandidates(batch []candidates, random *rand.Rand) {
+	for index := range batch {
+		batch[index].sender, batch[index].stranger = t.drawSender(random), drawElement(random, t.hosted)
+	}
+	for index := range batch {
+		sender := graph.Index(batch[index].sender)
+		batch[index].follows, batch[index].followers = t.snapshot.Follows(sender), t.snapshot.Followers(sender)
+	}
+	for index := range batch {
+		batch[index].neighbour = batch[index].drawNeighbour(random)
+	}
+}
+
+// drawNeighbour returns NoAccount if the sender has no follow either way.
+func (c *candidates) drawNeighbour(random *rand.Rand) Account {
+	if len(c.follows)+len(c.followers) == 0 {
+		return NoAccount
+	}
+	index := random.IntN(len(c.follows) + len(c.followers))
+	if index < len(c.follows) {
+		return Account(c.follows[index])
+	}
+	return Account(c.followers[index-len(c.follows)])
 }
 
 func (t *traffic) drawBodySize(random *rand.Rand) int {
@@ -109,36 +145,33 @@ func (t *traffic) countHotRows(rowCount int) int { return int(float64(rowCount) 
 
 func drawElement[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
 
-func (t *traffic) drawPair(row int, random *rand.Rand) (sender, recipient Account) {
+func (t *traffic) choosePair(row int, first *candidates, random *rand.Rand) (sender, recipient Account) {
 	hotIndex := t.countHotRows(row)
-	isHot := t.countHotRows(row+1) > hotIndex
-	switch {
+	switch isHot := t.countHotRows(row+1) > hotIndex; {
 	case t.OnePair:
 		return t.pair[0], t.pair[1]
 	case isHot && t.HotNewSenders:
 		return t.hotSenders[hotIndex], t.hot
 	case isHot:
-		return drawUntil(func() Account { return t.drawSender(random) }, func(sender Account) bool { return sender != t.hot }), t.hot
+		return redrawUntil(first.sender, func() Account { return t.drawSender(random) }, func(sender Account) bool { return sender != t.hot }), t.hot
 	}
-	sender = t.drawSender(random)
 	kind := random.Float64() * (1 - t.HotShare)
 	if kind < t.UnhostedShare && len(t.unhosted) > 0 {
-		return sender, drawElement(random, t.unhosted)
+		return first.sender, drawElement(random, t.unhosted)
 	}
-	if kind >= t.UnhostedShare+t.StrangerShare {
-		if neighbour, found := t.drawNeighbour(sender, random); found {
-			return sender, neighbour
+	if kind >= t.UnhostedShare+t.StrangerShare && first.neighbour != NoAccount {
+		neighbour := redrawUntil(first.neighbour, func() Account { return first.drawNeighbour(random) }, t.isOrdinaryRecipient)
+		if t.isOrdinaryRecipient(neighbour) {
+			return first.sender, neighbour
 		}
 	}
-	return sender, t.drawStranger(sender, random)
+	return first.sender, t.chooseStranger(first, random)
 }
 
-// drawUntil returns the first acceptable draw, or the last of sampleAttempts.
-func drawUntil(draw func() Account, isAcceptable func(Account) bool) (account Account) {
-	for range sampleAttempts {
-		if account = draw(); isAcceptable(account) {
-			break
-		}
+// redrawUntil returns account or the first acceptable draw after it, or else the last of sampleAttempts.
+func redrawUntil(account Account, draw func() Account, isAcceptable func(Account) bool) Account {
+	for attempt := 0; attempt < sampleAttempts && !isAcceptable(account); attempt++ {
+		account = draw()
 	}
 	return account
 }
@@ -156,26 +189,10 @@ func (t *traffic) isOrdinaryRecipient(account Account) bool {
 	return (len(t.unhosted) == 0 || t.load.Homes[account] != NoRelay) && (account != t.hot || t.HotShare == 0)
 }
 
-func (t *traffic) drawNeighbour(sender Account, random *rand.Rand) (Account, bool) {
-	follows, followers := t.snapshot.Follows(graph.Index(sender)), t.snapshot.Followers(graph.Index(sender))
-	if len(follows)+len(followers) == 0 {
-		return NoAccount, false
-	}
-	neighbour := drawUntil(func() Account {
-		index := random.IntN(len(follows) + len(followers))
-		if index < len(follows) {
-			return Account(follows[index])
-		}
-		return Account(followers[index-len(follows)])
-	}, t.isOrdinaryRecipient)
-	return neighbour, t.isOrdinaryRecipient(neighbour)
-}
-
-func (t *traffic) drawStranger(sender Account, random *rand.Rand) Account {
-	drawOther := func() Account {
-		return drawUntil(func() Account { return drawElement(random, t.hosted) }, func(other Account) bool { return other != sender })
-	}
-	return drawUntil(drawOther, func(other Account) bool {
-		return t.isOrdinaryRecipient(other) && (t.isSparse || AreStrangers(t.snapshot, graph.Index(sender), graph.Index(other)))
+func (t *traffic) chooseStranger(first *candidates, random *rand.Rand) Account {
+	draw := func() Account { return drawElement(random, t.hosted) }
+	stranger := redrawUntil(first.stranger, draw, func(other Account) bool {
+		return t.isOrdinaryRecipient(other) && (t.isSparse || AreStrangers(t.snapshot, graph.Index(first.sender), graph.Index(other)))
 	})
+	return redrawUntil(stranger, draw, func(other Account) bool { return other != first.sender })
 }
