@@ -31,7 +31,18 @@ func (a *Account) newSharedRequest(method, path string) request {
 
 // SendOnce submits a message in one HTTP request, without retry.
 func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) {
-	return callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, "/messages"), message)
+	if err := message.validate(); err != nil {
+		return Saved{}, err
+	}
+	return a.saveMessage(ctx, "/messages", message, message.To)
+}
+
+func (a *Account) saveMessage(ctx context.Context, subpath string, input any, recipient string) (Saved, error) {
+	saved, err := callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, subpath), input)
+	if err == nil {
+		a.client.trackMessage(a.credential.Account, recipient, saved)
+	}
+	return saved, err
 }
 
 // GetMessageStatus describes a message that the account sent.
@@ -41,7 +52,8 @@ func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatu
 
 // RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
 func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
-	return callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, "/messages/"+escapeSegment(id)+"/retry"), nil)
+	a.client.forgetOutcome(a.credential.Account, id)
+	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, "")
 }
 
 // ReadEvents returns one page of the account's events.

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 )
 
 // Admin makes requests with a relay's admin token. It is safe for concurrent use.
@@ -32,4 +35,81 @@ func (a *Admin) ListPeers(ctx context.Context) ([]Peer, error) {
 // TraceRoute sends a probe to the home relay of target, and returns its path.
 func (a *Admin) TraceRoute(ctx context.Context, target string) (Trace, error) {
 	return callJSON[Trace](ctx, a.client, a.newRequest(http.MethodGet, "/v1/traces/"+escapeSegment(target)), nil)
+}
+
+// AcceptDataLoss lets a relay whose restore is blocked continue without the replicas that it
+// waits for. The affected accounts get an EventDataLoss.
+func (a *Admin) AcceptDataLoss(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accept-data-loss"), nil)
+	return err
+}
+
+func (a *Admin) newAccountRequest(method, account, subpath string) request {
+	return a.newRequest(method, "/v1/admin/accounts/"+escapeSegment(account)+subpath)
+}
+
+// ListAccounts returns the accounts whose keys the relay holds.
+func (a *Admin) ListAccounts(ctx context.Context) ([]HostedAccount, error) {
+	list, err := callJSON[AccountList](ctx, a.client, a.newRequest(http.MethodGet, "/v1/admin/accounts"), nil)
+	return list.Accounts, err
+}
+
+// CreateAccount generates an account's key and first token.
+func (a *Admin) CreateAccount(ctx context.Context, account NewAccount) (Enrolment, error) {
+	return callJSON[Enrolment](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accounts"), account)
+}
+
+// SignEnrolment returns a new enrolment record for an account's latest key.
+func (a *Admin) SignEnrolment(ctx context.Context, account string) (Enrolment, error) {
+	return callJSON[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/enrolment"), nil)
+}
+
+// RotateKey generates another key for an account. It takes effect in the epochs that list it.
+func (a *Admin) RotateKey(ctx context.Context, account string) (Enrolment, error) {
+	return callJSON[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
+}
+
+// CreateToken returns a new token of an account.
+func (a *Admin) CreateToken(ctx context.Context, account string) (Token, error) {
+	return callJSON[Token](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/tokens"), nil)
+}
+
+// ListTokens returns the IDs of an account's tokens.
+func (a *Admin) ListTokens(ctx context.Context, account string) ([]Token, error) {
+	list, err := callJSON[TokenList](ctx, a.client, a.newAccountRequest(http.MethodGet, account, "/tokens"), nil)
+	return list.Tokens, err
+}
+
+// RevokeToken invalidates the token with that ID and ends its streams.
+func (a *Admin) RevokeToken(ctx context.Context, account, tokenID string) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newAccountRequest(http.MethodDelete, account, "/tokens/"+escapeSegment(tokenID)), nil)
+	return err
+}
+
+// ExportAccount retires an account on this relay, and writes its keys, events and pending sends to
+// output. It can be repeated until DiscardAccount.
+func (a *Admin) ExportAccount(ctx context.Context, account string, output io.Writer) error {
+	body, err := a.client.sendRequest(ctx, a.newAccountRequest(http.MethodPost, account, "/export"))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(output, body)
+	return err
+}
+
+// ImportAccount makes this relay the home of an exported account. Import an export on one relay only.
+func (a *Admin) ImportAccount(ctx context.Context, export io.Reader) (HostedAccount, error) {
+	r := a.newRequest(http.MethodPost, "/v1/admin/imports")
+	r.body, r.contentType = export, "application/octet-stream"
+	return callJSON[HostedAccount](ctx, a.client, r, nil)
+}
+
+// DiscardAccount deletes the keys and data of an exported account. Unless force is set, the relay
+// first checks that another relay hosts the account.
+func (a *Admin) DiscardAccount(ctx context.Context, account string, force bool) error {
+	r := a.newAccountRequest(http.MethodDelete, account, "")
+	r.query = url.Values{"force": {strconv.FormatBool(force)}}
+	_, err := callJSON[struct{}](ctx, a.client, r, nil)
+	return err
 }

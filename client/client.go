@@ -1,8 +1,13 @@
 // Package client is the Go client of a hypermesh relay's HTTP API, and defines its JSON types.
+//
+// Applications use [Account.Send] or a [Sender] to send, and a [Follower] to receive. These
+// reconnect, retry idempotently and keep order. [Account.SendOnce], [SendStream] and [EventStream]
+// are the same requests without retry. Operators use [Admin].
 package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -12,6 +17,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,12 +35,17 @@ type Options struct {
 	TLS *tls.Config
 	// Transport, if it is not nil, replaces the client's own transport, and TLS is ignored.
 	Transport http.RoundTripper
+	// SendTimeout is how long Account.Send and a Sender retry a message. See DefaultSendTimeout.
+	SendTimeout time.Duration
 }
 
 // Client is a connection pool to one relay. It is safe for concurrent use.
 type Client struct {
-	baseURL string
-	http    *http.Client
+	baseURL     string
+	http        *http.Client
+	sendTimeout time.Duration
+	clockOffset atomic.Int64 // the relay's clock minus the local one, in nanoseconds, to within a second
+	followers   sync.Map     // its keys are the open Followers that track deadlines
 }
 
 // New returns a client of the relay at baseURL, such as "http://127.0.0.1:7480". It does not connect.
@@ -41,6 +53,9 @@ func New(baseURL string, options Options) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("relay URL %q must have the form http://HOST:PORT or https://HOST:PORT", baseURL)
+	}
+	if options.SendTimeout < 0 || options.SendTimeout > DefaultSendTimeout {
+		return nil, fmt.Errorf("send timeout is %s, expected at most %s", options.SendTimeout, DefaultSendTimeout)
 	}
 	transport := options.Transport
 	if transport == nil {
@@ -56,7 +71,11 @@ func New(baseURL string, options Options) (*Client, error) {
 	}
 	// Request bodies can contain tokens, so redirects are not followed.
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{strings.TrimRight(baseURL, "/"), &http.Client{Transport: transport, CheckRedirect: stopRedirect}}, nil
+	return &Client{
+		baseURL:     strings.TrimRight(baseURL, "/"),
+		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
+		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
+	}, nil
 }
 
 // Close closes the idle connections. Open streams are not affected.
@@ -109,6 +128,9 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 		return nil, err
 	}
 	if response.StatusCode/100 == 2 {
+		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+			c.clockOffset.Store(int64(time.Until(date)))
+		}
 		return response.Body, nil
 	}
 	defer response.Body.Close()

@@ -1,6 +1,17 @@
 package client
 
-import "time"
+import (
+	"fmt"
+	"net/http"
+	"time"
+	"unicode/utf8"
+)
+
+// MaxBodySize is the size limit of a message body, in bytes.
+const MaxBodySize = 16384
+
+// maxFieldsSize is more than the valid fields other than the body can have together.
+const maxFieldsSize = 2048
 
 // Credential is an account's handle and a bearer token that opens it.
 type Credential struct {
@@ -18,6 +29,19 @@ type Message struct {
 	ReplyTo     string `json:"reply_to,omitempty"` // the ID of an earlier message
 	// IdempotencyKey makes a send repeatable: the same key and content yield the same message.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
+}
+
+// validate rejects text that JSON encoding would alter, and sizes that would end a stream.
+func (m *Message) validate() error {
+	switch size := len(m.Body) + len(m.BinaryBody); {
+	case size > MaxBodySize:
+		return &Error{Code: CodeTooLarge, Status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("body has %d bytes, the limit is %d", size, MaxBodySize)}
+	case len(m.To)+len(m.ContentType)+len(m.ReplyTo)+len(m.IdempotencyKey) > maxFieldsSize:
+		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "to, content_type, reply_to or idempotency_key is too long"}
+	case !utf8.ValidString(m.Body) || !utf8.ValidString(m.To) || !utf8.ValidString(m.ContentType) || !utf8.ValidString(m.IdempotencyKey):
+		return &Error{Code: CodeInvalid, Status: http.StatusBadRequest, Message: "a text field is not valid UTF-8; send such a body as binary"}
+	}
+	return nil
 }
 
 // Saved confirms that a message is durable. By Deadline it has a delivered or failed event.

@@ -108,12 +108,3 @@ type Hop struct {
 	RemainingDistance float64 `json:"remaining_distance"` // hyperbolic, from Address to the target
 	ElapsedMillis     float64 `json:"elapsed_ms"`         // until the origin had this relay's reply
 }
-
-// HostedAccount is an account whose private key a relay holds.
-type HostedAccount struct {
-	Account     string `json:"account"` // the handle
-	ID          string `json:"id"`
-	PublicKey   string `json:"public_key"`
-	Enrolled    bool   `json:"enrolled"` // whether the active epoch lists PublicKey for it
-	MoveCounter uint32 `json:"move_counter"`
-}

@@ -2,86 +2,77 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 )
 
-type duplex struct {
-	requests  *io.PipeWriter
-	responses io.ReadCloser
-	decoder   *json.Decoder
-}
-
-func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
-	reader, writer := io.Pipe()
-	r.body, r.contentType = reader, "application/x-ndjson"
-	body, err := c.sendRequest(ctx, r)
-	if err != nil {
-		writer.Close()
-		return nil, err
-	}
-	return &duplex{writer, body, json.NewDecoder(body)}, nil
-}
-
-// Close aborts the stream and unblocks its other methods.
-func (d *duplex) Close() error {
-	d.requests.Close()
-	return d.responses.Close()
-}
+// commandBatchSize is the number of commands that are encoded before the next check of maxUnsentBytes.
+const commandBatchSize = 1024
 
 // SendStream submits messages of many accounts on one connection, without retry.
 // One goroutine must call Receive while others call Send.
-type SendStream struct{ *duplex }
+type SendStream struct{ connection *duplex }
 
 // OpenSendStream opens a send stream, which lasts until ctx ends or it is closed.
 func (a *Account) OpenSendStream(ctx context.Context) (*SendStream, error) {
-	opened, err := a.client.openDuplex(ctx, a.newSharedRequest(http.MethodPost, "/v1/streams/messages"))
+	connection, err := a.client.openDuplex(ctx, a.newSharedRequest(http.MethodPost, "/v1/streams/messages"))
 	if err != nil {
 		return nil, err
 	}
-	return &SendStream{opened}, nil
+	return &SendStream{connection}, nil
 }
 
-// Send queues requests for one write. It blocks while the connection's buffer is full.
+// Send queues requests for one write, or none of them. It blocks while 1 MiB is unsent.
 func (s *SendStream) Send(requests ...SendRequest) error {
-	for _, request := range requests {
-		if err := json.NewEncoder(s.requests).Encode(request); err != nil {
+	for index := range requests {
+		if err := requests[index].validate(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return writeLines(s.connection.requests, requests, maxUnsentBytes)
 }
 
 // CloseSend ends the requests. Receive returns the outstanding results, then io.EOF.
-func (s *SendStream) CloseSend() { s.requests.Close() }
+func (s *SendStream) CloseSend() { s.connection.requests.closeWithError(io.EOF) }
 
 // Receive overwrites result with the next one. Results arrive in request order.
 // After an error, the outcome of the requests without a result is unknown.
 func (s *SendStream) Receive(result *SendResult) error {
 	*result = SendResult{}
-	return s.decoder.Decode(result)
+	return s.connection.receiveLine(result)
+}
+
+// Close aborts the stream and unblocks its other methods.
+func (s *SendStream) Close() error {
+	s.connection.abort(ErrClosed)
+	return nil
 }
 
 // EventStream carries the events of many accounts on one connection, without reconnecting.
 // One goroutine calls Receive; the other methods are safe for concurrent use.
-type EventStream struct{ *duplex }
+type EventStream struct{ connection *duplex }
 
 // OpenEventStream opens an event stream with no subscriptions, which lasts until ctx ends or it
 // is closed. If types is not empty, other types of event are omitted.
 func (a *Account) OpenEventStream(ctx context.Context, types ...EventType) (*EventStream, error) {
 	r := a.newSharedRequest(http.MethodPost, "/v1/streams/events")
 	setTypeFilter(r.query, types)
-	opened, err := a.client.openDuplex(ctx, r)
+	connection, err := a.client.openDuplex(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	return &EventStream{opened}, nil
+	return &EventStream{connection}, nil
 }
 
-// Subscribe adds accounts to the stream. A failure arrives as an EventError.
+// Subscribe adds accounts to the stream, up to 262,144 in all. A failure arrives as an EventError.
 func (s *EventStream) Subscribe(cursors ...AccountCursor) error {
 	return s.sendCommands(OperationSubscribe, cursors)
+}
+
+// Unsubscribe removes an account from the stream. Events that are in transit still arrive.
+func (s *EventStream) Unsubscribe(account string) error {
+	return s.sendCommands(OperationUnsubscribe, []AccountCursor{{Account: account}})
 }
 
 // Acknowledge acknowledges for subscribed accounts, whose Token may be empty. It does not wait
@@ -91,16 +82,32 @@ func (s *EventStream) Acknowledge(cursors ...AccountCursor) error {
 }
 
 func (s *EventStream) sendCommands(operation Operation, cursors []AccountCursor) error {
-	for _, cursor := range cursors {
-		if err := json.NewEncoder(s.requests).Encode(StreamCommand{operation, cursor}); err != nil {
+	commands := make([]StreamCommand, min(len(cursors), commandBatchSize))
+	for batch := range slices.Chunk(cursors, commandBatchSize) {
+		for index, cursor := range batch {
+			commands[index] = StreamCommand{operation, cursor}
+		}
+		if err := writeLines(s.connection.requests, commands[:len(batch)], maxUnsentBytes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Receive overwrites event with the next one. Its strings may be retained.
+// Receive overwrites event with the next one. Its strings may be retained; they share one
+// allocation, so clone a short one that is kept for long.
 func (s *EventStream) Receive(event *Event) error {
 	*event = Event{}
-	return s.decoder.Decode(event)
+	err := s.connection.receiveLine(event)
+	if err == nil && event.Error != nil && event.Account == "" {
+		s.connection.abort(event.Error)
+		return event.Error
+	}
+	return err
+}
+
+// Close aborts the stream and unblocks its other methods.
+func (s *EventStream) Close() error {
+	s.connection.abort(ErrClosed)
+	return nil
 }

@@ -1,0 +1,217 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// maintenanceInterval batches acknowledgements, each of which costs the relay a commit.
+	maintenanceInterval = time.Second
+	maxAcknowledgements = 4096 // in one request
+	eventBufferSize     = 256
+)
+
+// FollowOptions selects the events of a Follower.
+type FollowOptions struct {
+	// Accounts lists the accounts and the cursors to start after. The default is the following
+	// account itself, after its last acknowledged event.
+	Accounts []AccountCursor
+	// Types lists the event types to return. The default is all of them.
+	Types []EventType
+}
+
+// Follower returns the events of any number of accounts of one relay, each once and in order,
+// across broken connections and relay restarts. It is safe for concurrent use.
+type Follower struct {
+	opener     *Account
+	types      []EventType
+	tokens     map[string]string // by account; immutable
+	events     chan Event
+	deadlines  *deadlineTracker // nil if types excludes EventFailed
+	running    context.Context
+	stop       context.CancelCauseFunc
+	background sync.WaitGroup
+
+	mutex     sync.Mutex
+	processed map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
+}
+
+// Follow starts to stream events in the background, until the Follower is closed.
+func (a *Account) Follow(options FollowOptions) *Follower {
+	f := &Follower{
+		opener: a, types: slices.Clone(options.Types), events: make(chan Event, eventBufferSize),
+		tokens: map[string]string{}, processed: map[string]string{},
+	}
+	if len(options.Accounts) == 0 {
+		options.Accounts = []AccountCursor{{Account: a.credential.Account}}
+	}
+	positions := make(map[string]*AccountCursor, len(options.Accounts))
+	for _, position := range options.Accounts {
+		positions[position.Account], f.tokens[position.Account] = &position, cmp.Or(position.Token, a.credential.Token)
+	}
+	f.running, f.stop = context.WithCancelCause(context.Background())
+	if f.acceptsType(EventFailed) {
+		f.deadlines = newDeadlineTracker()
+		a.client.followers.Store(f, nil)
+	}
+	f.background.Go(func() { f.stop(f.streamEvents(positions)) })
+	f.background.Go(f.runMaintenance)
+	return f
+}
+
+func (f *Follower) acceptsType(eventType EventType) bool {
+	return len(f.types) == 0 || slices.Contains(f.types, eventType)
+}
+
+// Next waits for an event. Besides the requested types it returns:
+//   - EventCheckpoint, to be acknowledged like any other event;
+//   - EventError, when one account cannot be followed any longer;
+//   - EventFailed with ReasonRelayUnreachable and no cursor, for a message that this Client sent
+//     while the Follower was open, if its deadline passes while the relay is down.
+//
+// An error other than that of ctx is final.
+func (f *Follower) Next(ctx context.Context) (Event, error) {
+	select {
+	case event := <-f.events:
+		return event, nil
+	case <-ctx.Done():
+		return Event{}, context.Cause(ctx)
+	case <-f.running.Done():
+	}
+	select {
+	case event := <-f.events:
+		return event, nil
+	default:
+		return Event{}, context.Cause(f.running)
+	}
+}
+
+// Acknowledge records that event and the earlier events of its account are processed, so that the
+// relay can free them. It does not block: acknowledgements are sent once a second and by Close.
+func (f *Follower) Acknowledge(event Event) {
+	if event.Cursor != "" {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.processed[event.Account] = event.Cursor
+	}
+}
+
+// Close stops the Follower and sends the outstanding acknowledgements.
+func (f *Follower) Close() error {
+	f.opener.client.followers.Delete(f)
+	f.stop(ErrClosed)
+	f.background.Wait()
+	return f.flushAcknowledgements(context.Background())
+}
+
+// streamEvents reconnects until an error is permanent.
+func (f *Follower) streamEvents(positions map[string]*AccountCursor) error {
+	for retries := (backoff{}); ; {
+		startedAt := time.Now()
+		err := f.readStream(positions)
+		if time.Since(startedAt) > maxRetryDelay {
+			retries = backoff{}
+		}
+		if isPermanent(err) || !retries.waitForRetry(f.running, err) {
+			return err
+		}
+	}
+}
+
+func (f *Follower) readStream(positions map[string]*AccountCursor) error {
+	types := f.types
+	if f.deadlines != nil && !f.acceptsType(EventDelivered) {
+		types = append(slices.Clone(types), EventDelivered)
+	}
+	stream, err := f.opener.OpenEventStream(f.running, types...)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	cursors := make([]AccountCursor, 0, len(positions))
+	for _, position := range positions {
+		cursors = append(cursors, *position)
+	}
+	f.background.Go(func() { _ = stream.Subscribe(cursors...) }) // Receive reports a failure
+	for event := (Event{}); err == nil; {
+		if err = stream.Receive(&event); err == nil {
+			err = f.handleEvent(event, positions)
+		}
+	}
+	return err
+}
+
+func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor) error {
+	if event.Error != nil {
+		if event.Error.IsTemporary() || len(positions) == 1 {
+			return event.Error
+		}
+		delete(positions, event.Account)
+	} else if position := positions[event.Account]; position != nil {
+		position.Cursor = strings.Clone(event.Cursor)
+	}
+	if f.deadlines != nil && (event.Type == EventDelivered || event.Type == EventFailed) {
+		f.deadlines.resolveMessage(event.ID)
+	}
+	if event.Type == EventDelivered && !f.acceptsType(EventDelivered) {
+		event = Event{Type: EventCheckpoint, Account: event.Account, Cursor: event.Cursor}
+	}
+	return offerValue(f.running, nil, f.events, event)
+}
+
+func (f *Follower) runMaintenance() {
+	for {
+		select {
+		case <-f.running.Done():
+			return
+		case <-time.After(maintenanceInterval):
+		}
+		if f.deadlines != nil {
+			f.reportOverdue()
+		}
+		_ = f.flushAcknowledgements(f.running) // what may succeed later stays in f.processed
+	}
+}
+
+func (f *Follower) flushAcknowledgements(ctx context.Context) (err error) {
+	f.mutex.Lock()
+	cursors := make([]AccountCursor, 0, len(f.processed))
+	for account, cursor := range f.processed {
+		cursors = append(cursors, AccountCursor{account, f.tokens[account], cursor})
+	}
+	f.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	for batch := range slices.Chunk(cursors, maxAcknowledgements) {
+		failures, requestError := f.opener.AcknowledgeBatch(ctx, batch)
+		if requestError != nil {
+			return requestError
+		}
+		for _, failure := range failures {
+			if failure.Error == nil || failure.Index < 0 || failure.Index >= len(batch) {
+				return errors.New("the relay's response to an acknowledgement is malformed")
+			}
+			if err = cmp.Or[error](err, failure.Error); failure.Error.IsTemporary() {
+				batch[failure.Index].Cursor = ""
+			}
+		}
+		f.forgetAcknowledged(batch)
+	}
+	return err
+}
+
+func (f *Follower) forgetAcknowledged(cursors []AccountCursor) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, acknowledged := range cursors {
+		if f.processed[acknowledged.Account] == acknowledged.Cursor {
+			delete(f.processed, acknowledged.Account)
+		}
+	}
+}

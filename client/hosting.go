@@ -1,0 +1,52 @@
+package client
+
+// AccountState is the stage of an account on a relay that holds its key.
+type AccountState string
+
+// The states of a hosted account.
+const (
+	AccountActive    AccountState = "active"    // the active epoch lists its latest key
+	AccountEnrolling AccountState = "enrolling" // the active epoch lists none of its keys
+	AccountRotating  AccountState = "rotating"  // it works with an earlier key until an epoch lists the latest
+	AccountRetired   AccountState = "retired"   // it was exported, or its import is incomplete
+)
+
+// HostedAccount is an account whose private key a relay holds.
+type HostedAccount struct {
+	Account     string       `json:"account"` // the handle
+	ID          string       `json:"id"`
+	PublicKey   string       `json:"public_key"`     // the latest
+	State       AccountState `json:"state,omitzero"` // empty if the relay is stopped or recovering
+	MoveCounter uint32       `json:"move_counter"`
+}
+
+// AccountList is the response body that lists a relay's accounts.
+type AccountList struct {
+	Accounts []HostedAccount `json:"accounts"`
+}
+
+// NewAccount is the request body that creates an account.
+type NewAccount struct {
+	Account string `json:"account"` // the handle
+	// ExternalID is the publishing network's immutable identifier. By default the account is the one
+	// with that handle in the active epoch or, if there is none, the identifier is the handle.
+	ExternalID string `json:"external_id,omitzero"`
+}
+
+// Enrolment holds the record with which an account's owner asks the publishers to list a key.
+type Enrolment struct {
+	HostedAccount
+	Record string `json:"enrolment"`      // not secret
+	Token  string `json:"token,omitzero"` // the first token of a new account
+}
+
+// Token describes a bearer token. A relay stores only its hash, so Token is set only on creation.
+type Token struct {
+	ID    string `json:"id"` // the first 8 bytes of the token's SHA-256 hash, in hexadecimal
+	Token string `json:"token,omitzero"`
+}
+
+// TokenList is the response body that lists an account's tokens.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}

@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// DefaultSendTimeout is also the upper limit of Options.SendTimeout: a relay remembers an
+	// idempotency key for twice as long, so a retry never becomes a second message.
+	DefaultSendTimeout = 270 * time.Second
+
+	attemptTimeout = 15 * time.Second // more than the relay's commit timeout
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = 2 * time.Second
+)
+
+// SendError reports that a relay did not confirm a message.
+type SendError struct {
+	// Delivery is DeliveryNo if the message was not and will not be sent. It is DeliveryUnknown
+	// if an attempt got no definite answer, whatever later attempts got.
+	Delivery       Delivery
+	IdempotencyKey string // identifies the message in a later attempt
+	Cause          error  // of the last attempt; an *Error if the relay answered
+}
+
+func (e *SendError) Error() string {
+	if e.Delivery == DeliveryNo {
+		return fmt.Sprintf("the message was not sent: %v", e.Cause)
+	}
+	return fmt.Sprintf("the message with idempotency key %q may have been sent: %v", e.IdempotencyKey, e.Cause)
+}
+
+func (e *SendError) Unwrap() error { return e.Cause }
+
+// prepareMessage gives message an idempotency key if it has none, and returns its initial SendError.
+func prepareMessage(message *Message) SendError {
+	if message.IdempotencyKey == "" {
+		message.IdempotencyKey = cryptorand.Text()
+	}
+	return SendError{Delivery: DeliveryNo, IdempotencyKey: message.IdempotencyKey}
+}
+
+func (e *SendError) recordAttempt(cause error) {
+	e.Cause = cause
+	if refusal, ok := errors.AsType[*Error](cause); ok && (refusal.Status < http.StatusInternalServerError || refusal.Code == CodeNotReady) {
+		return
+	}
+	if failure, ok := errors.AsType[*net.OpError](cause); (!ok || failure.Op != "dial") && !isHandshakeFailure(cause) {
+		e.Delivery = DeliveryUnknown
+	}
+}
+
+// Send submits a message and retries it under one idempotency key until the relay has saved it,
+// refuses it permanently, ctx ends or Options.SendTimeout passes. Its error is a *SendError.
+// Consecutive calls keep their order; to pipeline messages, use a Sender.
+func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
+	failure := prepareMessage(&message)
+	ctx, cancel := context.WithTimeout(ctx, a.client.sendTimeout)
+	defer cancel()
+	for retries := (backoff{}); ; {
+		attempt, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		saved, err := a.SendOnce(attempt, message)
+		cancelAttempt()
+		if err == nil {
+			return saved, nil
+		}
+		if failure.recordAttempt(err); isPermanent(err) || !retries.waitForRetry(ctx, err) {
+			return Saved{}, &failure
+		}
+	}
+}
+
+// isPermanent reports whether a request would fail in the same way if it were repeated.
+func isPermanent(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && !refusal.IsTemporary() || isHandshakeFailure(err)
+}
+
+func isHandshakeFailure(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// backoff yields exponentially growing delays with jitter. The zero value is ready for use.
+type backoff struct{ limit time.Duration }
+
+func (b *backoff) computeDelay(cause error) time.Duration {
+	b.limit = min(max(2*b.limit, minRetryDelay), maxRetryDelay)
+	delay := b.limit / 2
+	if refusal, ok := errors.AsType[*Error](cause); ok {
+		delay = max(delay, refusal.RetryAfter())
+	}
+	return delay + rand.N(b.limit/2)
+}
+
+// waitForRetry returns false if ctx ends before the next delay does.
+func (b *backoff) waitForRetry(ctx context.Context, cause error) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(b.computeDelay(cause)):
+		return true
+	}
+}

@@ -1,0 +1,95 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
+const maxPendingMessages = 4096
+
+// Sender pipelines the messages of any number of accounts over one send stream. It reconnects and
+// retries like Account.Send. Messages from one account to one recipient are saved in the order of
+// their Enqueue calls, and a pair that the relay refuses for a while does not delay other pairs.
+// It is safe for concurrent use.
+type Sender struct {
+	opener   *Account
+	window   chan struct{} // one element for each pending message
+	enqueued chan *PendingMessage
+	stopped  chan struct{}
+	stop     context.CancelFunc
+}
+
+// PendingMessage is a message that a Sender has accepted.
+type PendingMessage struct {
+	request    SendRequest
+	expiresAt  time.Time
+	queue      *pairQueue
+	saved      Saved
+	failure    SendError
+	isComplete bool // done is closed, and saved and failure no longer change
+	done       chan struct{}
+}
+
+// NewSender returns a Sender whose stream this account opens. It connects on first use.
+func (a *Account) NewSender() *Sender {
+	ctx, stop := context.WithCancel(context.Background())
+	sender := &Sender{
+		opener: a, window: make(chan struct{}, maxPendingMessages),
+		enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop,
+	}
+	go (&sendLoop{Sender: sender, queues: map[pair]*pairQueue{}}).run(ctx)
+	return sender
+}
+
+// Enqueue accepts a message, and blocks while 4,096 are pending. ctx bounds only that wait.
+// The Sender manages request.Resume, and retains request.BinaryBody until the message completes.
+func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMessage, error) {
+	if err := request.validate(); err != nil {
+		return nil, err
+	}
+	request.From = cmp.Or(request.From, s.opener.credential.Account)
+	pending := &PendingMessage{request: request, done: make(chan struct{})}
+	pending.failure = prepareMessage(&pending.request.Message)
+	if err := offerValue(ctx, s.stopped, s.window, struct{}{}); err != nil {
+		return nil, err
+	}
+	if err := offerValue(ctx, s.stopped, s.enqueued, pending); err != nil {
+		<-s.window
+		return nil, err
+	}
+	return pending, nil
+}
+
+// offerValue sends value on channel, unless ctx ends or stopped is closed first.
+func offerValue[T any](ctx context.Context, stopped <-chan struct{}, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-stopped:
+		return ErrClosed
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Close fails the messages that are still pending. To finish them, Wait for them first.
+func (s *Sender) Close() {
+	s.stop()
+	<-s.stopped
+}
+
+// Wait returns once the relay has saved the message, or with a *SendError once the Sender has
+// stopped retrying it. If ctx ends first, the message stays pending.
+func (p *PendingMessage) Wait(ctx context.Context) (Saved, error) {
+	select {
+	case <-ctx.Done():
+		return Saved{}, context.Cause(ctx)
+	case <-p.done:
+	}
+	if p.saved.ID == "" {
+		return Saved{}, &p.failure
+	}
+	return p.saved, nil
+}
