@@ -214,3 +214,21 @@ func (w *world) checkRelaysReady() {
 		}
 	}
 }
+
+// forbiddenCounters count events that need a hostile peer or a fault outside the model. A late
+// record means that a relay answered before it had caught up.
+var forbiddenCounters = []string{
+	"replica_late_records", "replica_frames_rejected.forged", "replica_frames_rejected.malformed",
+	"delivery_packets_rejected.malformed", "delivery_packets_rejected.unauthentic",
+	"epoch_digest_mismatches", "epoch_forks_seen", "epoch_frames_rejected.malformed",
+	"forward_dropped.forged_path", "forward_dropped.malformed",
+	"overlay_peers_banned", "overlay_rejected.malformed", "link_closed.violation",
+}
+
+func (c *checker) checkCounters(counts map[string]uint64) {
+	for _, key := range forbiddenCounters {
+		if count, isRegistered := counts[key]; count > 0 || !isRegistered {
+			c.addViolation("counter %s is %d (registered: %t), expected 0", key, count, isRegistered)
+		}
+	}
+}

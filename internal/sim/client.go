@@ -21,13 +21,13 @@ const (
 // client uses one account through message.Service. Its timers run inside the relay's process, so
 // a kill cancels them and a pause delays them, as it would a blocked request.
 type client struct {
-	relay   *relay
-	account workload.Account
-	profile ClientProfile
-	cursor  message.Cursor
-	sends   []*send      // without a definite reply, in trace order
-	retries []message.ID // failed messages whose retry is not confirmed yet
-	retried map[message.ID]bool
+	relay     *relay
+	account   workload.Account
+	profile   ClientProfile
+	cursor    message.Cursor
+	sends     []*send             // without a definite reply, in trace order
+	retries   []message.ID        // failed messages whose retry is not confirmed yet
+	retryable map[message.ID]bool // known to be saved, and not retried yet
 
 	connection connection
 }
@@ -50,7 +50,7 @@ func (w *world) addClient(account workload.Account) {
 	if home := w.plan.Workload.Homes[account]; home != workload.NoRelay && w.clients[account] == nil {
 		c := &client{relay: w.relays[home], account: account, profile: getProfile(w.plan.Clients, int(account))}
 		if c.profile.RetriesFailed {
-			c.retried = map[message.ID]bool{}
+			c.retryable = map[message.ID]bool{}
 		}
 		w.clients[account], c.relay.clients = c, append(c.relay.clients, c)
 	}
@@ -189,8 +189,11 @@ func (c *client) handleEvent(event *message.Event) {
 	c.relay.logger.Debug("event", "account", c.account, "type", event.Type, "id", event.ID, "epoch", event.Epoch,
 		"outcome", event.Outcome, "reason", event.Reason)
 	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordEvent(offset, c.account, event) })
-	if event.Type == message.EventFailed && c.profile.RetriesFailed && !c.retried[event.ID] {
-		c.retried[event.ID], c.retries = true, append(c.retries, event.ID)
+	if event.Type == message.EventSent && c.profile.RetriesFailed {
+		c.retryable[event.ID] = true
+	}
+	if event.Type == message.EventFailed && c.retryable[event.ID] {
+		c.retryable[event.ID], c.retries = false, append(c.retries, event.ID)
 		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(event) })
 		c.scheduleRetry(event.ID)
 	}

@@ -21,6 +21,11 @@ const (
 	RestoreKeys  workload.Action = "restore_keys"  // copy the backup over the keys directory
 	FlipBits     workload.Action = "flip_bits"     // in the data directory
 
+	// KillReplicas kills the current replicas of its relays, and RestartReplicas starts those again.
+	KillReplicas    workload.Action = "kill_replicas"
+	KillPrimary     workload.Action = "kill_primary" // the same for the primary replica only
+	RestartReplicas workload.Action = "restart_replicas"
+
 	TakeBackup    workload.Action = "take_backup" // of the keys and data directories
 	FillDisk      workload.Action = "fill_disk"
 	FailWrites    workload.Action = "fail_writes"
@@ -100,6 +105,13 @@ func (r *relay) injectFault(action workload.Action) {
 	case workload.Restart:
 		r.stopProcess()
 		r.startProcess()
+	case KillReplicas, KillPrimary:
+		r.killReplicas(action == KillPrimary)
+	case RestartReplicas:
+		for _, other := range r.killedReplicas {
+			other.injectFault(workload.Restart)
+		}
+		r.killedReplicas = nil
 	case TakeBackup:
 		if r.node != nil {
 			r.files.remembered = r.node.Overlay.ListRememberedEndpoints()
@@ -116,6 +128,20 @@ func (r *relay) injectFault(action workload.Action) {
 	default:
 		r.changeDisks(action)
 		r.stopProcess()
+	}
+}
+
+func (r *relay) killReplicas(isPrimaryOnly bool) {
+	if r.node == nil {
+		return
+	}
+	for _, member := range r.node.Replicator.Status().Replicas {
+		if host := r.world.network.FindHost(member.Endpoint); host != nil && (member.Primary || !isPrimaryOnly) {
+			other := r.world.relays[host.Index]
+			other.logger.Info("killed as a replica", "owner", r.Index, "primary", member.Primary)
+			other.injectFault(LosePower)
+			r.killedReplicas = append(r.killedReplicas, other)
+		}
 	}
 }
 

@@ -67,6 +67,9 @@ func (g *generator) addDiskLoss() {
 	for offset := g.drawDuration(faultPeriod / 3); offset < faultPeriod; offset += g.drawDuration(faultPeriod / 2) {
 		g.addFault(offset, TakeBackup, relay)
 		offset += g.drawDuration(faultPeriod / 2)
+		if g.IntN(2) == 0 { // the disk is lost before, during or after a change of replicas
+			g.addOutage(max(offset-g.drawDuration(15*time.Second>>g.IntN(8)), 0), choose(g, KillPrimary, KillReplicas), RestartReplicas, relay)
+		}
 		if g.IntN(3) == 0 {
 			g.addFault(offset, RestoreKeys, relay)
 		}

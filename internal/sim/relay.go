@@ -53,8 +53,9 @@ type relay struct {
 	isServing    bool              // the clients have been told to connect
 	hasBeenReady bool
 
-	isolatedSince clock.Instant // 0 unless it is alone on its side of a partition
-	fingerprint   uint32        // of every datagram received, and its time
+	isolatedSince  clock.Instant // 0 unless it is alone on its side of a partition
+	killedReplicas []*relay
+	fingerprint    uint32 // of every datagram received, and its time
 }
 
 // driverFiles is what a real driver stores in the data directory, beside the log.

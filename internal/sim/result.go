@@ -94,7 +94,7 @@ func (w *world) measureWarmup(ctx context.Context) {
 
 func (w *world) buildResult() (*Result, error) {
 	result := w.result
-	result.Counters, result.Retried, result.FailedChecks = map[string]uint64{}, len(w.checker.retried), w.checker.violations
+	result.Counters, result.Retried = map[string]uint64{}, len(w.checker.retried)
 	var fingerprint uint64
 	for _, r := range w.relays {
 		history.AddCounts(result.Counters, r.pastCounts)
@@ -102,6 +102,8 @@ func (w *world) buildResult() (*Result, error) {
 		fingerprint = fixed.Hash(fingerprint ^ uint64(r.fingerprint))
 	}
 	result.Fingerprint = fmt.Sprintf("%016x", fingerprint)
+	w.checker.checkCounters(result.Counters)
+	result.FailedChecks = w.checker.violations
 	var err error
 	result.Report, err = w.recorder.Finish(w.getOffset(w.network.Now()), result.Counters["forward_revisits"])
 	return &result, err
