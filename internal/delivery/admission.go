@@ -39,7 +39,7 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 	ownActiveCount := sender.state.activeCount
 	if target := e.scheduler.destinations[recipient]; target != nil {
 		conversationCount, isStalled := 0, target.isUnreachable
-		if existing := e.scheduler.conversations[conversationKey{sender, target}]; existing != nil {
+		if existing := e.scheduler.findConversation(sender, target); existing != nil {
 			conversationCount, isStalled = existing.queue.Len(), isStalled || existing.isStalled()
 		}
 		// A quarter of the queue is reserved for destinations that are not known to be stalled.

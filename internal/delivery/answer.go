@@ -12,7 +12,7 @@ import (
 
 // HandleFailure implements forward.Handler.
 func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	switch c := e.scheduler.byToken[token]; {
+	switch c := e.scheduler.findByToken(token); {
 	case c == nil || c.queue.Len() == 0:
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
 		c.reason = record.ReasonNetworkOverloaded
@@ -23,7 +23,7 @@ func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.
 
 // HandleReply implements forward.Handler.
 func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	c := e.scheduler.byToken[token]
+	c := e.scheduler.findByToken(token)
 	if c != nil && sealing.IsBusyReply(payload) {
 		c.reason = record.ReasonRecipientBusy
 		return

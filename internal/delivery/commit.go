@@ -149,6 +149,8 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		return
 	}
 	queues, committed := &e.commits, e.log.Committed()
+	retainCapacity(&queues.publications)
+	retainCapacity(&queues.completions)
 	for queues.publications.Len() > 0 && queues.publications.Front().position < committed {
 		published := queues.publications.PopFront()
 		published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)

@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -17,7 +16,7 @@ import (
 // unsettled one, or an outcome that is not committed.
 type conversation struct {
 	conversationKey
-	token           uint64 // random, so that only relays on the path can send hints
+	token           uint64 // see tokenSlotBits
 	recipientHandle []byte // in the epoch of the newest message
 	channel         channel
 	timer           timer
@@ -108,38 +107,6 @@ func (c *conversation) rewindWindow() {
 	c.highestHeld, c.timeoutCount, c.hasFailureHint = protocol.Sequence{}, 0, false
 }
 
-func (e *Engine) openConversation(sender *account, recipient identity.AccountID) *conversation {
-	s := &e.scheduler
-	target := s.destinations[recipient]
-	if target == nil {
-		target = &destination{id: recipient}
-		target.timer.destination = target
-		s.destinations[recipient] = target
-	} else if existing := s.conversations[conversationKey{sender, target}]; existing != nil {
-		return existing
-	}
-	c := &conversation{conversationKey: conversationKey{sender, target}, token: e.random.Uint64(), retryAt: clock.Never}
-	c.timer.conversation = c
-	s.conversations[c.conversationKey], s.byToken[c.token] = c, c
-	target.conversationCount++
-	return c
-}
-
-func (e *Engine) closeIfFinished(c *conversation) {
-	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || e.log.Committed() < c.outcomeEnd {
-		return
-	}
-	s := &e.scheduler
-	c.isClosed = true
-	s.timers.setTimer(&c.timer, clock.Never)
-	delete(s.conversations, c.conversationKey)
-	delete(s.byToken, c.token)
-	if c.destination.conversationCount--; c.destination.conversationCount == 0 {
-		s.timers.setTimer(&c.destination.timer, clock.Never)
-		delete(s.destinations, c.destination.id)
-	}
-}
-
 // enqueueMessage appends a pending message whose sequence is the conversation's highest.
 func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing) {
 	if c.destination.isUnreachable {
@@ -153,6 +120,7 @@ func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgo
 }
 
 // dequeueMessage gives the pending message at index its outcome, and removes it from the queue.
+// A delivered message is valid only until the next one is created.
 func (e *Engine) dequeueMessage(c *conversation, index int, outcome record.Outcome) *outgoing {
 	removed := c.queue.At(index)
 	e.countPending(removed, -1)
@@ -162,7 +130,10 @@ func (e *Engine) dequeueMessage(c *conversation, index int, outcome record.Outco
 		c.flightBytes -= removed.getCharge()
 	}
 	for c.queue.Len() > 0 && !c.queue.Front().isPending() {
-		c.queue.PopFront()
+		// A message with a reason has failed, and outbox.failures refers to it.
+		if resolved := c.queue.PopFront(); resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
+			e.outbox.spareMessages.put(resolved)
+		}
 		c.sentCount = max(0, c.sentCount-1)
 	}
 	if c.sentCount == 0 {

@@ -95,7 +95,7 @@ func (e *Engine) absorbSent(now clock.Instant, sender *account, event *record.Ev
 		return
 	}
 	event.Roles, event.Outcome, event.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
-	failed := newOutgoing(sender, event, e.appendEvent(now, sender, event, 0, nil))
+	failed := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
 	e.retainMessage(failed)
 	e.reportFailure(now, e.openConversation(sender, event.Peer), failed)
 	e.counters.lateRecords.Increment()

@@ -15,6 +15,7 @@ const minProbeInterval = 250 * time.Millisecond
 // its conversations are parked, and it sends one of their messages at a time as a probe.
 type destination struct {
 	id                        identity.AccountID
+	firstConversation         *conversation // see registry.conversations
 	conversationCount         int
 	pendingCount, activeCount int
 	roundTrip                 roundTripEstimator
@@ -50,13 +51,9 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 	probeAt := now.Add(interval)
 	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.
 	if interval > 2*time.Second && len(e.scheduler.timers) < e.limits.ProbesPerSecond/4 {
-		probeAt = truncateToSecond(probeAt)
+		probeAt = probeAt.Add(-time.Second).RoundUp(time.Second)
 	}
 	e.scheduler.timers.setTimer(&target.timer, probeAt)
-}
-
-func truncateToSecond(instant clock.Instant) clock.Instant {
-	return instant - instant%clock.Instant(time.Second)
 }
 
 // expediteProbe probes soon, so that a new message to a destination that has just returned does

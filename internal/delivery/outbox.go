@@ -42,12 +42,14 @@ type outgoing struct {
 	isRetained     bool // it is in outbox.messages
 }
 
-func newOutgoing(sender *account, event *record.Event, entry mailbox.Entry) *outgoing {
-	return &outgoing{
+func (o *outbox) createMessage(sender *account, event *record.Event, entry mailbox.Entry) *outgoing {
+	created := o.spareMessages.get()
+	*created = outgoing{
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
 		deadline: event.Deadline, position: entry.Position, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true,
 	}
+	return created
 }
 
 func (m *outgoing) isPending() bool { return m.outcome == record.OutcomePending }
@@ -63,6 +65,8 @@ type outbox struct {
 	messages map[history.Key]*outgoing
 	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
+
+	spareMessages freeList[outgoing]
 
 	// A pending message is active until its conversation stalls, and waiting from then on. The
 	// two are limited separately: a long active queue means overload, and calls for prompt

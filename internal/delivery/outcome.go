@@ -114,7 +114,7 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 		return
 	}
 	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
-	c.cancelAt = truncateToSecond(now.Add(2*minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))))
+	c.cancelAt = now.Add(minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))).RoundUp(time.Second)
 	// Pending messages come first, so cancel requests leave half of the probe budget alone.
 	if e.scheduler.probeBudget.Available(now) < float64(e.limits.ProbesPerSecond)*probeBurstSeconds/2 {
 		e.counters.probesOverBudget.Increment()

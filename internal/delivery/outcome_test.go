@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestLostReceiptsAreSettledOrRetriedWithoutDuplicates(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropReplies = true
 	first := sender.send(recipient, "a")
-	sender.send(recipient, "b")
+	second := sender.send(recipient, "b")
 	w.runFor(defaultTimeout)
 	sender.expectEvents("sent a", "sent b", "failed no_answer unknown", "failed no_answer unknown")
 	w.changeEpoch(epochtest.Change{})
@@ -45,7 +46,11 @@ func TestLostReceiptsAreSettledOrRetriedWithoutDuplicates(t *testing.T) {
 	sender.retry(first.ID)
 	w.dropReplies = false
 	w.runFor(10 * time.Second)
-	sender.expectEvents("settled yes", "delivered")
+	outcomes := map[message.ID]string{} // the retry and the cancel request race
+	for _, event := range sender.readNewEvents() {
+		outcomes[event.ID] += string(event.Type) + ":" + string(event.Outcome)
+	}
+	expectEqual(t, "outcomes", fmt.Sprint(outcomes), fmt.Sprint(map[message.ID]string{first.ID: "delivered:", second.ID: "settled:yes"}))
 	recipient.expectBodies("a", "b")
 }
 

@@ -136,7 +136,7 @@ func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Eve
 	case event.Type == record.TypeMessage:
 		e.mergeAccepted(now, pair, event)
 	case event.Type == record.TypeSent:
-		e.retainMessage(newOutgoing(owner, event, entry))
+		e.retainMessage(e.outbox.createMessage(owner, event, entry))
 	default:
 		e.applyOutcome(now, owner, event, position)
 	}

@@ -83,6 +83,7 @@ func (e *Engine) flushAnswers(now clock.Instant) {
 		return
 	}
 	queues := &e.replies
+	retainCapacity(&queues.final)
 	for queues.hasCommittedAnswer() {
 		queued := queues.final.PopFront()
 		e.addToReply(now, &queued)

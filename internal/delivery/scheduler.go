@@ -23,29 +23,20 @@ const (
 
 // scheduler decides which conversations and destinations act next.
 type scheduler struct {
-	destinations  map[identity.AccountID]*destination
-	conversations map[conversationKey]*conversation
-	byToken       map[uint64]*conversation
-	ready         deque.Deque[*conversation]
-	timers        timerHeap
+	registry
+	ready  deque.Deque[*conversation]
+	timers timerHeap
 
 	roundTrip                roundTripEstimator // over all remote destinations
 	retryBudget, probeBudget ratelimit.Bucket
 }
 
-type conversationKey struct {
-	sender      *account
-	destination *destination
-}
-
 func newScheduler(limits *Limits) scheduler {
 	retries, probes := float64(limits.RetriesPerSecond), float64(limits.ProbesPerSecond)
 	return scheduler{
-		destinations:  map[identity.AccountID]*destination{},
-		conversations: map[conversationKey]*conversation{},
-		byToken:       map[uint64]*conversation{},
-		retryBudget:   ratelimit.NewBucket(retries, retries*retryBurstSeconds),
-		probeBudget:   ratelimit.NewBucket(probes, probes*probeBurstSeconds),
+		registry:    registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
+		retryBudget: ratelimit.NewBucket(retries, retries*retryBurstSeconds),
+		probeBudget: ratelimit.NewBucket(probes, probes*probeBurstSeconds),
 	}
 }
 
@@ -70,6 +61,7 @@ func (e *Engine) runTimers(now clock.Instant) {
 }
 
 func (e *Engine) serveConversations(now clock.Instant) {
+	retainCapacity(&e.scheduler.ready)
 	for e.scheduler.ready.Len() > 0 {
 		c := e.scheduler.ready.PopFront()
 		if c.isReady = false; !c.isClosed {

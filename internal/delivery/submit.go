@@ -173,7 +173,7 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 	if event.Origin.IsZero() {
 		event.Origin, event.SavedAt = event.Sequence, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt}
 	}
-	saved := newOutgoing(sender, event, e.appendEvent(now, sender, event, 0, nil))
+	saved := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
 	saved.mayHaveArrived = mayHaveArrived
 	saved.expiresAt = now.Add(e.limits.MessageTimeout.Duration - e.limits.getNoticeMargin())
 	e.enqueueMessage(now, conversation, saved)

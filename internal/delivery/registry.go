@@ -1,0 +1,101 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// A conversation's token has its slot in the low bits. The others are random, so that only relays
+// on the path can send hints.
+const tokenSlotBits = 28
+
+// registry indexes the open conversations and their destinations. Most conversations carry one
+// message, so opening and closing one costs one map entry and no allocation.
+//
+// A queued local answer or publication may refer to a conversation that has been reused. That is
+// harmless: an answer must match a message's ID, and a publication only calls closeIfFinished.
+type registry struct {
+	destinations  map[identity.AccountID]*destination
+	conversations map[conversationKey]*conversation // except each destination.firstConversation
+	slots         []*conversation
+	freeSlots     []uint32
+
+	spareConversations freeList[conversation]
+	spareDestinations  freeList[destination]
+}
+
+type conversationKey struct {
+	sender      *account
+	destination *destination
+}
+
+func (r *registry) findByToken(token uint64) *conversation {
+	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].token == token {
+		return r.slots[slot]
+	}
+	return nil
+}
+
+func (r *registry) findConversation(sender *account, target *destination) *conversation {
+	if first := target.firstConversation; first != nil && first.sender == sender {
+		return first
+	}
+	return r.conversations[conversationKey{sender, target}]
+}
+
+func (r *registry) allocateSlot(c *conversation) (slot uint32) {
+	last := len(r.freeSlots) - 1
+	if last < 0 {
+		r.slots = append(r.slots, c)
+		return uint32(len(r.slots) - 1)
+	}
+	slot, r.freeSlots = r.freeSlots[last], r.freeSlots[:last]
+	r.slots[slot] = c
+	return slot
+}
+
+func (e *Engine) openConversation(sender *account, recipient identity.AccountID) *conversation {
+	r := &e.scheduler.registry
+	target := r.destinations[recipient]
+	if target == nil {
+		target = r.spareDestinations.get()
+		*target = destination{id: recipient, timer: timer{destination: target}}
+		r.destinations[recipient] = target
+	} else if existing := r.findConversation(sender, target); existing != nil {
+		return existing
+	}
+	c := r.spareConversations.get()
+	*c = conversation{
+		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
+		timer: timer{conversation: c}, retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
+	}
+	if target.conversationCount++; target.firstConversation == nil {
+		target.firstConversation = c
+	} else {
+		r.conversations[c.conversationKey] = c
+	}
+	return c
+}
+
+func (e *Engine) closeIfFinished(c *conversation) {
+	const maxSpareQueueCapacity = 64
+	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || e.log.Committed() < c.outcomeEnd {
+		return
+	}
+	r, target, slot := &e.scheduler.registry, c.destination, uint32(c.token%(1<<tokenSlotBits))
+	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
+	e.scheduler.timers.setTimer(&c.timer, clock.Never)
+	if target.firstConversation == c {
+		target.firstConversation = nil
+	} else {
+		delete(r.conversations, c.conversationKey)
+	}
+	if !c.isReady && !c.isParked && !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
+		r.spareConversations.put(c)
+	}
+	if target.conversationCount--; target.conversationCount == 0 {
+		e.scheduler.timers.setTimer(&target.timer, clock.Never)
+		delete(r.destinations, target.id)
+		r.spareDestinations.put(target)
+	}
+}
