@@ -84,7 +84,7 @@ func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair
 	state.unopenedBytes += charge
 	e.inbox.unopenedBytes += charge
 	copied := slices.Clone(sealed)
-	e.keyring.AwaitKey(pair, func(now clock.Instant, key *sealing.Key) {
+	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		state.unopenedBytes -= charge
 		e.inbox.unopenedBytes -= charge
 		if from.route.key = key; from.recipient.isServed() {

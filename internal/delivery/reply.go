@@ -25,7 +25,7 @@ const (
 type replyRoute struct {
 	local   *conversation
 	binding sealing.Binding
-	key     *sealing.Key
+	key     sealing.Key
 	path    forward.ReturnPath
 }
 

@@ -24,7 +24,7 @@ const (
 // channel is how a conversation reaches its recipient in one epoch.
 type channel struct {
 	binding sealing.Binding
-	key     *sealing.Key // nil if the recipient is local
+	key     sealing.Key // nil if the recipient is local
 	local   *account    // the recipient if this relay hosts it, in which case nothing is sealed
 }
 
@@ -77,7 +77,7 @@ func (e *Engine) awaitChannel(c *conversation, binding sealing.Binding, pair sea
 		return
 	}
 	c.awaitsKey = true
-	e.keyring.AwaitKey(pair, func(now clock.Instant, key *sealing.Key) {
+	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		c.awaitsKey, c.channel, c.cancelAt = false, channel{binding: binding, key: key}, now
 		e.scheduler.markReady(c)
 		if c.isParked && !c.isClosed {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -34,7 +35,7 @@ type Pair struct {
 
 // DeriveKey computes the pair's key, or returns nil if Remote is a point of low order. The key
 // derivation is the one-step function of NIST SP 800-56C over the X25519 secret and both public keys.
-func (p Pair) DeriveKey() *Key {
+func (p Pair) DeriveKey() Key {
 	secret, err := p.Local.AgreeSecret(p.Remote)
 	if err != nil {
 		return nil
@@ -45,7 +46,9 @@ func (p Pair) DeriveKey() *Key {
 	}
 	input := append(append(make([]byte, 0, 128), 0, 0, 0, 1), secret[:]...)
 	input = append(append(append(input, "hypermesh pair key v1\x00"...), lower[:]...), higher[:]...)
-	return &Key{secret: sha256.Sum256(input)}
+	digest := sha256.Sum256(input)
+	key, _ := chacha20poly1305.NewX(digest[:]) // nil only in FIPS 140-only mode
+	return key
 }
 
 // Keyring caches pair keys and schedules key agreements. The agreements that it cannot afford
@@ -54,7 +57,7 @@ func (p Pair) DeriveKey() *Key {
 type Keyring struct {
 	offload           Offload
 	capacity          int
-	current, previous map[Pair]*Key // a hit in previous is promoted; rotation drops previous
+	current, previous map[Pair]Key // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
 	inlineBudget      ratelimit.Bucket
 	agreements        *counter.Counter
@@ -67,8 +70,8 @@ type Keyring struct {
 
 type job struct {
 	pair    Pair
-	key     *Key
-	waiters []func(clock.Instant, *Key)
+	key     Key
+	waiters []func(clock.Instant, Key)
 	next    *job
 }
 
@@ -80,7 +83,7 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 	return &Keyring{
 		offload:      offload,
 		capacity:     capacity,
-		current:      map[Pair]*Key{},
+		current:      map[Pair]Key{},
 		inlineBudget: ratelimit.NewBucket(inlinePerSecond, inlineBurst),
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
@@ -94,7 +97,7 @@ func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
 
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
-func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key *Key, ready bool) {
+func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	if key, ready = k.current[pair]; ready {
 		return key, true
 	}
@@ -112,7 +115,7 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key *Key, ready bool) {
 
 // AwaitKey calls done with pair.DeriveKey() after a later StartBatches. Callbacks for one pair run
 // in call order. The caller bounds the number of outstanding calls.
-func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key *Key)) {
+func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending := k.jobs[pair]
 	if pending == nil {
 		pending = &job{pair: pair}
@@ -171,9 +174,9 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
 	}
 }
 
-func (k *Keyring) storeKey(now clock.Instant, pair Pair, key *Key) {
+func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
 	if len(k.current) >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
-		k.current, k.previous, k.rotatedAt = map[Pair]*Key{}, k.current, now
+		k.current, k.previous, k.rotatedAt = map[Pair]Key{}, k.current, now
 	}
 	k.current[pair] = key
 }

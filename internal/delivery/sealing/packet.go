@@ -7,6 +7,7 @@
 package sealing
 
 import (
+	"crypto/cipher"
 	"encoding/binary"
 	"math/rand/v2"
 
@@ -29,6 +30,9 @@ const (
 	directionReply
 )
 
+// Key is the XChaCha20-Poly1305 key that two accounts share.
+type Key cipher.AEAD
+
 // Binding is the context in which a packet is valid. It is authenticated, so a packet cannot be
 // replayed in another epoch, between other accounts or back to its sender.
 type Binding struct {
@@ -47,13 +51,13 @@ type Sealer struct {
 func NewSealer(random *rand.ChaCha8) *Sealer { return &Sealer{random: random} }
 
 // SealRequest returns the packet that carries plaintext to binding.Recipient.
-func (s *Sealer) SealRequest(key *Key, binding Binding, plaintext []byte) []byte {
+func (s *Sealer) SealRequest(key Key, binding Binding, plaintext []byte) []byte {
 	s.sealed = binary.LittleEndian.AppendUint32(append(s.sealed[:0], version), uint32(binding.Sender))
 	return s.appendSealed(key, s.encodeAssociatedData(directionRequest, binding), plaintext)
 }
 
 // SealReply returns the packet that carries plaintext back to binding.Sender.
-func (s *Sealer) SealReply(key *Key, binding Binding, plaintext []byte) []byte {
+func (s *Sealer) SealReply(key Key, binding Binding, plaintext []byte) []byte {
 	s.sealed = binary.LittleEndian.AppendUint64(append(s.sealed[:0], version), uint64(binding.Epoch))
 	return s.appendSealed(key, s.encodeAssociatedData(directionReply, binding), plaintext)
 }
@@ -86,22 +90,25 @@ func NewBusyReply() []byte { return []byte{version} }
 func IsBusyReply(packet []byte) bool { return len(packet) == 1 && packet[0] == version }
 
 // OpenRequest authenticates and decrypts the result of ParseRequest.
-func (s *Sealer) OpenRequest(key *Key, binding Binding, sealed Sealed) ([]byte, error) {
+func (s *Sealer) OpenRequest(key Key, binding Binding, sealed Sealed) ([]byte, error) {
 	return s.openSealed(key, s.encodeAssociatedData(directionRequest, binding), sealed)
 }
 
 // OpenReply authenticates and decrypts the result of ParseReply.
-func (s *Sealer) OpenReply(key *Key, binding Binding, sealed Sealed) ([]byte, error) {
+func (s *Sealer) OpenReply(key Key, binding Binding, sealed Sealed) ([]byte, error) {
 	return s.openSealed(key, s.encodeAssociatedData(directionReply, binding), sealed)
 }
 
-func (s *Sealer) appendSealed(key *Key, associated, plaintext []byte) []byte {
-	s.sealed = key.appendSealed(s.sealed, s.random, plaintext, associated)
+func (s *Sealer) appendSealed(key Key, associated, plaintext []byte) []byte {
+	for range nonceSize / 8 {
+		s.sealed = binary.LittleEndian.AppendUint64(s.sealed, s.random.Uint64())
+	}
+	s.sealed = key.Seal(s.sealed, s.sealed[len(s.sealed)-nonceSize:], plaintext, associated)
 	return s.sealed
 }
 
-func (s *Sealer) openSealed(key *Key, associated []byte, sealed Sealed) ([]byte, error) {
-	plaintext, err := key.appendOpened(s.plaintext[:0], sealed, associated)
+func (s *Sealer) openSealed(key Key, associated []byte, sealed Sealed) ([]byte, error) {
+	plaintext, err := key.Open(s.plaintext[:0], sealed[:nonceSize], sealed[nonceSize:], associated)
 	if err == nil {
 		s.plaintext = plaintext
 	}

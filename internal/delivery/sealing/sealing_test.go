@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/crypto/chacha20poly1305"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -38,24 +36,6 @@ func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
 	}
 	if plaintext, err := sealer.OpenRequest(recipientKey, testBinding, sealed); err != nil || string(plaintext) != "text" {
 		t.Errorf("OpenRequest returned %q and %v", plaintext, err)
-	}
-}
-
-func TestPacketsAreStandardXChaCha20Poly1305WithDistinctNonces(t *testing.T) {
-	random, nonces := rand.NewChaCha8([32]byte{}), map[string]bool{}
-	opener := newTestPair(2, 1).DeriveKey()
-	standard, _ := chacha20poly1305.NewX(opener.secret[:])
-	for range 3 {
-		key := newTestPair(1, 2).DeriveKey()
-		for range 3 {
-			sealed := key.appendSealed(nil, random, []byte("text"), []byte("associated"))
-			_, standardErr := standard.Open(nil, sealed[:nonceSize], sealed[nonceSize:], []byte("associated"))
-			_, ownErr := opener.appendOpened(nil, sealed, []byte("associated"))
-			if standardErr != nil || ownErr != nil || nonces[string(sealed[:nonceSize])] {
-				t.Fatalf("packet %x repeats a nonce or does not open: %v, %v", sealed, standardErr, ownErr)
-			}
-			nonces[string(sealed[:nonceSize])] = true
-		}
 	}
 }
 
