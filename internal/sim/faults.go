@@ -96,7 +96,7 @@ func (r *relay) injectFault(action workload.Action) {
 	case workload.Pause, workload.Outage:
 		r.Pause()
 		r.recordAvailability()
-	case workload.Resume:
+	case workload.Resume, workload.OutageEnd:
 		if !r.IsRunning() && r.isolatedSince != 0 {
 			r.isolatedSince = r.Now() // a paused process cannot notice its isolation
 		}

@@ -19,16 +19,12 @@ import (
 // scrapeLead is how long before it stops a relay the bench reads that relay's counters.
 const scrapeLead = 100 * time.Millisecond
 
-func stopsRelays(action workload.Action) bool {
-	return action == workload.Kill || action == workload.Wipe || action == workload.Pause || action == workload.Restart
-}
-
 // injectFaults applies the faults from offset resumedAt on, and undoes them all at the end.
 func (r *run) injectFaults(ctx context.Context, resumedAt time.Duration) {
 	faults := slices.DeleteFunc(r.load.ListFaultsWithRecovery(), func(fault workload.Fault) bool { return fault.Offset < resumedAt })
 	r.workers.Go(func() {
 		for _, fault := range faults {
-			if stopsRelays(fault.Action) && r.sleepUntil(ctx, fault.Offset-scrapeLead) {
+			if fault.Action.ChangesProcess() && fault.Action != workload.Resume && r.sleepUntil(ctx, fault.Offset-scrapeLead) {
 				r.workers.Go(func() { r.monitor.scrape(ctx, r.selectProcesses(fault.Relays)) })
 			}
 		}
@@ -55,6 +51,8 @@ func (r *run) selectProcesses(relays []int) (processes []*cluster.Process) {
 func (r *run) applyFault(ctx context.Context, fault workload.Fault) error {
 	if fault.Action.ChangesPartition() {
 		return r.applyPartition(fault)
+	} else if !fault.Action.ChangesProcess() {
+		return nil
 	}
 	processes := r.selectProcesses(fault.Relays)
 	for _, process := range processes { // signals first, so that the relays fail together
@@ -72,16 +70,6 @@ func (r *run) applyFault(ctx context.Context, fault workload.Fault) error {
 			return nil
 		}
 	})
-}
-
-// trackFault updates the relay's scheduled state.
-func (c *relayClient) trackFault(action workload.Action) {
-	switch action {
-	case workload.Kill, workload.Wipe, workload.Restart:
-		c.isKilled, c.isPaused = action != workload.Restart, false
-	case workload.Pause, workload.Resume:
-		c.isPaused = action == workload.Pause && !c.isKilled
-	}
 }
 
 func (c *relayClient) signalFault(ctx context.Context, action workload.Action) {
@@ -142,40 +130,6 @@ func (c *relayClient) recordAvailability(record func(*history.Recorder, time.Dur
 	if !c.run.isSharded() {
 		c.run.record(func(recorder *history.Recorder, now time.Duration) { record(recorder, now, c.Index) })
 	}
-}
-
-// recordSchedule records the availability that the fault schedule implies. A shard cannot observe
-// the relays of the others, and all shards must judge eligibility alike.
-func (r *run) recordSchedule(recorder *history.Recorder, _ time.Duration) {
-	for _, fault := range r.load.ListFaultsWithRecovery() {
-		if fault.Action.ChangesPartition() {
-			recorder.RecordPartition(fault.Offset, fault.Relays)
-			continue
-		}
-		for _, relay := range fault.Relays {
-			switch fault.Action {
-			case workload.Resume:
-				recorder.RecordRelayUp(fault.Offset, relay)
-			case workload.Restart:
-				recorder.RecordRelayDown(fault.Offset, relay)
-				recorder.RecordRelayUp(fault.Offset+r.options.RestartAllowance, relay)
-			default:
-				recorder.RecordRelayDown(fault.Offset, relay)
-			}
-		}
-	}
-}
-
-// listScheduledRelays returns the relays that the faults before offset leave running.
-func (r *run) listScheduledRelays(offset time.Duration) []*cluster.Process {
-	for _, fault := range r.load.ListFaultsWithRecovery() {
-		for _, process := range r.selectProcesses(fault.Relays) {
-			if fault.Offset < offset {
-				r.relays[process.Index].trackFault(fault.Action)
-			}
-		}
-	}
-	return r.listResponsiveRelays()
 }
 
 // applyPartition makes each side drop what it would send to the other. A shard does not know the

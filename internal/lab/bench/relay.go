@@ -30,9 +30,8 @@ type relayClient struct {
 	stream   *streamSubmitter // nil with Options.SingleSends
 	opener   atomic.Uint32    // selects the account whose token opens streams
 
-	mutex      sync.Mutex // orders starts against kills
-	isKilled   bool       // by the fault schedule
-	isPaused   bool
+	mutex sync.Mutex // orders starts against kills
+	scheduledState
 	isStarting bool // restarted, and not yet seen ready
 	faultCount int
 }

@@ -26,12 +26,13 @@ const (
 	Heal            Action = "heal"
 	Epoch           Action = "epoch" // publish the follows in File as the next epoch
 
-	// Outage announces a fault that something else injects, such as a machine's power loss. The
-	// relays count as down until their Resume.
-	Outage Action = "outage"
+	// Outage announces a fault that something else injects into a sharded run, such as a machine's
+	// power loss. The relays count as down until OutageEnd. Neither does anything to them.
+	Outage    Action = "outage"
+	OutageEnd Action = "outage_end"
 )
 
-var relayActions = []Action{Kill, Restart, Pause, Resume, Wipe, Partition, PartitionOneWay, Outage}
+var relayActions = []Action{Kill, Restart, Pause, Resume, Wipe, Partition, PartitionOneWay, Outage, OutageEnd}
 
 func newActionError(action Action) error {
 	return fmt.Errorf("unknown action %.40q; expected %s, %s or one of %v", action, Heal, Epoch, relayActions)
@@ -110,6 +111,11 @@ func writeFaults(path string, faults []Fault) error {
 // ChangesPartition reports whether the action concerns the network rather than processes.
 func (a Action) ChangesPartition() bool { return a == Partition || a == PartitionOneWay || a == Heal }
 
+// ChangesProcess reports whether the action starts, stops, pauses or resumes relays.
+func (a Action) ChangesProcess() bool {
+	return a == Kill || a == Restart || a == Pause || a == Resume || a == Wipe
+}
+
 // ListFaultsWithRecovery returns the faults, followed by those that undo whatever is still in force
 // just after the last send or fault, so that every message can reach an outcome.
 func (w *Workload) ListFaultsWithRecovery() []Fault {
@@ -120,7 +126,7 @@ func (w *Workload) ListFaultsWithRecovery() []Fault {
 			continue
 		}
 		for _, relay := range fault.Relays {
-			if undo[relay] != Restart || fault.Action == Restart {
+			if fault.Action.ChangesProcess() && (undo[relay] != Restart || fault.Action == Restart) {
 				undo[relay] = undoActions[fault.Action]
 			}
 		}

@@ -23,7 +23,7 @@ type FaultRule struct {
 }
 
 var undoActions = map[Action]Action{
-	Kill: Restart, Wipe: Restart, Pause: Resume, Outage: Resume, Partition: Heal, PartitionOneWay: Heal,
+	Kill: Restart, Wipe: Restart, Pause: Resume, Outage: OutageEnd, Partition: Heal, PartitionOneWay: Heal,
 }
 
 // ParseFaultRule parses comma-separated settings such as "at=20s,action=pause,hubs=200,for=30s".
