@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
@@ -18,8 +19,9 @@ type Post func(completion func(now clock.Instant))
 
 // OS is a Directory of the operating system.
 type OS struct {
-	path string
-	post Post
+	path  string
+	post  Post
+	queue writeQueue
 }
 
 // OpenOS opens the directory at path, and creates it if it does not exist.
@@ -28,7 +30,7 @@ func OpenOS(path string, post Post) (*OS, error) {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return nil, err
 		}
-		if err := syncDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
+		if err := atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
 			return nil, err
 		}
 	}
@@ -67,7 +69,7 @@ func (d *OS) wrapFile(file *os.File) (File, error) {
 		file.Close()
 		return nil, err
 	}
-	return &osFile{directory: d, file: file, info: info}, nil
+	return &osFile{directory: d, file: file, direct: openDirect(file.Name()), info: info}, nil
 }
 
 // Create implements Directory.
@@ -83,7 +85,7 @@ func (d *OS) createFile(path string, size int64) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(allocateSpace(file, size), syncDirectory(d.path)); err != nil {
+	if err := errors.Join(allocateSpace(file, size), atomicfile.SyncDirectory(d.path)); err != nil {
 		return nil, errors.Join(err, file.Close(), os.Remove(path))
 	}
 	return d.wrapFile(file)
@@ -113,7 +115,9 @@ func (d *OS) BootID() uint64 {
 type osFile struct {
 	directory *OS
 	file      *os.File
+	direct    *os.File // the same file, for writes that bypass the page cache; may be nil
 	info      Info
+	isClosed  bool
 }
 
 func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -121,26 +125,45 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *osFile) Write(data []byte, offset int64, done Completion) {
-	go func() {
-		_, err := f.file.WriteAt(data, offset)
-		if err == nil {
-			err = syncData(f.file)
+	if write := (pendingWrite{f, data, offset, done}); !f.directory.queue.submit(write) {
+		go write.run()
+	}
+}
+
+func (f *osFile) writeDurably(data []byte, offset int64) error {
+	if f.direct != nil {
+		if _, err := f.direct.WriteAt(data, offset); !errors.Is(err, unix.EINVAL) {
+			return err
 		}
-		f.directory.post(func(now clock.Instant) { done(now, classifyError(err)) })
-	}()
+	}
+	if _, err := f.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return syncData(f.file)
 }
 
 func (f *osFile) Info() Info { return f.info }
 
-func (f *osFile) Close() { f.file.Close() }
+// Close does not wait, because closing a removed file frees its blocks, which can take long.
+func (f *osFile) Close() {
+	f.isClosed = true
+	go func() {
+		f.file.Close()
+		f.direct.Close()
+	}()
+}
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+type pendingWrite struct {
+	file   *osFile
+	data   []byte
+	offset int64
+	done   Completion
+}
+
+// run performs the write with blocking system calls.
+func (w pendingWrite) run() {
+	err := classifyError(w.file.writeDurably(w.data, w.offset))
+	w.file.directory.post(func(now clock.Instant) { w.done(now, err) })
 }
 
 // writeZeros reserves size bytes on file systems that have no call for it.

@@ -22,3 +22,12 @@ func readInfo(file *os.File) (Info, error) {
 }
 
 func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
+
+func openDirect(string) *os.File { return nil }
+
+// writeQueue takes no writes here, so each one runs on its own goroutine.
+type writeQueue struct{}
+
+func (writeQueue) submit(pendingWrite) bool { return false }
+
+func (writeQueue) close() {}

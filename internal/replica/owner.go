@@ -73,6 +73,7 @@ func openOwner(environment *environment) (*owner, error) {
 	}
 	o.register = register
 	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
+	options.MinRecentBytes = min(2*lazyBatchSize, o.Limits.MinSegmentBytes) // followers are served from memory
 	if o.log, err = openIndexedLog(ownLogName, options); err == nil {
 		o.spool.Log, err = store.Open(spoolName, options, func(store.Position, []byte) {})
 	}

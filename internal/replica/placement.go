@@ -16,6 +16,10 @@ const (
 	fairHeldLogs    = replicaCount + 1
 	refusalsPerStep = 4
 
+	// heldLinkWeight favours the overlay's lasting links over bootstrap links. A restored owner
+	// forms the same links again, and so meets its replicas.
+	heldLinkWeight = 64
+
 	maxExclusions  = 64
 	maxRecruitStep = time.Second
 	// nearerMargin keeps noise in round-trip times from moving a log.
@@ -225,7 +229,7 @@ func (o *owner) chooseUpgrade(now clock.Instant, worst cost) (recruit member, fo
 // chooseCandidate returns a random one of the best peers that are much better than bound.
 // Peers that were tried recently are tried again only once all others have been.
 func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member, found bool) {
-	p, best, tieCount, hasExcluded := &o.placement, bound, uint64(0), false
+	p, best, totalWeight, hasExcluded := &o.placement, bound, uint64(0), false
 	for peer := range o.Links.Peers() {
 		info := o.Links.Info(peer)
 		switch c := o.getPeerCost(info); {
@@ -235,14 +239,18 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member
 			hasExcluded = true
 			continue
 		case c.isMuchBetterThan(best):
-			best, tieCount = c, 0
+			best, totalWeight = c, 0
 		}
-		if tieCount++; o.Random.Uint64()%tieCount == 0 {
+		weight := uint64(1)
+		if info.Held {
+			weight = heldLinkWeight
+		}
+		if totalWeight += weight; o.Random.Uint64()%totalWeight < weight {
 			candidate = member{info.Relay, info.Endpoint}
 		}
 	}
 	switch {
-	case tieCount > 0:
+	case totalWeight > 0:
 	case hasExcluded && o.hasPassed(now, p.exclusionsExpireAt):
 		p.exclusions = nil
 		p.refusalCount += refusalsPerStep
@@ -250,7 +258,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member
 	case p.isSearching:
 		o.scheduleReview(now.Add(maxContactInterval).RoundUp(time.Second))
 	}
-	return candidate, tieCount > 0
+	return candidate, totalWeight > 0
 }
 
 // getMaxHeldLogs gives up on an even spread while commits are stopped.

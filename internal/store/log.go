@@ -30,6 +30,8 @@ type Options struct {
 	MinSegmentBytes, MaxSegmentBytes int64
 	// HasRoom is false while the records exceed MaxBytes or the disk has less than MinFreeBytes.
 	MaxBytes, MinFreeBytes int64
+	// MinRecentBytes of synced records stay in memory for Read; more at a high write rate. Zero keeps none.
+	MinRecentBytes int64
 }
 
 // Log is an append-only sequence of records. Start() <= Synced() <= End() always holds.

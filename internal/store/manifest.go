@@ -81,10 +81,10 @@ func (l *Log) removeDiscardedSegments(now clock.Instant) {
 		if l.writer.isBusy && l.writer.segment == discarded {
 			return false
 		}
-		discarded.closeFile()
 		if err := l.options.Directory.Remove(l.formatSegmentName(discarded.number)); !errors.Is(err, fs.ErrNotExist) {
 			l.checkResult(now, err, &l.manifest.isBlocked)
 		}
+		discarded.closeFile() // last, so that the blocks are freed in the background
 		return true
 	})
 }

@@ -68,7 +68,7 @@ func (l *Log) IsIdle() bool { return !l.writer.isBusy && !l.manifest.isBusy }
 
 // Delete closes a log that IsIdle and removes its files.
 func (l *Log) Delete() error {
-	l.Close()
+	defer l.Close()
 	return l.removeFiles(func(string) bool { return true })
 }
 

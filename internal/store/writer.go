@@ -16,9 +16,8 @@ const (
 	zeroFillSize   = 64 << 10
 
 	// Buffers that exceed idleBufferSize are released after shrinkDelay without a write.
-	idleBufferSize = 128 << 10
+	idleBufferSize = 512 << 10
 	shrinkDelay    = 5 * time.Second
-	minRecentSize  = 16 << 10
 )
 
 // writer is the state of group commit: each write takes everything appended since the last began.
@@ -159,8 +158,11 @@ func (l *Log) advanceErasure(now clock.Instant) {
 // The tail keeps recent synced records too, in proportion to the write rate.
 func (l *Log) extendTail(size int) {
 	if len(l.tail.data)+size > cap(l.tail.data) {
-		recentSize := min(l.synced-l.tail.start, Position(max(minRecentSize, l.allocator.segmentSize/32)))
-		from := disk.AlignDown(l.synced - recentSize)
+		recentSize := l.options.MinRecentBytes
+		if recentSize > 0 {
+			recentSize = max(recentSize, l.allocator.segmentSize/8)
+		}
+		from := disk.AlignDown(l.synced - min(l.synced-l.tail.start, Position(recentSize)))
 		kept, buffer := l.tail.getBytesFrom(from), l.tail.data[:0]
 		if needed := len(kept) + size; cap(buffer) < 2*needed || cap(buffer)/8 > needed {
 			buffer = make([]byte, 0, 3*needed)
