@@ -175,6 +175,14 @@ func (m *Manager) searchRecords(number uint64) (index int, found bool) {
 	})
 }
 
+// GetActivationTime returns when this relay activates held, or now if it no longer knows the epoch.
+func (m *Manager) GetActivationTime(now clock.Instant, held *Epoch) clock.Instant {
+	if r := m.findRecord(held.Number); r != nil {
+		return r.activatesAt
+	}
+	return now
+}
+
 func (m *Manager) findRecord(number uint64) *record {
 	if index, found := m.searchRecords(number); found {
 		return m.records[index]

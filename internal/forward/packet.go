@@ -76,11 +76,14 @@ type requestPacket struct {
 	excluded tagList // relays that the origin avoids or that fell silent
 	path     tagList // relays before this one, origin first
 	payload  []byte
+
+	unreliable bool
 }
 
 // appendFrame encodes the packet as sender forwards it, with sender at the end of the path.
 func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []byte {
 	buffer = append(buffer, byte(link.ProtocolForward), byte(kindRequest), byte(p.service), byte(p.progress.Mode))
+	buffer = wire.AppendBool(buffer, p.unreliable)
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.progress.Bound)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.epochTag))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.target))
@@ -95,7 +98,7 @@ func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []b
 func (p *requestPacket) decode(body []byte) error {
 	reader := wire.NewReader(body)
 	p.service = Service(reader.Uint8())
-	p.progress = route.Progress{Mode: route.Mode(reader.Uint8()), Bound: reader.Uint64()}
+	p.progress.Mode, p.unreliable, p.progress.Bound = route.Mode(reader.Uint8()), reader.Bool(), reader.Uint64()
 	p.epochTag = epoch.Tag(reader.Uint64())
 	p.target = graph.Index(reader.Uint32())
 	p.attempt, p.token = reader.Uint64(), reader.Uint64()

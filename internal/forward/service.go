@@ -43,6 +43,10 @@ type Request struct {
 	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
 	Avoid    []identity.RelayTag // relays that the attempt must not pass through
 	Payload  []byte              // copied by Send
+
+	// Unreliable saves the acknowledgement of each hop of a small request. The attempt is then
+	// lost at a dead relay, instead of detoured.
+	Unreliable bool
 }
 
 // ReturnPath leads back to the origin of a request. It is an opaque value that may be retained.

@@ -80,8 +80,11 @@ func (o *Overlay) advanceAnnouncer() {
 		pass.trimAt, pass.trimCount = clock.Never, pass.remainingCount
 	}
 	for ; pass.remainingCount > 0 && o.budget > 0; o.budget-- {
+		if v := o.findPacingView(); v != nil && !o.hasPace(v) {
+			break
+		}
 		if peer := o.peers.states[pass.cursor]; peer != nil {
-			o.flushAnnouncements(peer)
+			o.updatePeer(peer)
 			o.advertiseAccounts(peer)
 			o.updateHold(peer)
 			if pass.trimCount > 0 {
@@ -94,6 +97,28 @@ func (o *Overlay) advanceAnnouncer() {
 	if pass.remainingCount == 0 {
 		pass.withdrawals = nil
 	}
+}
+
+// updatePeer sends the announcements that peer lacks. A new epoch alone is announced unreliably: a
+// peer that misses it lacks this relay's entries until the next reliable frame or epoch.
+func (o *Overlay) updatePeer(peer *peerState) {
+	switch pass := &o.announcer; {
+	case !o.isJoined || len(o.views) == 1 || len(pass.withdrawals) > 0:
+		o.flushAnnouncements(peer)
+	case max(peer.helloVersion, peer.lossyHelloVersion) != pass.helloVersion && o.transmitLossyFrame(peer, o.makeHello(peer)):
+		peer.lossyHelloVersion = pass.helloVersion
+		if v := o.findPacingView(); v != nil {
+			v.pace.Charge(o.now, 1)
+		}
+	}
+}
+
+// findPacingView returns the view whose pace limits the announcements, or nil.
+func (o *Overlay) findPacingView() *view {
+	if len(o.announcer.withdrawals) == 0 && len(o.views) > 1 && o.views[1].isAnnounced && o.isUpcoming(o.views[1]) {
+		return o.views[1]
+	}
+	return nil
 }
 
 // flushAnnouncements sends the hello and the withdrawals that peer lacks, and reports success.
@@ -204,7 +229,7 @@ func (o *Overlay) advertiseAccounts(peer *peerState) {
 		}
 	}
 	o.budget -= count * entryCost
-	if !o.sendFrame(peer, message) {
+	if !o.sendLossyFrame(peer, message) {
 		return
 	}
 	state.sentCount, state.memberCount = state.sentCount+int32(count), int32(start+count)

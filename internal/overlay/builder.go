@@ -55,6 +55,7 @@ func (o *Overlay) announceView(v *view) bool {
 	builder.startedCount, builder.roundLimit = builder.relinkCount, max(builder.relinkCount, 1)
 	builder.advertisedCount = max(builder.advertisedCount, builder.relinkCount)
 	builder.startedAt, v.isAnnounced = o.now, true
+	o.setPace(v, o.computeRelinkDuration(v))
 	o.announceHello()
 	return true
 }
@@ -151,7 +152,8 @@ func (j *joinTask) runStep(running *task) bool {
 	o, v := j.overlay, running.view
 	account := v.members[j.member]
 	if account != noAccount && running.contacts == nil && j.lookupCount < maxJoinLookups && len(v.peerEntries) > 0 {
-		if j.lookupCount++; o.startLookup(running, v, forward.Request{Target: account, Scatter: j.lookupCount > 1}) {
+		request := forward.Request{Target: account, Scatter: j.lookupCount > 0, Unreliable: j.lookupCount == 0 && !o.areAnchorsJoined()}
+		if j.lookupCount++; o.startLookup(running, v, request) {
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
@@ -47,6 +48,28 @@ func TestRingIsBuiltBeforeActivation(t *testing.T) {
 			m.requireDelivery(next, m.relays)
 			m.waitForRing(m.active, 0)
 		})
+	}
+}
+
+func TestRelinkingIsSpreadOverTheLeadTime(t *testing.T) {
+	t.Parallel()
+	const leadTime = 16 * time.Second
+	m := newConvergedMesh(t, meshOptions{relayCount: 30, accountCount: 300, limits: getSmallLimits()}) // so that links need lookups
+	for _, relay := range m.relays {
+		relay.overlay.config.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(leadTime) }
+	}
+	next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
+	m.addEpoch(next)
+	var total, peak uint64
+	for range leadTime / time.Second {
+		before := m.sumCounters()["link_datagrams_sent"]
+		m.RunFor(time.Second)
+		sent := m.sumCounters()["link_datagrams_sent"] - before
+		total, peak = total+sent, max(peak, sent)
+	}
+	m.waitForRing(next, 0)
+	if peak > total/2 || !m.relays[5].overlay.findView(next.Tag).far.hasFinished {
+		t.Errorf("far entries are unfinished, or the busiest second had over half of the datagrams: %d of %d", peak, total)
 	}
 }
 

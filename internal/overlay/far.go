@@ -83,9 +83,10 @@ func (o *Overlay) advanceFarPass(v *view) {
 	if !o.resizeFarSlots(v) || !o.waitForStableRing(v) {
 		return
 	}
+	isPaced := pass.hasFinished || o.isUpcoming(v)
 	for pass.level < len(pass.offsets) {
 		for ; 2*pass.member < len(v.slots[pass.level]); pass.member++ {
-			if o.budget -= entryCost; v.repair.queue.Len() > 0 || !o.hasTaskCapacity(false) {
+			if o.budget -= entryCost; v.repair.queue.Len() > 0 || !o.hasTaskCapacity(false) || isPaced && !o.hasPace(v) {
 				return
 			}
 			if id := makeSlotID(pass.level, pass.member, pass.direction); o.needsFarEntry(v, id) {
@@ -100,6 +101,7 @@ func (o *Overlay) advanceFarPass(v *view) {
 		pass.level, pass.direction, pass.member = pass.level+int(pass.direction), pass.direction.getOpposite(), 0
 	}
 	if !pass.hasFinished {
+		o.setPace(v, repairPaceDuration)
 		o.scheduleFarPass(v, farRefreshDelay) // the informants' own entries may have been incomplete
 	}
 	pass.isRunning, pass.hasFinished = false, true
@@ -158,7 +160,8 @@ func (o *Overlay) needsFarEntry(v *view, id slotID) bool {
 	}
 	gap := v.measureSlotGap(id)
 	if v.far.isCounted(level) {
-		return current.flags&slotStale != 0 || gap > 2*expected
+		return gap <= v.measureSlotGap(id.withLevel(level-1)) || gap > maxCountedGapFactor*expected ||
+			gap > 2*expected && current.flags&slotRechecked == 0
 	}
 	return gap < expected/2 || gap > 2*expected
 }
@@ -195,7 +198,9 @@ func (o *Overlay) adoptFar(v *view, peer *peerState, id slotID, request linkFiel
 
 func (o *Overlay) setFar(v *view, id slotID, account graph.Index) {
 	o.assignSlot(v, id, account)
-	v.getSlot(id).flags &^= slotStale
+	if v.far.hasFinished {
+		v.getSlot(id).flags |= slotRechecked
+	}
 }
 
 // farTask fills one far slot.
@@ -222,7 +227,7 @@ func (f *farTask) startOperation(running *task) bool {
 		f.isStarted = true
 		if entry, exists := f.findKnownEntry(v); exists {
 			f.candidates = []contact{o.makeContact(entry)}
-		} else if o.startLookup(running, v, forward.Request{Target: f.getLookupTarget(v)}) {
+		} else if o.startLookup(running, v, forward.Request{Target: f.getLookupTarget(v), Unreliable: !v.far.hasFinished}) {
 			return true
 		}
 	} else if len(running.tried) == 0 {
@@ -249,7 +254,7 @@ func (f *farTask) startOperation(running *task) bool {
 func (f *farTask) findKnownEntry(v *view) (route.Entry, bool) {
 	own, level, direction := v.members[f.id.getMember()], f.id.getLevel(), f.id.getSide()
 	expected := v.far.estimateGap(v.far.offsets[level])
-	minGap, maxGap := expected-expected/5, expected+expected/4
+	minGap, maxGap := expected-expected/3, expected+expected/2
 	if v.far.isCounted(level) {
 		if v.measureSlotGap(f.id.withLevel(level-1)) != v.far.offsets[level-1] {
 			return route.Entry{}, false

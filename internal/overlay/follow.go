@@ -116,7 +116,7 @@ func (o *Overlay) advanceFollows() {
 
 func (o *Overlay) runFollowStep(running *task, edge followEdge) bool {
 	if running.lookupView == nil {
-		return o.startLookup(running, running.view, forward.Request{Target: edge.getRemote()})
+		return o.startLookup(running, running.view, forward.Request{Target: edge.getRemote(), Unreliable: true})
 	}
 	found, exists := running.findContact(edge.getRemote())
 	if !exists {

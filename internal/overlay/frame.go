@@ -92,6 +92,7 @@ func decodeFrame(data []byte) (frame, error) {
 
 // helloFrame is the first frame on a link. It is repeated when the sender adds an epoch.
 type helloFrame struct {
+	sequence      uint32 // orders hellos, which can be sent unreliably
 	hostsAccounts bool
 	isJoined      bool
 	observed      netip.AddrPort // the receiver's endpoint, as the sender sees it
@@ -105,7 +106,8 @@ type heldEpoch struct {
 }
 
 func (f helloFrame) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(kindHello), wireVersion), f.hostsAccounts), f.isJoined)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(kindHello), wireVersion), f.sequence)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, f.hostsAccounts), f.isJoined)
 	buffer = appendEndpoint(appendEndpoint(buffer, f.observed), f.advertised)
 	return appendList(buffer, f.epochs, func(buffer []byte, held heldEpoch) []byte {
 		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(held.tag)), held.digest)
@@ -113,7 +115,7 @@ func (f helloFrame) appendTo(buffer []byte) []byte {
 }
 
 func readHello(reader *wire.Reader) helloFrame {
-	return helloFrame{reader.Bool(), reader.Bool(), readEndpoint(reader), readEndpoint(reader),
+	return helloFrame{reader.Uint32(), reader.Bool(), reader.Bool(), readEndpoint(reader), readEndpoint(reader),
 		readList(reader, maxHelloEpochs, func(reader *wire.Reader) heldEpoch {
 			return heldEpoch{epoch.Tag(reader.Uint64()), reader.Uint64()}
 		})}
@@ -180,6 +182,7 @@ type linkFields struct {
 	level    uint8  // index into the ring offsets, or followLevel
 	side     side   // of receiver on which sender lies
 	receiver graph.Index
+	beyond   graph.Index // the neighbour that sender links to on its other side, or noAccount
 	sender   accountAddress
 	claim    identity.HostingClaim // for sender
 }
@@ -223,13 +226,14 @@ func readLinkReply(reader *wire.Reader) linkReply {
 func (f linkFields) appendFields(buffer []byte, kind frameKind) []byte {
 	buffer = binary.LittleEndian.AppendUint64(appendEpochHeader(buffer, kind, f.tag), f.token)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.level, byte(f.side)), uint32(f.receiver))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(f.beyond))
 	return appendClaim(appendAccountAddress(buffer, f.sender), f.claim)
 }
 
 func readLinkFields(reader *wire.Reader) linkFields {
 	fields := linkFields{
 		epoch.Tag(reader.Uint64()), reader.Uint64(), reader.Uint8(), side(reader.Uint8()),
-		graph.Index(reader.Uint32()), readAccountAddress(reader), readClaim(reader),
+		graph.Index(reader.Uint32()), graph.Index(reader.Uint32()), readAccountAddress(reader), readClaim(reader),
 	}
 	if fields.side > counterclockwise || fields.level >= maxRingLevels && fields.level != followLevel {
 		reader.Fail()

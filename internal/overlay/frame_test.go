@@ -25,7 +25,7 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 	claim := identity.HostingClaim{MoveCounter: 7, Signature: identity.Signature{8}}
 	fields := linkFields{tag: tag, token: 9, level: 2, side: counterclockwise, receiver: receiver, sender: sender, claim: claim}
 	return []frame{
-		helloFrame{true, false, sampleContacts[0].endpoint, netip.AddrPort{}, []heldEpoch{{tag, 6}}},
+		helloFrame{1, true, false, sampleContacts[0].endpoint, netip.AddrPort{}, []heldEpoch{{tag, 6}}},
 		pingFrame{},
 		referralRequest{true},
 		referralFrame{50, []relayAddress{sampleContacts[1].relayAddress}},

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -200,17 +201,17 @@ func listRing(held *epoch.Epoch, relays []*testRelay) []placedAccount {
 	return ring
 }
 
-// countWrongNeighbours counts the nearest slots that do not hold the adjacent account of ring.
-func countWrongNeighbours(held *epoch.Epoch, ring []placedAccount) int {
-	wrongCount := 0
+// checkRing reports the first nearest slot that does not hold the adjacent account of ring.
+func checkRing(held *epoch.Epoch, ring []placedAccount) error {
 	for index, own := range ring {
 		for direction, expected := range [...]placedAccount{ring[(index+1)%len(ring)], ring[(index+len(ring)-1)%len(ring)]} {
 			if !hasNeighbour(held, own, side(direction), expected) {
-				wrongCount++
+				return fmt.Errorf("epoch %d: account %d on relay %d lacks its neighbour %d on relay %d",
+					held.Number, own.account, own.home.Index, expected.account, expected.home.Index)
 			}
 		}
 	}
-	return wrongCount
+	return nil
 }
 
 func hasNeighbour(held *epoch.Epoch, own placedAccount, direction side, expected placedAccount) bool {
@@ -233,12 +234,12 @@ func (m *mesh) waitForGroupRing(held *epoch.Epoch, group []*testRelay, timeout t
 	m.tb.Helper()
 	ring, start := listRing(held, group), m.Now()
 	for {
-		wrongCount := countWrongNeighbours(held, ring)
-		if wrongCount == 0 {
+		err := checkRing(held, ring)
+		if err == nil {
 			return m.Now().Sub(start)
 		}
 		if m.Now().Sub(start) >= timeout {
-			m.tb.Fatalf("epoch %d: %d of %d nearest neighbours are wrong after %v", held.Number, wrongCount, 2*len(ring), timeout)
+			m.tb.Fatalf("after %v: %v", timeout, err)
 		}
 		m.RunFor(max(50*time.Millisecond, 5*m.Conditions.Latency))
 	}

@@ -42,7 +42,8 @@ func (o *Overlay) startLink(running *task, own graph.Index, candidate contact, l
 	running.candidate, running.result, running.token = candidate, linkResultLimit, o.random.Uint64()|1
 	running.request = linkFields{
 		tag: running.view.epoch.Tag, token: running.token, level: uint8(level), side: direction.getOpposite(),
-		receiver: candidate.account, sender: running.view.describeAccount(own),
+		receiver: candidate.account, beyond: running.view.predictNeighbour(own, direction.getOpposite()),
+		sender: running.view.describeAccount(own),
 	}
 	if peer := o.findRelay(candidate.relayAddress); peer != nil {
 		return o.sendLinkRequest(running, peer)
@@ -50,6 +51,7 @@ func (o *Overlay) startLink(running *task, own graph.Index, candidate contact, l
 	if !o.dialRelay(candidate.relayAddress) {
 		return false
 	}
+	o.chargePace(running.view, dialDatagrams)
 	o.beginOperation(running, operationDial, dialTimeout, dialRoundTrips)
 	return true
 }
@@ -78,6 +80,7 @@ func (o *Overlay) sendLinkRequest(running *task, peer *peerState) bool {
 		o.subscribeTo(peer) // now, so that the advertisement shares a datagram with the reply
 	}
 	o.counters.linkRequests.Increment()
+	o.chargePace(running.view, linkDatagrams)
 	o.beginOperation(running, operationLink, linkTimeout, linkRoundTrips)
 	return true
 }
@@ -106,7 +109,7 @@ func (o *Overlay) checkLinkFields(peer *peerState, fields linkFields) *view {
 func (f linkFields) makeReply() linkFields {
 	return linkFields{
 		tag: f.tag, token: f.token, level: f.level, side: f.side.getOpposite(),
-		receiver: f.sender.account, sender: accountAddress{account: f.receiver},
+		receiver: f.sender.account, beyond: noAccount, sender: accountAddress{account: f.receiver},
 	}
 }
 
@@ -145,7 +148,11 @@ func (o *Overlay) sendLinkReply(v *view, peer *peerState, fields linkFields, res
 			reply.contacts = o.listContacts(v, fields.receiver)
 		}
 	}
-	o.sendFrame(peer, reply)
+	if fields.level == 0 {
+		o.sendFrame(peer, reply)
+	} else {
+		o.sendLossyFrame(peer, reply)
+	}
 }
 
 func (o *Overlay) handleLinkReply(peer *peerState, reply linkReply) {

@@ -84,8 +84,19 @@ func (o *Overlay) startLookup(running *task, v *view, request forward.Request) b
 		return false
 	}
 	o.counters.lookups.Increment()
+	running.lookup = request
+	o.chargePace(running.view, lookupDatagrams)
 	o.beginOperation(running, operationLookup, lookupTimeout, lookupRoundTrips)
 	return true
+}
+
+// retryLookup repeats a failed unreliable lookup with acknowledgements, which route it around a
+// dead relay. It reports whether it did.
+func (o *Overlay) retryLookup(running *task) bool {
+	o.counters.lookupsFailed.Increment()
+	request := running.lookup
+	request.Unreliable = false
+	return running.lookup.Unreliable && o.startLookup(running, running.lookupView, request)
 }
 
 // HandleRequest implements forward.Handler.

@@ -19,6 +19,7 @@ import (
 type discardingLinks struct{ link.Links }
 
 func (discardingLinks) Send(clock.Instant, link.Peer, []byte) bool                  { return true }
+func (discardingLinks) Backlog(link.Peer) int                                       { return 0 }
 func (discardingLinks) Info(link.Peer) link.Info                                    { return link.Info{} }
 func (discardingLinks) Hold(clock.Instant, link.Peer, link.Protocol, time.Duration) {}
 

@@ -14,6 +14,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -32,6 +33,9 @@ type Config struct {
 	Random     *rand.ChaCha8
 	Counters   *counter.Set
 	Logger     *slog.Logger
+	// GetActivationTime, if set, returns when a held epoch becomes active. Relinking is spread over
+	// the time until then.
+	GetActivationTime func(now clock.Instant, held *epoch.Epoch) clock.Instant
 	// HandleAccountMoved, if set, reports that another relay proved a higher move counter for a
 	// hosted account. The Overlay has removed the account.
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)

@@ -18,7 +18,9 @@ const (
 	keepaliveInterval  = 20 * time.Second
 	keepalivePeerCount = 100
 	maxKeepaliveFactor = 6
-	banDuration        = time.Hour
+
+	minLossyPeerCount = 16
+	banDuration       = time.Hour
 )
 
 type peerSet struct {
@@ -46,21 +48,23 @@ type peerState struct {
 	isSuspected bool // silent for suspicionDelay
 
 	// From the peer's hello.
-	isGreeted     bool
-	hostsAccounts bool
-	isJoined      bool
-	advertised    netip.AddrPort // or zero
-	otherEpochs   []heldEpoch    // that this relay did not hold then
+	greetedVersion uint32
+	isGreeted      bool
+	hostsAccounts  bool
+	isJoined       bool
+	advertised     netip.AddrPort // or zero
+	otherEpochs    []heldEpoch    // that this relay did not hold then
 
 	awaitsReferral bool
 	needsProbe     bool // the link may lead to another ring
 	pendingClaims  uint8
 	strikeCount    uint8
 
-	requestedQuota int32 // of this relay's subscription
-	subscription   subscription
-	helloVersion   uint32 // of the last hello sent
-	withdrawnCount int    // withdrawals sent, or made before the link existed
+	requestedQuota    int32 // of this relay's subscription
+	subscription      subscription
+	helloVersion      uint32 // of the last hello sent reliably
+	lossyHelloVersion uint32
+	withdrawnCount    int // withdrawals sent, or made before the link existed
 
 	silentSince clock.Instant // or 0
 	pingedAt    clock.Instant
@@ -171,6 +175,10 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 }
 
 func (o *Overlay) handleHello(peer *peerState, hello helloFrame) {
+	if hello.sequence < peer.greetedVersion {
+		return
+	}
+	peer.greetedVersion = hello.sequence
 	peer.isGreeted, peer.hostsAccounts, peer.isJoined, peer.otherEpochs = true, hello.hostsAccounts, hello.isJoined, nil
 	if !o.config.Advertise.IsValid() {
 		o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle).Inbound)
@@ -224,6 +232,24 @@ func (o *Overlay) setEpochHeld(v *view, peer *peerState, isHeld bool) {
 // sendFrame sends message after the announcements that peer has not had, on which it may depend.
 func (o *Overlay) sendFrame(peer *peerState, message frame) bool {
 	return o.flushAnnouncements(peer) && o.transmitFrame(peer, message)
+}
+
+// sendLossyFrame is sendFrame for a message whose loss costs only an optional entry or a retry.
+func (o *Overlay) sendLossyFrame(peer *peerState, message frame) bool {
+	return o.flushAnnouncements(peer) && o.transmitLossyFrame(peer, message)
+}
+
+// transmitLossyFrame saves the acknowledgement, unless the link needs one anyway. So message never
+// overtakes a reliable frame. A relay with few peers depends on each, and sends reliably.
+func (o *Overlay) transmitLossyFrame(peer *peerState, message frame) bool {
+	if o.links.Backlog(peer.handle) == 0 && !peer.isAnchor && o.peers.count > minLossyPeerCount {
+		if o.frameBuffer = encodeFrame(o.frameBuffer[:0], message); len(o.frameBuffer) <= link.MaxUnreliableFrameSize {
+			o.budget -= frameCost
+			o.links.SendUnreliable(o.now, peer.handle, o.frameBuffer)
+			return true
+		}
+	}
+	return o.transmitFrame(peer, message)
 }
 
 func (o *Overlay) transmitFrame(peer *peerState, message frame) bool {

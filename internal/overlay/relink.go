@@ -13,7 +13,7 @@ const maxScannedRanks = 64
 func (o *Overlay) advanceRelink(v *view) bool {
 	builder := &v.builder
 	for ; builder.relinkCursor < 2*builder.relinkCount; builder.relinkCursor++ {
-		if o.advanceRepair(v); !o.hasTaskCapacity(v == o.active) {
+		if o.advanceRepair(v); !o.hasTaskCapacity(v == o.active) || o.isUpcoming(v) && !o.hasPace(v) {
 			return false
 		}
 		o.budget -= entryCost
@@ -56,7 +56,7 @@ func (r *repairTask) continueScan(running *task, gap int) bool {
 			o.addHint(v, r.id, contact{account, o.makeContact(entry).relayAddress})
 			return false
 		}
-		if o.startLookup(running, base, forward.Request{Target: target}) {
+		if o.startLookup(running, base, forward.Request{Target: target, Unreliable: o.isUpcoming(v)}) {
 			return true
 		}
 	}

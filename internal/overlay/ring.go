@@ -36,7 +36,7 @@ const (
 type repairQueue struct {
 	queue        deque.Deque[slotID]
 	pendingCount int                // slots with slotPending
-	hints        map[slotID]contact // the nearest untried contact of pending slots
+	hints        map[slotID]contact // the nearest contact of pending slots
 
 	deferred      []slotID // slots whose task gave up; those without slotDeferred have recovered since
 	deferredCount int
@@ -99,6 +99,16 @@ func (o *Overlay) addHint(v *view, id slotID, candidate contact) {
 		v.repair.hints[id] = candidate
 		o.scheduleRepair(v, id, 0)
 	}
+}
+
+// predictNeighbour returns the account that own is linking to in direction, or noAccount.
+func (v *view) predictNeighbour(own graph.Index, direction side) graph.Index {
+	if member, isMember := v.memberIndexes[own]; isMember {
+		if hint, exists := v.repair.hints[makeSlotID(0, int(member), direction)]; exists {
+			return hint.account
+		}
+	}
+	return noAccount
 }
 
 // scheduleRepair makes sure that a task will look at a nearest slot.
@@ -204,10 +214,10 @@ func (r *repairTask) startOperation(running *task) bool {
 		current.flags &^= slotNeedsScan
 	}
 	if hint, hasHint := v.repair.hints[r.id]; hasHint {
-		delete(v.repair.hints, r.id)
 		if v.measureGap(own, hint.account, direction) < gap && o.startLink(running, own, hint, 0, direction) {
-			return true
+			return true // the hint stays until the next step, for predictNeighbour
 		}
+		delete(v.repair.hints, r.id)
 	}
 	if current.flags&slotNeedsLookup != 0 {
 		current.flags &^= slotNeedsLookup
@@ -258,6 +268,9 @@ func (o *Overlay) adoptNearest(v *view, peer *peerState, id slotID, fields linkF
 	if v.isBuilt && v.getSlot(id).account != remote {
 		o.probeNewNeighbour(v, peer)
 	}
+	if current := v.getSlot(id); current.account == fields.beyond {
+		current.flags &^= slotConfirmed // needs no redirect, because remote links to it
+	}
 	o.setNearest(v, id, remote, isConfirmed)
 	return true
 }
@@ -289,7 +302,7 @@ func (o *Overlay) setNearest(v *view, id slotID, account graph.Index, isConfirme
 func (o *Overlay) sendRedirect(v *view, peer *peerState, id slotID, account graph.Index) {
 	o.sendLinkReply(v, peer, linkFields{
 		tag: v.epoch.Tag, side: id.getSide().getOpposite(),
-		receiver: account, sender: accountAddress{account: v.members[id.getMember()]},
+		receiver: account, beyond: noAccount, sender: accountAddress{account: v.members[id.getMember()]},
 	}, linkRedirected)
 }
 

@@ -26,7 +26,7 @@ const (
 	slotPassive                           // ignores contacts, since a better one is expected
 	slotNeedsLookup                       // the task starts with a lookup of the member
 	slotNeedsScan                         // the task starts with a scan of the adjacent ranks
-	slotStale                             // a far slot whose previous level has changed
+	slotRechecked                         // a far slot that was filled after the first pass
 )
 
 // slotID packs a level, a member index and a side.
@@ -96,9 +96,6 @@ func (o *Overlay) assignSlot(v *view, id slotID, account graph.Index) {
 	}
 	if previous != noAccount {
 		o.updateRingFlags(v, previous)
-	}
-	if above := v.getSlot(id.withLevel(id.getLevel() + 1)); above != nil && previous != noAccount {
-		above.flags |= slotStale
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -35,6 +36,7 @@ type task struct {
 	deadline  clock.Instant // the timeout of operation; 0 once it has ended
 	token     uint64        // random, so that only the relays on the path can answer
 
+	lookup     forward.Request
 	lookupView *view
 	contacts   []contact // the result of the last lookup; nil if it failed
 
@@ -71,7 +73,9 @@ func (o *Overlay) advanceTasks() {
 		running.operation = operationNone
 		switch ended {
 		case operationLookup:
-			o.counters.lookupsFailed.Increment()
+			if o.retryLookup(running) {
+				return false
+			}
 		case operationDial:
 			if o.finishDial(running) {
 				return false

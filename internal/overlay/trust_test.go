@@ -224,8 +224,8 @@ func FuzzHandleFrame(f *testing.F) {
 		if err := peer.subject.overlay.checkInvariants(); err != nil {
 			t.Fatal(err)
 		}
-		if count := countWrongNeighbours(peer.view.epoch, listRing(peer.view.epoch, peer.mesh.relays)); count > 0 {
-			t.Fatalf("%d nearest neighbours are wrong", count)
+		if err := checkRing(peer.view.epoch, listRing(peer.view.epoch, peer.mesh.relays)); err != nil {
+			t.Fatal(err)
 		}
 		sender.Transport.CloseAll(sender.Now())
 		sender.Kill()

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -50,6 +51,7 @@ type view struct {
 	peerFlags   []peerFlags                // indexed by link.Peer
 	eviction    evictionCursor
 
+	pace    ratelimit.Bucket // datagrams that background work may cause
 	builder ringBuilder
 	repair  repairQueue
 	far     farPass

@@ -1,0 +1,48 @@
+package overlay
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+// Every relay gets a new epoch, or loses the same peers, at about the same time. Work that is not
+// urgent is therefore spread out, by a token bucket that counts the datagrams it causes.
+const (
+	lookupDatagrams = 5
+	dialDatagrams   = 2
+	linkDatagrams   = 3
+	slotDatagrams   = lookupDatagrams + dialDatagrams + linkDatagrams
+
+	minPace            = 16 // datagrams a second
+	paceBurstDuration  = 100 * time.Millisecond
+	minRelinkDuration  = 500 * time.Millisecond
+	maxRelinkDuration  = 150 * time.Second
+	repairPaceDuration = time.Minute // in which a relay may replace all of its far entries
+)
+
+// computeRelinkDuration returns half of the time until v is activated.
+func (o *Overlay) computeRelinkDuration(v *view) time.Duration {
+	if o.config.GetActivationTime == nil || !o.isUpcoming(v) {
+		return minRelinkDuration
+	}
+	return min(max(o.config.GetActivationTime(o.now, v.epoch).Sub(o.now)/2, minRelinkDuration), maxRelinkDuration)
+}
+
+// setPace sets the rate at which announcing v and linking all of its slots takes duration.
+// A link fills a slot at each end.
+func (o *Overlay) setPace(v *view, duration time.Duration) {
+	scanDatagrams := lookupDatagrams * min(v.far.estimateGap(1), maxScannedRanks)
+	memberDatagrams := scanDatagrams + slotDatagrams*len(o.limits.ListRingOffsets(len(v.members)))
+	rate := max(float64(o.peers.count+len(v.members)*memberDatagrams)/duration.Seconds(), minPace)
+	v.pace = ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds())
+}
+
+func (o *Overlay) hasPace(v *view) bool { return o.isDue(v.pace.ReadyAt(1)) }
+
+// chargePace counts urgent work too, which so delays the rest, but only by a bounded debt.
+func (o *Overlay) chargePace(v *view, datagramCount float64) {
+	if v.pace.Available(o.now) > -minTaskWindow {
+		v.pace.Charge(o.now, datagramCount)
+	}
+}
