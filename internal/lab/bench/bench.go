@@ -125,9 +125,9 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	defer profilers.Wait()
 	replay.Go(func() { r.injectFaults(ctx, resumedAt) })
 	replay.Go(func() { r.publishEpochs(ctx) })
-	r.replayTrace(ctx, resumedAt)
+	traceEnd := r.replayWorkload(ctx, resumedAt)
 	replay.Wait()
-	r.drain(ctx)
+	r.drain(ctx, traceEnd+r.options.Drain)
 	return nil
 }
 

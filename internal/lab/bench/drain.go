@@ -20,8 +20,7 @@ const (
 
 // drain waits for every outcome, ends the measured interval, and then reads what is left in the
 // mailboxes, where a duplicate could still be.
-func (r *run) drain(ctx context.Context) {
-	deadline := r.load.Duration() + r.options.Drain
+func (r *run) drain(ctx context.Context, deadline time.Duration) {
 	r.waitForOutcomes(ctx, deadline)
 	r.monitor.endInterval(ctx)
 	if r.isSharded() {
@@ -32,7 +31,7 @@ func (r *run) drain(ctx context.Context) {
 		r.monitor.addProblem(fmt.Errorf("relay %d was not ready at the end: %q", relay.Index, r.monitor.getStatus(relay).Problems))
 	}
 	finalEpoch := uint64(1 + len(r.listEpochFaults()))
-	r.waitForStatus(ctx, deadline, func(status *client.RelayStatus) bool { return status.Epoch == finalEpoch })
+	r.waitForStatus(ctx, deadline, func(status *client.RelayStatus) bool { return status.Epoch >= finalEpoch })
 	r.waitForStatus(ctx, min(deadline, r.getOffset()+idleTimeout), func(status *client.RelayStatus) bool {
 		return status.PendingMessages == 0 && status.UnacknowledgedEvents == 0
 	})

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -74,6 +75,9 @@ func (e *eventReader) followStream(ctx context.Context) {
 	var event client.Event
 	var converted message.Event
 	for stream.Receive(&event) == nil {
+		for e.relay.isReadingSuspended.Load() && ctx.Err() == nil {
+			cluster.Sleep(ctx, reconnectDelay)
+		}
 		e.handleEvent(&event, &converted)
 	}
 	cancel()
@@ -115,6 +119,9 @@ func (e *eventReader) handleEvent(event *client.Event, converted *message.Event)
 		e.handleError(event, s)
 		return
 	}
+	if event.Type == client.EventDataLoss {
+		r.monitor.addProblem(fmt.Errorf("relay %d reported data loss to account %q", e.relay.Index, event.Account))
+	}
 	isObservation := convertEvent(event, converted)
 	r.record(func(recorder *history.Recorder, now time.Duration) {
 		if isObservation {
@@ -139,8 +146,12 @@ func (e *eventReader) handleError(event *client.Event, s *subscription) {
 	e.relay.run.monitor.countStreamError(cause)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if s != nil {
-		e.unsubscribed = append(e.unsubscribed, s)
+	if s == nil {
+		return
+	}
+	e.unsubscribed = append(e.unsubscribed, s)
+	if code := client.Code(cause); s.cursor != "" && (code == client.CodeCursorExpired || code == client.CodeInvalid) {
+		e.relay.run.monitor.addProblem(fmt.Errorf("relay %d refused the cursor that it gave to account %q: %w", e.relay.Index, event.Account, event.Error))
 	}
 }
 

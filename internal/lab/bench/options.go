@@ -15,8 +15,9 @@ type Options struct {
 	// Cluster configures the relays. Without a Directory, a temporary one is used.
 	Cluster           cluster.Options
 	WorkloadDirectory string
-	MinRelayCount     int    // adds relays that host no account
-	HistoryPath       string // optional, except that a shard resumes from it
+	Script            *Script // if set, replaces WorkloadDirectory
+	MinRelayCount     int     // adds relays that host no account
+	HistoryPath       string  // optional, except that a shard resumes from it
 
 	Start        time.Time     // of the trace; the default is Warmup after every relay is ready
 	Warmup       time.Duration // lets the relays fill their route tables

@@ -60,7 +60,18 @@ func (r *run) reopenCluster(ctx context.Context) (err error) {
 	return nil
 }
 
+func (r *run) createScriptedCluster(ctx context.Context, script *Script) (err error) {
+	r.load, r.strangers = script.Workload, script.Workload.MarkStrangers(script.Snapshot)
+	if r.cluster, err = cluster.New(ctx, r.options.Cluster, script.Snapshot, &r.load.Placement); err == nil {
+		script.Prepare(r.cluster)
+	}
+	return err
+}
+
 func (r *run) createCluster(ctx context.Context) error {
+	if r.options.Script != nil {
+		return r.createScriptedCluster(ctx, r.options.Script)
+	}
 	r.reportProgress("reading %s", r.options.WorkloadDirectory)
 	load, snapshot, err := workload.Open(ctx, r.options.WorkloadDirectory, r.options.Cluster.Shard)
 	if err != nil {

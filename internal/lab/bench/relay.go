@@ -30,6 +30,8 @@ type relayClient struct {
 	stream   *streamSubmitter // nil with Options.SingleSends
 	opener   atomic.Uint32    // selects the account whose token opens streams
 
+	isReadingSuspended atomic.Bool // by a Script
+
 	mutex sync.Mutex // orders starts against kills
 	scheduledState
 	isStarting bool // restarted, and not yet seen ready
@@ -40,8 +42,8 @@ func (r *run) createClients() {
 	r.relays, r.tokens = make([]*relayClient, r.load.RelayCount), make([]string, len(r.load.Handles))
 	hosted := r.load.GroupByRelay()
 	for _, process := range r.cluster.Processes {
-		r.relays[process.Index] = &relayClient{Process: process, run: r, accounts: hosted[process.Index]}
-		for _, account := range hosted[process.Index] {
+		r.relays[process.Index] = &relayClient{Process: process, run: r, accounts: r.removeReserved(hosted[process.Index])}
+		for _, account := range r.relays[process.Index].accounts {
 			r.tokens[account] = process.Accounts[r.load.Handles[account]]
 		}
 	}
