@@ -28,6 +28,9 @@ type account struct {
 }
 
 type accountState struct {
+// checkedToken is the valid token that was last checked, or zero. It saves two cache misses a call.
+checkedToken message.TokenHash
+
 	counter  uint64 // of the latest sequence number
 	mailbox  mailbox.Mailbox
 	watchers []*watcher

@@ -172,5 +172,5 @@ func (e *Engine) purgeAccount(owner *account) {
 		e.forgetMessage(retained)
 	}
 	state := owner.getState()
-	state.mailbox, state.tokens, state.blocked = mailbox.Mailbox{}, nil, nil
+	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
 }

@@ -48,7 +48,7 @@ func (e *Engine) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 	recipient := e.accounts.byID[snapshot.ID(arrival.Target)]
 	pair := sealing.Pair{Remote: snapshot.PublicKey(senderIndex)}
 	if recipient.isServed() {
-		pair.Local = recipient.findKey(snapshot.PublicKey(arrival.Target))
+		pair.Local = recipient.locate(arrival.Epoch).key
 	}
 	switch {
 	case !e.isRecovered():

@@ -68,6 +68,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	*c = conversation{
 		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
 		timer: timer{conversation: c}, retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
+isReady: c.isReady, // it is still in scheduler.ready
 	}
 	if target.conversationCount++; target.firstConversation == nil {
 		target.firstConversation = c
@@ -90,7 +91,7 @@ func (e *Engine) closeIfFinished(c *conversation) {
 	} else {
 		delete(r.conversations, c.conversationKey)
 	}
-	if !c.isReady && !c.isParked && !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
+	if !c.isParked && !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
 		r.spareConversations.put(c)
 	}
 	if target.conversationCount--; target.conversationCount == 0 {

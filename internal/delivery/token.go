@@ -49,6 +49,7 @@ func (a *account) getValidTokens(yield func(record.Token) bool) {
 
 func (e *Engine) setToken(owner *account, token record.Token) {
 	state := owner.getState()
+state.checkedToken = message.TokenHash{}
 	index := slices.IndexFunc(state.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
 	isDefault := token == record.Token{Hash: token.Hash}
 	switch {
@@ -95,10 +96,14 @@ func (e *Engine) checkSession(session message.Session) (*account, error) {
 	switch {
 	case !e.isRecovered():
 		return nil, errRecovering
-	case owner == nil || !owner.acceptsToken(session.Token):
+	case owner == nil || session.Token == message.TokenHash{}:
 		return nil, errUnauthorized
+	case owner.getState().checkedToken != session.Token:
+		if !owner.acceptsToken(session.Token) {
+			return nil, errUnauthorized
+		}
+		owner.state.checkedToken = session.Token
 	}
-	owner.getState()
 	return owner, checkServed(owner)
 }
 
