@@ -9,7 +9,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
-const radiusLogBits = 16
+const (
+	// radiusDivisor sets how far followers pull an account inward. A smaller one shortens routes
+	// slightly, but loads the hubs' relays and causes more dead ends (journal/radius-coefficient.md).
+	radiusDivisor = 3
+	radiusLogBits = 16
+)
 
 // stakeWeights holds the weight of a follow by each account: the square root of its stake.
 type stakeWeights struct {
@@ -42,11 +47,11 @@ func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeight
 	return stakeWeights{weights, unit, fixed.Log2(unit, radiusLogBits)}
 }
 
-// computeRadius returns DiskRadius - ln(1 + followerWeight/unit) / 2. The quotient is below twice
-// the account count, so the radius exceeds 13.9.
+// computeRadius returns DiskRadius - ln(1 + followerWeight/unit) / radiusDivisor. The quotient is
+// below twice the account count, so the radius exceeds 17.
 func (w stakeWeights) computeRadius(followerWeight uint64) geometry.Radius {
 	logarithm := fixed.Mul(fixed.Log2(w.unit+followerWeight, radiusLogBits)-w.unitLog, fixed.Ln2)
-	return geometry.DiskRadius - geometry.Radius(logarithm*uint64(geometry.RadiusUnit/2)>>radiusLogBits)
+	return geometry.DiskRadius - geometry.Radius(logarithm*uint64(geometry.RadiusUnit)/radiusDivisor>>radiusLogBits)
 }
 
 // assignRadii sets the radius of every address. From the same pass over the followers it returns

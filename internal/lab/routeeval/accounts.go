@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
@@ -26,7 +27,7 @@ type accountPoint struct {
 }
 
 func newAccountGraph(snapshot *graph.Snapshot, addresses *embed.Table, removed []graph.Index) accountGraph {
-	points := make([]accountPoint, snapshot.AccountCount())
+	points := mmap.MakeHugeSlice[accountPoint](snapshot.AccountCount())
 	parallel.ForEachChunk(0, len(points), 1024, func(_, start, end int) {
 		for account := graph.Index(start); account < graph.Index(end); account++ {
 			points[account] = accountPoint{addresses.Address(account).Angle, float32(countNeighbors(snapshot, account))}

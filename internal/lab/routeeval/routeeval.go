@@ -19,7 +19,7 @@ import (
 
 const (
 	maxPairCount        = 10_000_000
-	maxAccountPairCount = 50_000 // each hop of an account-level route scans all neighbours of a hub
+	maxAccountPairCount = 20_000 // each hop of an account-level route scans all neighbours of a hub
 	maxRadiusScale      = 4
 )
 
