@@ -59,6 +59,7 @@ func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
 // ReadEvents returns one page of the account's events.
 func (a *Account) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
 	r := a.newRequest(http.MethodGet, "/events")
+	r.wait = max(query.Wait, 0)
 	r.query = url.Values{"after": {query.After}, "wait": {query.Wait.String()}}
 	if query.Limit != 0 {
 		r.query.Set("limit", strconv.Itoa(query.Limit))

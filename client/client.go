@@ -24,6 +24,7 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
+	requestTimeout = 30 * time.Second
 	// writeBufferSize holds the largest chunk that net/http writes, so a chunk is one system call.
 	writeBufferSize  = 33 << 10
 	maxErrorBodySize = 64 << 10
@@ -100,6 +101,7 @@ type request struct {
 	token       string
 	contentType string
 	body        io.Reader
+	wait        time.Duration // how long the relay may hold the request by design
 }
 
 // escapeSegment escapes one path segment. Dots are escaped too, because "." and ".." are valid handles.
@@ -144,6 +146,8 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 
 // callJSON sends input, unless it is nil, as the JSON body of r, and decodes the response.
 func callJSON[Output any](ctx context.Context, c *Client, r request, input any) (Output, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+r.wait)
+	defer cancel()
 	var output Output
 	if input != nil {
 		encoded, err := json.Marshal(input)

@@ -21,5 +21,7 @@ func newRootCommand() *cobra.Command {
 	root.Version = relay.ReadVersion()
 	root.AddCommand(newClusterCommand())
 	root.AddCommand(newEmbedCommand())
+	root.AddCommand(newAccountCommand(), newStatusCommand(), newPeersCommand(), newAcceptDataLossCommand())
+	root.AddCommand(newSendCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand())
 	return root
 }

@@ -36,9 +36,10 @@ type Backend interface {
 
 // Config holds the dependencies and settings of the API.
 type Config struct {
-	Backend    Backend
-	AdminToken string // if empty, no request is an operator's
-	Logger     *slog.Logger
+	Backend        Backend
+	Administration Administration // if nil, the paths below /v1/admin do not exist
+	AdminToken     string         // if empty, no request is an operator's
+	Logger         *slog.Logger
 	Settings
 }
 
@@ -54,6 +55,14 @@ type Settings struct {
 	TLSKeyFile         string `json:"tls_key_file,omitzero"`
 	// MaxConnections limits the open client connections; the default is 4,096.
 	MaxConnections int `json:"max_connections,omitzero"`
+}
+
+// ResolvePaths returns the settings with resolve applied to each file name.
+func (s Settings) ResolvePaths(resolve func(string) string) Settings {
+	if s.TLSCertificateFile != "" && s.TLSKeyFile != "" {
+		s.TLSCertificateFile, s.TLSKeyFile = resolve(s.TLSCertificateFile), resolve(s.TLSKeyFile)
+	}
+	return s
 }
 
 // Validate checks the form of the settings.

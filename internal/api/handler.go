@@ -35,7 +35,7 @@ type route struct {
 // listRoutes returns the operations that the OpenAPI file describes.
 func (h *Handler) listRoutes() []route {
 	const get, post, put, remove = http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete
-	return []route{
+	return append(h.listAdminRoutes(), []route{
 		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
 		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
 		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},
@@ -60,7 +60,7 @@ func (h *Handler) listRoutes() []route {
 		{get, "/healthz", checkHealth},
 		{get, "/readyz", h.checkReady},
 		{get, "/metrics", h.newMetricsHandler()},
-	}
+	}...)
 }
 
 // NewHandler returns the handler for config.

@@ -63,7 +63,8 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API,
+		Backend: relay, Administration: &administration{relay: relay},
+		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	return errors.Join(context.Cause(running), err)
 }

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/relay"
+)
+
+func newAccountCommand() *cobra.Command {
+	command := newCommandGroup("account", "Manage the accounts that a relay hosts")
+	connection := addConnectionFlags(command)
+	command.AddCommand(
+		newAccountCreateCommand(connection), newAccountListCommand(connection),
+		newEnrolmentCommand(connection), newRotateKeyCommand(connection), newTokenCommand(connection),
+		newAccountExportCommand(connection), newAccountImportCommand(connection), newAccountDiscardCommand(connection),
+	)
+	return command
+}
+
+// newCommandGroup returns a command that only has subcommands, and rejects an unknown one.
+func newCommandGroup(name, summary string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+}
+
+// findStoppedRelay returns the keys directory of the selected relay if it is local and not running.
+func (c *connectionFlags) findStoppedRelay(account string) (config.Directory, bool) {
+	location, err := c.locateRelay(account)
+	return location.directory, err == nil && location.directory != "" && location.directory.FindLockHolder() == 0
+}
+
+func newAccountCreateCommand(connection *connectionFlags) *cobra.Command {
+	var account client.NewAccount
+	command := &cobra.Command{
+		Use:   "create HANDLE",
+		Short: "Generate an account's key and first token",
+		Long: `Generate an account's key and first token, on a running or stopped relay. The account can send and
+receive once the publishers have put its enrolment record into an epoch.`,
+		Example: `  hypermesh account create carol
+  hypermesh account create carol --id 1048576   # where the publishing network has its own identifiers`,
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().StringVar(&account.ExternalID, "id", "", "the publishing network's immutable `identifier` (default: from the running relay's epoch, else the handle)")
+	createOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.Enrolment, error) {
+		return admin.CreateAccount(ctx, account)
+	}, writeEnrolment)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		account.Account = arguments[0]
+		if directory, isStopped := connection.findStoppedRelay(account.Account); isStopped {
+			enrolment, err := relay.CreateAccountOffline(directory, account)
+			return printOutcome(command, enrolment, err, writeEnrolment)
+		}
+		return createOnline(command, arguments)
+	}
+	return command
+}
+
+func writeEnrolment(output io.Writer, enrolment client.Enrolment) {
+	table := cli.NewTable(output)
+	table.AddRow("account", enrolment.Account)
+	table.AddRow("public key", enrolment.PublicKey)
+	table.AddRow("enrolment", enrolment.Record)
+	if enrolment.Token != "" {
+		table.AddRow("token", enrolment.Token+" (secret, and shown only now)")
+	}
+	table.Flush()
+	if enrolment.State != client.AccountActive {
+		fmt.Fprintln(output, "\nSubmit the enrolment record to the publishing network; the key takes effect in the epoch that lists it.")
+		fmt.Fprintln(output, "Back up the relay's keys directory, which holds the only copy of the key.")
+	}
+}
+
+func newEnrolmentCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "enrolment HANDLE",
+		Short:   "Print the enrolment record of an account's latest key",
+		Example: "  hypermesh account enrolment carol --json | jq -r .enrolment",
+		Args:    cobra.ExactArgs(1),
+		RunE: runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.Enrolment, error) {
+			return admin.SignEnrolment(ctx, arguments[0])
+		}, writeEnrolment),
+	}
+}
+
+func newRotateKeyCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "rotate-key HANDLE",
+		Short:   "Generate a new key for an account",
+		Long:    "Generate a new key for an account. The current key stays in use until an epoch lists the new one.",
+		Example: "  hypermesh account rotate-key carol",
+		Args:    cobra.ExactArgs(1),
+		RunE: runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.Enrolment, error) {
+			return admin.RotateKey(ctx, arguments[0])
+		}, writeEnrolment),
+	}
+}
+
+func newAccountListCommand(connection *connectionFlags) *cobra.Command {
+	listOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.AccountList, error) {
+		accounts, err := admin.ListAccounts(ctx)
+		return client.AccountList{Accounts: accounts}, err
+	}, writeAccounts)
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List a relay's accounts",
+		Example: "  hypermesh account list",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if directory, isStopped := connection.findStoppedRelay(""); isStopped {
+				accounts, err := relay.ListAccountsOffline(directory)
+				return printOutcome(command, client.AccountList{Accounts: accounts}, err, writeAccounts)
+			}
+			return listOnline(command, arguments)
+		},
+	}
+}
+
+func writeAccounts(output io.Writer, list client.AccountList) {
+	table := cli.NewTable(output)
+	defer table.Flush()
+	table.AddRow("ACCOUNT", "STATE", "ID", "PUBLIC KEY", "MOVES")
+	for _, account := range list.Accounts {
+		table.AddRow(account.Account, cmp.Or(account.State, "-"), account.ID, abbreviateID(account.PublicKey), account.MoveCounter)
+	}
+}

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cli"
+)
+
+const maxStatusPollInterval = time.Second
+
+type sendOptions struct {
+	connection *connectionFlags
+	message    client.Message
+	from, file string
+	isBinary   bool
+	wait       bool
+	timeout    time.Duration
+}
+
+func newSendCommand() *cobra.Command {
+	var options sendOptions
+	command := &cobra.Command{
+		Use:   "send --from ACCOUNT --to ACCOUNT (TEXT... | --file FILE)",
+		Short: "Send a message",
+		Long:  "Send a message, and return once the sender's relay has saved it.",
+		Example: `  hypermesh send --from alice --to bob hello
+  hypermesh send --from alice --to bob --wait "did this arrive?"
+  date | hypermesh send --from alice --to bob --file -
+  hypermesh send --from alice --to bob --file icon.png --binary --content-type image/png
+  HYPERMESH_TOKEN=hm_... hypermesh send --url https://relay.example --from alice --to bob hello`,
+		RunE: options.sendMessage,
+	}
+	options.connection = addConnectionFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.from, "from", "", "the sender's `handle` (environment: "+accountVariable+")")
+	flags.StringVar(&options.message.To, "to", "", "the recipient's `handle`")
+	flags.StringVar(&options.file, "file", "", "read the body from `file`, or from standard input if it is -")
+	flags.BoolVar(&options.isBinary, "binary", false, "the body is bytes and not UTF-8 text")
+	flags.StringVar(&options.message.ContentType, "content-type", "", "media `type` of the body")
+	flags.StringVar(&options.message.ReplyTo, "reply-to", "", "`ID` of the message that this one answers")
+	flags.StringVar(&options.message.IdempotencyKey, "idempotency-key", "", "a rerun with the same `key` sends no second message")
+	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
+	flags.DurationVar(&options.timeout, "timeout", 15*time.Second, "how long to retry while the relay is down or busy")
+	_ = command.MarkFlagRequired("to") // fails only for an unknown flag
+	return command
+}
+
+func (o *sendOptions) readBody(input io.Reader, words []string) ([]byte, error) {
+	switch {
+	case (o.file == "") == (len(words) == 0):
+		return nil, errors.New("give the body either as arguments or with --file (\"--file -\" reads standard input)")
+	case o.file == "":
+		return []byte(strings.Join(words, " ")), nil
+	case o.file != "-":
+		file, err := os.Open(o.file)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	body, err := io.ReadAll(io.LimitReader(input, client.MaxBodySize+1))
+	if len(body) > client.MaxBodySize {
+		return nil, fmt.Errorf("the body exceeds the limit of %d bytes", client.MaxBodySize)
+	}
+	return body, err
+}
+
+func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error {
+	account, err := o.connection.connectAccount(cmp.Or(o.from, os.Getenv(accountVariable)))
+	if err != nil {
+		return err
+	}
+	body, err := o.readBody(command.InOrStdin(), words)
+	if err != nil {
+		return err
+	}
+	if o.isBinary {
+		o.message.BinaryBody = body
+	} else {
+		o.message.Body = string(body)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	status := client.MessageStatus{State: client.StatePending}
+	if status.Saved, err = account.Send(ctx, o.message); err == nil && o.wait {
+		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
+	}
+	if err = printOutcome(command, status, err, writeMessageStatus); err == nil && status.State == client.StateFailed {
+		return fmt.Errorf("the message failed: %s (delivery: %s)", status.Reason, status.Delivery)
+	}
+	return err
+}
+
+// waitForOutcome polls until the message is no longer pending, and writes to progress why it waits.
+func waitForOutcome(ctx context.Context, account *client.Account, status client.MessageStatus, progress io.Writer) (client.MessageStatus, error) {
+	reportedReason := ""
+	for interval := 5 * time.Millisecond; status.State == client.StatePending; interval = min(2*interval, maxStatusPollInterval) {
+		select {
+		case <-ctx.Done():
+			return status, fmt.Errorf("interrupted; message %s is saved and still pending", status.ID)
+		case <-time.After(interval):
+		}
+		latest, err := account.GetMessageStatus(ctx, status.ID)
+		switch refusal, isRefusal := errors.AsType[*client.Error](err); {
+		case err == nil:
+			status = latest
+		case isRefusal && !refusal.IsTemporary():
+			return status, fmt.Errorf("message %s is saved, but its status is unavailable: %w", status.ID, err)
+		case time.Now().After(status.Deadline):
+			status.State, status.Reason, status.Delivery = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown
+		default:
+			status.Reason = client.ReasonRelayUnreachable
+		}
+		if interval == maxStatusPollInterval && status.State == client.StatePending && status.Reason != reportedReason {
+			reportedReason = status.Reason
+			fmt.Fprintln(progress, cli.EscapeText("message "+status.ID+" is waiting: "+status.Reason))
+		}
+	}
+	return status, nil
+}
+
+func writeMessageStatus(output io.Writer, status client.MessageStatus) {
+	state := string(status.State)
+	if status.State == client.StatePending {
+		state = "saved"
+	}
+	fmt.Fprintln(output, cli.EscapeText(state+" "+status.ID))
+}

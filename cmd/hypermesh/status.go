@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cli"
+)
+
+func abbreviateID(id string) string { return fmt.Sprintf("%.16s", id) }
+
+func formatMillis(millis float64) string { return fmt.Sprintf("%.1f ms", millis) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show a relay's health, and what is wrong with it",
+		Example: `  hypermesh status --dir /var/lib/hypermesh/keys
+  hypermesh status --relay 3 --counters   # of a test cluster
+  hypermesh status --json | jq .problems`,
+		Args: cobra.NoArgs,
+	}
+	showCounters := command.Flags().Bool("counters", false, "also show the counters that are not zero")
+	command.RunE = runAdminCall(addConnectionFlags(command),
+		func(ctx context.Context, admin *client.Admin, _ []string) (client.RelayStatus, error) {
+			return admin.GetStatus(ctx)
+		},
+		func(output io.Writer, status client.RelayStatus) {
+			if writeRelayStatus(output, status); *showCounters {
+				writeCounters(output, status.Counters)
+			}
+		})
+	return command
+}
+
+func writeRelayStatus(output io.Writer, status client.RelayStatus) {
+	if status.Ready {
+		fmt.Fprintln(output, "The relay is ready.")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(output, "!", cli.EscapeText(problem))
+	}
+	table := cli.NewTable(output)
+	defer table.Flush()
+	table.AddRow()
+	table.AddRow("relay", fmt.Sprintf("%s at %s", abbreviateID(status.RelayID), status.Endpoint))
+	table.AddRow("version", fmt.Sprintf("%s, up %s", status.Version, time.Duration(status.UptimeSeconds)*time.Second))
+	for _, held := range status.HeldEpochs {
+		state := "held"
+		if held.Active {
+			state = "active"
+		}
+		table.AddRow(fmt.Sprint("epoch ", held.Number), fmt.Sprintf("%s, %d accounts, digest %s", state, held.Accounts, abbreviateID(held.Digest)))
+	}
+	table.AddRow("links", fmt.Sprintf("%d peers, %d route entries", status.Peers, status.RouteEntries))
+	table.AddRow("hosting", fmt.Sprintf("%d accounts, %d unacknowledged events, %.1f MiB of log", status.Accounts, status.UnacknowledgedEvents, float64(status.LogBytes)/(1<<20)))
+	table.AddRow("sending", fmt.Sprintf("%d pending, %d unsettled", status.PendingMessages, status.UnsettledMessages))
+	for _, replica := range status.Replicas {
+		table.AddRow("replica", fmt.Sprintf("%s at %s, %s, %d bytes behind", abbreviateID(replica.RelayID), replica.Endpoint, replica.State, replica.LagBytes))
+	}
+}
+
+func writeCounters(output io.Writer, counters map[string]uint64) {
+	table := cli.NewTable(output)
+	defer table.Flush()
+	table.AddRow()
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		if counters[name] != 0 {
+			table.AddRow(name, counters[name])
+		}
+	}
+}
+
+func newPeersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "peers",
+		Short:   "List a relay's links",
+		Example: "  hypermesh peers --dir /var/lib/hypermesh/keys\n  hypermesh peers --relay 3   # of a test cluster",
+		Args:    cobra.NoArgs,
+	}
+	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (client.PeerList, error) {
+		peers, err := admin.ListPeers(ctx)
+		slices.SortFunc(peers, func(a, b client.Peer) int { return cmp.Compare(a.RelayID, b.RelayID) })
+		return client.PeerList{Peers: peers}, err
+	}, writePeers)
+	return command
+}
+
+func writePeers(output io.Writer, list client.PeerList) {
+	table := cli.NewTable(output)
+	defer table.Flush()
+	table.AddRow("RELAY", "ENDPOINT", "STATE", "ROUND TRIP", "ROUTE ENTRIES")
+	for _, peer := range list.Peers {
+		table.AddRow(abbreviateID(peer.RelayID), peer.Endpoint, peer.State, formatMillis(peer.RoundTripMillis), peer.RouteEntries)
+	}
+}
+
+func newAcceptDataLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-data-loss --yes",
+		Short: "Let a relay whose restore is blocked start without its newest data",
+		Long: `A relay that lost its data directory waits for the replicas that may hold its newest messages;
+"status" names them. If they are gone for good, this command starts the relay with the data that
+it has. Saved messages can be missing afterwards, and every account gets a data_loss event.`,
+		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
+		Args:    cobra.NoArgs,
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that saved messages may be lost")
+	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (map[string]bool, error) {
+		if !*isConfirmed {
+			return nil, errors.New("this can lose saved messages; read --help, then confirm with --yes")
+		}
+		return map[string]bool{"accepted": true}, admin.AcceptDataLoss(ctx)
+	}, func(output io.Writer, _ map[string]bool) {
+		fmt.Fprintln(output, "The relay is starting without the missing data, and notifies its accounts.")
+	})
+	return command
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	"mosaiccommons.example/hypermesh/client"
+)
+
+// Administration changes a relay for its operator. client.Admin has the same methods, and
+// documents them. An account is named by its handle or its hexadecimal ID.
+type Administration interface {
+	AcceptDataLoss(ctx context.Context) error
+	ListAccounts(ctx context.Context) ([]client.HostedAccount, error)
+	CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error)
+	SignEnrolment(ctx context.Context, account string) (client.Enrolment, error)
+	RotateKey(ctx context.Context, account string) (client.Enrolment, error)
+	CreateToken(ctx context.Context, account string) (client.Token, error)
+	ListTokens(ctx context.Context, account string) ([]client.Token, error)
+	RevokeToken(ctx context.Context, account, tokenID string) error
+	ExportAccount(ctx context.Context, account string, output io.Writer) error
+	ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error)
+	DiscardAccount(ctx context.Context, account string, force bool) error
+}
+
+var _ Administration = (*client.Admin)(nil)
+
+func (h *Handler) listAdminRoutes() []route {
+	const accountPath = "/v1/admin/accounts/{account}"
+	admin := h.config.Administration
+	if admin == nil {
+		return nil
+	}
+	routes := []route{
+		{http.MethodPost, "/v1/admin/accept-data-loss", h.acceptDataLoss},
+		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
+		{http.MethodPost, "/v1/admin/accounts", h.createAccount},
+		{http.MethodDelete, accountPath, h.discardAccount},
+		{http.MethodPost, accountPath + "/enrolment", serveAccountCall(admin.SignEnrolment)},
+		{http.MethodPost, accountPath + "/keys", serveAccountCall(admin.RotateKey)},
+		{http.MethodPost, accountPath + "/tokens", serveAccountCall(admin.CreateToken)},
+		{http.MethodGet, accountPath + "/tokens", h.listTokens},
+		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
+		{http.MethodPost, accountPath + "/export", h.exportAccount},
+		{http.MethodPost, "/v1/admin/imports", h.importAccount},
+	}
+	for index := range routes {
+		routes[index].handle = h.requireAdmin(routes[index].handle)
+	}
+	return routes
+}
+
+func serveAccountCall[T any](call func(ctx context.Context, account string) (T, error)) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		result, err := call(r.Context(), r.PathValue("account"))
+		return writeResult(w, result, err)
+	}
+}
+
+func (h *Handler) acceptDataLoss(w http.ResponseWriter, r *http.Request) error {
+	return writeResult(w, struct{}{}, h.config.Administration.AcceptDataLoss(r.Context()))
+}
+
+func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {
+	accounts, err := h.config.Administration.ListAccounts(r.Context())
+	return writeResult(w, client.AccountList{Accounts: replaceNil(accounts)}, err)
+}
+
+func (h *Handler) createAccount(w http.ResponseWriter, r *http.Request) error {
+	request, err := decodeRequest[client.NewAccount](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	enrolment, err := h.config.Administration.CreateAccount(r.Context(), request)
+	return writeResult(w, enrolment, err)
+}
+
+func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
+	force := r.URL.Query().Get("force") == "true"
+	return writeResult(w, struct{}{}, h.config.Administration.DiscardAccount(r.Context(), r.PathValue("account"), force))
+}
+
+func (h *Handler) listTokens(w http.ResponseWriter, r *http.Request) error {
+	tokens, err := h.config.Administration.ListTokens(r.Context(), r.PathValue("account"))
+	return writeResult(w, client.TokenList{Tokens: replaceNil(tokens)}, err)
+}
+
+func (h *Handler) revokeToken(w http.ResponseWriter, r *http.Request) error {
+	return writeResult(w, struct{}{}, h.config.Administration.RevokeToken(r.Context(), r.PathValue("account"), r.PathValue("token_id")))
+}
+
+// transfer is a request or response body of any size: its timeout restarts with each read or write.
+type transfer struct {
+	response   http.ResponseWriter
+	request    *http.Request
+	hasWritten bool
+}
+
+func (t *transfer) Read(buffer []byte) (int, error) {
+	extendDeadlines(t.response, requestTimeout)
+	return t.request.Body.Read(buffer)
+}
+
+func (t *transfer) Write(data []byte) (int, error) {
+	t.hasWritten = true
+	extendDeadlines(t.response, requestTimeout)
+	return t.response.Write(data)
+}
+
+func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	body := &transfer{response: w, request: r}
+	err := h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), body)
+	if err != nil && body.hasWritten {
+		h.config.Logger.Warn("account export was interrupted", "error", err)
+		panic(http.ErrAbortHandler) // breaks the connection, so that the client sees the truncation
+	}
+	return err
+}
+
+func (h *Handler) importAccount(w http.ResponseWriter, r *http.Request) error {
+	account, err := h.config.Administration.ImportAccount(r.Context(), &transfer{response: w, request: r})
+	return writeResult(w, account, err)
+}

@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
+)
+
+const newHomeProbeTimeout = 5 * time.Second
+
+func (a *administration) ExportAccount(ctx context.Context, account string, output io.Writer) error {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	record, err := a.findRecord(account)
+	if err != nil {
+		return err
+	}
+	node := a.relay.node
+	export, err := api.AwaitResult(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
+		if node.Delivery.BeginExport(now, record.ID, done); node.Delivery.IsRetired(record.ID) {
+			node.Overlay.RemoveAccount(now, record.ID)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	err = exportfile.WriteHeader(output, exportfile.Header{
+		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
+		Seeds: record.Seeds, MoveCounter: export.MoveCounter,
+	})
+	for offset, isLast := uint64(0), false; err == nil && !isLast; {
+		var piece []byte
+		a.relay.run(func(clock.Instant) { piece, offset, err = node.Delivery.ReadExport(record.ID, offset) })
+		if isLast = len(piece) == 0; err == nil {
+			err = exportfile.WritePiece(output, piece)
+		}
+	}
+	return err
+}
+
+// ImportAccount can be repeated after a crash at any step. The pieces durably mark the account as
+// incomplete before its keys are stored, and the keys are stored before the account is activated.
+func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error) {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	header, err := a.importPieces(ctx, export)
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	record, err := updateRecord(a.relay.directory, header.ID, func(record *config.Account) error {
+		record.Seeds = append(slices.DeleteFunc(record.Seeds, func(seed config.SecretSeed) bool { return slices.Contains(header.Seeds, seed) }), header.Seeds...)
+		record.Handle, record.MoveCounter = header.Handle, header.MoveCounter
+		return nil
+	})
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	isActivated := false
+	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
+		a.relay.node.Delivery.FinishImport(now, header.ID, done)
+		isActivated = !a.relay.node.Delivery.IsRetired(header.ID)
+	})
+	if isActivated { // also after a commit timeout, because the log commits the activation later
+		a.hostAccount(record)
+	}
+	return a.describeAccount(record), err
+}
+
+func (a *administration) importPieces(ctx context.Context, export io.Reader) (exportfile.Header, error) {
+	header, err := exportfile.ReadHeader(export)
+	if err != nil {
+		return header, message.Refuse(message.CodeInvalid, "%v", err)
+	}
+	if header.Network != a.relay.network.ID() {
+		return header, message.Refuse(message.CodeInvalid, "the export of account %q is from another network", header.Handle)
+	}
+	mover := a.relay.node.Delivery
+	a.relay.run(func(now clock.Instant) { err = mover.BeginImport(now, header.ID, header.MoveCounter) })
+	for pieceCount := 0; err == nil; pieceCount++ {
+		piece, readError := exportfile.ReadPiece(export)
+		switch {
+		case readError != nil:
+			return header, message.Refuse(message.CodeInvalid, "piece %d: %v", pieceCount, readError)
+		case len(piece) == 0 && pieceCount > 0:
+			return header, nil
+		}
+		err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
+			mover.ImportPiece(now, header.ID, piece, done)
+		})
+	}
+	return header, err
+}
+
+func (a *administration) DiscardAccount(ctx context.Context, account string, force bool) error {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	record, err := a.findRecord(account)
+	if err != nil {
+		return err
+	}
+	if described := a.describeAccount(record); !force && described.State == client.AccountRetired && !a.isReachable(ctx, described.Account) {
+		return message.Refuse(message.CodeConflict,
+			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or use force", account)
+	}
+	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
+		a.relay.node.Delivery.DiscardExport(now, record.ID, done)
+	})
+	if err != nil {
+		return err
+	}
+	a.relay.run(func(now clock.Instant) { a.relay.node.Delivery.RemoveAccount(now, record.ID) })
+	_, err = updateRecord(a.relay.directory, record.ID, func(record *config.Account) error {
+		record.Seeds = nil
+		return nil
+	})
+	return err
+}
+
+func (a *administration) isReachable(ctx context.Context, handle string) bool {
+	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
+	defer cancel()
+	trace, err := a.relay.TraceRoute(ctx, handle)
+	return err == nil && trace.Reached
+}

@@ -1,0 +1,212 @@
+package relay
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// maxKeysPerAccount bounds an account's record. Earlier keys are kept for the epochs that list them.
+const maxKeysPerAccount = 256
+
+// administration implements api.Administration. Keys are written to the accounts file before the
+// node uses them, and that file is never accessed under the driver's mutex.
+type administration struct {
+	relay *Relay
+	// changeMutex serialises changes of the accounts file, and moves.
+	changeMutex sync.Mutex
+}
+
+func (a *administration) AcceptDataLoss(context.Context) (err error) {
+	a.relay.run(func(now clock.Instant) { err = a.relay.node.Replicator.AcceptDataLoss(now) })
+	if err != nil {
+		return message.Refuse(message.CodeConflict, "%v", err)
+	}
+	return nil
+}
+
+// findListedID returns the ID that handle has in the active epoch.
+func (a *administration) findListedID(handle string) (identity.AccountID, bool) {
+	a.relay.mutex.Lock()
+	defer a.relay.mutex.Unlock()
+	if active := a.relay.node.Epochs.Active(); active != nil {
+		if index, found := active.Snapshot.FindHandle(handle); found {
+			return active.Snapshot.ID(index), true
+		}
+	}
+	return identity.AccountID{}, false
+}
+
+// findRecord resolves a handle of the active epoch, a hexadecimal ID, or else a handle at creation.
+func (a *administration) findRecord(name string) (config.Account, error) {
+	records, err := a.relay.directory.ReadAccounts()
+	if err != nil {
+		return config.Account{}, err
+	}
+	id, isListed := a.findListedID(name)
+	records = slices.DeleteFunc(records, func(record config.Account) bool {
+		if isListed {
+			return record.ID != id
+		}
+		return record.Handle != name && record.ID.String() != name
+	})
+	switch len(records) {
+	case 0:
+		return config.Account{}, message.Refuse(message.CodeNotFound, "this relay holds no key of account %.80q", name)
+	case 1:
+		return records[0], nil
+	}
+	return config.Account{}, message.Refuse(message.CodeConflict, "%d accounts were created as %q; name one by its ID", len(records), name)
+}
+
+// describeAccount adds the current handle and state to describeRecord.
+func (a *administration) describeAccount(record config.Account) client.HostedAccount {
+	account, node := describeRecord(record), a.relay.node
+	var listedKey identity.PublicKey
+	a.relay.mutex.Lock()
+	active, isRecovered, isRetired := node.Epochs.Active(), node.IsRecovered(), node.Delivery.IsRetired(record.ID)
+	if active != nil {
+		if index, found := active.Snapshot.FindID(record.ID); found {
+			account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
+		}
+	}
+	a.relay.mutex.Unlock()
+	isListed := func(seed config.SecretSeed) bool {
+		return identity.NewPrivateKey(identity.Seed(seed)).Public() == listedKey
+	}
+	switch {
+	case !isRecovered:
+	case isRetired:
+		account.State = client.AccountRetired
+	case listedKey.String() == account.PublicKey:
+		account.State = client.AccountActive
+	case slices.ContainsFunc(record.Seeds[:len(record.Seeds)-1], isListed):
+		account.State = client.AccountRotating
+	default:
+		account.State = client.AccountEnrolling
+	}
+	return account
+}
+
+func (a *administration) ListAccounts(context.Context) ([]client.HostedAccount, error) {
+	return describeRecords(a.relay.directory, a.describeAccount)
+}
+
+func (a *administration) hostAccount(record config.Account) {
+	keys := expandAccounts([]config.Account{record})
+	a.relay.run(func(now clock.Instant) {
+		for _, key := range keys {
+			a.relay.node.AddAccount(now, key)
+		}
+	})
+}
+
+func (a *administration) describeEnrolment(record config.Account, token string) client.Enrolment {
+	return client.Enrolment{HostedAccount: a.describeAccount(record), Record: signEnrolment(record), Token: token}
+}
+
+func (a *administration) CreateAccount(_ context.Context, account client.NewAccount) (client.Enrolment, error) {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	id, isListed := a.findListedID(account.Account)
+	if !isListed {
+		id = deriveAccountID(account)
+	} else if account.ExternalID != "" && id != deriveAccountID(account) {
+		return client.Enrolment{}, message.Refuse(message.CodeConflict,
+			"in the active epoch, the identifier of account %q is not %.80q", account.Account, account.ExternalID)
+	}
+	record, token, err := createRecord(a.relay.directory, account.Account, id)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	a.hostAccount(record)
+	return a.describeEnrolment(record, token), nil
+}
+
+func (a *administration) SignEnrolment(_ context.Context, account string) (client.Enrolment, error) {
+	record, err := a.findRecord(account)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	return a.describeEnrolment(record, ""), nil
+}
+
+func (a *administration) RotateKey(_ context.Context, account string) (client.Enrolment, error) {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	id, _, err := a.findTokens(account) // fails unless this relay is the account's home
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	record, err := updateRecord(a.relay.directory, id, func(record *config.Account) error {
+		if len(record.Seeds) >= maxKeysPerAccount {
+			return message.Refuse(message.CodeConflict, "account %q has the limit of %d keys", account, maxKeysPerAccount)
+		}
+		record.Seeds = append(record.Seeds, generateSeed())
+		return nil
+	})
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	a.hostAccount(record)
+	return a.describeEnrolment(record, ""), nil
+}
+
+// FormatTokenID returns the name of a token that may be shown and logged.
+func FormatTokenID(hash message.TokenHash) string { return hex.EncodeToString(hash[:8]) }
+
+func (a *administration) findTokens(account string) (id identity.AccountID, hashes []message.TokenHash, err error) {
+	record, err := a.findRecord(account)
+	if err == nil {
+		a.relay.Do(func(_ clock.Instant, service message.Service) { hashes, err = service.ListTokens(record.ID) })
+	}
+	return record.ID, hashes, err
+}
+
+func (a *administration) ListTokens(_ context.Context, account string) (tokens []client.Token, err error) {
+	_, hashes, err := a.findTokens(account)
+	for _, hash := range hashes {
+		tokens = append(tokens, client.Token{ID: FormatTokenID(hash)})
+	}
+	return tokens, err
+}
+
+func (a *administration) CreateToken(ctx context.Context, account string) (client.Token, error) {
+	id, _, err := a.findTokens(account)
+	if err != nil {
+		return client.Token{}, err
+	}
+	token := config.GenerateToken()
+	hash := message.HashToken(token)
+	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
+		service.AddToken(now, id, hash, done)
+	})
+	if err != nil {
+		// A token that no client holds would never acknowledge, and so would fill the mailbox.
+		a.relay.Do(func(now clock.Instant, service message.Service) { service.RevokeToken(now, id, hash, func(error) {}) })
+		return client.Token{}, err
+	}
+	return client.Token{ID: FormatTokenID(hash), Token: token}, nil
+}
+
+func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
+	id, hashes, err := a.findTokens(account)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return FormatTokenID(hash) == tokenID })
+	if index < 0 {
+		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
+	}
+	return api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
+		service.RevokeToken(now, id, hashes[index], done)
+	})
+}
