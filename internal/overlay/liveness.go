@@ -24,7 +24,7 @@ const (
 	unreachableDuration = 3 * time.Second
 	maxUnreachable      = 4096
 
-	// redialInterval equals the duration of a failing handshake, so one is always in progress.
+	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
 	redialInterval  = 6 * time.Second
 	maxLostRelays   = 32
 	lostRelayExpiry = time.Hour
@@ -158,6 +158,6 @@ func (o *Overlay) redialLostRelay() {
 	if len(detector.lost) > 0 && o.isDue(detector.redialAt) {
 		lost := detector.lost[o.random.IntN(len(detector.lost))]
 		o.links.Connect(o.now, lost.endpoint, lost.relay)
-		detector.redialAt = o.startTimer(redialInterval + 1) // strictly after this handshake has ended
+		detector.redialAt = o.startTimer(o.addJitter(redialInterval))
 	}
 }

@@ -132,7 +132,7 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			m := newMesh(t, meshOptions{
-				seed: seed, relayCount: 12, accountCount: 600, chooseHome: chooseSparseHome,
+				seed: seed, relayCount: 12 + 12*int(seed%2), accountCount: 600, chooseHome: chooseSparseHome,
 				limits: getSmallLimits(), latency: 10 * time.Millisecond,
 			})
 			m.Conditions.LossRate = 0.02

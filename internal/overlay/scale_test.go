@@ -70,6 +70,7 @@ var lifecyclePhases = []struct {
 		for _, relay := range m.relays[:len(m.relays)*3/10] {
 			relay.Kill()
 		}
+		m.generateTraffic()
 		return m.waitForRing(m.active, time.Minute)
 	}},
 }
