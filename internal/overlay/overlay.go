@@ -1,7 +1,7 @@
 // Package overlay joins the mesh, and maintains a relay's links and its route table in each epoch.
 //
 // Delivery rests on one invariant: every hosted account has an entry for the nearest live account
-// on each side (ring.go). Far ring entries, follow entries and advertised entries only shorten
+// on each side (nearest.go). Far ring entries, follow entries and advertised entries only shorten
 // routes. An entry always comes from the relay that hosts the account; what third parties say is
 // a contact, which is dialled and verified first. docs/overlay.md describes the protocol.
 package overlay
