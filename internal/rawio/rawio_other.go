@@ -15,8 +15,9 @@ func WrapListener(listener net.Listener) net.Listener { return listener }
 type Timer struct{ timer *time.Timer }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
-func NewTimer(expire func()) (*Timer, error) {
-	return &Timer{time.AfterFunc(math.MaxInt64, expire)}, nil
+// The result of expire has an effect only on Linux.
+func NewTimer(expire func() (suspend bool)) (*Timer, error) {
+	return &Timer{time.AfterFunc(math.MaxInt64, func() { expire() })}, nil
 }
 
 // Reset replaces the running delay. It must not be called after Close.

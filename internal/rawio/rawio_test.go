@@ -25,7 +25,10 @@ func TestConnectionMeetsTheContractOfNetConn(t *testing.T) {
 
 func TestTimerExpiresOnceForTheLatestReset(t *testing.T) {
 	expirations := make(chan time.Time, 8)
-	timer, err := NewTimer(func() { expirations <- time.Now() })
+	timer, err := NewTimer(func() bool {
+		expirations <- time.Now()
+		return false
+	})
 	if err != nil {
 		t.Fatal(err)
 	}

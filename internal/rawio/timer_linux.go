@@ -2,14 +2,17 @@ package rawio
 
 import (
 	"os"
+	"runtime"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxDelay fits the 32-bit seconds of the smallest platform.
-const maxDelay = 365 * 24 * time.Hour
+const (
+	maxDelay      = 365 * 24 * time.Hour // fits the 32-bit seconds of the smallest platform
+	maxSuspension = 50 * time.Millisecond
+)
 
 // Timer calls a function on its own goroutine after a delay. Reset and Close must be serialised.
 type Timer struct {
@@ -18,7 +21,11 @@ type Timer struct {
 }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
-func NewTimer(expire func()) (*Timer, error) {
+//
+// If expire has reset the timer it may return true. The timer then lets the runnable goroutines
+// run, and sleeps until it expires without releasing its processor. With GOMAXPROCS 1 that
+// suspends the whole program, so the delay must be short.
+func NewTimer(expire func() (suspend bool)) (*Timer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
@@ -32,15 +39,29 @@ func NewTimer(expire func()) (*Timer, error) {
 	go func() {
 		// The callback always waits for the poller again, so other descriptors get their turn even
 		// if expire keeps setting a delay of zero. Read returns when the timer is closed.
+		suspended := false
 		_ = raw.Read(func(descriptor uintptr) bool {
 			var expirationCount uint64
-			if _, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expirationCount)), 8); errno == 0 {
-				expire()
+			if _, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expirationCount)), 8); errno != 0 {
+				return false
+			}
+			if suspended {
+				runtime.Gosched() // to the goroutines whose input arrived meanwhile
+			}
+			if suspended = expire(); suspended {
+				runtime.Gosched()
+				awaitReadable(descriptor)
 			}
 			return false
 		})
 	}()
 	return timer, nil
+}
+
+// awaitReadable blocks the thread and its processor. A signal ends the wait early.
+func awaitReadable(descriptor uintptr) {
+	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, unix.NsecToTimespec(int64(maxSuspension))
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }
 
 // Reset replaces the running delay. It must not be called after Close.

@@ -3,7 +3,9 @@ package relay
 import (
 	"fmt"
 	"os"
+	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
@@ -11,19 +13,34 @@ import (
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
+const (
+	defaultBatchInterval = 2 * time.Millisecond
+	maxBatchInterval     = 20 * time.Millisecond
+)
+
 // Limits is the form of config.Settings.Limits.
 type Limits struct {
 	node.Limits
 	Snapshots distribution.Limits `json:"snapshots"`
+	Process   ProcessLimits       `json:"process"`
+}
+
+// ProcessLimits tune how the process drives its node.
+type ProcessLimits struct {
+	// BatchInterval is the longest that a busy relay delays work in order to batch it; 0 never delays.
+	BatchInterval clock.Duration `json:"batch_interval"`
 }
 
 // ParseLimits applies overrides, a JSON object or nothing, to the default limits.
 func ParseLimits(overrides []byte) (Limits, error) {
-	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits()}
+	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{clock.Duration{Duration: defaultBatchInterval}}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {
 			return limits, fmt.Errorf("limits: %w", err)
 		}
+	}
+	if interval := limits.Process.BatchInterval.Duration; interval < 0 || interval > maxBatchInterval {
+		return limits, fmt.Errorf("limits.process: batch_interval is %v, expected 0s to %v", interval, maxBatchInterval)
 	}
 	return limits, limits.Validate()
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ type driver struct {
 	deadline   clock.Instant // that timer is set to
 	stopped    bool
 	processors processorScaler
+	batcher    batcher
 }
 
 // startInstant leaves room for state machines to treat the zero Instant as long past.
@@ -38,14 +40,14 @@ func (d *driver) readWallClock(instant clock.Instant) time.Time {
 	return now.Add(instant.Sub(startInstant) - now.Sub(d.started) + d.output.conditions.ClockOffset.Duration).Round(0)
 }
 
-// run calls input under the mutex, then does the work that it caused.
+// run calls input under the mutex. The work that it causes follows at once, or with the next batch.
 func (d *driver) run(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.readClock()
 	d.output.now = now
 	input(now)
-	if !d.stopped {
+	if d.batcher.inputCount++; !d.batcher.active {
 		d.advance(now)
 	}
 }
@@ -67,6 +69,10 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 }
 
 func (d *driver) advance(now clock.Instant) {
+	if d.stopped {
+		return
+	}
+	d.output.now = now
 	d.node.Advance(now)
 	d.output.flush()
 	d.processors.adjustCount(now)
@@ -75,10 +81,22 @@ func (d *driver) advance(now clock.Instant) {
 		d.fail(err)
 		return
 	}
-	if deadline := min(d.node.Deadline(), d.output.getDeadline()); deadline != d.deadline {
+	deadline := min(d.node.Deadline(), d.output.getDeadline())
+	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
+		deadline = now.Add(d.batcher.interval)
+	}
+	if deadline != d.deadline {
 		d.deadline = deadline
-		d.timer.Reset(deadline.Sub(now))
+		d.timer.Reset(deadline.Sub(d.readClock()))
 	}
 }
 
-func (d *driver) handleTimer() { d.run(func(clock.Instant) { d.deadline = clock.Never }) }
+// handleTimer advances the node. It returns true if the process should sleep until the next batch:
+// input that arrives meanwhile then stays in the kernel and wakes nothing.
+func (d *driver) handleTimer() (suspend bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.deadline = clock.Never
+	d.advance(d.readClock())
+	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
+}

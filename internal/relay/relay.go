@@ -48,6 +48,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	relay := &Relay{driver: driver{started: time.Now(), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
+	relay.batcher.interval = loaded.limits.Process.BatchInterval.Duration
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -71,6 +72,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 
 func (r *Relay) handleDatagrams(batch []udp.Datagram) {
 	r.post(func(now clock.Instant) {
+		r.batcher.inputCount += len(batch) - 1
 		for _, datagram := range batch {
 			if !r.distribution.HandleDatagram(datagram.Payload) {
 				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
