@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultBatchInterval = 2 * time.Millisecond
+	defaultBatchInterval = 4 * time.Millisecond
 	maxBatchInterval     = 20 * time.Millisecond
 )
 
