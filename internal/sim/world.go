@@ -138,10 +138,11 @@ func (w *world) runTrace(ctx context.Context) {
 	for _, fault := range w.plan.Workload.ListFaultsWithRecovery() {
 		w.network.After(fault.Offset, func() { w.injectFault(fault) })
 	}
+	end := w.plan.Workload.Duration()
 	if w.plan.QuietAt > 0 {
+		end = max(end, w.plan.QuietAt+recoveryTimeout)
 		w.network.After(w.plan.QuietAt+recoveryTimeout, w.checkRelaysReady)
 	}
-	end := max(w.plan.Workload.Duration(), w.plan.QuietAt+recoveryTimeout)
 	isDrained := w.runUntil(ctx, end+drainTimeout, func() bool {
 		w.scheduleSends()
 		return w.getOffset(w.network.Now()) > end && w.countPendingMessages() == 0 && w.countReadyRelays() == len(w.relays)
