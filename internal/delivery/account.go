@@ -28,8 +28,8 @@ type account struct {
 }
 
 type accountState struct {
-// checkedToken is the valid token that was last checked, or zero. It saves two cache misses a call.
-checkedToken message.TokenHash
+	// checkedToken is the valid token that was last checked, or zero. It saves two cache misses a call.
+	checkedToken message.TokenHash
 
 	counter  uint64 // of the latest sequence number
 	mailbox  mailbox.Mailbox

@@ -83,7 +83,7 @@ func DefaultLimits() Limits {
 		CommitTimeout:         clock.Duration{Duration: 10 * time.Second},
 		MaxProbeInterval:      clock.Duration{Duration: 4 * time.Second},
 		Retention:             clock.Duration{Duration: time.Hour},
-		ActiveMessages:        1 << 13,
+		ActiveMessages:        1 << 14,
 		PendingMessages:       1 << 20,
 		PendingPerDestination: 1 << 17,
 		WindowBytes:           4 << 20,

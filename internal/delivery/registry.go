@@ -68,7 +68,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	*c = conversation{
 		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
 		timer: timer{conversation: c}, retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
-isReady: c.isReady, // it is still in scheduler.ready
+		isReady: c.isReady, // it is still in scheduler.ready
 	}
 	if target.conversationCount++; target.firstConversation == nil {
 		target.firstConversation = c

@@ -3,6 +3,8 @@ package delivery
 import (
 	"cmp"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 const (
@@ -13,9 +15,21 @@ const (
 )
 
 // roundTripEstimator smooths the time from an attempt to its receipt, as TCP does (RFC 6298).
-type roundTripEstimator struct{ smoothed, deviation time.Duration }
+type roundTripEstimator struct {
+	smoothed, deviation time.Duration
+	lateSampleAt        clock.Instant
+}
 
-func (r *roundTripEstimator) addSample(sample time.Duration) {
+// addSample takes at most one sample above the timeout in each timeout interval, and limits it. One
+// pause delays many receipts by seconds, and must not slow down the retries that follow it. A
+// lasting slowdown still nearly doubles the timeout in each interval.
+func (r *roundTripEstimator) addSample(now clock.Instant, sample time.Duration) {
+	if timeout := r.getTimeout(); sample > timeout {
+		if now.Sub(r.lateSampleAt) < timeout {
+			return
+		}
+		r.lateSampleAt, sample = now, min(sample, 2*timeout)
+	}
 	sample = max(sample, time.Microsecond)
 	if r.smoothed == 0 {
 		r.smoothed, r.deviation = sample, sample/4

@@ -144,6 +144,18 @@ func TestLostWindowIsResentAfterOneTimeout(t *testing.T) {
 	recipient.expectBodies(bodies...)
 }
 
+func TestOneLongPauseDoesNotInflateTheRetryTimeout(t *testing.T) {
+	w := newWorld(t, 1, 2, 40, nil)
+	for _, latency := range []time.Duration{10 * time.Millisecond, 6 * time.Second} {
+		w.latency = latency
+		for index := 1; index < len(w.users); index += 2 {
+			w.users[0].send(w.users[index], fmt.Sprint(latency, index))
+		}
+		w.runFor(20 * time.Second)
+	}
+	expectBetween(t, "retry timeout", w.relays[0].engine.Status().RetryTimeout.Duration, 0, 500*time.Millisecond)
+}
+
 func TestRetryAvoidsADroppingPath(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropRequest = func(request forward.Request) bool { return !request.Scatter }

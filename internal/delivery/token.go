@@ -49,7 +49,7 @@ func (a *account) getValidTokens(yield func(record.Token) bool) {
 
 func (e *Engine) setToken(owner *account, token record.Token) {
 	state := owner.getState()
-state.checkedToken = message.TokenHash{}
+	state.checkedToken = message.TokenHash{}
 	index := slices.IndexFunc(state.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
 	isDefault := token == record.Token{Hash: token.Hash}
 	switch {
