@@ -11,7 +11,7 @@ type counters struct {
 	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
 	refusedInvalid, refusedNotReady, refusedBacklog              *counter.Counter
 	refusedDestination, refusedMailbox, refusedStorage           *counter.Counter
-	commitTimeouts                                               *counter.Counter
+	commitTimeouts, staleAnswers                                 *counter.Counter
 	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
 	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
 	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull *counter.Counter
@@ -61,6 +61,7 @@ func registerCounters(set *counter.Set) counters {
 		earlyFull:     registerRejection("early_buffer_full"),
 		answersFull:   registerRejection("answer_queue_full"),
 		lateReplies:   registerRejection("unexpected_reply"),
+		staleAnswers:  registerRejection("stale_answer"),
 		duplicate:     registerRejection("duplicate"),
 		barred:        registerRejection("barred"),
 		blocked:       registerRejection("blocked"),

@@ -142,6 +142,7 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *protocol.Answer) {
 	index, found := c.searchUnsettled(answer.Sequence)
 	if !found || c.unsettled[index].ID != answer.ID || !answer.Verdict.IsFinal() {
+		e.counters.staleAnswers.Increment()
 		return
 	}
 	settled := c.unsettled[index]
