@@ -24,8 +24,12 @@ func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.
 // HandleReply implements forward.Handler.
 func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
 	c := e.scheduler.findByToken(token)
-	if c != nil && sealing.IsBusyReply(payload) {
-		c.reason = record.ReasonRecipientBusy
+	if sealing.IsBusyReply(payload) {
+		if c == nil {
+			e.counters.lateReplies.Increment()
+		} else {
+			c.reason = record.ReasonRecipientBusy
+		}
 		return
 	}
 	tag, sealed, err := sealing.ParseReply(payload)

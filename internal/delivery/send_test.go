@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -268,6 +269,13 @@ func TestAlteredAndReplayedRequestsAreRejected(t *testing.T) {
 	home := recipient.home
 	expectEqual(t, "rejections", home.getCount("packets_rejected.malformed")+home.getCount("packets_rejected.unauthentic"), len(original.Payload)+1)
 	expectEqual(t, "duplicates", home.getCount("packets_rejected.duplicate"), 1)
+}
+
+func TestLateBusyReplyIsNotCountedAsMalformed(t *testing.T) {
+	w, sender, _ := newPair(t, nil)
+	sender.home.engine.HandleReply(w.now, 1, sealing.NewBusyReply())
+	expectEqual(t, "malformed packets", sender.home.getCount("packets_rejected.malformed"), 0)
+	expectEqual(t, "unexpected replies", sender.home.getCount("packets_rejected.unexpected_reply"), 1)
 }
 
 func TestRecoveringRelayDefersClientsAndArrivals(t *testing.T) {
