@@ -45,9 +45,6 @@ type Limits struct {
 	// DiscoveryTimeout is how long a relay whose keys directory is a copy waits to be contacted by
 	// replicas that the copy does not name.
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
-	// RebootTimeout is how long an intact relay waits for its primary replica after the machine
-	// restarted, because a disk image that was rolled back looks intact too.
-	RebootTimeout clock.Duration `json:"reboot_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`
 }
@@ -63,7 +60,6 @@ func DefaultLimits() Limits {
 		MinSegmentBytes:     512 << 10,
 		MaxSegmentBytes:     64 << 20,
 		DiscoveryTimeout:    clock.Duration{Duration: 20 * time.Second},
-		RebootTimeout:       clock.Duration{Duration: 20 * time.Second},
 		AbandonTimeout:      clock.Duration{Duration: 30 * 24 * time.Hour},
 	}
 }
@@ -77,8 +73,8 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("max_held_bytes (%d), max_held_logs (%d) and min_free_bytes (%d) must not be negative", l.MaxHeldBytes, l.MaxHeldLogs, l.MinFreeBytes)
 	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:
 		return fmt.Errorf("min_segment_bytes (%d) and max_segment_bytes (%d) must ascend from %d to at most 1 GiB", l.MinSegmentBytes, l.MaxSegmentBytes, disk.BlockSize)
-	case min(l.DiscoveryTimeout.Duration, l.RebootTimeout.Duration, l.AbandonTimeout.Duration) <= 0:
-		return fmt.Errorf("discovery_timeout (%v), reboot_timeout (%v) and abandon_timeout (%v) must be positive", l.DiscoveryTimeout, l.RebootTimeout, l.AbandonTimeout)
+	case min(l.DiscoveryTimeout.Duration, l.AbandonTimeout.Duration) <= 0:
+		return fmt.Errorf("discovery_timeout (%v) and abandon_timeout (%v) must be positive", l.DiscoveryTimeout, l.AbandonTimeout)
 	}
 	return nil
 }

@@ -132,10 +132,14 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 // isAwaited reports whether recovery cannot safely go on without hearing more from member r.
 func (o *owner) isAwaited(r *remote) bool {
 	isPrimary := r.id == o.membership.primary
-	if !r.isMember || o.recovery.areKeysCurrent && (o.recovery.dataProblem == "" || !isPrimary) {
+	switch {
+	case !r.isMember || o.recovery.areKeysCurrent && !isPrimary:
 		return false
-	}
-	if !o.hasAnswered(r) {
+	case o.recovery.areKeysCurrent && o.recovery.dataProblem == "":
+		// A disk image that was rolled back looks intact, but needs a reboot. Any answer will do:
+		// if the primary has lost its copy, then its disk is the one that failed.
+		return o.hasRebooted() && !o.hasAnswered(r)
+	case !o.hasAnswered(r):
 		return true
 	}
 	_, isRelated := r.report.findFork(o.membership.lineage)
@@ -184,11 +188,9 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 		return false
 	}
 	var timeout time.Duration
-	switch primary := o.findRemoteByID(o.membership.primary); {
+	switch {
 	case !o.recovery.areKeysCurrent:
 		timeout = o.recovery.discoveryTimeout
-	case primary != nil && primary.report == nil && o.hasRebooted():
-		timeout = o.Limits.RebootTimeout.Duration
 	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
 		timeout = comparisonTimeout
 	}

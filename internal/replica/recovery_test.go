@@ -70,18 +70,36 @@ func TestRestoreFromEveryKindOfDataLoss(t *testing.T) {
 func TestIntactRelayDoesNotWaitForDeadReplicas(t *testing.T) {
 	c := startCluster(t, 7)
 	owner := c.nodes[0]
-	for _, limit := range []time.Duration{3 * time.Second, c.limits.RebootTimeout.Duration + 3*time.Second} {
-		owner.commitRecords(5)
-		for _, member := range owner.listMembers() {
-			member.stop()
-		}
-		if limit > c.limits.RebootTimeout.Duration {
-			owner.losePower()
-		}
-		owner.start()
-		owner.expectRecoveryWithin(limit)
-		c.waitUntilStable()
+	owner.commitRecords(5)
+	for _, member := range owner.listMembers() {
+		member.stop()
 	}
+	owner.start()
+	owner.expectRecoveryWithin(3 * time.Second)
+	c.waitUntilStable()
+}
+
+func TestRolledBackDiskImageWaitsForThePrimary(t *testing.T) {
+	owner := startCluster(t, 4).nodes[0]
+	primary, old := owner.listMembers()[0], owner.data.TakeBackup()
+	owner.commitRecords(5)
+	primary.stop()
+	owner.data.RestoreImage(old)
+	owner.start()
+	owner.expectBlocked("its disk may be an older image")
+	primary.start()
+	owner.expectRecoveryWithin(5 * time.Second)
+}
+
+func TestRebootedRelayProceedsIfThePrimaryLostItsCopy(t *testing.T) {
+	owner := startCluster(t, 4).nodes[0]
+	primary := owner.listMembers()[0]
+	owner.commitRecords(5)
+	primary.data.Erase()
+	owner.losePower()
+	primary.start()
+	owner.start()
+	owner.expectRecoveryWithin(3 * time.Second)
 }
 
 func TestRestoreWaitsForThePrimaryOnly(t *testing.T) {
@@ -233,6 +251,7 @@ func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	owner.data.RestoreImage(data)
 	owner.toleratesLoss = true
 	owner.start()
+	owner.replicator.owner.recovery.bootID = owner.data.BootID() // the image was mounted without a reboot
 	owner.waitUntilRecovered()
 	members[0].start()
 	owner.waitUntilLostRecordsArrive()

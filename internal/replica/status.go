@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -115,7 +116,7 @@ func (o *owner) describeRunning(caughtUpCount int) string {
 }
 
 func (o *owner) describeBlockage() string {
-	reason := o.recovery.dataProblem
+	reason := cmp.Or(o.recovery.dataProblem, "the machine restarted, so its disk may be an older image")
 	if !o.recovery.areKeysCurrent {
 		reason = "the keys directory may be out of date"
 	}
