@@ -82,6 +82,7 @@ func NewHandler(config Config) (*Handler, error) {
 	h.running, h.stopStreams = context.WithCancel(context.Background())
 	h.registerRoutes()
 	h.registerProfiler()
+	h.registerStaticFiles()
 	return h, nil
 }
 

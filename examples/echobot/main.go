@@ -1,0 +1,61 @@
+// Command echobot replies to every message of one account, once, also across its own restarts.
+//
+//	HYPERMESH_URL=http://127.0.0.1:7480 HYPERMESH_ACCOUNT=bob HYPERMESH_TOKEN=hm_... go run ./examples/echobot
+package main
+
+import (
+	"context"
+	"errors"
+	"log"
+	"os"
+	"os/signal"
+
+	"mosaiccommons.example/hypermesh/client"
+)
+
+func main() {
+	if err := runBot(); err != nil && !errors.Is(err, context.Canceled) {
+		log.Fatal(err)
+	}
+}
+
+func runBot() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	relay, err := client.New(os.Getenv("HYPERMESH_URL"), client.Options{})
+	if err != nil {
+		return err
+	}
+	account := relay.Account(os.Getenv("HYPERMESH_ACCOUNT"), os.Getenv("HYPERMESH_TOKEN"))
+	follower := account.Follow(client.FollowOptions{})
+	defer follower.Close()
+	for {
+		event, err := follower.Next(ctx)
+		if err == nil {
+			err = handleEvent(ctx, account, event)
+		}
+		if err != nil {
+			return errors.Join(err, ctx.Err())
+		}
+		// After a crash before this line, the event is read again and the reply's key deduplicates it.
+		follower.Acknowledge(event)
+	}
+}
+
+func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {
+	if event.Type == client.EventFailed {
+		log.Printf("reply %s to %q failed: %s", event.ID, event.To, event.Reason)
+	}
+	if event.Type != client.EventMessage || event.ReplyTo != "" { // two bots must not answer each other
+		return nil
+	}
+	_, err := account.Send(ctx, client.Message{
+		To: event.From, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
+		ReplyTo: event.ID, IdempotencyKey: "echo-" + event.ID,
+	})
+	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
+		log.Printf("reply to %q was refused: %v", event.From, refusal)
+		return nil
+	}
+	return err
+}

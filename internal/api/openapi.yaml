@@ -1,0 +1,743 @@
+openapi: 3.0.3
+info:
+  title: hypermesh relay API
+  version: '1'
+  description: Sends and receives the messages of the accounts that one relay hosts.
+servers:
+  - url: /
+security:
+  - accountToken: []
+
+paths:
+  /v1/accounts/{account}/messages:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: sendMessage
+      tags: [messages]
+      summary: Send a message
+      description: >-
+        The same idempotency_key again gives the same id, or 409 for other content.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Message'}}
+      responses:
+        '202':
+          description: The message is saved.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Saved'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/messages/{id}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/MessageID'}]
+    get:
+      operationId: getMessageStatus
+      tags: [messages]
+      summary: Get the state of a sent message
+      responses:
+        '200':
+          description: The message's state.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/MessageStatus'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/messages/{id}/retry:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/MessageID'}]
+    post:
+      operationId: retryMessage
+      tags: [messages]
+      summary: Send a failed message again under the same id
+      responses:
+        '202':
+          description: The message is saved. The recipient still sees it once.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Saved'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/events:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: readEvents
+      tags: [events]
+      summary: Read or stream an account's events
+      description: >-
+        With `Accept: text/event-stream`, the response is server-sent events whose `id` is a cursor
+        and whose `data` is an Event.
+      security: [{accountToken: []}, {ticket: []}]
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: A cursor. The default is the last one that this token acknowledged.}
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides after.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 1000}, description: Capped at 10000.}
+        - {name: wait, in: query, schema: {type: string, example: 10s}, description: How long to wait for a first event. Capped at 5m.}
+        - {$ref: '#/components/parameters/Types'}
+      responses:
+        '200':
+          description: A page of events, or a stream of them.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/EventPage'}}
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/events/ack:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: acknowledgeEvents
+      tags: [events]
+      summary: Acknowledge events up to a cursor for this token
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Acknowledgement'}}
+      responses:
+        '200':
+          description: The acknowledgement is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Acknowledgement'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/events/tickets:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: createTicket
+      tags: [events]
+      summary: Create a ticket for a browser's EventSource
+      responses:
+        '200':
+          description: The ticket.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Ticket'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/blocks:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: listBlocked
+      tags: [blocks]
+      summary: List the blocked accounts
+      responses:
+        '200':
+          description: The block list.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/BlockList'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/blocks/{handle}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/Handle'}]
+    put:
+      operationId: blockAccount
+      tags: [blocks]
+      summary: Refuse messages from an account
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: unblockAccount
+      tags: [blocks]
+      summary: Accept messages from an account again
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/streams/messages:
+    parameters: [{$ref: '#/components/parameters/Caller'}]
+    post:
+      operationId: streamMessages
+      tags: [streams]
+      summary: Send messages of many accounts
+      description: >-
+        Full-duplex. Each line is one value of the schema; blank lines are keepalives.
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {$ref: '#/components/schemas/SendRequest'}}
+      responses:
+        '200':
+          description: One result a line, in request order.
+          content:
+            application/x-ndjson: {schema: {$ref: '#/components/schemas/SendResult'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/streams/events:
+    parameters: [{$ref: '#/components/parameters/Caller'}]
+    post:
+      operationId: streamEvents
+      tags: [streams]
+      summary: Stream the events of many accounts
+      description: >-
+        Full-duplex. The response continues after the request body has ended.
+      parameters:
+        - {$ref: '#/components/parameters/Types'}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {schema: {$ref: '#/components/schemas/StreamCommand'}}
+      responses:
+        '200':
+          description: One event a line.
+          content:
+            application/x-ndjson: {schema: {$ref: '#/components/schemas/Event'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/acks:
+    parameters: [{$ref: '#/components/parameters/Caller'}]
+    post:
+      operationId: acknowledgeBatch
+      tags: [streams]
+      summary: Acknowledge for many accounts
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/AcknowledgementBatch'}}
+      responses:
+        '200':
+          description: The entries that are not listed as failures are durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/AcknowledgementResults'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/addresses/{handle}:
+    parameters: [{$ref: '#/components/parameters/Handle'}]
+    get:
+      operationId: getAddress
+      tags: [routing]
+      summary: Get an account's address in the active epoch
+      security: []
+      responses:
+        '200':
+          description: The address.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Address'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/traces/{handle}:
+    parameters: [{$ref: '#/components/parameters/Handle'}]
+    get:
+      operationId: traceRoute
+      tags: [routing]
+      summary: Probe the route to an account's relay
+      security: [{accountToken: []}, {adminToken: []}]
+      parameters:
+        - {name: account, in: query, schema: {type: string}, description: Required with an account's token.}
+      responses:
+        '200':
+          description: The path of the probe.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Trace'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [operator]
+      summary: Get the relay's status and counters
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The status.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/RelayStatus'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/peers:
+    get:
+      operationId: listPeers
+      tags: [operator]
+      summary: List the relay's links
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The links.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/PeerList'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/routes:
+    get:
+      operationId: listRoutes
+      tags: [operator]
+      summary: Sample the active route table
+      security: [{adminToken: []}]
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, default: 2000}, description: Capped at 20000.}
+      responses:
+        '200':
+          description: Entries evenly spaced in ring order.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/RouteTable'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts:
+    get:
+      operationId: listAccounts
+      tags: [operator]
+      summary: List the hosted accounts
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The accounts.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/AccountList'}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createAccount
+      tags: [operator]
+      summary: Generate an account's key and first token
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/NewAccount'}}
+      responses:
+        '200':
+          description: The enrolment record and the token.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    delete:
+      operationId: discardAccount
+      tags: [operator]
+      summary: Delete the keys and data of an exported account
+      security: [{adminToken: []}]
+      parameters:
+        - {name: force, in: query, schema: {type: boolean}, description: Skip the check that another relay hosts the account.}
+      responses:
+        '200':
+          description: They are deleted.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/enrolment:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: signEnrolment
+      tags: [operator]
+      summary: Sign an enrolment record for the latest key
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The enrolment record.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/keys:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: rotateKey
+      tags: [operator]
+      summary: Generate another key
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The enrolment record of the new key.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Enrolment'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/tokens:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: listTokens
+      tags: [operator]
+      summary: List the IDs of an account's tokens
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The tokens.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/TokenList'}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createToken
+      tags: [operator]
+      summary: Create a token
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The token, which is not shown again.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Token'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/tokens/{token_id}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/TokenID'}]
+    delete:
+      operationId: revokeToken
+      tags: [operator]
+      summary: Revoke a token and end its streams
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/export:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: exportAccount
+      tags: [operator]
+      summary: Retire an account on this relay and download it
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The export file, which holds private keys.
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/imports:
+    post:
+      operationId: importAccount
+      tags: [operator]
+      summary: Become the home of an exported account
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+      responses:
+        '200':
+          description: The account is hosted here.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/HostedAccount'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accept-data-loss:
+    post:
+      operationId: acceptDataLoss
+      tags: [operator]
+      summary: End a blocked restore without the missing replicas
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The relay starts, and notifies its accounts.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [monitoring]
+      summary: Check that the process is up
+      security: []
+      responses:
+        '200':
+          description: It is up.
+          content:
+            application/json: {schema: {type: object, properties: {healthy: {type: boolean}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /readyz:
+    get:
+      operationId: checkReady
+      tags: [monitoring]
+      summary: Check that the relay accepts sends
+      security: []
+      responses:
+        '200':
+          description: It does. Otherwise the status is 503.
+          content:
+            application/json: {schema: {type: object, properties: {ready: {type: boolean}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [monitoring]
+      summary: Get Prometheus metrics
+      description: >-
+        A request from loopback needs no token.
+      security: [{}, {adminToken: []}]
+      responses:
+        '200':
+          description: The metrics.
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+
+components:
+  securitySchemes:
+    accountToken: {type: http, scheme: bearer, description: Opens one account on its home relay.}
+    adminToken: {type: http, scheme: bearer, description: The content of admin.token in the relay's keys directory.}
+    ticket: {type: apiKey, in: query, name: ticket, description: Starts reads of one account's events for a minute.}
+  parameters:
+    Account: {name: account, in: path, required: true, schema: {type: string}, description: A handle or a hexadecimal account ID.}
+    Caller: {name: account, in: query, required: true, schema: {type: string}, description: The account that the bearer token opens.}
+    Handle: {name: handle, in: path, required: true, schema: {type: string}}
+    MessageID: {name: id, in: path, required: true, schema: {type: string}}
+    TokenID: {name: token_id, in: path, required: true, schema: {type: string}}
+    Types: {name: types, in: query, schema: {type: string, example: 'message,failed'}, description: The event types to return.}
+  responses:
+    Error:
+      description: A refusal. Status 429 and 503 are temporary.
+      headers:
+        Retry-After: {schema: {type: integer}, description: Seconds to wait after status 429 or 503.}
+      content:
+        application/json:
+          schema: {type: object, required: [error], properties: {error: {$ref: '#/components/schemas/Error'}}}
+  schemas:
+    Empty:
+      type: object
+    Error:
+      type: object
+      description: After a 4xx status, nothing was or will be sent.
+      required: [code, message, status]
+      properties:
+        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, cursor_expired, too_large, overloaded, predecessor_refused, internal, not_ready, unavailable]}
+        message: {type: string}
+        status: {type: integer, format: int64}
+        retry_after_ms: {type: integer, format: int64}
+    Message:
+      type: object
+      description: Has exactly one of body and body_base64.
+      required: [to]
+      properties:
+        to: {type: string, description: "The recipient's handle."}
+        body: {type: string, description: "UTF-8 text of at most 16384 bytes."}
+        body_base64: {type: string, format: byte, description: "At most 16384 bytes when decoded."}
+        content_type: {type: string, description: "At most 128 bytes."}
+        reply_to: {type: string, description: "The id of an earlier message."}
+        idempotency_key: {type: string, description: "At most 128 bytes."}
+    Saved:
+      type: object
+      required: [id, epoch, deadline]
+      properties:
+        id: {type: string}
+        epoch: {type: integer, format: int64}
+        deadline: {type: string, format: date-time, description: "By then the message has a delivered or failed event."}
+    MessageStatus:
+      type: object
+      required: [id, state, attempts]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [pending, delivered, failed]}
+        attempts: {type: integer, format: int64}
+        reason: {type: string, description: "Why the message is waiting, or why it failed."}
+        delivery: {type: string, enum: ['no', unknown, 'yes']}
+        epoch: {type: integer, format: int64}
+        deadline: {type: string, format: date-time}
+    SendRequest:
+      type: object
+      description: A Message with its sender.
+      required: [to]
+      properties:
+        from: {type: string, description: "The default is the account that opened the stream."}
+        token: {type: string, description: "The default is the token that opened the stream."}
+        to: {type: string}
+        body: {type: string}
+        body_base64: {type: string, format: byte}
+        content_type: {type: string}
+        reply_to: {type: string}
+        idempotency_key: {type: string}
+        resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal."}
+    SendResult:
+      type: object
+      description: Has either error, or id, epoch and deadline.
+      required: [index]
+      properties:
+        index: {type: integer, format: int64, description: "Counts the request lines from 0, blank ones excepted."}
+        id: {type: string}
+        epoch: {type: integer, format: int64}
+        deadline: {type: string, format: date-time}
+        error: {$ref: '#/components/schemas/Error'}
+    Event:
+      type: object
+      description: The types checkpoint and error occur only in streams.
+      required: [type]
+      properties:
+        type: {type: string, enum: [message, sent, delivered, failed, settled, data_loss, checkpoint, error]}
+        account: {type: string, description: "Whose event this is. An error without it ends the stream."}
+        cursor: {type: string, description: "Opaque."}
+        id: {type: string}
+        from: {type: string}
+        to: {type: string}
+        body: {type: string}
+        body_base64: {type: string, format: byte}
+        content_type: {type: string}
+        reply_to: {type: string}
+        sent_at: {type: string, format: date-time}
+        epoch: {type: integer, format: int64}
+        hops: {type: integer, format: int64}
+        reason: {type: string}
+        delivery: {type: string, enum: ['no', unknown, 'yes']}
+        error: {$ref: '#/components/schemas/Error'}
+    EventPage:
+      type: object
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        cursor: {type: string, description: "Continue or acknowledge with this cursor."}
+    Acknowledgement:
+      type: object
+      required: [cursor]
+      properties:
+        cursor: {type: string}
+    AccountCursor:
+      type: object
+      required: [account, cursor]
+      properties:
+        account: {type: string}
+        token: {type: string}
+        cursor: {type: string}
+    AcknowledgementBatch:
+      type: object
+      required: [acks]
+      properties:
+        acks: {type: array, items: {$ref: '#/components/schemas/AccountCursor'}, description: "At most 4096 entries."}
+    AcknowledgementFailure:
+      type: object
+      required: [index, error]
+      properties:
+        index: {type: integer, format: int64}
+        error: {$ref: '#/components/schemas/Error'}
+    AcknowledgementResults:
+      type: object
+      required: [failures]
+      properties:
+        failures: {type: array, items: {$ref: '#/components/schemas/AcknowledgementFailure'}}
+    StreamCommand:
+      type: object
+      required: [op, account]
+      properties:
+        op: {type: string, enum: [subscribe, unsubscribe, ack]}
+        account: {type: string}
+        token: {type: string, description: "For subscribe. The default is the token that opened the stream."}
+        cursor: {type: string}
+    Ticket:
+      type: object
+      required: [ticket, expires_at]
+      properties:
+        ticket: {type: string}
+        expires_at: {type: string, format: date-time}
+    BlockList:
+      type: object
+      required: [blocked]
+      properties:
+        blocked: {type: array, items: {type: string}}
+    Address:
+      type: object
+      required: [account, epoch, radius, angle]
+      properties:
+        account: {type: string}
+        epoch: {type: integer, format: int64}
+        radius: {type: number, format: double}
+        angle: {type: number, format: double, description: "Radians."}
+    Hop:
+      type: object
+      description: The address is that of the relay's account that is closest to the target.
+      required: [relay_id, account, epoch, radius, angle, mode, remaining_distance, elapsed_ms]
+      properties:
+        relay_id: {type: string, description: "Empty if this relay's reply was lost."}
+        account: {type: string}
+        epoch: {type: integer, format: int64}
+        radius: {type: number, format: double}
+        angle: {type: number, format: double, description: "Radians."}
+        mode: {type: string, description: "greedy or recovery."}
+        remaining_distance: {type: number, format: double}
+        elapsed_ms: {type: number, format: double}
+    Trace:
+      type: object
+      required: [target, hops, reached]
+      properties:
+        target: {$ref: '#/components/schemas/Address'}
+        hops: {type: array, items: {$ref: '#/components/schemas/Hop'}, description: "The first is the origin."}
+        reached: {type: boolean}
+        failure: {type: string}
+    Route:
+      type: object
+      required: [account, epoch, radius, angle, kind, relay_id]
+      properties:
+        account: {type: string}
+        epoch: {type: integer, format: int64}
+        radius: {type: number, format: double}
+        angle: {type: number, format: double, description: "Radians."}
+        kind: {type: string, enum: [hosted, ring, follow, advertised]}
+        relay_id: {type: string}
+    RouteTable:
+      type: object
+      required: [total, routes]
+      properties:
+        total: {type: integer, format: int64}
+        routes: {type: array, items: {$ref: '#/components/schemas/Route'}}
+    Peer:
+      type: object
+      required: [relay_id, endpoint, state, round_trip_ms, route_entries]
+      properties:
+        relay_id: {type: string}
+        endpoint: {type: string}
+        state: {type: string}
+        round_trip_ms: {type: number, format: double}
+        route_entries: {type: integer, format: int64}
+    PeerList:
+      type: object
+      required: [peers]
+      properties:
+        peers: {type: array, items: {$ref: '#/components/schemas/Peer'}}
+    HeldEpoch:
+      type: object
+      required: [number, hash, digest, active, accounts, route_entries]
+      properties:
+        number: {type: integer, format: int64}
+        hash: {type: string}
+        digest: {type: string}
+        active: {type: boolean}
+        accounts: {type: integer, format: int64}
+        route_entries: {type: integer, format: int64}
+    Replica:
+      type: object
+      required: [relay_id, endpoint, state, lag_bytes]
+      properties:
+        relay_id: {type: string}
+        endpoint: {type: string}
+        state: {type: string}
+        lag_bytes: {type: integer, format: int64}
+    RelayStatus:
+      type: object
+      required: [relay_id, ready, problems, epoch, digest, peers, route_entries, counters]
+      properties:
+        relay_id: {type: string}
+        version: {type: string}
+        endpoint: {type: string}
+        uptime_seconds: {type: number, format: double}
+        ready: {type: boolean}
+        problems: {type: array, items: {type: string}}
+        epoch: {type: integer, format: int64}
+        digest: {type: string}
+        held_epochs: {type: array, items: {$ref: '#/components/schemas/HeldEpoch'}}
+        peers: {type: integer, format: int64}
+        route_entries: {type: integer, format: int64}
+        accounts: {type: integer, format: int64}
+        replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
+        pending_messages: {type: integer, format: int64}
+        unsettled_messages: {type: integer, format: int64}
+        unacknowledged_events: {type: integer, format: int64}
+        log_bytes: {type: integer, format: int64}
+        counters: {type: object, additionalProperties: {type: integer, format: int64}}
+    HostedAccount:
+      type: object
+      required: [account, id, public_key, move_counter]
+      properties:
+        account: {type: string}
+        id: {type: string}
+        public_key: {type: string}
+        state: {type: string, enum: [active, enrolling, rotating, retired]}
+        move_counter: {type: integer, format: int64}
+    AccountList:
+      type: object
+      required: [accounts]
+      properties:
+        accounts: {type: array, items: {$ref: '#/components/schemas/HostedAccount'}}
+    NewAccount:
+      type: object
+      required: [account]
+      properties:
+        account: {type: string}
+        external_id: {type: string, description: "The publishing network's immutable identifier."}
+    Enrolment:
+      type: object
+      required: [account, id, public_key, move_counter, enrolment]
+      properties:
+        account: {type: string}
+        id: {type: string}
+        public_key: {type: string}
+        state: {type: string, enum: [active, enrolling, rotating, retired]}
+        move_counter: {type: integer, format: int64}
+        enrolment: {type: string, description: "The signed record to submit to the publishers."}
+        token: {type: string}
+    Token:
+      type: object
+      required: [id]
+      properties:
+        id: {type: string}
+        token: {type: string}
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}

@@ -1,0 +1,26 @@
+// The relay's readiness and its operator's figures.
+
+import { callRelay } from "./api.js";
+import { createElement, findElement } from "./dom.js";
+
+export async function refreshReadiness() {
+  const problem = await callRelay("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable"));
+  Object.assign(findElement("#readiness"), { textContent: problem ?? "relay ready", className: problem ? "badge" : "badge ready" });
+}
+
+export function renderHealth(status) {
+  const figures = {
+    "Relay": status.relay_id.slice(0, 8),
+    "Epoch": status.epoch,
+    "Address digest": status.digest.slice(0, 8),
+    "Peers": status.peers,
+    "Route entries": status.route_entries,
+    "Hosted accounts": status.accounts,
+    "Replicas": status.replicas.length,
+    "Pending messages": status.pending_messages,
+    "Unacknowledged events": status.unacknowledged_events,
+  };
+  findElement("#figures").replaceChildren(...Object.entries(figures).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value.toLocaleString()))));
+  findElement("#problems").replaceChildren(...status.problems.map((problem) => createElement("li", {}, problem)));
+}

@@ -1,0 +1,73 @@
+// Sign-in, and the wiring of the console's panels.
+
+import { Account, callRelay } from "./api.js";
+import { Conversations } from "./conversations.js";
+import { renderDisk } from "./disk.js";
+import { findElement, handleSubmit, runAction, showAlert } from "./dom.js";
+import { refreshReadiness, renderHealth } from "./health.js";
+
+const storageKey = "hypermesh.credentials.v1";
+const refreshIntervalMillis = 5000;
+
+// Calls refresh now, and then periodically while the page is visible.
+function pollRelay(refresh) {
+  refresh().catch(console.warn); // the readiness badge shows an unreachable relay
+  setInterval(() => document.hidden || refresh().catch(console.warn), refreshIntervalMillis);
+}
+
+function startConsole({ handle, token, adminToken }) {
+  const view = {};
+  const redrawDisk = () => renderDisk(view, (target) => runAction(() => traceRoute(target)));
+
+  async function traceRoute(target) {
+    findElement("#trace input").value = target;
+    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(target)}?${new URLSearchParams({ account: handle })}`, adminToken || token);
+    redrawDisk();
+    if (!view.trace.reached) throw new Error(`The probe did not reach the relay of ${target}: ${view.trace.failure}.`);
+  }
+
+  async function refreshView() {
+    if (adminToken) {
+      renderHealth(await callRelay("GET", "/v1/status", adminToken));
+      view.table = await callRelay("GET", "/v1/routes", adminToken);
+    }
+    if (token) view.home = await callRelay("GET", `/v1/addresses/${encodeURIComponent(handle)}`);
+    // Addresses of different epochs are not comparable.
+    if (view.trace?.target.epoch < (view.home ?? view.table.routes[0])?.epoch) view.trace = null;
+    redrawDisk();
+  }
+
+  findElement("#sign-in").hidden = true;
+  findElement("main").hidden = findElement("#sign-out").hidden = false;
+  findElement("#messaging").hidden = !token;
+  findElement("#health").hidden = !adminToken;
+  findElement("#identity").textContent = token ? handle : "operator";
+  handleSubmit("#trace", (fields) => traceRoute(fields.handle.value.trim()));
+  pollRelay(refreshView);
+  if (token) {
+    const account = new Account(handle, token), conversations = new Conversations(account, traceRoute);
+    runAction(() => account.followEvents((event) => conversations.handleEvent(event)));
+  }
+}
+
+async function signIn(fields) {
+  const [handle, token, adminToken] = [fields.account, fields.token, fields.adminToken].map((field) => field.value.trim());
+  if (token ? !handle : !adminToken) throw new Error("Enter an account and its token, or the admin token.");
+  if (token) await new Account(handle, token).postRequest("/events/tickets");
+  if (adminToken) await callRelay("GET", "/v1/status", adminToken);
+  if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
+  sessionStorage.setItem(storageKey, JSON.stringify({ handle, token, adminToken }));
+  findElement("#sign-in").reset();
+  startConsole({ handle, token, adminToken });
+}
+
+handleSubmit("#sign-in", signIn);
+findElement("#alert").addEventListener("click", () => showAlert(""));
+findElement("#sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem(storageKey);
+  location.reload();
+});
+pollRelay(refreshReadiness);
+const storedCredentials = sessionStorage.getItem(storageKey);
+if (storedCredentials) startConsole(JSON.parse(storedCredentials));
+else findElement("#sign-in").hidden = false;
