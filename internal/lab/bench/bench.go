@@ -32,6 +32,7 @@ type run struct {
 	abort     context.CancelCauseFunc
 
 	start          atomic.Pointer[time.Time] // of the trace; nil until it is known
+	dueRowCount    atomic.Int64              // rows that replayTrace has sent or is about to
 	maxDispatchLag time.Duration             // owned by replayTrace
 
 	mutex    sync.Mutex
@@ -87,6 +88,7 @@ func (r *run) execute(ctx context.Context) (*ShardSummary, error) {
 	if err := context.Cause(ctx); !errors.Is(err, errFinished) {
 		return nil, err
 	}
+	r.commitObservations()
 	summary := r.monitor.summarize()
 	summary.IsResumed, summary.MaxDispatchLag = isResumed, r.maxDispatchLag
 	if summary.History, err = r.recorder.FinishShard(r.getOffset(), r.monitor.countLoops()); err != nil {
@@ -100,6 +102,7 @@ var errFinished = errors.New("the run is finished")
 // measure takes the cluster from its start to the last outcome.
 func (r *run) measure(ctx context.Context, isResumed bool) error {
 	r.createClients()
+	r.dueRowCount.Store(int64(r.recorder.SendCount()))
 	var resumedAt time.Duration
 	if !r.options.Start.IsZero() {
 		r.setStart(time.Until(r.options.Start))
@@ -119,6 +122,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	r.reportProgress("replaying %d messages and %d faults over %v", len(r.load.Trace), len(r.load.Faults), r.load.Duration().Round(time.Second))
 	r.monitor.takeBaseline(ctx, resumedAt > 0)
 	r.workers.Go(func() { r.monitor.sampleResources(ctx) })
+	r.workers.Go(func() { r.commitPeriodically(ctx) })
 
 	var replay, profilers sync.WaitGroup
 	r.startProfilers(ctx, &profilers)
@@ -145,17 +149,5 @@ func (r *run) getOffset() time.Duration {
 	if start := r.start.Load(); start != nil {
 		return time.Since(*start)
 	}
-	return -1
-}
-
-// record serialises access to the recorder. A shard writes each observation through to its history,
-// so that one that resumes knows everything that its clients were told.
-func (r *run) record(observe func(recorder *history.Recorder, now time.Duration)) {
-	now := r.getOffset()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	observe(r.recorder, now)
-	if r.isSharded() {
-		_ = r.recorder.Flush() // FinishShard returns the error
-	}
+	return -workload.MaxOffset
 }

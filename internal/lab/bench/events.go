@@ -123,12 +123,12 @@ func (e *eventReader) handleEvent(event *client.Event, converted *message.Event)
 		r.monitor.addProblem(fmt.Errorf("relay %d reported data loss to account %q", e.relay.Index, event.Account))
 	}
 	isObservation := convertEvent(event, converted)
-	r.record(func(recorder *history.Recorder, now time.Duration) {
+	e.relay.observe(func(batch *history.Batch, now time.Duration) {
 		if isObservation {
-			recorder.RecordEvent(now, s.account, converted)
+			batch.RecordEvent(now, s.account, converted)
 		}
 		if r.isSharded() {
-			recorder.RecordCursor(now, s.account, event.Cursor)
+			batch.RecordCursor(now, s.account, event.Cursor)
 		}
 	})
 	e.mutex.Lock()

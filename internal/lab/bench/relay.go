@@ -24,11 +24,12 @@ const crashRestartDelay = time.Second
 // relayClient is the client of all the accounts of one relay.
 type relayClient struct {
 	*cluster.Process
-	run      *run
-	accounts []workload.Account
-	single   *singleSubmitter
-	stream   *streamSubmitter // nil with Options.SingleSends
-	opener   atomic.Uint32    // selects the account whose token opens streams
+	run          *run
+	accounts     []workload.Account
+	single       *singleSubmitter
+	stream       *streamSubmitter // nil with Options.SingleSends
+	observations observations
+	opener       atomic.Uint32 // selects the account whose token opens streams
 
 	isReadingSuspended atomic.Bool // by a Script
 
@@ -42,7 +43,10 @@ func (r *run) createClients() {
 	r.relays, r.tokens = make([]*relayClient, r.load.RelayCount), make([]string, len(r.load.Handles))
 	hosted := r.load.GroupByRelay()
 	for _, process := range r.cluster.Processes {
-		r.relays[process.Index] = &relayClient{Process: process, run: r, accounts: r.removeReserved(hosted[process.Index])}
+		r.relays[process.Index] = &relayClient{
+			Process: process, run: r, accounts: r.removeReserved(hosted[process.Index]),
+			observations: observations{current: history.NewBatch(r.load), spare: history.NewBatch(r.load)},
+		}
 		for _, account := range r.relays[process.Index].accounts {
 			r.tokens[account] = process.Accounts[r.load.Handles[account]]
 		}

@@ -87,6 +87,7 @@ func (c *Controller) SetReading(relay int, isReading bool) {
 
 // FlushHistory writes every observation so far to Options.HistoryPath.
 func (c *Controller) FlushHistory() (err error) {
+	c.run.commitObservations()
 	c.run.record(func(recorder *history.Recorder, _ time.Duration) { err = recorder.Flush() })
 	return err
 }

@@ -23,47 +23,35 @@ const (
 	causeBenchDown      = "bench_down"
 )
 
-// shardClockTolerance is how early a shard records each row. Another machine's clock may be
-// ahead, and a message that arrives before its row is recorded would count as a phantom.
-const shardClockTolerance = time.Second
-
-// replayTrace hands each row to its relay's submitter at its scheduled time, whatever happened to
-// earlier rows. Rows from before skipBefore were due while no bench was running.
+// replayTrace hands each row to its relay's client at its scheduled time, whatever
+// happened to earlier rows. Rows from before skipBefore were due while no bench was running.
 func (r *run) replayTrace(ctx context.Context, skipBefore time.Duration) {
-	trace, lookahead := r.load.Trace, time.Duration(0)
-	if r.isSharded() {
-		lookahead = shardClockTolerance
-	}
-	var recorded int
-	r.record(func(recorder *history.Recorder, _ time.Duration) { recorded = recorder.SendCount() })
-	for next := recorded; next < len(trace); {
-		due := trace[next].Offset()
-		if recorded < len(trace) {
-			due = min(due, trace[recorded].Offset()-lookahead/2)
+	for trace, next := r.load.Trace, int(r.dueRowCount.Load()); next < len(trace) && r.sleepUntil(ctx, trace[next].Offset()); {
+		now, end := r.getOffset(), next
+		for end < len(trace) && trace[end].Offset() <= now {
+			end++
 		}
-		if !r.sleepUntil(ctx, due) {
-			return
+		r.dueRowCount.Store(int64(end))
+		if r.isSharded() { // a row must be in the history before it is sent
+			r.record(func(*history.Recorder, time.Duration) {})
 		}
-		now := r.getOffset()
-		r.record(func(recorder *history.Recorder, _ time.Duration) {
-			for ; recorded < len(trace) && trace[recorded].Offset() <= now+lookahead; recorded++ {
-				recorder.RecordSend(r.strangers[recorded])
-			}
-		})
-		for ; next < recorded && trace[next].Offset() <= now; next++ {
+		for ; next < end; next++ {
 			r.dispatchRow(ctx, history.Number(next), now, skipBefore)
 		}
 	}
 }
 
 func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipBefore time.Duration) {
+	refuse := func(cause string) {
+		r.record(func(recorder *history.Recorder, now time.Duration) { recorder.RecordRefused(now, number, cause) })
+	}
 	send := r.load.Trace[number]
 	switch home := int(r.load.Homes[send.Sender]); {
 	case !r.load.Shard.Contains(home):
 	case home == workload.NoRelay:
-		r.recordRefusals(causeNoRelay, number)
+		refuse(causeNoRelay)
 	case send.Offset() < skipBefore:
-		r.recordRefusals(causeBenchDown, number)
+		refuse(causeBenchDown)
 	default:
 		r.maxDispatchLag = max(r.maxDispatchLag, now-send.Offset())
 		r.relays[home].submit(ctx, number)
@@ -74,10 +62,10 @@ func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
 	return cluster.Sleep(ctx, offset-r.getOffset())
 }
 
-func (r *run) recordRefusals(cause string, numbers ...history.Number) {
-	r.record(func(recorder *history.Recorder, now time.Duration) {
+func (c *relayClient) recordRefusals(cause string, numbers []history.Number) {
+	c.observe(func(batch *history.Batch, now time.Duration) {
 		for _, number := range numbers {
-			recorder.RecordRefused(now, number, cause)
+			batch.RecordRefused(now, number, cause)
 		}
 	})
 }
@@ -98,18 +86,18 @@ func (r *run) buildRequest(number history.Number, body *[]byte) client.SendReque
 }
 
 // recordReply records the outcome of one send. err is nil, a relay's refusal, or a network error.
-func (r *run) recordReply(number history.Number, saved *client.Saved, err error) {
+func (c *relayClient) recordReply(number history.Number, saved *client.Saved, err error) {
 	var id message.ID
 	if err == nil {
 		err = id.UnmarshalText([]byte(saved.ID))
 	}
-	r.record(func(recorder *history.Recorder, now time.Duration) {
+	c.observe(func(batch *history.Batch, now time.Duration) {
 		if err == nil {
-			recorder.RecordSaved(now, number, message.Saved{ID: id, Epoch: saved.Epoch})
+			batch.RecordSaved(now, number, message.Saved{ID: id, Epoch: saved.Epoch})
 		} else if cause, isUnsent := classifyError(err); isUnsent {
-			recorder.RecordRefused(now, number, cause)
+			batch.RecordRefused(now, number, cause)
 		} else {
-			recorder.RecordUnconfirmed(now, number, cause)
+			batch.RecordUnconfirmed(now, number, cause)
 		}
 	})
 }

@@ -57,7 +57,7 @@ func (s *singleSubmitter) sendRows(ctx context.Context, number history.Number) {
 	for ; number != history.NoNumber; number = s.takeNext(number) {
 		request := s.relay.run.buildRequest(number, &body)
 		saved, err := s.relay.Client.Account(request.From, request.Token).SendOnce(ctx, request.Message)
-		s.relay.run.recordReply(number, &saved, err)
+		s.relay.recordReply(number, &saved, err)
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *streamSubmitter) writeRequests(ctx context.Context) {
 		if !connection.expectResults(batch) {
 			if connection, err = s.connect(ctx); !connection.expectResults(batch) {
 				cause, _ := classifyError(err)
-				s.relay.run.recordRefusals(cause, batch...) // nothing was written
+				s.relay.recordRefusals(cause, batch) // nothing was written
 				continue
 			}
 		}
@@ -98,7 +98,7 @@ func (s *streamSubmitter) connect(ctx context.Context) (*sendConnection, error) 
 		return nil, err
 	}
 	connection := &sendConnection{stream: stream}
-	s.relay.run.workers.Go(func() { connection.readResults(s.relay.run) })
+	s.relay.run.workers.Go(func() { connection.readResults(s.relay) })
 	return connection, nil
 }
 
@@ -127,7 +127,7 @@ func (c *sendConnection) popUnanswered(isBroken bool) (history.Number, bool) {
 	return c.unanswered.PopFront(), true
 }
 
-func (c *sendConnection) readResults(r *run) {
+func (c *sendConnection) readResults(relay *relayClient) {
 	var result client.SendResult
 	for c.stream.Receive(&result) == nil {
 		number, isExpected := c.popUnanswered(false)
@@ -135,13 +135,13 @@ func (c *sendConnection) readResults(r *run) {
 			break
 		}
 		if result.Error != nil {
-			r.recordReply(number, nil, result.Error)
+			relay.recordReply(number, nil, result.Error)
 		} else {
-			r.recordReply(number, &result.Saved, nil)
+			relay.recordReply(number, &result.Saved, nil)
 		}
 	}
 	c.stream.Close()
 	for number, found := c.popUnanswered(true); found; number, found = c.popUnanswered(true) {
-		r.recordReply(number, nil, io.ErrUnexpectedEOF)
+		relay.recordReply(number, nil, io.ErrUnexpectedEOF)
 	}
 }
