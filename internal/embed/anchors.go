@@ -85,3 +85,9 @@ func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
 	*a = anchors{angles, lengths, weights}
 	return a
 }
+
+// sampleAnchors returns the anchors of a single node when all nodes are placed.
+func (s *sampler) sampleAnchors(states []nodeState, neighbors []uint32, model lengthModel) *anchors {
+	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbors })
+	return s.buildAnchors(0, model)
+}

@@ -6,7 +6,7 @@
 //  1. network.go extracts the undirected graph of staked follows, best-connected nodes first.
 //  2. spectral.go orders a small core around the circle by two eigenvectors.
 //  3. layout.go adds the other nodes in layers. In each sweep a node moves to the angle that best
-//     fits its neighbours (anchors.go), and then all nodes are spread out again (spacing.go).
+//     fits its neighbours (cost.go), and then all nodes are spread out again (spacing.go).
 //  4. ring.go fixes rotation and reflection, and inserts the accounts that are not nodes.
 //
 // The result is a pure function of the snapshot. The package uses integers only, fixed iteration
@@ -53,7 +53,7 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 	if pool.isCancelled() {
 		return nil, ctx.Err()
 	}
-	layout := computeLayout(pool, network)
+	layout := computeLayout(pool, network, addresses)
 	if pool.isCancelled() {
 		return nil, ctx.Err()
 	}

@@ -2,6 +2,7 @@ package embed
 
 import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
@@ -12,9 +13,10 @@ const (
 )
 
 const (
-	coreSizeFactor  = 4 // times the square root of the node count
-	coreSweepCount  = 20
-	layerSweepCount = 2
+	coreSizeFactor      = 4 // times the square root of the node count
+	coreSweepCount      = 20
+	layerSweepCount     = 2
+	referenceShiftCount = 32
 	// An edge's expected length is degree(u) · degree(v) / volume turns, over one of these divisors.
 	// The first fits the graph. The second, for the last sweep, moves each node next to individual
 	// neighbours, where greedy routing finds it.
@@ -42,12 +44,13 @@ type layout struct {
 	pool          *workerPool
 	states        []nodeState
 	sweepCount    uint64
+	reference     uint32 // the node that marks angle 0 and no longer moves, or noNode
 	keys, scratch []sortKey
 	samplers      []sampler // by worker
 }
 
-// computeLayout returns an incomplete layout if pool is cancelled.
-func computeLayout(pool *workerPool, n *network) *layout {
+// computeLayout reads only the radii of addresses. Its result is incomplete if pool is cancelled.
+func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *layout {
 	nodeCount := len(n.accounts)
 	l := newLayout(pool, n)
 	if nodeCount == 0 {
@@ -59,6 +62,7 @@ func computeLayout(pool *workerPool, n *network) *layout {
 		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
 		size = l.addLayer(size)
 	}
+	l.fixReference(n.findInnermostNode(addresses))
 	l.moveNodes(0, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
 	return l
 }
@@ -66,7 +70,7 @@ func computeLayout(pool *workerPool, n *network) *layout {
 func newLayout(pool *workerPool, n *network) *layout {
 	nodeCount := len(n.accounts)
 	l := &layout{
-		network: n, pool: pool, states: mmap.MakeHugeSlice[nodeState](nodeCount),
+		network: n, pool: pool, reference: noNode, states: mmap.MakeHugeSlice[nodeState](nodeCount),
 		keys: mmap.MakeHugeSlice[sortKey](nodeCount), scratch: mmap.MakeHugeSlice[sortKey](nodeCount), samplers: make([]sampler, pool.workerCount),
 	}
 	pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
@@ -109,6 +113,16 @@ func (l *layout) addLayer(placedCount int) int {
 	return size
 }
 
+// fixReference moves node to the nearest minimum of its cost and keeps it there. Any noise in its
+// angle turns the whole disk between epochs, and the single step of a sweep leaves too much.
+func (l *layout) fixReference(node uint32) {
+	anchors := l.samplers[0].sampleAnchors(l.states, l.getNeighbors(int(node)), l.makeLengthModel(fittingLengthDivisor))
+	for range referenceShiftCount {
+		l.states[node].angle += anchors.computeMeanShift(l.states[node].angle)
+	}
+	l.reference = node
+}
+
 // moveNodes is one sweep over the nodes from first to size. The anchors of a node are its neighbours
 // below placedCount or in earlier batches.
 //
@@ -129,7 +143,9 @@ func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
 			}
 		})
 		for _, move := range moves {
-			l.states[move.payload()].angle = move.value()
+			if move.payload() != l.reference {
+				l.states[move.payload()].angle = move.value()
+			}
 		}
 		first += len(moves)
 	}

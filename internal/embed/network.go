@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
@@ -105,6 +106,15 @@ func (n *network) mergeNeighbors(buffer []uint32, follows, followers []graph.Ind
 		count += 1 - (node&account)/unstakedFlag
 	}
 	return list[:count]
+}
+
+// findInnermostNode returns the node with the smallest radius, and the lowest among ties.
+func (n *network) findInnermostNode(addresses []geometry.Address) uint32 {
+	innermost := ^sortKey(0)
+	for account, address := range addresses {
+		innermost = min(innermost, newSortKey(uint32(address.Radius), n.getNode(graph.Index(account))))
+	}
+	return innermost.payload()
 }
 
 // deriveSeed returns the source of an account's pseudo-random choices. It comes from the ID, so the

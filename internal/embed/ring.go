@@ -43,7 +43,7 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 		}
 		return
 	}
-	l.orient(l.findTopNode(addresses))
+	l.orient()
 	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: max(minOverflowLength, uint64(len(passive))+1)}
 	l.pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
 		for rank := start; rank < end; rank++ {
@@ -54,25 +54,17 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 	r.fillGaps(l.chooseGaps(snapshot, r, passive), addresses)
 }
 
-// findTopNode returns the node with the smallest radius, and the lowest among ties.
-func (l *layout) findTopNode(addresses []geometry.Address) uint32 {
-	top := ^sortKey(0)
-	for account, address := range addresses {
-		top = min(top, newSortKey(uint32(address.Radius), l.getNode(graph.Index(account))))
-	}
-	return top.payload()
-}
-
-// orient removes the two symmetries of a layout. It rotates top to angle 0, where it is alone, and
+// orient removes the two symmetries of a layout. It puts the reference alone at angle 0, and
 // reflects the circle if the best-connected nodes lie mostly in its second half. Their moment is
 // continuous in angles and degrees, so a small change of the graph rarely reverses its sign.
-func (l *layout) orient(top uint32) {
-	origin := l.states[top].angle
+func (l *layout) orient() {
+	origin := l.states[l.reference].angle
+	last := min(len(l.states)-1, reflectionNodeCount)
 	var moment int64 // below 2^30 * volume
-	for node, state := range l.states[:min(len(l.states), reflectionNodeCount)] {
+	for node, state := range l.states[:last] {
 		offset := state.angle - origin - quarterTurn
 		triangleSine := quarterTurn - int64(min(offset, -offset))
-		moment += triangleSine * int64(l.degrees[node])
+		moment += triangleSine * max(1, int64(l.degrees[node])-int64(l.degrees[last]))
 	}
 	for node, state := range l.states {
 		angle := state.angle - origin
@@ -81,7 +73,7 @@ func (l *layout) orient(top uint32) {
 		}
 		l.states[node].angle = max(1, angle)
 	}
-	l.states[top].angle = 0
+	l.states[l.reference].angle = 0
 }
 
 // chooseGaps returns (rank of the preceding node, account) for each passive account, sorted.
@@ -89,12 +81,10 @@ func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.In
 	choices, model := make([]sortKey, len(passive)), l.makeLengthModel(routingLengthDivisor)
 	l.pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		var followees []uint32
-		sampler := &l.samplers[worker]
 		for index, _ := slices.BinarySearch(passive, start); index < len(passive) && passive[index] < end; index++ {
 			account, seed := passive[index], deriveSeed(snapshot, passive[index])
 			followees = l.mergeNeighbors(followees, snapshot.Follows(account), nil)
-			sampler.collectSamples(l.states, len(l.states), 1, func(int) []uint32 { return followees })
-			angle := sampler.buildAnchors(0, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
+			angle := l.samplers[worker].sampleAnchors(l.states, followees, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
 			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].value() > angle }) - 1
 			choices[index] = newSortKey(uint32(rank), uint32(account))
 		}

@@ -1,0 +1,46 @@
+package embed
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// buildTestAnchors returns the anchors of a node whose neighbours are all of states.
+func buildTestAnchors(s *sampler, states []nodeState, model lengthModel) *anchors {
+	neighbors := make([]uint32, len(states))
+	for node := range neighbors {
+		neighbors[node] = uint32(node)
+	}
+	return s.sampleAnchors(states, neighbors, model)
+}
+
+func TestVectorCostMatchesPortableCost(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var s sampler // reused, so that stale anchors follow the current ones
+	for range 20000 {
+		angle, states := random.Uint32(), make([]nodeState, 1+random.IntN(40))
+		for node := range states {
+			gap := random.Uint32N(1024)<<random.UintN(32) - random.Uint32N(4) // at the steps of approximateLog2
+			states[node] = nodeState{angle + gap, uint16(random.Uint32()), uint16(8 + random.IntN(120))}
+		}
+		a := buildTestAnchors(&s, states, lengthModel{scale: random.Uint64N(1<<24) >> random.UintN(48), floor: 1})
+		if cost, expected := a.computeCost(angle), a.computePortableCost(angle); cost != expected {
+			t.Fatalf("cost of angle %d for %v is %d, expected %d", angle, *a, cost, expected)
+		}
+	}
+}
+
+func TestSumsDoNotOverflowAtLimits(t *testing.T) {
+	for _, offset := range []uint32{1 << 22, 1 << 23, quarterTurn, halfTurn, math.MaxUint32 - 1<<23 + 1} {
+		states := slices.Repeat([]nodeState{{angle: offset, degree: maxDegree, weight: 127}}, degreePerAnchor*maxAnchorCount)
+		for _, model := range []lengthModel{{floor: 1}, {scale: 1 << 20, floor: fullTurn / 16}} {
+			a := buildTestAnchors(&sampler{}, states, model)
+			expected := maxAnchorCount * 127 * uint64(approximateLog2(measureDistance(0, offset, a.lengths[0])>>1|1))
+			if cost, shift := a.computeCost(0), a.computeMeanShift(0); uint64(cost) != expected || shift != offset {
+				t.Errorf("offset %d, %+v: cost %d, expected %d; mean shift %d", offset, model, cost, expected, shift)
+			}
+		}
+	}
+}
