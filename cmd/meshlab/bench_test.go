@@ -148,7 +148,7 @@ func TestShardsMergeAfterOneIsKilledAndResumed(t *testing.T) {
 	if result.Sent != 400 || result.Saved < 150 || result.Delivered != result.Saved || result.ResumedShards != 1 || result.FinalEpochs[2] != 8 {
 		t.Errorf("%d shards resumed, final epochs %v, counts %+v", result.ResumedShards, result.FinalEpochs, result.Report)
 	}
-	if incomplete := startMeshlab(t, directory, "merge summary0"); incomplete.Wait() == nil || !strings.Contains(incomplete.progress.String(), "shard 1 of 2") {
+	if incomplete := startMeshlab(t, directory, "merge summary0"); incomplete.Wait() == nil || !strings.Contains(incomplete.progress.String(), "shards [1] have no summary") {
 		t.Errorf("merge of one summary printed %s", &incomplete.progress)
 	}
 }

@@ -31,9 +31,10 @@ type run struct {
 	workers   sync.WaitGroup
 	abort     context.CancelCauseFunc
 
-	start          atomic.Pointer[time.Time] // of the trace; nil until it is known
-	dueRowCount    atomic.Int64              // rows that replayTrace has sent or is about to
-	maxDispatchLag time.Duration             // owned by replayTrace
+	start           atomic.Pointer[time.Time] // of the trace; nil until it is known
+	dueRowCount     atomic.Int64              // rows that replayTrace has sent or is about to
+	isTraceComplete bool
+	maxDispatchLag  time.Duration // owned by replayTrace
 
 	mutex    sync.Mutex
 	recorder *history.Recorder
@@ -85,7 +86,8 @@ func (r *run) execute(ctx context.Context) (*ShardSummary, error) {
 	r.monitor = newMonitor(r)
 	r.abort(cmp.Or(r.measure(ctx, isResumed), errFinished))
 	r.workers.Wait()
-	if err := context.Cause(ctx); !errors.Is(err, errFinished) {
+	// Interrupting a shard after its trace only shortens the drain.
+	if err := context.Cause(ctx); !errors.Is(err, errFinished) && (!r.isSharded() || !r.isTraceComplete) {
 		return nil, err
 	}
 	r.commitObservations()
@@ -107,7 +109,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	if !r.options.Start.IsZero() {
 		r.setStart(time.Until(r.options.Start))
 		if resumedAt = max(r.getOffset(), 0); resumedAt > 0 && !isResumed {
-			return fmt.Errorf("the start time passed %v ago", resumedAt.Round(time.Second))
+			r.handleError(fmt.Errorf("the start time passed %v ago", resumedAt.Round(time.Second)))
 		}
 	}
 	if err := r.startRelays(ctx, resumedAt); err != nil {
@@ -122,6 +124,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	r.reportProgress("replaying %d messages and %d faults over %v", len(r.load.Trace), len(r.load.Faults), r.load.Duration().Round(time.Second))
 	r.monitor.takeBaseline(ctx, resumedAt > 0)
 	r.workers.Go(func() { r.monitor.sampleResources(ctx) })
+	r.workers.Go(func() { r.monitor.sampleRouting(ctx) })
 	r.workers.Go(func() { r.commitPeriodically(ctx) })
 
 	var replay, profilers sync.WaitGroup
@@ -131,6 +134,9 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	replay.Go(func() { r.publishEpochs(ctx) })
 	traceEnd := r.replayWorkload(ctx, resumedAt)
 	replay.Wait()
+	if r.isTraceComplete = ctx.Err() == nil; !r.isTraceComplete {
+		return context.Cause(ctx)
+	}
 	r.drain(ctx, traceEnd+r.options.Drain)
 	return nil
 }

@@ -22,9 +22,12 @@ const (
 // mailboxes, where a duplicate could still be.
 func (r *run) drain(ctx context.Context, deadline time.Duration) {
 	r.waitForOutcomes(ctx, deadline)
-	r.monitor.endInterval(ctx)
+	r.monitor.endInterval(context.WithoutCancel(ctx))
 	if r.isSharded() {
 		r.sleepUntil(ctx, deadline)
+	}
+	if ctx.Err() != nil {
+		return
 	}
 	unready := r.waitForStatus(ctx, deadline, func(status *client.RelayStatus) bool { return status.Ready })
 	for _, relay := range unready {

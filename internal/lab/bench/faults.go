@@ -34,7 +34,7 @@ func (r *run) injectFaults(ctx context.Context, resumedAt time.Duration) {
 			return
 		}
 		if err := r.applyFault(ctx, fault); err != nil {
-			r.abort(fmt.Errorf("%s at %v: %w", fault.Action, fault.Offset, err))
+			r.handleError(fmt.Errorf("%s at %v: %w", fault.Action, fault.Offset, err))
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (c *relayClient) signalFault(ctx context.Context, action workload.Action) {
 	case workload.Resume:
 		if !c.isKilled {
 			c.Signal(syscall.SIGCONT)
-			c.run.abortOnError(c.Start()) // a shard that resumed during the pause has no process for it
+			c.run.handleError(c.Start()) // a shard that resumed during the pause has no process for it
 			c.observeReturn(ctx)
 		}
 	}

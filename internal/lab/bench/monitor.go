@@ -51,7 +51,7 @@ func newMonitor(r *run) *monitor {
 	m := &monitor{run: r, records: map[*cluster.Process]*relayRecord{}}
 	m.summary = ShardSummary{
 		Version: summaryVersion, Start: r.options.Start, Counters: map[string]uint64{},
-		StreamErrors: map[string]int{}, Digests: map[uint64][]string{},
+		CounterChanges: map[int]map[string]uint64{}, StreamErrors: map[string]int{}, Digests: map[uint64][]string{},
 	}
 	for _, process := range r.cluster.Processes {
 		m.records[process] = &relayRecord{status: &client.RelayStatus{}, totals: map[string]uint64{}}

@@ -123,11 +123,8 @@ func (r *run) publishEpochs(ctx context.Context) {
 		if !r.sleepUntil(ctx, fault.Offset) {
 			return
 		}
-		if index > 0 { // a relay does not hold every epoch until the end
-			r.workers.Go(func() { r.monitor.scrape(ctx, r.listResponsiveRelays()) })
-		}
 		if r.load.Shard.Index == 0 {
-			r.abortOnError(r.publishEpoch(ctx, firstPublishedEpoch+index))
+			r.handleError(r.publishEpoch(ctx, firstPublishedEpoch+index))
 		}
 	}
 }

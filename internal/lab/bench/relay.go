@@ -191,12 +191,18 @@ func (r *run) handleCrash(ctx context.Context, process *cluster.Process, exit er
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
 	if !relay.isKilled {
-		r.abortOnError(process.Start())
+		r.handleError(process.Start())
 	}
 }
 
-func (r *run) abortOnError(err error) {
-	if err != nil {
+// handleError ends the run, if err is not nil. A shard only fails it, and continues for the sake of
+// the others.
+func (r *run) handleError(err error) {
+	switch {
+	case err == nil:
+	case r.isSharded():
+		r.monitor.addProblem(err)
+	default:
 		r.abort(err)
 	}
 }

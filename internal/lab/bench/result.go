@@ -63,8 +63,8 @@ type Result struct {
 	AttemptsPerMessage float64 `json:"attempts_per_message"`
 
 	BusiestTransitShare float64 `json:"busiest_transit_share"` // of delivered messages, through one relay
-	GreedySuccess       float64 `json:"greedy_success"`        // of arrivals, without recovery mode
-	FirstAttemptSuccess float64 `json:"first_attempt_success"` // of delivered messages
+	Routing
+	RoutingTimeline []RoutingPoint `json:"routing_timeline"`
 
 	Digests      map[uint64][]string `json:"digests"`      // by epoch; more than one is a broken promise
 	FinalEpochs  map[uint64]int      `json:"final_epochs"` // relays by their active epoch at the end
@@ -127,6 +127,7 @@ func Merge(summaries []*ShardSummary) (*Result, error) {
 		restartSeconds = append(restartSeconds, summary.RestartSeconds...)
 	}
 	result.RestartSeconds = computeSpread(restartSeconds)
+	result.RoutingTimeline = mergeRouting(summaries)
 	result.addRelays(summaries)
 	result.deriveRatios()
 	return result, nil
@@ -181,8 +182,7 @@ func (r *Result) deriveRatios() {
 	r.PacketsPerMessage, r.BytesPerMessage = divide(counters[counterDatagrams], r.Delivered), divide(counters[counterBytes], r.Delivered)
 	r.SyncsPerMessage = divide(counters[counterOwnSyncs]+counters[counterReplicaSyncs], r.Delivered)
 	r.AttemptsPerMessage = divide(counters[counterAttempts], r.Delivered)
-	r.GreedySuccess = divide(counters[counterGreedyArrivals], counters[counterGreedyArrivals]+counters[counterRecoveryArrivals])
-	r.FirstAttemptSuccess = divide(counters[counterFirstAttempts], counters[counterReceipts])
+	r.Routing = deriveRouting(counters)
 }
 
 func mergeResources(summaries []*ShardSummary) []ResourceSample {

@@ -70,14 +70,7 @@ func (c *Controller) ListResponsiveRelays() []*cluster.Process { return c.run.li
 
 // SumCounters returns each counter's total over all relays, earlier processes included.
 func (c *Controller) SumCounters() map[string]uint64 {
-	m, totals := c.run.monitor, map[string]uint64{}
-	m.scrape(c.ctx, c.ListResponsiveRelays())
-	m.update(func(*ShardSummary) {
-		for _, record := range m.records {
-			history.AddCounts(totals, record.totals)
-		}
-	})
-	return totals
+	return c.run.monitor.sumCounters(c.ctx)
 }
 
 // SetReading stops or resumes the reading of a relay's event stream, which stays open.

@@ -34,6 +34,7 @@ type ShardSummary struct {
 	RestartSeconds []float64
 	Relays         []RelaySummary
 	Counters       map[string]uint64
+	CounterChanges map[int]map[string]uint64 // see sampleRouting
 	Resources      []ResourceSample
 	Digests        map[uint64][]string
 	StreamErrors   map[string]int
@@ -74,9 +75,10 @@ func toMiB(size int64) float64 { return float64(size) / (1 << 20) }
 // Err returns an error if this summary alone shows that the run failed.
 func (s *ShardSummary) Err() error {
 	result, err := Merge([]*ShardSummary{s})
-	if err != nil { // there are other shards
-		result = &Result{Report: &history.Report{Violations: s.History.Violations}, Digests: s.Digests, ProblemCount: s.ProblemCount, Problems: s.Problems}
+	if err != nil {
+		return err
 	}
+	result.MissingShards = nil
 	return result.Err()
 }
 

@@ -320,7 +320,7 @@ func TestMergeAccountsAcrossShards(t *testing.T) {
 		}
 	}
 	for _, incomplete := range [][]*Summary{nil, {sender}, {sender, sender}} {
-		if _, err := Merge(incomplete); err == nil {
+		if report, err := Merge(incomplete); err == nil && report.Err() == nil {
 			t.Errorf("Merge accepted %d summaries of shard 0", len(incomplete))
 		}
 	}

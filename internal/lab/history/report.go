@@ -24,6 +24,7 @@ type Report struct {
 	Unsettled   int `json:"unsettled"`   // failure notices whose outcome was still unknown at the end
 	Violations
 	RefusalCauses map[string]int `json:"refusal_causes"`
+	MissingShards []int          `json:"missing_shards,omitempty"` // the counts leave out messages from or to them
 
 	// Latency runs from the scheduled send to the recipient's client, over the Eligible messages:
 	// those whose home relays were up and connected.
@@ -60,13 +61,14 @@ type TimelinePoint struct {
 	P99       Milliseconds `json:"p99_ms"`
 }
 
-// Merge joins the summaries of all the shards of a run, given in any order.
+// Merge joins the summaries of the shards of a run, given in any order.
 func Merge(summaries []*Summary) (*Report, error) {
 	summaries = slices.SortedFunc(slices.Values(summaries), func(a, b *Summary) int { return cmp.Compare(a.Shard.Index, b.Shard.Index) })
-	if err := checkComplete(summaries); err != nil {
+	missing, err := findMissingShards(summaries)
+	if err != nil {
 		return nil, err
 	}
-	report := &Report{RefusalCauses: map[string]int{}, DeliveredByEpoch: map[uint32]int{}, Hops: Counts{}, StrangerHops: Counts{}}
+	report := &Report{MissingShards: missing, RefusalCauses: map[string]int{}, DeliveredByEpoch: map[uint32]int{}, Hops: Counts{}, StrangerHops: Counts{}}
 	for _, summary := range summaries {
 		report.merge(&summary.Violations)
 		report.Hops.merge(summary.Hops)
@@ -95,26 +97,37 @@ func AddCounts[K comparable, V int | uint64](total, part map[K]V) {
 	}
 }
 
-// checkComplete verifies that the sorted summaries hold each shard exactly once.
-func checkComplete(summaries []*Summary) error {
+// findMissingShards also verifies that the sorted summaries are of distinct shards of one run.
+func findMissingShards(summaries []*Summary) (missing []int, err error) {
 	if len(summaries) == 0 {
-		return errors.New("no summary to merge")
+		return nil, errors.New("no summary to merge")
 	}
 	count := max(summaries[0].Shard.Count, 1)
-	for index, summary := range summaries {
+	isPresent := map[int]bool{}
+	for _, summary := range summaries {
+		index := summary.Shard.Index
 		switch {
-		case max(summary.Shard.Count, 1) != count || len(summary.Outgoing) != count || len(summary.Incoming) != count || summary.Shard.Index >= count:
-			return fmt.Errorf("the summary of shard %d is not from a run of %d shards", summary.Shard.Index, count)
-		case summary.Shard.Index < index:
-			return fmt.Errorf("shard %d has two summaries", summary.Shard.Index)
-		case summary.Shard.Index > index:
-			return fmt.Errorf("shard %d of %d has no summary", index, count)
+		case max(summary.Shard.Count, 1) != count || len(summary.Outgoing) != count || len(summary.Incoming) != count || index < 0 || index >= count:
+			return nil, fmt.Errorf("the summary of shard %d is not from a run of %d shards", index, count)
+		case isPresent[index]:
+			return nil, fmt.Errorf("shard %d has two summaries", index)
+		}
+		isPresent[index] = true
+	}
+	for index := range count {
+		if !isPresent[index] {
+			missing = append(missing, index)
 		}
 	}
-	if len(summaries) < count {
-		return fmt.Errorf("shard %d of %d has no summary", len(summaries), count)
+	return missing, nil
+}
+
+// Err returns an error if a promise was broken or could not be checked.
+func (r *Report) Err() error {
+	if len(r.MissingShards) > 0 {
+		return errors.Join(fmt.Errorf("shards %v have no summary, so their messages are not accounted for", r.MissingShards), r.Violations.Err())
 	}
-	return nil
+	return r.Violations.Err()
 }
 
 // flowMessage names one message of a flow. It is formatted only for a violation's example.

@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+)
+
+const routingInterval = 10 * time.Second
+
+// Routing is derived from the relays' counters in some period.
+type Routing struct {
+	GreedySuccess       float64 `json:"greedy_success"`        // of arrivals, without recovery mode
+	FirstAttemptSuccess float64 `json:"first_attempt_success"` // of delivered messages
+}
+
+func deriveRouting(counters map[string]uint64) Routing {
+	return Routing{
+		GreedySuccess:       divide(counters[counterGreedyArrivals], counters[counterGreedyArrivals]+counters[counterRecoveryArrivals]),
+		FirstAttemptSuccess: divide(counters[counterFirstAttempts], counters[counterReceipts]),
+	}
+}
+
+// RoutingPoint describes the routingInterval that ends at Second.
+type RoutingPoint struct {
+	Second int `json:"second"`
+	Routing
+	PacketsPerSecond float64 `json:"packets_per_second"`
+}
+
+// sumCounters returns each counter's total over all relays, earlier processes included.
+func (m *monitor) sumCounters(ctx context.Context) map[string]uint64 {
+	totals := map[string]uint64{}
+	m.scrape(ctx, m.run.listResponsiveRelays())
+	m.update(func(*ShardSummary) {
+		for _, record := range m.records {
+			history.AddCounts(totals, record.totals)
+		}
+	})
+	return totals
+}
+
+// sampleRouting records how some counters change in each routingInterval, until ctx ends.
+func (m *monitor) sampleRouting(ctx context.Context) {
+	previous := map[string]uint64{}
+	for _, counters := range m.baseline.counters {
+		history.AddCounts(previous, counters)
+	}
+	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset); offset += routingInterval {
+		current, changes := m.sumCounters(ctx), map[string]uint64{}
+		for _, name := range []string{counterGreedyArrivals, counterRecoveryArrivals, counterFirstAttempts, counterReceipts, counterDatagrams} {
+			changes[name] = current[name] - previous[name]
+		}
+		m.update(func(s *ShardSummary) { s.CounterChanges[int(offset/time.Second)] = changes })
+		previous = current
+	}
+}
+
+func mergeRouting(summaries []*ShardSummary) []RoutingPoint {
+	bySecond := map[int]map[string]uint64{}
+	for _, summary := range summaries {
+		for second, changes := range summary.CounterChanges {
+			if bySecond[second] == nil {
+				bySecond[second] = map[string]uint64{}
+			}
+			history.AddCounts(bySecond[second], changes)
+		}
+	}
+	points := []RoutingPoint{}
+	for _, second := range slices.Sorted(maps.Keys(bySecond)) {
+		points = append(points, RoutingPoint{second, deriveRouting(bySecond[second]), divide(bySecond[second][counterDatagrams], routingInterval.Seconds())})
+	}
+	return points
+}
