@@ -41,6 +41,9 @@ waits for a stable ring.
 - A joining account names its other neighbour, which then needs no redirect.
 - A far entry is replaced only when it is dead or far off, not whenever a nearer one changes.
 
+Unreliable frames can arrive after later reliable ones. One of 600 random fault schedules caught an old epoch
+announcement cancelling a newer one, because the sender left its sequence number at 0.
+
 These four were not measured separately. Not tried: dropping the offsets 16 and 64, which are about half of an epoch
 change. By estimate they pay for themselves if they save 0.1 hop per message.
 

@@ -129,7 +129,7 @@ func (o *Overlay) flushAnnouncements(peer *peerState) bool {
 
 func (o *Overlay) makeHello(peer *peerState) helloFrame {
 	hello := helloFrame{
-		hostsAccounts: len(o.accounts.ids) > 0, isJoined: o.isJoined,
+		sequence: o.announcer.helloVersion, hostsAccounts: len(o.accounts.ids) > 0, isJoined: o.isJoined,
 		observed: o.links.Info(peer.handle).Endpoint, advertised: o.config.Advertise,
 	}
 	for _, v := range o.views {

@@ -170,13 +170,14 @@ func (o *Overlay) handleClaimReply(peer *peerState, reply claimReply) {
 	case reply.isHosted:
 		o.acceptClaim(v, peer, reply.account, reply.claim)
 	default:
-		o.handleDenial(v, peer, reply.account)
+		o.handleDenial(v, peer, reply.account, false)
 	}
 }
 
 // handleDenial removes the entry of an account that peer says it does not host, if there is one.
-func (o *Overlay) handleDenial(v *view, peer *peerState, account graph.Index) bool {
-	if !o.removeOwnedEntry(v, peer, account) {
+// An unordered denial may be older than a claim, so it leaves a verified entry.
+func (o *Overlay) handleDenial(v *view, peer *peerState, account graph.Index, isOrdered bool) bool {
+	if entry, _ := v.getEntry(account); !isOrdered && entry.Flags&route.Verified != 0 || !o.removeOwnedEntry(v, peer, account) {
 		return false
 	}
 	o.counters.deniedClaim.Increment()

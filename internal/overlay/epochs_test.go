@@ -73,6 +73,18 @@ func TestRelinkingIsSpreadOverTheLeadTime(t *testing.T) {
 	}
 }
 
+func TestDelayedHelloDoesNotRemoveANewerEpoch(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 20})
+	sender, receiver := m.relays[0], m.relays[1]
+	delayed := encodeFrame(nil, sender.overlay.makeHello(sender.overlay.findPeer(sender.FindPeer(receiver.Relay))))
+	next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
+	m.addEpoch(next)
+	m.waitForRing(next, time.Second)
+	receiver.overlay.HandleFrame(m.Now(), receiver.FindPeer(sender.Relay), delayed)
+	m.waitForRing(next, 0)
+}
+
 func TestLateRelaysGetNoEntries(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, topologies["small limits"])

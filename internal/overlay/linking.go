@@ -188,7 +188,7 @@ func (o *Overlay) applyLinkReply(peer *peerState, reply linkReply, isRequested b
 		o.banPeer(peer, o.counters.malformed)
 		return false
 	case reply.result == linkNotHosted:
-		if !o.handleDenial(v, peer, reply.sender.account) {
+		if !o.handleDenial(v, peer, reply.sender.account, reply.level == 0) {
 			o.counters.falseContact.Increment()
 		}
 	case !isPublished:

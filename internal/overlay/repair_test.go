@@ -135,7 +135,7 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 				seed: seed, relayCount: 12 + 12*int(seed%2), accountCount: 600, chooseHome: chooseSparseHome,
 				limits: getSmallLimits(), latency: 10 * time.Millisecond,
 			})
-			m.Conditions.LossRate = 0.02
+			m.Conditions.LossRate, m.Conditions.ReorderRate = 0.02, [...]float64{0.1, 0}[seed/2%2]
 			for range 60 {
 				m.applyRandomFault()
 				m.RunFor(time.Millisecond << m.Random.IntN(15))
