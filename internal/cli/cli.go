@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -43,8 +44,19 @@ func Execute(root *cobra.Command) int {
 	if IsJSON(command) && root.Annotations[printedAnnotation] == "" {
 		_ = PrintResult(command, map[string]any{"error": map[string]string{"message": err.Error()}}, nil)
 	}
+	if exit, ok := errors.AsType[*ExitError](err); ok {
+		return exit.Status
+	}
 	return 1
 }
+
+// ExitError makes a command exit with a status other than 1.
+type ExitError struct {
+	Status int
+	Err    error
+}
+
+func (e *ExitError) Error() string { return e.Err.Error() }
 
 // IsJSON reports whether the user passed --json.
 func IsJSON(command *cobra.Command) bool {

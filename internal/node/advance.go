@@ -30,6 +30,10 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 // Advance runs due timers and queued work. The transport comes last, so that all frames of one
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
+	if now.Sub(n.advancedAt) > isolationTimeout {
+		n.progress.waitingSince = now // this relay was paused, which says nothing about its replicas
+	}
+	n.advancedAt = now
 	advanceDue(now, n.Epochs, n.Overlay, n.Tracer)
 	for range maxRounds {
 		n.reportLogProgress(now)

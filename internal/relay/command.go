@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 
@@ -9,7 +10,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
+
+// supersededExitStatus tells a service manager not to restart the relay.
+const supersededExitStatus = 3
 
 // NewCommands returns the relay command and the hidden worker that a relay starts for each epoch.
 func NewCommands() []*cobra.Command {
@@ -40,7 +45,10 @@ func newRelayCommand() *cobra.Command {
 			if cli.IsJSON(command) {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
-			if err := Run(command.Context(), config.Directory(directory), slog.New(handler)); err != nil {
+			err := Run(command.Context(), config.Directory(directory), slog.New(handler))
+			if errors.Is(err, replica.ErrSuperseded) {
+				return &cli.ExitError{Status: supersededExitStatus, Err: err}
+			} else if err != nil {
 				return err
 			}
 			return cli.PrintResult(command, map[string]bool{"stopped": true}, func(io.Writer) {})

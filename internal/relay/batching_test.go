@@ -1,0 +1,22 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBatchingFollowsTheInputRate(t *testing.T) {
+	for _, interval := range []time.Duration{0, defaultBatchInterval} {
+		state, now := batcher{interval: interval}, startInstant
+		for _, inputsPerSecond := range []int{100, 5000, 600, 400, 5000, 50} {
+			for range inputsPerSecond {
+				now = now.Add(time.Second / time.Duration(inputsPerSecond))
+				state.inputCount++
+				state.updateMode(now)
+			}
+			if expected := interval > 0 && inputsPerSecond > 500; state.active != expected {
+				t.Errorf("interval %v, %d inputs a second: active = %t, expected %t", interval, inputsPerSecond, state.active, expected)
+			}
+		}
+	}
+}
