@@ -2,10 +2,14 @@ package graph
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
 // OpenValidated is Open followed by Validate.
@@ -33,10 +37,25 @@ func (s *Snapshot) VerifyHash() error {
 // Validate checks that the bytes, hash included, are exactly those that a Builder writes for some
 // graph. After it succeeds, no method panics for an Index below AccountCount.
 func (s *Snapshot) Validate() error {
-	for _, check := range []func() error{s.checkOffsets, s.checkEncoding, s.checkFollows} {
-		if err := check(); err != nil {
-			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if err := s.checkOffsets(); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	const maxShardCount = 8 // every shard reads all follows
+	shardCount := min(runtime.GOMAXPROCS(0), maxShardCount)
+	shardSize := Index(s.AccountCount()/shardCount + 1)
+	cursors, failures := slices.Clone(s.followers.offsets), make([]error, 1+shardCount)
+	parallel.ForEachChunk(len(failures), len(failures), 1, func(_, task, _ int) {
+		if task == 0 {
+			failures[task] = s.checkEncoding()
+		} else {
+			failures[task] = s.checkFollows(cursors, Index(task-1)*shardSize, shardSize)
 		}
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if !slices.Equal(cursors[:s.AccountCount()], s.followers.offsets[1:]) {
+		return fmt.Errorf("%w: follower counts do not match the follows", ErrCorrupt)
 	}
 	return nil
 }
@@ -58,9 +77,9 @@ func (s *Snapshot) checkEncoding() error {
 	return err
 }
 
-// checkFollows checks that rows ascend strictly and that followers is the transpose of follows.
-func (s *Snapshot) checkFollows() error {
-	cursors := slices.Clone(s.followers.offsets)
+// checkFollows checks that rows ascend strictly and that followers is the transpose of follows
+// for the shardSize followees from shardStart. It advances their cursors past each matched follower.
+func (s *Snapshot) checkFollows(cursors []uint32, shardStart, shardSize Index) error {
 	accountCount := s.follows.rowCount()
 	for follower := range accountCount {
 		var minimum Index
@@ -69,15 +88,15 @@ func (s *Snapshot) checkFollows() error {
 				return fmt.Errorf("account %d has the invalid follow %d", follower, followee)
 			}
 			minimum = followee + 1
+			if followee-shardStart >= shardSize {
+				continue
+			}
 			cursor := cursors[followee]
 			if cursor >= s.header.followCount || s.followers.targets[cursor] != follower {
 				return fmt.Errorf("account %d is missing from the followers of account %d", follower, followee)
 			}
 			cursors[followee]++
 		}
-	}
-	if !slices.Equal(cursors[:accountCount], s.followers.offsets[1:]) {
-		return errors.New("follower counts do not match the follows")
 	}
 	return nil
 }
