@@ -49,7 +49,7 @@ type Client struct {
 	followers   sync.Map     // its keys are the open Followers that track deadlines
 }
 
-// New returns a client of the relay at baseURL, such as "http://127.0.0.1:7480". It does not connect.
+// New returns a client of the relay at baseURL, such as "http://127.0.0.1:7401". It does not connect.
 func New(baseURL string, options Options) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {

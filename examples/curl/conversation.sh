@@ -1,7 +1,7 @@
 #!/bin/sh
 # Sends messages, reads the account's events and acknowledges them, using only curl.
 #
-#   HYPERMESH_URL=http://127.0.0.1:7480 HYPERMESH_ACCOUNT=alice HYPERMESH_TOKEN=hm_... ./conversation.sh bob
+#   HYPERMESH_URL=http://127.0.0.1:7401 HYPERMESH_ACCOUNT=alice HYPERMESH_TOKEN=hm_... ./conversation.sh bob
 set -eu
 recipient=${1:?usage: conversation.sh RECIPIENT}
 account_url=$HYPERMESH_URL/v1/accounts/$HYPERMESH_ACCOUNT

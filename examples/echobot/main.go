@@ -1,6 +1,6 @@
 // Command echobot replies to every message of one account, once, also across its own restarts.
 //
-//	HYPERMESH_URL=http://127.0.0.1:7480 HYPERMESH_ACCOUNT=bob HYPERMESH_TOKEN=hm_... go run ./examples/echobot
+//	HYPERMESH_URL=http://127.0.0.1:7401 HYPERMESH_ACCOUNT=bob HYPERMESH_TOKEN=hm_... go run ./examples/echobot
 package main
 
 import (
