@@ -107,7 +107,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 // markResponsive records that the recipient has answered. See resumeDestination for wasLost.
 func (e *Engine) markResponsive(now clock.Instant, c *conversation, wasLost bool) {
 	c.timeoutCount, c.hasFailureHint = 0, false
-	c.cancelAt = min(c.cancelAt, now.Add(minCancelInterval))
+	c.cancelAt, c.cancelledAt = min(c.cancelAt, now.Add(minCancelInterval)), 0
 	if c.destination.isUnreachable {
 		e.resumeDestination(now, c.destination, wasLost)
 	}

@@ -36,9 +36,10 @@ type conversation struct {
 	deliveredSentAt                              clock.Instant // of the latest attempt that was delivered
 
 	retryAt, pausedUntil, cancelAt clock.Instant
-	cancelCount                    uint32 // since the last settlement
-	timeoutCount                   uint8  // since the last answer
-	deferralCount                  uint8  // since the last delivery
+	cancelledAt                    clock.Instant // of the last cancel request, if it is unanswered
+	cancelCount                    uint32        // since the last settlement
+	timeoutCount                   uint8         // since the last answer
+	deferralCount                  uint8         // since the last delivery
 	reason                         record.Reason
 	hasFailureHint                 bool // a transit relay reported a failure since the last answer
 

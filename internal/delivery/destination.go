@@ -9,7 +9,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-const minProbeInterval = 250 * time.Millisecond
+const (
+	minProbeInterval = 250 * time.Millisecond
+	maxAlignedTimers = 256
+	// The first probes repair transient failures between live relays, so they are never extra.
+	initialProbeCount = 3
+)
 
 // destination is a recipient that at least one conversation sends to. While it is unreachable,
 // its conversations are parked, and it sends one of their messages at a time as a probe.
@@ -23,6 +28,7 @@ type destination struct {
 
 	parked        []*conversation // in the order in which they probe; some have ended
 	timer         timer
+	unreachableAt clock.Instant
 	probedAt      clock.Instant
 	probeCount    uint8
 	reason        record.Reason
@@ -39,7 +45,7 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 	target.reason = cmp.Or(c.reason, target.reason)
 	e.markWaiting(c)
 	if !target.isUnreachable {
-		target.isUnreachable, target.probeCount, target.probedAt = true, 0, now
+		target.isUnreachable, target.probeCount, target.unreachableAt, target.probedAt = true, 0, now, now
 	}
 	if target.timer.heapIndex == 0 {
 		e.scheduleProbe(now, target)
@@ -50,7 +56,7 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 	interval := e.computeBackoff(minProbeInterval, target.probeCount)
 	probeAt := now.Add(interval)
 	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.
-	if interval > 2*time.Second && len(e.scheduler.timers) < e.limits.ProbesPerSecond/4 {
+	if interval > 2*time.Second && len(e.scheduler.timers) < maxAlignedTimers {
 		probeAt = probeAt.Add(-time.Second).RoundUp(time.Second)
 	}
 	e.scheduler.timers.setTimer(&target.timer, probeAt)
@@ -73,7 +79,10 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	if len(target.parked) == 0 {
 		return
 	}
-	if target.isExpedited || e.scheduler.probeBudget.Take(now, 1) {
+	// Plain backoff probes whenever the time of being unreachable has doubled.
+	backoff := min(target.probedAt.Sub(target.unreachableAt), e.limits.MaxProbeInterval.Duration-e.limits.ProbeInterval.Duration)
+	isExtra := target.probeCount >= initialProbeCount && now.Sub(target.probedAt) < backoff
+	if target.isExpedited || e.scheduler.probeBudget.takeProbe(now, isExtra) {
 		c := target.parked[0]
 		if len(target.parked) > 1 {
 			target.parked = append(target.parked[1:], c)
@@ -102,5 +111,5 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 	}
 	target.parked, target.isUnreachable, target.reason = nil, false, record.ReasonNone
 	e.scheduler.timers.setTimer(&target.timer, clock.Never)
-	e.scheduler.probeBudget.Charge(now, -probesPerSuccess)
+	e.scheduler.probeBudget.rewardSuccess(now)
 }

@@ -26,7 +26,10 @@ type Limits struct {
 	MessageTimeout clock.Duration `json:"message_timeout"`
 	// CommitTimeout is how long a client waits for a commit before it gets CodeUnavailable.
 	CommitTimeout clock.Duration `json:"commit_timeout"`
-	// MaxProbeInterval is the longest pause between attempts to reach one destination.
+	// ProbeInterval is the longest pause between attempts to reach one destination while
+	// ExtraProbesPerSecond allows.
+	ProbeInterval clock.Duration `json:"probe_interval"`
+	// MaxProbeInterval is the longest pause otherwise.
 	MaxProbeInterval clock.Duration `json:"max_probe_interval"`
 	// Retention is how long statuses, idempotency keys, failed messages and idle pairs are kept.
 	Retention clock.Duration `json:"retention"`
@@ -44,6 +47,9 @@ type Limits struct {
 	RetriesPerSecond int `json:"retries_per_second"`
 	// ProbesPerSecond limits probes of unreachable destinations, and cancel requests.
 	ProbesPerSecond int `json:"probes_per_second"`
+	// ExtraProbesPerSecond limits those of them that come sooner than plain exponential backoff
+	// would. Deliveries and successful probes earn more.
+	ExtraProbesPerSecond int `json:"extra_probes_per_second"`
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
 	// HistoryMessages is the number of delivered messages above which their statuses and
@@ -81,7 +87,8 @@ func DefaultLimits() Limits {
 	return Limits{
 		MessageTimeout:        clock.Duration{Duration: 270 * time.Second},
 		CommitTimeout:         clock.Duration{Duration: 10 * time.Second},
-		MaxProbeInterval:      clock.Duration{Duration: 4 * time.Second},
+		ProbeInterval:         clock.Duration{Duration: 4 * time.Second},
+		MaxProbeInterval:      clock.Duration{Duration: 32 * time.Second},
 		Retention:             clock.Duration{Duration: time.Hour},
 		ActiveMessages:        1 << 14,
 		PendingMessages:       1 << 20,
@@ -89,6 +96,7 @@ func DefaultLimits() Limits {
 		WindowBytes:           4 << 20,
 		RetriesPerSecond:      200,
 		ProbesPerSecond:       1000,
+		ExtraProbesPerSecond:  2,
 		FailedMessages:        1 << 18,
 		HistoryMessages:       1 << 18,
 		MaxHistoryMessages:    1 << 25,

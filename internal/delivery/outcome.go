@@ -42,6 +42,7 @@ func (e *Engine) completeMessage(now clock.Instant, c *conversation, index int) 
 	e.outbox.measureThroughput(now)
 	e.outbox.currentDeliveries++
 	e.scheduler.retryBudget.Charge(now, -retriesPerDelivery)
+	e.scheduler.probeBudget.rewardDelivery(now)
 	e.counters.delivered.Increment()
 	e.expireOutbox(now)
 }
@@ -108,22 +109,22 @@ func (e *Engine) stopSettling(failed *outgoing) {
 }
 
 // sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes. The
-// interval between requests is a quarter of the time since the oldest one failed.
+// interval between requests is a quarter of the time since the oldest one failed, or, without
+// budget for extra probes, what triples that time.
 func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	if e.expireOutbox(now); len(c.unsettled) == 0 {
 		return
 	}
 	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
 	c.cancelAt = now.Add(minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))).RoundUp(time.Second)
-	// Pending messages come first, so cancel requests leave half of the probe budget alone.
-	if e.scheduler.probeBudget.Available(now) < float64(e.limits.ProbesPerSecond)*probeBurstSeconds/2 {
+	if !e.scheduler.probeBudget.takeCancel(now, now.Sub(c.cancelledAt) < age*2/3) {
 		e.counters.probesOverBudget.Increment()
 		return
 	}
 	if e.openChannel(now, c, e.epochs.active) != sendStarted {
 		return
 	}
-	e.scheduler.probeBudget.Charge(now, 1)
+	c.cancelledAt = now
 	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
 	for index := range cancels {
 		cancels[index] = c.unsettled[index].Descriptor
@@ -148,7 +149,7 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	settled := c.unsettled[index]
 	e.stopSettling(settled)
 	e.markResponsive(now, c, true)
-	e.scheduler.probeBudget.Charge(now, -1)
+	e.scheduler.probeBudget.rewardSuccess(now)
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:

@@ -12,13 +12,10 @@ import (
 )
 
 const (
-	// Budgets can be saved up for this long, so that a crash on a busy path is repaired at once.
+	// The budget can be saved up for this long, so that a crash on a busy path is repaired at once.
 	retryBurstSeconds = 20
-	probeBurstSeconds = 2
 	// Retransmissions beyond Limits.RetriesPerSecond add at most this share to a loaded network.
 	retriesPerDelivery = 0.1
-	// A successful probe earns more than it cost, so probing accelerates when a partition heals.
-	probesPerSuccess = 4
 )
 
 // scheduler decides which conversations and destinations act next.
@@ -27,16 +24,17 @@ type scheduler struct {
 	ready  deque.Deque[*conversation]
 	timers timerHeap
 
-	roundTrip                roundTripEstimator // over all remote destinations
-	retryBudget, probeBudget ratelimit.Bucket
+	roundTrip   roundTripEstimator // over all remote destinations
+	retryBudget ratelimit.Bucket
+	probeBudget probeBudget
 }
 
 func newScheduler(limits *Limits) scheduler {
-	retries, probes := float64(limits.RetriesPerSecond), float64(limits.ProbesPerSecond)
+	retries := float64(limits.RetriesPerSecond)
 	return scheduler{
 		registry:    registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
 		retryBudget: ratelimit.NewBucket(retries, retries*retryBurstSeconds),
-		probeBudget: ratelimit.NewBucket(probes, probes*probeBurstSeconds),
+		probeBudget: newProbeBudget(limits),
 	}
 }
 
@@ -75,9 +73,9 @@ func (e *Engine) addJitter(interval time.Duration) time.Duration {
 	return interval - time.Duration(e.random.Int64N(int64(interval)/4+1))
 }
 
-// computeBackoff doubles initial for each failure, up to Limits.MaxProbeInterval.
+// computeBackoff doubles initial for each failure, up to Limits.ProbeInterval.
 func (e *Engine) computeBackoff(initial time.Duration, failureCount uint8) time.Duration {
-	return e.addJitter(min(initial<<min(failureCount, 20), e.limits.MaxProbeInterval.Duration))
+	return e.addJitter(min(initial<<min(failureCount, 20), e.limits.ProbeInterval.Duration))
 }
 
 // timer belongs to either a conversation or a destination.

@@ -182,6 +182,22 @@ func TestUnreachableDestinationIsProbedAndFlushedInThePinnedEpoch(t *testing.T) 
 	}
 }
 
+func TestManyDeadDestinationsAreProbedSlowlyAndFlushedQuickly(t *testing.T) {
+	const destinationCount = 200
+	w := newWorld(t, 1, 2, 2*destinationCount, nil)
+	w.latency, w.relays[1].isCutOff = 120*time.Millisecond, true
+	for index := 1; index < len(w.users); index += 2 {
+		w.users[0].send(w.users[index], strconv.Itoa(index))
+	}
+	w.runFor(100 * time.Second)
+	w.requestCount = 0
+	w.runFor(100 * time.Second)
+	expectBetween(t, "probes in 100 s", w.requestCount, 3*destinationCount, 5*destinationCount)
+	w.relays[1].isCutOff = false
+	w.runFor(8 * time.Second)
+	expectEqual(t, "deliveries", w.relays[0].getCount("messages_delivered"), destinationCount)
+}
+
 func TestDeadRecipientDoesNotRefuseOtherConversations(t *testing.T) {
 	w, sender, dead := newPair(t, func(limits *delivery.Limits) { limits.ActiveMessages, limits.PendingPerDestination = 40, 400 })
 	dead.home.crash()
