@@ -1,0 +1,123 @@
+package endtoend
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/config"
+)
+
+func TestSendAndInbox(t *testing.T) {
+	c := startCluster(t, 3)
+	first := runJSON[client.MessageStatus](c, "send --from alice --to bob --wait --idempotency-key k", "hello \x1b[2J\nfrom mallory")
+	repeated := runJSON[client.MessageStatus](c, "send --from alice --to bob --idempotency-key k", "hello \x1b[2J\nfrom mallory")
+	if first.State != client.StateDelivered || repeated.ID != first.ID {
+		t.Errorf("results are %+v and %+v, expected one delivered message", first, repeated)
+	}
+	expectText(t, c.runCommand("inbox bob --ack"), "from alice", "\n    hello \\x1b[2J\n    from mallory\n")
+	waitForEvents(t, c.openAccount("alice"), client.EventDelivered, 1)
+	expectText(t, c.runCommand("inbox alice --all"), "sent to bob", "delivered to bob")
+
+	largest := strings.Repeat("\xff", client.MaxBodySize)
+	send := c.setAccountEnvironment(c.newCommand("send --to bob --wait --binary --file - --reply-to", first.ID), "alice")
+	send.Stdin = strings.NewReader(largest)
+	c.captureOutput(send)
+
+	c.expectFailure("409", "send --from alice --to bob --idempotency-key k other")
+	c.expectFailure("unknown_recipient", "send --from alice --to nobody text")
+	c.expectFailure("no token", "send --from nobody --to bob text")
+	c.expectFailure("401", "send --from alice --to bob --token wrong text")
+	c.expectFailure("UTF-8", "send --from alice --to bob", "\xff")
+	c.expectFailure("16384", "send --from alice --to bob --binary", largest+"x")
+	c.expectFailure("--file", "send --from alice --to bob")
+	c.expectFailure("holds no relay", "inbox bob --dir missing")
+	if events := runJSON[client.EventPage](c, "inbox bob").Events; len(events) != 1 || string(events[0].BinaryBody) != largest || events[0].ReplyTo != first.ID {
+		t.Errorf("bob has %d unacknowledged messages, expected only the binary reply", len(events))
+	}
+}
+
+// followInbox runs "inbox bob --follow" and returns a function that checks the next message's body.
+func followInbox(c *testCluster, extra ...string) (expectBody func(string)) {
+	command := c.newCommand("inbox bob --follow --json", extra...)
+	output, err := command.StdoutPipe()
+	apitest.RequireNoError(c.t, err)
+	apitest.RequireNoError(c.t, command.Start())
+	c.t.Cleanup(func() { _ = command.Wait() }) // the end of the test kills it
+	decoder := json.NewDecoder(output)
+	return func(expected string) {
+		c.t.Helper()
+		var event client.Event
+		if err := decoder.Decode(&event); err != nil || event.Body != expected {
+			c.t.Fatalf("event is %+v with error %v, expected body %q", event, err, expected)
+		}
+	}
+}
+
+func TestInboxFollowsAcrossRelayCrash(t *testing.T) {
+	c := startCluster(t, 3)
+	expectBody := followInbox(c)
+	c.runCommand("send --from alice --to bob before")
+	expectBody("before")
+	c.killRelay(1)
+	c.expectFailure("was not sent", "send --from bob --to alice --timeout 300ms text")
+	c.runCommand("send --from alice --to bob during")
+	c.restartRelay(1)
+	expectBody("during")
+}
+
+func TestOperatorCommands(t *testing.T) {
+	c := startCluster(t, 3)
+	address, trace := runJSON[client.Address](c, "address bob"), runJSON[client.Trace](c, "trace --from alice --to bob")
+	status := runJSON[client.RelayStatus](c, "status --relay 1")
+	if last := trace.Hops[len(trace.Hops)-1]; last.Address != address || last.RelayID != status.RelayID || last.RemainingDistance != 0 {
+		t.Errorf("the last hop is %+v, expected address %+v on relay %s", last, address, status.RelayID)
+	}
+	expectText(t, c.runCommand("trace --to bob"), "greedy", status.RelayID[:16])
+	expectText(t, c.runCommand("peers"), status.RelayID[:16], c.Processes[1].Endpoint)
+	c.expectFailure("no relay 9", "status --relay 9")
+	c.expectFailure("admin token", "status --url", c.Processes[0].APIURL)
+	c.expectFailure("--yes", "accept-data-loss")
+	c.expectFailure("409", "accept-data-loss --yes")
+	expectText(t, c.runCommand("status --counters"), "The relay is ready.", status.Digest[:16], "api_requests_refused.conflict")
+}
+
+func TestTLS(t *testing.T) {
+	c := startCluster(t, 3)
+	certificateSource := httptest.NewTLSServer(nil) // its certificate names 127.0.0.1
+	certificateSource.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)
+	apitest.RequireNoError(t, err)
+	home := c.findHome("bob")
+	for name, block := range map[string]*pem.Block{"tls.crt": {Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}, "tls.key": {Type: "PRIVATE KEY", Bytes: key}} {
+		apitest.RequireNoError(t, os.WriteFile(home.KeysDirectory.Resolve(name), pem.EncodeToMemory(block), 0o600))
+	}
+	c.updateSettings(home.Index, func(settings *config.Settings) {
+		settings.API.TLSCertificateFile, settings.API.TLSKeyFile = "tls.crt", "tls.key"
+	})
+	url := strings.Replace(home.APIURL, "http:", "https:", 1)
+	c.expectFailure("certificate", "send --from bob --to alice text --url", url, "--token", home.Accounts["bob"])
+	c.expectFailure("400", "inbox bob")
+	expectBody := followInbox(c, "--url", url, "--token", home.Accounts["bob"], "--ca-file", home.KeysDirectory.Resolve("tls.crt"))
+
+	transport := certificateSource.Client().Transport.(*http.Transport).Clone()
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
+	relay, err := client.New(url, client.Options{Transport: transport, SendTimeout: time.Minute})
+	apitest.RequireNoError(t, err)
+	sender := relay.Account("bob", home.Accounts["bob"]).NewSender()
+	defer sender.Close()
+	pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "bob", Body: "over HTTP/2"}})
+	apitest.RequireNoError(t, err)
+	_, err = pending.Wait(t.Context())
+	apitest.RequireNoError(t, err)
+	expectBody("over HTTP/2")
+}

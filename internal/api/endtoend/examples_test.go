@@ -1,0 +1,58 @@
+package endtoend
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/config"
+)
+
+func TestCurlExample(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("curl is not on PATH")
+	}
+	c := startCluster(t, 3)
+	script := exec.CommandContext(t.Context(), "sh", moduleRoot+"/examples/curl/conversation.sh", "bob")
+	expectText(t, c.captureOutput(c.setAccountEnvironment(script, "alice")), `{"index":1,"id":`, `"body":"second of a batch"`)
+	if sent := waitForEvents(t, c.openAccount("alice"), client.EventSent, 0); len(sent) != 0 {
+		t.Errorf("events %+v are not acknowledged", sent)
+	}
+	waitForEvents(t, c.openAccount("bob"), client.EventMessage, 3)
+}
+
+func TestEchoBotRepliesOnceAcrossItsCrash(t *testing.T) {
+	c := startCluster(t, 3)
+	for index, signal := range []os.Signal{os.Kill, os.Interrupt} {
+		bot := c.setAccountEnvironment(exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "echobot")), "bob")
+		apitest.RequireNoError(t, bot.Start())
+		sent := runJSON[client.MessageStatus](c, "send --from alice --to bob text")
+		if replies := waitForEvents(t, c.openAccount("alice"), client.EventMessage, index+1); replies[index].ReplyTo != sent.ID || replies[index].Body != "text" {
+			t.Errorf("replies are %+v, expected reply %d to answer %s", replies, index, sent.ID)
+		}
+		apitest.RequireNoError(t, bot.Process.Signal(signal))
+		if err := bot.Wait(); signal == os.Interrupt && err != nil {
+			t.Errorf("the interrupted bot exited with %v", err)
+		}
+	}
+}
+
+func TestBrowserExampleNeedsAnAllowedOrigin(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	site := httptest.NewServer(http.FileServer(http.Dir(moduleRoot + "/examples/browser")))
+	t.Cleanup(site.Close)
+	page := startBrowser(t, site.URL)
+	page.submitForm("#connection", home.APIURL, "alice", home.Accounts["alice"])
+	page.waitForText("#log", "error")
+	c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{site.URL} })
+	page.submitForm("#message", "bob", "from the browser")
+	page.waitForText("#log", "delivered bob")
+	c.runCommand("send --from bob --to alice <b>text</b>")
+	page.waitForText("#log", "message bob <b>text</b>")
+}

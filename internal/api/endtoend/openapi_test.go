@@ -1,0 +1,136 @@
+package endtoend
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
+)
+
+// validatingTransport checks each request and response against the OpenAPI file.
+type validatingTransport struct {
+	t        *testing.T
+	router   routers.Router
+	untested map[string]bool // operations without a successful response so far
+}
+
+func newValidatingTransport(t *testing.T, baseURL string) *validatingTransport {
+	response, err := http.Get(baseURL + "/v1/openapi.yaml")
+	apitest.RequireNoError(t, err)
+	defer response.Body.Close()
+	document, err := openapi3.NewLoader().LoadFromIoReader(response.Body)
+	apitest.RequireNoError(t, err)
+	for _, schema := range document.Components.Schemas { // makes an undocumented field an error
+		schema.Value.WithoutAdditionalProperties()
+	}
+	transport := &validatingTransport{t: t, untested: map[string]bool{}}
+	for _, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			transport.untested[operation.OperationID] = true
+		}
+	}
+	document.Servers = nil
+	transport.router, err = legacy.NewRouter(document)
+	apitest.RequireNoError(t, err)
+	openapi3filter.RegisterBodyDecoder(ndjson.ContentType, openapi3filter.JSONBodyDecoder)
+	return transport
+}
+
+func (v *validatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	route, pathParameters, err := v.router.FindRoute(request)
+	apitest.RequireNoError(v.t, err)
+	options := &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
+	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: pathParameters, Route: route, Options: options}
+	requestError := openapi3filter.ValidateRequest(request.Context(), input)
+	response, err := http.DefaultTransport.RoundTrip(request)
+	apitest.RequireNoError(v.t, err)
+	defer response.Body.Close()
+	var body []byte
+	if response.Header.Get("Content-Type") == ndjson.ContentType {
+		body, err = ndjson.NewReader(response.Body).ReadLine()
+	} else {
+		body, err = io.ReadAll(response.Body)
+	}
+	output := &openapi3filter.ResponseValidationInput{RequestValidationInput: input, Status: response.StatusCode, Header: response.Header}
+	if err := errors.Join(err, requestError, openapi3filter.ValidateResponse(request.Context(), output.SetBodyBytes(body))); err != nil {
+		v.t.Errorf("%s: %v", route.Operation.OperationID, err)
+	}
+	if response.StatusCode < http.StatusBadRequest {
+		delete(v.untested, route.Operation.OperationID)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// The results of the calls are not checked here: the transport records which operations succeeded.
+func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
+	c := startCluster(t, 3)
+	ctx, home := t.Context(), c.findHome("alice")
+	transport := newValidatingTransport(t, home.APIURL)
+	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
+	apitest.RequireNoError(t, err)
+	token := home.Accounts["alice"]
+	alice, admin := relay.Account("alice", token), relay.Admin(home.AdminToken)
+
+	_ = c.openAccount("bob").SetBlocked(ctx, "alice", true)
+	blocked, _ := alice.SendOnce(ctx, client.Message{To: "bob", Body: "text", ContentType: "text/plain", IdempotencyKey: "k"})
+	_, _ = alice.SendOnce(ctx, client.Message{To: "alice", BinaryBody: []byte{0xff}, ReplyTo: blocked.ID})
+	_, _ = alice.SendOnce(ctx, client.Message{To: "nobody"})
+	waitForEvents(t, alice, client.EventFailed, 1)
+	waitForEvents(t, alice, client.EventDelivered, 1)
+	page, _ := alice.ReadEvents(ctx, client.EventQuery{})
+	_, _ = alice.GetMessageStatus(ctx, blocked.ID)
+	_, _ = alice.RetryMessage(ctx, blocked.ID)
+	_ = alice.Acknowledge(ctx, page.Cursor)
+	_, _ = alice.AcknowledgeBatch(ctx, []client.AccountCursor{{Account: "alice", Cursor: page.Cursor}, {Account: "bob", Cursor: "x"}})
+	_ = alice.SetBlocked(ctx, "bob", true)
+	_, _ = alice.ListBlocked(ctx)
+	_ = alice.SetBlocked(ctx, "bob", false)
+	_, _ = alice.TraceRoute(ctx, "bob")
+	_, _ = relay.GetAddress(ctx, "bob")
+	_ = relay.CheckReady(ctx)
+	for _, call := range []struct{ method, path, token, body string }{
+		{http.MethodPost, "/v1/streams/messages?account=alice", token, `{"to":"bob","body":"text","resume":true}`},
+		{http.MethodPost, "/v1/streams/events?account=alice", token, `{"op":"subscribe","account":"alice"}`},
+		{http.MethodPost, "/v1/accounts/alice/events/tickets", token, ""},
+		{http.MethodGet, "/v1/routes?limit=5", home.AdminToken, ""},
+		{http.MethodGet, "/healthz", "", ""},
+		{http.MethodGet, "/metrics", "", ""},
+	} {
+		request, _ := http.NewRequestWithContext(ctx, call.method, home.APIURL+call.path, strings.NewReader(call.body))
+		request.Header = http.Header{"Authorization": {"Bearer " + call.token}, "Content-Type": {ndjson.ContentType}}
+		response, _ := transport.RoundTrip(request)
+		response.Body.Close()
+	}
+
+	_, _ = admin.GetStatus(ctx)
+	_, _ = admin.ListPeers(ctx)
+	_, _ = admin.CreateAccount(ctx, client.NewAccount{Account: "newcomer", ExternalID: "17"})
+	_, _ = admin.RotateKey(ctx, "newcomer")
+	_, _ = admin.SignEnrolment(ctx, "newcomer")
+	_, _ = admin.ListAccounts(ctx)
+	created, _ := admin.CreateToken(ctx, "newcomer")
+	_, _ = admin.ListTokens(ctx, "newcomer")
+	_ = admin.RevokeToken(ctx, "newcomer", created.ID)
+	var export bytes.Buffer
+	_ = admin.ExportAccount(ctx, "alice", &export)
+	_, _ = admin.ImportAccount(ctx, &export)
+	_ = admin.ExportAccount(ctx, "newcomer", io.Discard)
+	_ = admin.DiscardAccount(ctx, "newcomer", true)
+	_ = admin.AcceptDataLoss(ctx)
+	delete(transport.untested, "acceptDataLoss") // a healthy relay refuses it
+	if len(transport.untested) > 0 {
+		t.Errorf("these operations had no successful response: %v", transport.untested)
+	}
+}
