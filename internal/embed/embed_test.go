@@ -15,9 +15,9 @@ import (
 // These digests are also in docs/addresses.md. A change to one of them needs a new Version.
 func TestGoldenDigestsForAnyWorkerCountAndRowOrder(t *testing.T) {
 	for accountCount, expected := range map[int]string{
-		8:     "f49f5307e476ecdf2e1683d0ea34beecb4545d2bc7261a0159c5c476c4114ced",
-		1000:  "89c61847ae7f777478d51d6826fa5183cf67087d94a5d969ccb1ca88f86cfa85",
-		40000: "3c522427afc6b239b5f93f9647a6658c7de3c3cf8ede39e3307d8a275b987447",
+		8:     "df74dcf712de7de389c790343fade1246119e8ed24d6de628a5b277befcf2a08",
+		1000:  "6ef2d2a544372ecef529c622433e21abdcf8e7dc25e80ecb6008f7d926e7f3a9",
+		40000: "94bb7d042f6e9bcc9eca7f1f2cb219c79ec8d9e0db9ee5c98e86b6da4e5ff91f",
 	} {
 		g := newCircleGraph(accountCount, getMixedStake)
 		for _, workerCount := range []int{1, 2, 7} {

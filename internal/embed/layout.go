@@ -56,14 +56,15 @@ func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *
 	if nodeCount == 0 {
 		return l
 	}
-	size := min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
-	l.placeCore(size)
-	for size < nodeCount && !pool.isCancelled() {
+	coreSize := min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
+	l.placeCore(coreSize)
+	for size := coreSize; size < nodeCount && !pool.isCancelled(); {
 		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
 		size = l.addLayer(size)
 	}
 	l.fixReference(n.findInnermostNode(addresses))
-	l.moveNodes(0, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
+	// Nothing spreads the nodes after this sweep, so the core stays fixed: it would only contract.
+	l.moveNodes(coreSize, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
 	return l
 }
 
