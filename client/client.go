@@ -38,6 +38,10 @@ type Options struct {
 	Transport http.RoundTripper
 	// SendTimeout is how long Account.Send and a Sender retry a message. See DefaultSendTimeout.
 	SendTimeout time.Duration
+	// MinResponseTimeout raises the 10 to 40 s after which a request or stream to a silent relay is
+	// abandoned. The relay may still save an abandoned send, even after later ones, so a caller that
+	// does not repeat such sends needs this to keep their order.
+	MinResponseTimeout time.Duration
 }
 
 // Client is a connection pool to one relay. It is safe for concurrent use.
@@ -45,8 +49,9 @@ type Client struct {
 	baseURL     string
 	http        *http.Client
 	sendTimeout time.Duration
-	clockOffset atomic.Int64 // the relay's clock minus the local one, in nanoseconds, to within a second
-	followers   sync.Map     // its keys are the open Followers that track deadlines
+	minTimeout  time.Duration // Options.MinResponseTimeout
+	clockOffset atomic.Int64  // the relay's clock minus the local one, in nanoseconds, to within a second
+	followers   sync.Map      // its keys are the open Followers that track deadlines
 }
 
 // New returns a client of the relay at baseURL, such as "http://127.0.0.1:7401". It does not connect.
@@ -76,6 +81,7 @@ func New(baseURL string, options Options) (*Client, error) {
 		baseURL:     strings.TrimRight(baseURL, "/"),
 		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
+		minTimeout:  options.MinResponseTimeout,
 	}, nil
 }
 
@@ -146,7 +152,7 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 
 // callJSON sends input, unless it is nil, as the JSON body of r, and decodes the response.
 func callJSON[Output any](ctx context.Context, c *Client, r request, input any) (Output, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+r.wait)
+	ctx, cancel := context.WithTimeout(ctx, max(requestTimeout, c.minTimeout)+r.wait)
 	defer cancel()
 	var output Output
 	if input != nil {

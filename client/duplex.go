@@ -108,15 +108,16 @@ type duplex struct {
 	requests  *lineQueue
 	body      io.Reader
 	responses *ndjson.Reader
-	watchdog  *time.Timer // runs while a read is blocked
+	watchdog  *time.Timer   // runs while a read is blocked
+	timeout   time.Duration // of watchdog
 	abort     context.CancelCauseFunc
 }
 
 func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
-	d := &duplex{requests: newLineQueue()}
+	d := &duplex{requests: newLineQueue(), timeout: max(silenceTimeout, c.minTimeout)}
 	ctx, d.abort = context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { d.requests.closeWithError(context.Cause(ctx)) })
-	d.watchdog = time.AfterFunc(connectTimeout, func() { d.abort(errSilent) })
+	d.watchdog = time.AfterFunc(max(connectTimeout, c.minTimeout), func() { d.abort(errSilent) })
 	defer d.watchdog.Stop()
 	opened := make(chan struct{})
 	defer close(opened)
@@ -133,9 +134,9 @@ func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 	return d, nil
 }
 
-// Read reads the response body under silenceTimeout.
+// Read reads the response body under the watchdog.
 func (d *duplex) Read(buffer []byte) (int, error) {
-	d.watchdog.Reset(silenceTimeout)
+	d.watchdog.Reset(d.timeout)
 	defer d.watchdog.Stop()
 	return d.body.Read(buffer)
 }

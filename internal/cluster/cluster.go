@@ -22,7 +22,8 @@ const (
 	// ReadyTimeout is the default limit on the time from starting the relays until all are ready.
 	ReadyTimeout = 5 * time.Minute
 
-	stopTimeout      = 10 * time.Second // from SIGTERM to SIGKILL
+	stopTimeout      = 10 * time.Second   // from SIGTERM to SIGKILL
+	responseTimeout  = workload.MaxOffset // outlasts any pause: an abandoned send has no order
 	progressInterval = 5 * time.Second
 	parallelism      = 32 // of steps that mostly wait for the disk or for a relay
 )
@@ -70,7 +71,7 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 	}
 	for index := range c.descriptor.Relays {
 		process := &Process{Relay: &c.descriptor.Relays[index], cluster: c}
-		if process.Client, err = client.New(process.APIURL, client.Options{}); err != nil {
+		if process.Client, err = client.New(process.APIURL, client.Options{MinResponseTimeout: responseTimeout}); err != nil {
 			return err
 		}
 		c.Processes = append(c.Processes, process)
