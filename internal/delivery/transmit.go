@@ -170,13 +170,13 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 
 // sendRequest seals and sends buffers.plaintext. Successive attempts cycle through four kinds of
 // path: greedy; greedy from a random peer; recovery mode; and recovery mode from a random peer.
-// A random first hop avoids a relay that drops what it acknowledged, and recovery mode from the
-// first hop cannot be blocked by its own path.
+// Recovery mode from the first hop cannot be blocked by its own path. The other retries also vary
+// their later hops, to avoid a relay that drops what it acknowledged.
 func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, attempt uint32) bool {
 	variant := (attempt - 1) % 4
 	return e.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,
-		Scatter: variant&1 != 0, Recovery: variant&2 != 0,
+		Scatter: variant&1 != 0, Recovery: variant&2 != 0, VaryPath: attempt > 1 && variant != 2,
 		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
 	})
 }

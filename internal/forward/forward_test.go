@@ -58,6 +58,17 @@ func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
 	assertEqual(t, "dropped copies", []uint64{mesh.getCount(7, "forward_dropped.repeated_attempt")}, 1)
 }
 
+func TestVariedPathsAvoidARelayThatEveryGreedyPathCrosses(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 1}, [2]int{1, 5}, [2]int{1, 4}, [2]int{5, 7}, [2]int{4, 7})
+	const requestCount = 40
+	for range requestCount {
+		mesh.sendRequest(0, Request{Target: 7, VaryPath: true})
+	}
+	if replyCount, bypassed := len(mesh.relays[0].replies), mesh.getCount(4, "forward_transits.delivery"); replyCount != requestCount || bypassed == 0 {
+		t.Errorf("%d of %d requests were answered, %d through relay 4", replyCount, requestCount, bypassed)
+	}
+}
+
 func TestUnknownEpochIsReported(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), diamond...)
 	mesh.relays[5].forwarder.RemoveEpoch(mesh.Now(), mesh.epoch)

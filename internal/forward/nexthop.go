@@ -3,6 +3,7 @@ package forward
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/route"
@@ -28,7 +29,7 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 	return 0
 }
 
-// chooseNextHop applies the routing rule to the responsive peers. A busy peer is passed over
+// chooseNextHop applies the routing rule to the responsive peers. A last choice is passed over
 // unless it hosts the target or nothing else makes progress. As a last resort a delivery is
 // queued for a silent host of the target, because the link retransmits and no other relay can
 // take its place.
@@ -37,9 +38,9 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 	entry, progress, found := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
 		return f.isUsable(peer, packet)
 	})
-	if found && entry.Account != packet.target && f.isBusy(now, entry.Peer) {
+	if found && entry.Account != packet.target && f.isLastChoice(now, entry.Peer, packet) {
 		alternative, alternativeProgress, exists := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
-			return f.isUsable(peer, packet) && !f.isBusy(now, peer)
+			return f.isUsable(peer, packet) && !f.isLastChoice(now, peer, packet)
 		})
 		if exists {
 			return alternative, alternativeProgress, true
@@ -52,6 +53,14 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 		}
 	}
 	return entry, progress, found
+}
+
+// isLastChoice reports whether peer is busy, or is in the half of all relays that a varied attempt
+// avoids. Paths to one target converge, so a relay near it that drops requests is on nearly all of
+// them, wherever they start. Every hop derives the same half from the attempt's random number.
+func (f *Forwarder) isLastChoice(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
+	return f.isBusy(now, peer) ||
+		packet.flags&flagVaried != 0 && peer != link.NoPeer && fixed.Hash(packet.attempt^uint64(f.links.Info(peer).Relay.Tag()))&1 != 0
 }
 
 func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {

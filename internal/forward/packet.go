@@ -77,13 +77,21 @@ type requestPacket struct {
 	path     tagList // relays before this one, origin first
 	payload  []byte
 
-	unreliable bool
+	flags requestFlags
 }
+
+type requestFlags uint8
+
+const (
+	flagUnreliable requestFlags = 1 << iota // see Request.Unreliable
+	flagVaried                              // see Request.VaryPath
+	flagLimit
+)
 
 // appendFrame encodes the packet as sender forwards it, with sender at the end of the path.
 func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []byte {
 	buffer = append(buffer, byte(link.ProtocolForward), byte(kindRequest), byte(p.service), byte(p.progress.Mode))
-	buffer = wire.AppendBool(buffer, p.unreliable)
+	buffer = append(buffer, byte(p.flags))
 	buffer = binary.LittleEndian.AppendUint64(buffer, p.progress.Bound)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.epochTag))
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.target))
@@ -98,13 +106,13 @@ func (p *requestPacket) appendFrame(buffer []byte, sender identity.RelayTag) []b
 func (p *requestPacket) decode(body []byte) error {
 	reader := wire.NewReader(body)
 	p.service = Service(reader.Uint8())
-	p.progress.Mode, p.unreliable, p.progress.Bound = route.Mode(reader.Uint8()), reader.Bool(), reader.Uint64()
+	p.progress.Mode, p.flags, p.progress.Bound = route.Mode(reader.Uint8()), requestFlags(reader.Uint8()), reader.Uint64()
 	p.epochTag = epoch.Tag(reader.Uint64())
 	p.target = graph.Index(reader.Uint32())
 	p.attempt, p.token = reader.Uint64(), reader.Uint64()
 	p.excluded, p.path = readTagList(&reader, maxExcluded), readTagList(&reader, maxHops)
 	p.payload = reader.Rest()
-	if p.service >= serviceLimit || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
+	if p.service >= serviceLimit || p.flags >= flagLimit || p.progress.Mode > route.Recovery || len(p.path) == 0 || len(p.payload) > MaxPayloadSize {
 		reader.Fail()
 	}
 	return reader.Err()

@@ -13,7 +13,13 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 	packet := requestPacket{
 		service: request.Service, epochTag: request.Epoch.Tag, target: request.Target,
 		attempt: f.config.Random.Uint64(), token: request.Token,
-		progress: route.Start(route.Greedy), payload: request.Payload, unreliable: request.Unreliable,
+		progress: route.Start(route.Greedy), payload: request.Payload,
+	}
+	if request.Unreliable {
+		packet.flags |= flagUnreliable
+	}
+	if request.VaryPath {
+		packet.flags |= flagVaried
 	}
 	if request.Recovery || f.topology.IsReduced(request.Epoch) {
 		packet.progress = route.Start(route.Recovery)
@@ -45,7 +51,7 @@ func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
 
 func (f *Forwarder) transmit(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
 	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0], f.selfTag)
-	if packet.unreliable && len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
+	if packet.flags&flagUnreliable != 0 && len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
 		f.links.SendUnreliable(now, peer, f.frameBuffer)
 		return true
 	}

@@ -41,6 +41,7 @@ type Request struct {
 	Recovery bool                // route in recovery mode from the first hop
 	Via      link.Peer           // if not NoPeer, the first hop, whatever its distance
 	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
+	VaryPath bool                // every hop passes over one random half of the relays where it can
 	Avoid    []identity.RelayTag // relays that the attempt must not pass through
 	Payload  []byte              // copied by Send
 
