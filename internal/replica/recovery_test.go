@@ -237,7 +237,7 @@ func TestRetiredReplicaNamesItsSuccessors(t *testing.T) {
 	owner.expectBlocked(successors[0].Endpoint.String())
 }
 
-// A rolled-back disk image cannot be recognized while no replica is reachable.
+// A disk image that is rolled back without a reboot cannot be recognized while no replica is reachable.
 func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	c := startCluster(t, 5)
 	owner := c.nodes[0]

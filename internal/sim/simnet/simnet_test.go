@@ -24,7 +24,7 @@ func traceRandomWalks(network *Network) (trace []string) {
 	for index := range 50 {
 		host := network.AddHost()
 		process := receiver(func(datagram []byte) {
-			arrival := fmt.Sprint(host.Now(), index, datagram)
+			arrival := fmt.Sprint(host.Now(), index, datagram[0])
 			host.RunShared(func() { trace = append(trace, arrival) })
 			host.SendDatagram(network.hosts[host.random.IntN(50)].Endpoint, datagram)
 		})
