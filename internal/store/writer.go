@@ -34,12 +34,15 @@ type writer struct {
 	isBlocked bool // by a full disk
 	syncAt    clock.Instant
 	shrinkAt  clock.Instant
+	pacer     pacer
 }
 
 func (w *writer) resetPositions(end Position) {
 	w.written, w.issued, w.dirtyEnd, w.zeroEnd = end, end, end, end
 	w.syncAt = clock.Never
 }
+
+func (w *writer) getSyncDeadline() clock.Instant { return max(w.syncAt, w.pacer.nextWriteAt) }
 
 func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
@@ -51,7 +54,7 @@ func (l *Log) advanceWriter(now clock.Instant) {
 	case w.isBusy || w.isBlocked:
 	case l.manifest.truncation != noTruncation:
 		l.advanceErasure(now)
-	case now >= w.syncAt && l.canWriteRecords():
+	case now >= w.getSyncDeadline() && l.canWriteRecords():
 		l.writeRecords(now)
 	}
 }
@@ -80,6 +83,7 @@ func (l *Log) writeRecords(now clock.Instant) {
 	if to > w.zeroEnd && to-from <= smallWriteSize {
 		to = min(to+zeroFillSize, segment.getEnd())
 	}
+	w.pacer.beginWrite(now, int(to-from))
 	w.dirtyEnd, w.zeroEnd = max(w.dirtyEnd, w.issued), max(w.zeroEnd, to)
 	l.writeBlocks(now, from, to, l.tail.getBytesFrom(from)[:w.issued-from], w.complete)
 }
@@ -107,6 +111,7 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 		return
 	}
 	l.options.Syncs.Increment()
+	w.pacer.completeWrite(now)
 	w.written = w.issued
 	for l.synced < w.written {
 		next := l.synced + Position(getEntrySize(l.tail.getBytesFrom(l.synced), l.synced))
