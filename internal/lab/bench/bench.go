@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -123,9 +122,6 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 		r.setStart(r.options.Warmup)
 	}
 	r.reportProgress("replaying %d messages and %d faults over %v", len(r.load.Trace), len(r.load.Faults), r.load.Duration().Round(time.Second))
-	if r.options.Script == nil { // a script shares its process
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(r.chooseThreadCount()))
-	}
 	r.monitor.takeBaseline(ctx, resumedAt > 0)
 	r.workers.Go(func() { r.monitor.sampleResources(ctx) })
 	r.workers.Go(func() { r.monitor.sampleRouting(ctx) })
@@ -143,20 +139,6 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	}
 	r.drain(ctx, traceEnd+r.options.Drain)
 	return nil
-}
-
-// chooseThreadCount sizes the load generator for the trace's busiest second. Each spare thread
-// would be woken for single messages, on cores that the relays need.
-func (r *run) chooseThreadCount() int {
-	const minThreadCount, messagesPerThread = 4, 5000
-	peak, first := 0, 0
-	for row, send := range r.load.Trace {
-		if send.OffsetMS/1000 != r.load.Trace[first].OffsetMS/1000 {
-			first = row
-		}
-		peak = max(peak, row+1-first)
-	}
-	return min(minThreadCount+peak/messagesPerThread, runtime.GOMAXPROCS(0))
 }
 
 func (r *run) isSharded() bool { return r.options.Cluster.Shard.Count > 0 }
