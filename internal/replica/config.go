@@ -42,8 +42,8 @@ type Limits struct {
 	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
-	// DiscoveryTimeout is how long a relay whose keys directory is a copy waits to be contacted by
-	// replicas that the copy does not name.
+	// DiscoveryTimeout is how long a relay whose keys directory may be old, because it is a copy or
+	// the machine restarted, waits to be contacted by replicas that the directory does not name.
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`

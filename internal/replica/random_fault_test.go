@@ -19,9 +19,12 @@ func TestRandomFaultsWithOneFailedDisk(t *testing.T) {
 	runSeeds(t, func(f *faultInjector) {
 		for range 4 {
 			f.injectTransientFaults()
-			if victim := f.chooseNode(); f.Random.IntN(4) == 0 {
+			switch victim := f.chooseNode(); f.Random.IntN(6) {
+			case 0:
 				f.rollBackKeys(victim)
-			} else {
+			case 1:
+				f.rollBackImage(victim)
+			default:
 				f.damageData(victim)
 				f.injectTransientFaults()
 			}
@@ -173,6 +176,18 @@ func (f *faultInjector) rollBackKeys(n *node) {
 	n.stop()
 	n.keys.RestoreFiles(f.keysBackups[n][f.Random.IntN(len(f.keysBackups[n]))])
 	f.repairAll()
+}
+
+// rollBackImage restores a block-level snapshot of the data directory, or of both directories.
+func (f *faultInjector) rollBackImage(n *node) {
+	index := f.Random.IntN(len(f.dataBackups[n]))
+	n.stop()
+	n.data.RestoreImage(f.dataBackups[n][index])
+	if f.Random.IntN(2) == 0 {
+		n.keys.RestoreImage(f.keysBackups[n][index])
+	} else {
+		f.injectTransientFaults()
+	}
 }
 
 func (f *faultInjector) repairAll() {

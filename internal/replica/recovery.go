@@ -16,11 +16,12 @@ var generationEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // recovery is what a start knows about its directories, and its progress.
 type recovery struct {
-	// areKeysCurrent means that the membership is the last one that any run saved.
+	// areKeysCurrent means that the keys directory is the original, and no later membership is known.
 	areKeysCurrent bool
 	// dataProblem says why the local log may lack committed records. It is empty if it has them all.
 	dataProblem    string
 	bootID         uint64 // of the last run that finished recovery
+	hasRebooted    bool   // since then
 	isLossAccepted bool
 
 	discoveryTimeout time.Duration
@@ -54,10 +55,11 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 
 	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id
 	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state), bootID: state.bootID}
+	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
 	o.recovery.discoveryTimeout = o.Limits.DiscoveryTimeout.Duration
 	if saved.term == 0 && o.log.Health() == store.Missing && (isOriginal || encodedState == nil) {
 		o.recovery.discoveryTimeout = min(firstStartTimeout, o.recovery.discoveryTimeout)
-		o.recovery.areKeysCurrent = isOriginal && !o.hasRebooted()
+		o.recovery.areKeysCurrent = isOriginal && !o.recovery.hasRebooted
 	}
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
@@ -80,10 +82,6 @@ func (o *owner) findDataProblem(state savedState) string {
 		return "the data directory is out of date"
 	}
 	return ""
-}
-
-func (o *owner) hasRebooted() bool {
-	return o.recovery.bootID == 0 || o.recovery.bootID != o.Data.BootID()
 }
 
 func (o *owner) advanceRecovery(now clock.Instant) {
@@ -131,19 +129,19 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 
 // isAwaited reports whether recovery cannot safely go on without hearing more from member r.
 func (o *owner) isAwaited(r *remote) bool {
-	isPrimary := r.id == o.membership.primary
-	switch {
-	case !r.isMember || o.recovery.areKeysCurrent && !isPrimary:
-		return false
-	case o.recovery.areKeysCurrent && o.recovery.dataProblem == "":
-		// A disk image that was rolled back looks intact, but needs a reboot. Any answer will do:
-		// if the primary has lost its copy, then its disk is the one that failed.
-		return o.hasRebooted() && !o.hasAnswered(r)
-	case !o.hasAnswered(r):
-		return true
+	// A relay that looks intact needs only answers: if the primary has lost its copy, then the
+	// primary's disk is the one that failed.
+	needsCopy := r.id == o.membership.primary && (o.recovery.dataProblem != "" || !o.recovery.areKeysCurrent)
+	if !o.hasAnswered(r) {
+		return r.isMember && (needsCopy || o.mayMembershipBeStale())
 	}
 	_, isRelated := r.report.findFork(o.membership.lineage)
-	return isPrimary && (r.report.state != copyComplete || !isRelated)
+	return needsCopy && (r.report.state != copyComplete || !isRelated)
+}
+
+// mayMembershipBeStale includes every reboot, because a disk image that was rolled back looks intact.
+func (o *owner) mayMembershipBeStale() bool {
+	return !o.recovery.areKeysCurrent || o.recovery.hasRebooted
 }
 
 // hasAnswered reports whether r's report is final for the current phase. A replica that is fenced,
@@ -189,7 +187,7 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 	}
 	var timeout time.Duration
 	switch {
-	case !o.recovery.areKeysCurrent:
+	case o.mayMembershipBeStale():
 		timeout = o.recovery.discoveryTimeout
 	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
 		timeout = comparisonTimeout

@@ -60,9 +60,12 @@ func TestRestoreFromEveryKindOfDataLoss(t *testing.T) {
 			owner.commitRecords(10)
 			old := owner.data.TakeBackup()
 			owner.commitRecords(100)
-			damage(owner.data, old)
+			limit, bootID := time.Second, owner.data.BootID()
+			if damage(owner.data, old); owner.data.BootID() != bootID {
+				limit += DefaultLimits().DiscoveryTimeout.Duration
+			}
 			owner.start()
-			owner.expectRecoveryWithin(time.Second)
+			owner.expectRecoveryWithin(limit)
 		})
 	}
 }
@@ -99,7 +102,7 @@ func TestRebootedRelayProceedsIfThePrimaryLostItsCopy(t *testing.T) {
 	owner.losePower()
 	primary.start()
 	owner.start()
-	owner.expectRecoveryWithin(3 * time.Second)
+	owner.expectRecoveryWithin(DefaultLimits().DiscoveryTimeout.Duration + 3*time.Second)
 }
 
 func TestRestoreWaitsForThePrimaryOnly(t *testing.T) {
@@ -195,7 +198,7 @@ func TestUncommittedTailIsDiscarded(t *testing.T) {
 }
 
 func TestOldKeysDirectoryFindsTheCurrentReplicas(t *testing.T) {
-	for index, name := range []string{"without state", "before the first start", "with former replicas"} {
+	for index, name := range []string{"without state", "before the first start", "with former replicas", "disk image"} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1)
 			owner := c.addNode()
@@ -207,8 +210,14 @@ func TestOldKeysDirectoryFindsTheCurrentReplicas(t *testing.T) {
 			keys, data := append(keys, owner.keys.TakeBackup()), []disk.Backup{{}, {}, owner.data.TakeBackup()}
 			former := owner.replaceMembers()
 
-			owner.keys.RestoreFiles(keys[index])
-			owner.data.RestoreFiles(data[index])
+			restore, backupIndex := (*disk.Memory).RestoreFiles, min(index, 2)
+			if name == "disk image" {
+				restore = (*disk.Memory).RestoreImage
+			}
+			restore(owner.keys, keys[backupIndex])
+			restore(owner.data, data[backupIndex])
+			c.Partition(owner.Host, former[0].Host, former[1].Host) // the former members answer first
+			c.After(time.Second, c.Heal)
 			for _, n := range append(former, owner) { // they were never told of their successors
 				n.start()
 			}
@@ -251,7 +260,7 @@ func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	owner.data.RestoreImage(data)
 	owner.toleratesLoss = true
 	owner.start()
-	owner.replicator.owner.recovery.bootID = owner.data.BootID() // the image was mounted without a reboot
+	owner.replicator.owner.recovery.hasRebooted = false // the image was mounted without a reboot
 	owner.waitUntilRecovered()
 	members[0].start()
 	owner.waitUntilLostRecordsArrive()
@@ -286,16 +295,20 @@ func TestWholeNetworkRestarts(t *testing.T) {
 	for _, n := range c.nodes {
 		n.writeInterval = 20 * time.Millisecond
 	}
-	c.RunFor(3 * time.Second)
-	for _, n := range c.nodes {
-		n.losePower()
-	}
-	c.nodes[0].data.Erase()
-	for _, n := range c.nodes {
-		n.start()
-	}
-	if elapsed := c.waitUntilStable(); elapsed > 2*time.Second {
-		t.Fatalf("the restart took %v", elapsed)
+	limit := 2 * time.Second
+	for _, stop := range []func(*node){(*node).stop, (*node).losePower} {
+		c.RunFor(3 * time.Second)
+		for _, n := range c.nodes {
+			stop(n)
+		}
+		c.nodes[0].data.Erase()
+		for _, n := range c.nodes {
+			n.start()
+		}
+		if elapsed := c.waitUntilStable(); elapsed > limit {
+			t.Fatalf("the restart took %v, expected at most %v", elapsed, limit)
+		}
+		limit += c.limits.DiscoveryTimeout.Duration
 	}
 }
 
