@@ -51,6 +51,9 @@ func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Opti
 		mutex.Lock()
 		defer mutex.Unlock()
 		sweep.addResult(seed, result, err)
+		if options.Progress != nil && err != nil && ctx.Err() == nil {
+			fmt.Fprintf(options.Progress, "seed %d failed\n", seed)
+		}
 		if options.Progress != nil && sweep.Seeds%500 == 0 {
 			fmt.Fprintf(options.Progress, "%d of %d seeds, %d failed\n", sweep.Seeds, seedCount, len(sweep.Failures))
 		}
