@@ -68,9 +68,23 @@ began to dial. The response now names the responder's own running handshake, and
 has answered that one drops its own. The same seeds give 0 of 500.
 
 **Congestion control.** Reno's one datagram per round trip needs about 8 s to regain 5 MB/s at 80 ms
-after a 30% reduction (computed). Growth is therefore at least 1/32 of the window. Simulated without
-a bandwidth limit: 23.6 MB/s at 80 ms, 11.9 MB/s with 0.01% loss, 104 kB/s at 250 ms with 1% loss.
-Fairness against TCP at a real bottleneck was not measured.
+after a 30% reduction (computed). Growth is therefore at least 1/32 of the window.
+
+The first version shrank the window on every loss. On real processes, one ordered pair at 80 ms with
+1% loss then fell from 5,000 to about 400 messages a second, which matches the first row below. A loss
+now counts as congestion only if the round trip shows a queue or over 1/32 of recent bytes were lost.
+Simulated, 10 s, one seed, 80 ms unless stated:
+
+| Path | Every loss | Queue or heavy loss (chosen) |
+|---|---|---|
+| 1% random loss | 273 kB/s | 11.7 MB/s |
+| 1% random loss, 250 ms | 104 kB/s | 3.6 MB/s |
+| 0.01% random loss | 11.9 MB/s | 21.1 MB/s |
+| 1 MB/s bottleneck, 200 ms queue | 920 kB/s, 4.1% lost | the same |
+| 1 MB/s bottleneck, 15 ms queue | 863 kB/s, 0.6% lost | 874 kB/s, 2.6% lost |
+
+The last row is the cost: behind a shallow buffer the sender runs near the tolerated loss, and I expect
+it to take more than its share from TCP there. Fairness was not measured.
 
 ## A wrong measurement
 

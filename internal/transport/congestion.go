@@ -25,7 +25,11 @@ const (
 
 	// reorderThreshold is how many later packets must arrive before a packet counts as lost.
 	reorderThreshold = 3
-	minTimerMargin   = 10 * time.Millisecond
+	// Loss is congestion if it exceeds 1/toleratedLossRatio of about the last lossSampleSize bytes,
+	// or if the round trip shows a queue.
+	toleratedLossRatio = 32
+	lossSampleSize     = 512 << 10
+	minTimerMargin     = 10 * time.Millisecond
 	// maxRoundTrip caps samples, which include the time for which either process was paused.
 	maxRoundTrip = 2 * time.Second
 )
@@ -54,20 +58,39 @@ func (e *roundTripEstimator) addSample(sample time.Duration) {
 	e.minimum = min(e.minimum, fresh.minimum)
 }
 
+// showsQueue reports whether the round trip is clearly above its minimum.
+func (e *roundTripEstimator) showsQueue() bool {
+	return e.smoothed > e.minimum+e.minimum/4+time.Millisecond
+}
+
 func (e *roundTripEstimator) getUpperBound() time.Duration {
 	return e.smoothed + max(4*e.deviation, minTimerMargin)
 }
 
-// congestionWindow limits the bytes in flight. It doubles each round trip until the first loss,
-// shrinks to 70% once per round trip with loss, and otherwise grows by one datagram or 1/32 a
+// congestionWindow limits the bytes in flight. It doubles each round trip until congestion,
+// shrinks to 70% once per round trip with congestion, and otherwise grows by one datagram or 1/32 a
 // round trip, whichever is more.
 type congestionWindow struct {
-	size, slowStartLimit int32
-	recoveryNumber       uint64 // losses up to this packet number belong to the last reduction
+	size, slowStartLimit         int32
+	recoveryNumber               uint64 // losses up to this packet number belong to the last reduction
+	recentBytes, recentLostBytes int32
 }
 
 func newCongestionWindow() congestionWindow {
 	return congestionWindow{size: initialWindow, slowStartLimit: maxWindow}
+}
+
+func (w *congestionWindow) recordOutcome(outcome ackOutcome) {
+	if w.recentBytes > lossSampleSize {
+		w.recentBytes, w.recentLostBytes = w.recentBytes/4*3, w.recentLostBytes/4*3
+	}
+	w.recentBytes += int32(outcome.ackedBytes + outcome.lostBytes)
+	w.recentLostBytes += int32(outcome.lostBytes)
+}
+
+// isLossHeavy discounts two datagrams, which say nothing about the rate on a new link.
+func (w *congestionWindow) isLossHeavy() bool {
+	return w.recentLostBytes-2*MaxDatagramSize > w.recentBytes/toleratedLossRatio
 }
 
 func (w *congestionWindow) grow(ackedBytes int) {

@@ -115,7 +115,8 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	var outcome ackOutcome
 	if w := s.sender; w != nil {
 		outcome = w.applyAcknowledgement(ack, now.Add(-s.roundTrip.getUpperBound()))
-		if outcome.lostNumber > s.congestion.recoveryNumber {
+		s.congestion.recordOutcome(outcome)
+		if outcome.lostNumber > s.congestion.recoveryNumber && (s.congestion.isLossHeavy() || s.roundTrip.showsQueue()) {
 			s.congestion.shrink(s.sentNumber)
 			w.isProbeQueued = true // the first retransmission does not wait for the smaller window
 			t.counters.congestionEvents.Increment()

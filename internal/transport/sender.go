@@ -125,6 +125,7 @@ func getStreamRoom(packet []byte) int { return maxPacketSize - len(packet) - max
 // ackOutcome is what one acknowledgement revealed.
 type ackOutcome struct {
 	ackedBytes int
+	lostBytes  int
 	lostNumber uint64        // the highest packet number newly found lost; 0 if none
 	sentAt     clock.Instant // of the packet that the acknowledgement names; 0 if unknown
 }
@@ -152,6 +153,7 @@ func (w *sender) applyAcknowledgement(ack acknowledgement, lossCutoff clock.Inst
 			w.setState(g, segmentAcked)
 		case g.state == segmentInFlight && g.packet.number < ack.packetNumber &&
 			(g.packet.number+reorderThreshold <= ack.packetNumber || g.packet.at < lossCutoff):
+			outcome.lostBytes += int(g.size)
 			outcome.lostNumber = max(outcome.lostNumber, g.packet.number)
 			w.setState(g, segmentLost)
 		}

@@ -103,19 +103,52 @@ func TestGoodputInVirtualTime(t *testing.T) {
 	}{
 		{80 * time.Millisecond, 0, 15e6},
 		{80 * time.Millisecond, 0.0001, 5e6},
+		{80 * time.Millisecond, 0.01, 5e6},
 		{250 * time.Millisecond, 0.01, 50e3},
 	} {
 		network, a, b := newLinkedPair(t, 1, test.roundTrip)
 		network.Conditions.LossRate = test.lossRate
-		receivedBytes, frame := 0, makeFrame(0, 4000)
-		b.onFrame = func(_ link.Peer, frame []byte) { receivedBytes += len(frame) }
-		for range 1000 {
-			a.fillSendBuffer(b, frame)
-			network.RunFor(10 * time.Millisecond)
-		}
-		t.Logf("round trip %v, loss %v: %d bytes/s", test.roundTrip, test.lossRate, receivedBytes/10)
-		if receivedBytes/10 < test.minBytesPerSecond {
+		goodput := measureGoodput(network, a, b)
+		t.Logf("round trip %v, loss %v: %d bytes/s", test.roundTrip, test.lossRate, goodput)
+		if goodput < test.minBytesPerSecond {
 			t.Errorf("expected at least %d bytes/s", test.minBytesPerSecond)
+		}
+	}
+}
+
+// measureGoodput saturates the link from a to b for 10 s and returns the bytes delivered a second.
+func measureGoodput(network *simnet.Network, a, b *testRelay) int {
+	receivedBytes, frame := 0, makeFrame(0, 4000)
+	b.onFrame = func(_ link.Peer, frame []byte) { receivedBytes += len(frame) }
+	for range 1000 {
+		a.fillSendBuffer(b, frame)
+		network.RunFor(10 * time.Millisecond)
+	}
+	return receivedBytes / 10
+}
+
+func TestSenderAdaptsToABottleneck(t *testing.T) {
+	const latency, timePerByte = 40 * time.Millisecond, time.Microsecond
+	for _, maxQueueDelay := range []time.Duration{15 * time.Millisecond, 200 * time.Millisecond} {
+		network, a, b := newLinkedPair(t, 1, 2*latency)
+		drainedAt, droppedCount := network.Now(), 0
+		network.Filter = func(from *simnet.Host, _ netip.AddrPort, datagram []byte) bool {
+			if network.Conditions.Latency = latency; from != a.Host {
+				return true
+			}
+			if drainedAt.Sub(network.Now()) > maxQueueDelay {
+				droppedCount++
+				return false
+			}
+			drainedAt = max(drainedAt, network.Now()).Add(time.Duration(len(datagram)) * timePerByte)
+			network.Conditions.Latency += drainedAt.Sub(network.Now())
+			return true
+		}
+		goodput := measureGoodput(network, a, b)
+		lossRate := float64(droppedCount) / float64(a.getCount("datagrams_sent"))
+		t.Logf("queue of %v at 1 MB/s: %d bytes/s, loss %.3f", maxQueueDelay, goodput, lossRate)
+		if goodput < 700e3 || lossRate > 0.06 {
+			t.Error("expected at least 700 kB/s and a loss of at most 0.06")
 		}
 	}
 }
