@@ -47,6 +47,9 @@ type backup struct {
 
 func (w *world) injectFault(fault workload.Fault) {
 	w.newLogger(w.network.Now).Info("fault", "action", fault.Action, "relays", fault.Relays)
+	for _, r := range w.relays {
+		r.observePrimary()
+	}
 	switch fault.Action {
 	case workload.Epoch:
 		w.publishNextEpoch(w.plan.LeadTime)
@@ -146,6 +149,7 @@ func (r *relay) killReplicas(isPrimaryOnly bool) {
 }
 
 func (r *relay) changeDisks(action workload.Action) {
+	r.rollback.recordAction(action)
 	switch action {
 	case LosePower:
 		r.keys.LosePower()

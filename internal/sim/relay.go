@@ -54,6 +54,7 @@ type relay struct {
 	hasBeenReady bool
 
 	isolatedSince  clock.Instant // 0 unless it is alone on its side of a partition
+	rollback       rollback
 	killedReplicas []*relay
 	fingerprint    uint32 // of every datagram received, and its time
 }
@@ -95,8 +96,11 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 }
 
 func (r *relay) canDownloadFrom(source epoch.Source) bool {
+	return r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
+}
+
+func (r *relay) canExchangeWith(host *simnet.Host) bool {
 	network := r.world.network
-	host := network.FindHost(source.Endpoint)
 	return host != nil && host.WasRunning() && network.IsReachable(r.Host, host) && network.IsReachable(host, r.Host)
 }
 
@@ -148,6 +152,7 @@ func (r *relay) stopProcess() {
 	if r.node == nil {
 		return
 	}
+	r.rememberPrimary()
 	history.AddCounts(r.pastCounts, r.counters.Values())
 	r.node, r.counters, r.isServing, r.hasBeenReady = nil, new(counter.Set), false, false
 	r.recordAvailability()
@@ -192,6 +197,7 @@ func (r *relay) Advance(now clock.Instant) {
 	}
 	if !r.isServing && r.node.IsRecovered() {
 		r.isServing = true
+		r.checkRollbackAssumption(now)
 		for _, c := range r.clients {
 			r.scheduleInput(0, c.openSession)
 		}
