@@ -171,9 +171,9 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 	e.checkCompaction(now)
 }
 
-// expireCommitWaits handles a log that has stopped committing.
+// expireCommitWaits handles a log that has stopped committing. A provisional notice does not wait
+// for the local sync either, since the disk may be full; a restart that loses it issues it again.
 func (e *Engine) expireCommitWaits(now clock.Instant) {
-	const syncPollInterval = 100 * time.Millisecond
 	queues := &e.commits
 	for queues.completions.Len() > 0 && queues.completions.Front().expiresAt <= now {
 		e.counters.commitTimeouts.Increment()
@@ -182,11 +182,6 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 	}
 	for queues.notices.Len() > 0 && queues.notices.Front().overdueAt <= now {
 		overdue := queues.notices.PopFront()
-		if overdue.position >= e.log.Synced() {
-			overdue.overdueAt = now.Add(syncPollInterval)
-			queues.notices.PushFront(overdue)
-			break
-		}
 		overdue.owner.state.mailbox.Visible.Notices = overdue.stamp
 		queues.markUnnotified(overdue.owner)
 	}

@@ -18,6 +18,7 @@ type fakeLog struct {
 	start, end, synced, committed  store.Position
 	generation, dataLossGeneration uint64
 	isFull, isReplicaStalled       bool
+	isDiskStalled                  bool
 	flushAt                        clock.Instant
 }
 
@@ -48,6 +49,9 @@ func (l *fakeLog) scheduleFlush(delay time.Duration) {
 	}
 	l.flushAt = w.now.Add(delay)
 	l.relay.schedule(delay, func() {
+		if l.isDiskStalled {
+			return
+		}
 		end := l.end
 		l.synced = end
 		l.relay.engine.HandleLogProgress(w.now)
