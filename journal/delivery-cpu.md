@@ -40,3 +40,10 @@ what lies in the oldest eighth. Statuses carry one position for each 256 entries
 
 In a real run of 809,080 messages with acknowledgements every 2 s, compaction copied 33 bytes for each message. Replaying a
 million unread messages from memory takes 0.47 s. An idle hosted account takes 197 bytes, without its private key.
+
+## A hot recipient
+
+Real processes, 12 relays, 15,000 messages/s for 5 s to one account, each from a new sender, its relay confined to two cores
+that other work also used. Two runs delivered 9,900 and 10,200 messages/s in all, with a p99 of 6.0 and 5.4 s and nothing lost.
+That misses the target. The hot relay used only 0.91 of a core, 43% of it for key agreements, so the runs do not show what two
+free cores can do. Its agreement queue overflowed, and the busy replies cost 0.8 retransmissions for each message.
