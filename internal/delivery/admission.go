@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -54,9 +56,24 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 		ownActiveCount = max(ownActiveCount, target.activeCount)
 	}
 	activeLimit := limits.ActiveMessages + 2*box.measureThroughput(now)
-	if pendingCount >= limits.PendingMessages || exceedsShare(ownActiveCount, box.activeCount, activeLimit) {
+	if pendingCount >= limits.PendingMessages || exceedsShare(ownActiveCount, box.activeCount, activeLimit) ||
+		e.hasStandingQueue(now) && ownActiveCount > 0 {
 		e.counters.refusedBacklog.Increment()
 		return errBacklog
 	}
 	return nil
+}
+
+// hasStandingQueue reports whether the active messages are over two seconds of work, and have been
+// over one second of work for longer than a burst. On a slow relay Limits.ActiveMessages is far more
+// than that: its messages would time out in queues, and their retries would displace first attempts.
+func (e *Engine) hasStandingQueue(now clock.Instant) bool {
+	const burstDuration, minSustainedCount = time.Second, 128
+	box := &e.outbox
+	sustainedCount := minSustainedCount + 2*box.measureThroughput(now)
+	if box.activeCount < sustainedCount/2 {
+		box.shortQueueAt, box.sustainedCount = now, sustainedCount*3/2
+	}
+	// A step in latency interrupts the receipts for up to three seconds without lowering the capacity.
+	return box.activeCount >= max(sustainedCount, box.sustainedCount) && now.Sub(box.shortQueueAt) > burstDuration
 }

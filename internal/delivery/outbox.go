@@ -77,6 +77,8 @@ type outbox struct {
 
 	// Deliveries in the current and the previous whole second.
 	throughputSecond                      int64
+	shortQueueAt                          clock.Instant // see hasStandingQueue
+	sustainedCount                        int           // as of shortQueueAt
 	currentDeliveries, previousDeliveries int
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that

@@ -212,6 +212,22 @@ func TestDeadRecipientDoesNotRefuseOtherConversations(t *testing.T) {
 	w.users[2].expectBodies(bodies...)
 }
 
+func TestSendsBeyondTheNetworkCapacityAreRefused(t *testing.T) {
+	const serviceTime, duration = time.Millisecond, 30 * time.Second
+	w := newWorld(t, 1, 2, 40, nil)
+	var queueDelay time.Duration
+	for number := range int(3 * duration / serviceTime) {
+		requestCount := w.requestCount
+		w.users[2*w.random.IntN(20)].send(w.users[1+2*w.random.IntN(20)], strconv.Itoa(number))
+		w.runFor(serviceTime / 3)
+		queueDelay = max(0, queueDelay+time.Duration(w.requestCount-requestCount)*serviceTime-serviceTime/3)
+		w.latency = time.Millisecond + queueDelay/2
+	}
+	capacity := int(duration / serviceTime)
+	expectBetween(t, "deliveries", w.relays[0].getCount("messages_delivered"), capacity*3/4, capacity*5/4)
+	expectBetween(t, "queueing delay in ms", int(queueDelay.Milliseconds()), 0, 5000)
+}
+
 func TestSlowNetworkCausesNoRetryStorm(t *testing.T) {
 	w := newWorld(t, 1, 2, 40, func(limits *delivery.Limits) { limits.RetriesPerSecond, limits.ProbesPerSecond = 10, 50 })
 	const messageCount = 10000
