@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -185,11 +186,30 @@ func (o *Overlay) adoptFar(v *view, peer *peerState, id slotID, request linkFiel
 	isBetter := !o.isSlotLive(v, id) && gap >= expected/2 && gap <= 2*expected
 	if v.far.isCounted(level) {
 		isBetter = gap > v.measureSlotGap(id.withLevel(level-1)) && gap <= maxCountedGapFactor*expected &&
-			(!o.isSlotLive(v, id) || gap < v.measureSlotGap(id))
+			(!o.isSlotLive(v, id) || gap < v.measureSlotGap(id) && !v.leadsToPeer(id.withLevel(level-1), peer.handle))
 	}
 	if isBetter && o.acceptClaim(v, peer, request.sender.account, request.claim) {
 		o.setFar(v, id, request.sender.account)
 	}
+}
+
+// retainDisplacedNeighbour moves the account of nearest slot id up one level before newcomer, of
+// another relay, replaces it. Otherwise a relay that joins on both sides of an account can be left
+// with the only entry for it, and no retry could avoid that relay.
+func (o *Overlay) retainDisplacedNeighbour(v *view, id slotID, newcomer graph.Index) {
+	entry, _ := v.getEntry(newcomer)
+	if next := id.withLevel(1); v.far.hasFinished && v.getSlot(next) != nil && o.isSlotLive(v, id) && !v.leadsToPeer(id, entry.Peer) {
+		o.setFar(v, next, v.getSlot(id).account)
+	}
+}
+
+func (v *view) leadsToPeer(id slotID, peer link.Peer) bool {
+	account := v.getSlot(id).account
+	if account == noAccount {
+		return false
+	}
+	entry, _ := v.getEntry(account)
+	return entry.Peer == peer
 }
 
 func (o *Overlay) setFar(v *view, id slotID, account graph.Index) {

@@ -41,6 +41,7 @@ func (o *Overlay) adoptNearest(v *view, peer *peerState, id slotID, fields linkF
 func (o *Overlay) setNearest(v *view, id slotID, account graph.Index, isConfirmed bool) {
 	current := v.getSlot(id)
 	if previous := *current; previous.account != account {
+		o.retainDisplacedNeighbour(v, id, account)
 		o.assignSlot(v, id, account)
 		o.counters.neighbourChanges.Increment()
 		v.builder.changedAt = o.now

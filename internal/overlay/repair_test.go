@@ -37,6 +37,23 @@ func TestRingIsRepairedAfterMassFailure(t *testing.T) {
 	}
 }
 
+func TestReturningRelayDoesNotBecomeTheOnlyRouteToAnAccount(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["small limits"])
+	returning := m.relays[len(m.relays)-1]
+	returning.Kill()
+	m.RunFor(time.Minute)
+	ring := listRing(m.active, m.listRunning())
+	returning.Restart()
+	m.RunFor(time.Minute)
+	for index, own := range ring {
+		neighbour := ring[(index+1)%len(ring)].account
+		if _, exists := own.home.overlay.Table(m.active).Get(m.active.Addresses.Address(neighbour)); !exists {
+			t.Errorf("the relay of account %d has no entry for its former neighbour %d", own.account, neighbour)
+		}
+	}
+}
+
 func TestKeepalivesDetectFailureWithoutTraffic(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, topologies["nearest only"])
