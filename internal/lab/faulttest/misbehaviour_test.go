@@ -1,0 +1,277 @@
+package faulttest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// These follow the documented wire formats rather than the product's unexported encoders.
+var (
+	prefixAdvertisement = []byte{byte(link.ProtocolOverlay), 6}
+	prefixManifest      = []byte{byte(link.ProtocolEpoch), 3, 0, 1} // of age 0, with its snapshot available
+	prefixMessage       = []byte{byte(link.ProtocolForward), 1, byte(forward.ServiceDelivery)}
+	prefixReceipt       = []byte{byte(link.ProtocolForward), 2, byte(forward.ServiceDelivery), 0}
+)
+
+const (
+	tagSize                                                  = 8
+	targetOffset, attemptOffset, tokenOffset, excludedOffset = 21, 25, 33, 41 // in a request
+	returnPathOffset                                         = 12             // in a response
+)
+
+func splitTagList(fields []byte) (tags, rest []byte) {
+	end := 1 + tagSize*int(fields[0])
+	return fields[1:end], fields[end:]
+}
+
+// splitRequest returns parts of frame, not copies.
+func splitRequest(frame []byte) (path, payload []byte) {
+	_, rest := splitTagList(frame[excludedOffset:])
+	return splitTagList(rest)
+}
+
+// changeMessages makes the peer edit each message that it forwards.
+func (p *testPeer) changeMessages(change func(destination link.Peer, frame []byte)) {
+	p.changeOutgoing = func(destination link.Peer, frame []byte) {
+		if bytes.HasPrefix(frame, prefixMessage) {
+			change(destination, frame)
+		}
+	}
+}
+
+// answerRequest sends a response with prefix and payload to the origin of request.
+func (p *testPeer) answerRequest(source link.Peer, request, prefix, payload []byte) {
+	path, _ := splitRequest(request)
+	path = path[:len(path)-tagSize]
+	p.sendFrame(source, slices.Concat(prefix, request[tokenOffset:excludedOffset], []byte{byte(len(path) / tagSize)}, path, payload))
+}
+
+// sendToEveryContact makes the peer answer each forwarding frame with the result of buildFrame too.
+func (p *testPeer) sendToEveryContact(buildFrame func() []byte) {
+	p.interceptIncoming = func(source link.Peer, _ []byte) bool {
+		p.sendFrame(source, buildFrame())
+		return true
+	}
+}
+
+func (p *testPeer) deriveUnsharedKey() sealing.Key {
+	seed := p.key.Seed()
+	key, err := chacha20poly1305.NewX(seed[:])
+	requireNoError(p.mesh.t, err)
+	return key
+}
+
+func claimWrongAddresses(p *testPeer) {
+	p.changeOutgoing = func(_ link.Peer, frame []byte) {
+		if bytes.HasPrefix(frame, prefixAdvertisement) {
+			frame[len(frame)-4] ^= 1 // the lowest bit of the last angle
+		}
+	}
+}
+
+func claimOthersAccounts(p *testPeer) {
+	p.accounts = nil
+	p.epoch.Snapshot = p.mesh.buildSnapshot(func(account *graph.Account) {
+		if p.mesh.load.Homes[p.mesh.load.FindAccount(account.Handle)] == 5 {
+			account.PublicKey = p.key.Public()
+			p.accounts = append(p.accounts, identity.Account{ID: account.ID, Key: p.key, MoveCounter: 1})
+		}
+	})
+}
+
+func computeOtherAddresses(p *testPeer) {
+	var err error
+	equalStakes := p.mesh.buildSnapshot(func(account *graph.Account) { account.Stake = 1 })
+	p.epoch.Addresses, err = embed.Compute(p.mesh.t.Context(), equalStakes, embed.Options{})
+	requireNoError(p.mesh.t, err)
+}
+
+func alterMessages(p *testPeer) {
+	p.changeMessages(func(_ link.Peer, frame []byte) { frame[len(frame)-chacha20poly1305.Overhead-1] ^= 1 })
+}
+
+func forgeMessages(p *testPeer) {
+	sealer, key := sealing.NewSealer(p.random), p.deriveUnsharedKey()
+	p.changeMessages(func(destination link.Peer, frame []byte) {
+		_, payload := splitRequest(frame)
+		sender, _, _ := sealing.ParseRequest(payload)
+		binding := sealing.Binding{Epoch: p.epoch.Tag, Sender: sender, Recipient: graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))}
+		forged := slices.Concat(frame[:len(frame)-len(payload)], sealer.SealRequest(key, binding, make([]byte, 200)))
+		forged[attemptOffset]++
+		p.sendFrame(destination, forged)
+	})
+}
+
+// replayMessages repeats each message at once, and again as a new attempt after many others.
+func replayMessages(p *testPeer) {
+	recorded := map[link.Peer][][]byte{}
+	p.changeMessages(func(destination link.Peer, frame []byte) {
+		p.sendFrame(destination, frame)
+		recorded[destination] = append(recorded[destination], bytes.Clone(frame))
+		earlier := recorded[destination][len(recorded[destination])/2]
+		earlier[attemptOffset]++
+		p.sendFrame(destination, earlier)
+	})
+}
+
+func forgePaths(p *testPeer) {
+	p.changeMessages(func(_ link.Peer, frame []byte) {
+		path, _ := splitRequest(frame)
+		path[len(path)-1] ^= 1
+	})
+}
+
+func dropMessagesAndForgeReceipts(p *testPeer) {
+	sealer, key := sealing.NewSealer(p.random), p.deriveUnsharedKey()
+	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
+		isMessage := bytes.HasPrefix(frame, prefixMessage)
+		if isMessage {
+			p.answerRequest(source, frame, prefixReceipt, sealer.SealReply(key, sealing.Binding{Epoch: p.epoch.Tag}, make([]byte, 60)))
+		}
+		return !isMessage
+	}
+}
+
+// dropMessagesAndReplayReceipts answers with an authentic receipt for an earlier message of the same pair.
+func dropMessagesAndReplayReceipts(p *testPeer) {
+	const sealedHeaderSize = 5 // the version and the sender
+	pairsByToken, receiptsByPair := map[string]string{}, map[string][]byte{}
+	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
+		if bytes.HasPrefix(frame, prefixReceipt) {
+			_, receipt := splitTagList(frame[returnPathOffset:])
+			receiptsByPair[pairsByToken[string(frame[len(prefixReceipt):returnPathOffset])]] = bytes.Clone(receipt)
+		}
+		if !bytes.HasPrefix(frame, prefixMessage) {
+			return true
+		}
+		_, payload := splitRequest(frame)
+		pair := string(frame[targetOffset:attemptOffset]) + string(payload[:sealedHeaderSize])
+		pairsByToken[string(frame[tokenOffset:excludedOffset])] = pair
+		if receiptsByPair[pair] != nil {
+			p.answerRequest(source, frame, prefixReceipt, receiptsByPair[pair])
+		}
+		return receiptsByPair[pair] == nil
+	}
+}
+
+func dropMessagesAndReportNoRoute(p *testPeer) {
+	prefix := append(bytes.Clone(prefixReceipt[:3]), byte(forward.FailureNoRoute))
+	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
+		isMessage := bytes.HasPrefix(frame, prefixMessage)
+		if isMessage {
+			p.answerRequest(source, frame, prefix, nil)
+		}
+		return !isMessage
+	}
+}
+
+// acknowledgeAndDrop drops lookups too. It accepts responses, which it needs to join.
+func acknowledgeAndDrop(p *testPeer) {
+	p.interceptIncoming = func(_ link.Peer, frame []byte) bool { return !bytes.HasPrefix(frame, prefixMessage[:2]) }
+}
+
+func forgeManifest(p *testPeer) {
+	forged := epoch.SignedManifest{Manifest: p.manifest.Manifest}
+	forged.Number, forged.Previous, forged.Publishers.Keys = 2, p.manifest.Hash(), []identity.PublicKey{p.key.Public()}
+	requireNoError(p.mesh.t, forged.Sign(p.key))
+	p.sendToEveryContact(func() []byte { return forged.AppendEncoding(bytes.Clone(prefixManifest)) })
+}
+
+func replayManifestUnderNewNumber(p *testPeer) {
+	replayed := *p.manifest
+	replayed.Number, replayed.Previous = 2, p.manifest.Hash()
+	p.sendToEveryContact(func() []byte { return replayed.AppendEncoding(bytes.Clone(prefixManifest)) })
+}
+
+func sendRandomFrames(p *testPeer) {
+	p.sendToEveryContact(func() []byte {
+		frame := make([]byte, 2+p.random.Uint64()%200)
+		_, _ = p.random.Read(frame) // never fails
+		// An overlay frame would get the peer banned before it has sent many others.
+		frame[0], frame[1] = byte([]link.Protocol{link.ProtocolForward, link.ProtocolReplica, link.ProtocolEpoch}[frame[0]%3]), frame[1]%16
+		return frame
+	})
+}
+
+var misbehaviours = []struct {
+	name             string
+	applyTo          func(*testPeer)
+	minCount         uint64
+	expectedCounters []string
+}{
+	{"wrong addresses", claimWrongAddresses, 1, []string{"overlay_rejected.wrong_address"}},
+	{"others' accounts", claimOthersAccounts, 1, []string{"overlay_rejected.invalid_claim"}},
+	{"another digest", computeOtherAddresses, 1, []string{"overlay_rejected.digest_mismatch"}},
+	{"forged manifest", forgeManifest, 1, []string{"epoch_manifests_rejected.unauthorized"}},
+	{"renumbered manifest", replayManifestUnderNewNumber, 1, []string{"epoch_manifests_rejected.unauthorized"}},
+	{"acknowledge and drop", acknowledgeAndDrop, 20, []string{"delivery_attempts.retransmission"}},
+	{"altered messages", alterMessages, 5, []string{"delivery_packets_rejected.unauthentic"}},
+	{"forged messages", forgeMessages, 5, []string{"delivery_packets_rejected.unauthentic"}},
+	{"replayed messages", replayMessages, 5, []string{"forward_dropped.repeated_attempt", "delivery_packets_rejected.duplicate"}},
+	{"forged paths", forgePaths, 5, []string{"forward_dropped.forged_path"}},
+	{"forged receipts", dropMessagesAndForgeReceipts, 5, []string{"delivery_packets_rejected.unauthentic"}},
+	{"replayed receipts", dropMessagesAndReplayReceipts, 1, []string{"delivery_packets_rejected.stale_answer"}},
+	{"false failures", dropMessagesAndReportNoRoute, 20, []string{"delivery_attempts.retransmission"}},
+	{"random frames", sendRandomFrames, 5, []string{"forward_dropped.malformed", "replica_frames_rejected.malformed", "epoch_frames_rejected.malformed"}},
+}
+
+// requireRejection runs peer until each counter has risen by minCount, and checks that all traffic
+// is delivered while the peer is still there.
+func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...string) {
+	m.t.Helper()
+	baseline, start := m.SumCounters(), m.GetOffset()
+	defer peer.joinCluster()()
+	extendFault(15 * time.Second)
+	for _, name := range counters {
+		m.t.Logf("%s rose by %d", name, m.waitForCounter(baseline, name, minCount))
+	}
+	m.requireProgress(selectAll)
+	var maxLatency time.Duration
+	for _, observed := range m.readMessages(func(observed *observedMessage) bool { return observed.scheduledAt > start }) {
+		maxLatency = max(maxLatency, observed.receivedAt-observed.scheduledAt)
+	}
+	m.t.Logf("the slowest message took %v", maxLatency.Round(time.Millisecond))
+}
+
+func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
+	t.Parallel()
+	result := scenario{hostedShare: 0.9, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
+		for index, misbehaviour := range misbehaviours {
+			t.Log(misbehaviour.name)
+			peer := m.newTestPeer(uint32(index))
+			misbehaviour.applyTo(peer)
+			m.requireRejection(peer, misbehaviour.minCount, misbehaviour.expectedCounters...)
+		}
+	})
+	if len(result.Digests) != 1 || result.Counters["epoch_manifests_accepted"] > 0 {
+		t.Errorf("the relays accepted %d manifests and hold the epochs %v, expected only the first", result.Counters["epoch_manifests_accepted"], result.Digests)
+	}
+}
+
+func TestReplayedManifestDoesNotRestoreRemovedEpoch(t *testing.T) {
+	skipUnlessFull(t)
+	t.Parallel()
+	scenario{hostedShare: 0.9, limits: shortRetentionLimits}.runScript(t, func(m *mesh) {
+		peer := m.newTestPeer(0)
+		m.publishEpoch(0, nil) // with the same graph, so the peer's addresses stay valid
+		m.waitForRemovalOfOldEpochs()
+		peer.epoch = *m.readManifest(2).NewEpoch(peer.epoch.Snapshot, peer.epoch.Addresses)
+		peer.sendToEveryContact(func() []byte { return peer.manifest.AppendEncoding(bytes.Clone(prefixManifest)) })
+		m.requireRejection(peer, 1, "epoch_manifests_rejected.too_old")
+		m.waitForRemovalOfOldEpochs()
+	})
+}

@@ -1,0 +1,118 @@
+package faulttest
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+var overloadCPUs = flag.String("overload-cpus", "0", "taskset `list` of the relays in the overload scenario; the load generator needs other CPUs")
+
+const causeOverloaded = string(client.CodeOverloaded)
+
+// measureGoodput waits until offset end, and returns the messages received a second since start.
+func (m *mesh) measureGoodput(start, end time.Duration) float64 {
+	time.Sleep(end - m.GetOffset())
+	received := m.readMessages(func(observed *observedMessage) bool {
+		return observed.isReceived && observed.receivedAt >= start && observed.receivedAt < end
+	})
+	return float64(len(received)) / (end - start).Seconds()
+}
+
+// measureCapacity raises the rate until the relays fall behind, and returns the highest goodput.
+func measureCapacity(t *testing.T, base scenario) (capacity float64) {
+	const stepDuration = 4 * time.Second
+	for rate := 500.0; rate < 60000; rate *= 1.3 {
+		base.phases = append(base.phases, workload.Phase{Rate: rate, Duration: stepDuration})
+	}
+	base.runScript(t, func(m *mesh) {
+		for index, phase := range base.phases {
+			start := time.Duration(index) * stepDuration
+			if capacity = max(capacity, m.measureGoodput(start, start+stepDuration)); capacity < 0.7*phase.Rate {
+				return
+			}
+		}
+		t.Fatalf("the relays kept up with every rate, up to %.0f messages a second", capacity)
+	})
+	return capacity
+}
+
+func TestThreeTimesTheSustainableLoad(t *testing.T) {
+	skipUnlessFull(t)
+	const duration, windowDuration = time.Minute, 10 * time.Second
+	overload := scenario{relayCPUs: *overloadCPUs}
+	capacity := measureCapacity(t, overload)
+	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
+	result := overload.runScript(t, func(m *mesh) {
+		time.Sleep(duration - m.GetOffset())
+		m.requireProgress(selectAll)
+		for start := time.Duration(0); start < duration; start += windowDuration {
+			goodput := m.measureGoodput(start, start+windowDuration)
+			if t.Logf("from %v: goodput is %.0f messages a second, and capacity %.0f", start, goodput, capacity); goodput < capacity/2 {
+				t.Error("expected at least half of the capacity")
+			}
+		}
+	})
+	t.Logf("%.2f attempts and %.0f µs of CPU time a message, on %.2f cores", result.AttemptsPerMessage, result.CPUMicrosPerMessage, result.RelayCPUSeconds/result.MeasuredSeconds)
+	if result.RefusalCauses[causeOverloaded] == 0 {
+		t.Errorf("refusals are %v, expected some with status 429", result.RefusalCauses)
+	}
+}
+
+func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
+	t.Parallel()
+	burst := scenario{
+		limits: []string{"delivery.active_messages=16"},
+		phases: []workload.Phase{{Rate: 2e6, Duration: time.Millisecond}, {Rate: 80, Duration: maxTraceDuration}},
+	}
+	result := burst.runScript(t, func(m *mesh) { m.requireProgress(selectAll) })
+	if result.RefusalCauses[causeOverloaded] == 0 {
+		t.Errorf("refusals are %v, expected some with status 429", result.RefusalCauses)
+	}
+}
+
+// requireUnaffected checks that the selected conversations work, and never got a 429.
+func (m *mesh) requireUnaffected(isSelected messageFilter) {
+	m.t.Helper()
+	extendFault(30 * time.Second)
+	m.requireProgress(isSelected)
+	if refusals := m.countRefusals(isSelected); refusals[causeOverloaded] > 0 {
+		m.t.Errorf("unrelated conversations were refused: %v", refusals)
+	}
+}
+
+func newHotScenario(limit string) scenario {
+	return scenario{hotShare: 0.5, limits: []string{limit}, phases: []workload.Phase{{Rate: selectByForm(200.0, 1000.0), Duration: maxTraceDuration}}}
+}
+
+func TestHotRecipientDies(t *testing.T) {
+	t.Parallel()
+	newHotScenario(selectByForm("delivery.pending_per_destination=64", "delivery.pending_messages=1000")).runScript(t, func(m *mesh) {
+		hot, hotRelay := m.findHotRecipient()
+		m.requireUnaffected(func(observed *observedMessage) bool { return observed.recipient != hot })
+		baseline := m.SumCounters()
+		m.injectFault(workload.Kill, hotRelay)
+		m.waitForCounter(baseline, "delivery_sends_refused.destination_queue", 20)
+		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
+		m.restartRelays(hotRelay)
+		m.requireBacklogDelivery(15 * time.Second)
+	})
+}
+
+func TestClientOfHotRecipientStopsReading(t *testing.T) {
+	t.Parallel()
+	// The full form's mailbox is larger than the socket buffers, so the relay's writes block too.
+	newHotScenario(selectByForm("delivery.mailbox_bytes=600000", "delivery.mailbox_bytes=24000000")).runScript(t, func(m *mesh) {
+		hot, hotRelay := m.findHotRecipient()
+		baseline := m.SumCounters()
+		m.SetReading(hotRelay, false)
+		m.waitForCounter(baseline, "delivery_packets_rejected.mailbox_full", 20)
+		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
+		m.getProbe((hotRelay + 1) % m.load.RelayCount).sendMessage(m.getProbe(hotRelay)).waitForDelivery()
+		m.SetReading(hotRelay, true)
+		m.requireProgress(func(observed *observedMessage) bool { return observed.recipient == hot })
+	})
+}
