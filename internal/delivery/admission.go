@@ -50,7 +50,10 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 			e.counters.refusedDestination.Increment()
 			return errDestination
 		}
-		if isStalled {
+		if isStalled && e.isCongested(now) && pendingCount >= 2*box.sustainedCount { // the recipient is probably only slow
+			e.counters.refusedBacklog.Increment()
+			return errBacklog
+		} else if isStalled {
 			return nil
 		}
 		ownActiveCount = max(ownActiveCount, target.activeCount)

@@ -82,6 +82,9 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		if answer.Attempt == 1 {
 			e.counters.deliveredFirstAttempt.Increment()
 		}
+		if answer.Attempt < answered.attempts {
+			e.chargeSpuriousRetry(now)
+		}
 		e.completeMessage(now, c, index)
 	case protocol.VerdictBarred:
 		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)

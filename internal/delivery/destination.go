@@ -82,7 +82,7 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	// Plain backoff probes whenever the time of being unreachable has doubled.
 	backoff := min(target.probedAt.Sub(target.unreachableAt), e.limits.MaxProbeInterval.Duration-e.limits.ProbeInterval.Duration)
 	isExtra := target.probeCount >= initialProbeCount && now.Sub(target.probedAt) < backoff
-	if target.isExpedited || e.scheduler.probeBudget.takeProbe(now, isExtra) {
+	if !e.isCongested(now) && (target.isExpedited || e.scheduler.probeBudget.takeProbe(now, isExtra)) {
 		c := target.parked[0]
 		if len(target.parked) > 1 {
 			target.parked = append(target.parked[1:], c)
@@ -104,7 +104,7 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 	for _, c := range target.parked {
 		c.isParked, c.timeoutCount, c.reason = false, 0, record.ReasonNone
 		c.retryAt = now.Add(e.getRoundTrip(c).getTimeout())
-		if wasLost {
+		if wasLost && !e.isCongested(now) {
 			c.rewindWindow()
 		}
 		e.scheduler.markReady(c)

@@ -115,3 +115,18 @@ func (e *Engine) retransmitMessage(now clock.Instant, c *conversation, index int
 	}
 	return result == sendStarted
 }
+
+// chargeSpuriousRetry records that a message was sent again while an earlier attempt was only
+// queued. Many of those mean congestion, so each costs a share of a second's retries.
+// The debt is at most one second's worth.
+func (e *Engine) chargeSpuriousRetry(now clock.Instant) {
+	const maxSpuriousPerSecond = 10
+	if budget, perSecond := &e.scheduler.retryBudget, float64(e.limits.RetriesPerSecond); budget.Available(now) > -perSecond {
+		budget.Charge(now, max(1, perSecond/float64(maxSpuriousPerSecond+e.outbox.measureThroughput(now)/10)))
+	}
+}
+
+// isCongested reports whether spurious retries have exhausted the retry budget.
+func (e *Engine) isCongested(now clock.Instant) bool {
+	return e.scheduler.retryBudget.Available(now) < 0
+}

@@ -213,7 +213,15 @@ func TestDeadRecipientDoesNotRefuseOtherConversations(t *testing.T) {
 }
 
 func TestSendsBeyondTheNetworkCapacityAreRefused(t *testing.T) {
-	const serviceTime, duration = time.Millisecond, 30 * time.Second
+	checkOverload(t, time.Millisecond, 30*time.Second)
+}
+
+func TestRetriesDoNotExceedTheCapacityOfASlowNetwork(t *testing.T) {
+	checkOverload(t, 10*time.Millisecond, time.Minute)
+}
+
+// checkOverload sends three times as fast as a network that takes serviceTime for each request.
+func checkOverload(t *testing.T, serviceTime, duration time.Duration) {
 	w := newWorld(t, 1, 2, 40, nil)
 	var queueDelay time.Duration
 	for number := range int(3 * duration / serviceTime) {
