@@ -213,15 +213,7 @@ func TestDeadRecipientDoesNotRefuseOtherConversations(t *testing.T) {
 }
 
 func TestSendsBeyondTheNetworkCapacityAreRefused(t *testing.T) {
-	checkOverload(t, time.Millisecond, 30*time.Second)
-}
-
-func TestRetriesDoNotExceedTheCapacityOfASlowNetwork(t *testing.T) {
-	checkOverload(t, 10*time.Millisecond, time.Minute)
-}
-
-// checkOverload sends three times as fast as a network that takes serviceTime for each request.
-func checkOverload(t *testing.T, serviceTime, duration time.Duration) {
+	const serviceTime, duration = time.Millisecond, 30 * time.Second
 	w := newWorld(t, 1, 2, 40, nil)
 	var queueDelay time.Duration
 	for number := range int(3 * duration / serviceTime) {
@@ -234,6 +226,18 @@ func checkOverload(t *testing.T, serviceTime, duration time.Duration) {
 	capacity := int(duration / serviceTime)
 	expectBetween(t, "deliveries", w.relays[0].getCount("messages_delivered"), capacity*3/4, capacity*5/4)
 	expectBetween(t, "queueing delay in ms", int(queueDelay.Milliseconds()), 0, 5000)
+}
+
+func TestSpuriousRetriesExhaustTheRetryBudget(t *testing.T) {
+	const messageCount = 6000
+	w := newWorld(t, 1, 2, 400, nil)
+	w.latency = 3 * time.Second // every receipt takes longer than the longest timeout
+	for number := range messageCount {
+		w.users[2*w.random.IntN(200)].send(w.users[1+2*w.random.IntN(200)], strconv.Itoa(number))
+		w.runFor(20 * time.Millisecond)
+	}
+	savedCount := w.relays[0].getCount("messages_saved")
+	expectBetween(t, "requests", w.requestCount, savedCount, savedCount*7/4)
 }
 
 func TestSlowNetworkCausesNoRetryStorm(t *testing.T) {
