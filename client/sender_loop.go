@@ -73,7 +73,7 @@ func (l *sendLoop) connect(ctx context.Context) {
 	if l.stream != nil || time.Now().Before(l.reconnectAt) {
 		return
 	}
-	stream, err := l.opener.OpenSendStream(ctx)
+	stream, err := l.opener.openSendStream(ctx, "wait") // the window bounds the backlog
 	if err != nil {
 		l.disconnect(err)
 		return

@@ -14,9 +14,16 @@ const commandBatchSize = 1024
 // One goroutine must call Receive while others call Send.
 type SendStream struct{ connection *duplex }
 
-// OpenSendStream opens a send stream, which lasts until ctx ends or it is closed.
+// OpenSendStream opens a send stream, which lasts until ctx ends or it is closed. If requests
+// arrive faster than the relay saves them for more than a second, it may refuse the excess.
 func (a *Account) OpenSendStream(ctx context.Context) (*SendStream, error) {
-	connection, err := a.client.openDuplex(ctx, a.newSharedRequest(http.MethodPost, "/v1/streams/messages"))
+	return a.openSendStream(ctx, "refuse")
+}
+
+func (a *Account) openSendStream(ctx context.Context, backlogMode string) (*SendStream, error) {
+	r := a.newSharedRequest(http.MethodPost, "/v1/streams/messages")
+	r.query.Set("backlog", backlogMode)
+	connection, err := a.client.openDuplex(ctx, r)
 	if err != nil {
 		return nil, err
 	}

@@ -94,7 +94,7 @@ func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Fol
 	for {
 		event, err := follower.Next(command.Context())
 		switch {
-		case command.Context().Err() != nil:
+		case errors.Is(err, context.Canceled):
 			return nil
 		case err != nil || event.Type == client.EventCheckpoint:
 		case cli.IsJSON(command):

@@ -3,9 +3,9 @@ package api
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -15,7 +15,7 @@ import (
 )
 
 // maxSuspendedPairs bounds sendStream.suspended. At the limit the stream ends.
-const maxSuspendedPairs = 1 << 16
+const maxSuspendedPairs = 1 << 18
 
 var (
 	errPredecessorRefused = message.Refuse(codePredecessorRefused,
@@ -23,7 +23,7 @@ var (
 	errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the limit of %d bytes; the stream ends here", ndjson.MaxLineSize)
 )
 
-type pair struct{ from, to string }
+var pairSeed = maphash.MakeSeed()
 
 // sendLine is a decoded request line. Its strings alias the stream's read buffer.
 type sendLine struct {
@@ -38,19 +38,24 @@ type sendStream struct {
 	backend Backend
 	opener  caller
 	results *resultQueue
+	backlog backlogDetector
 	lines   []sendLine
 	batch   *resultBatch // receives the results of lines
-	// suspended holds the pairs whose latest line got a temporary refusal. The client has probably
-	// sent more lines since, and accepting one would reorder it with the resent line.
-	suspended map[pair]struct{}
+	// suspended holds the hashes of the pairs whose latest line got a temporary refusal. The client
+	// may have sent more lines since, and accepting one would reorder it with the resent line.
+	suspended map[uint64]struct{}
 }
 
 func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener caller) error {
+	backlog, err := newBacklogDetector(r)
+	if err != nil {
+		return err
+	}
 	response := startResponseStream(w, r, ndjson.ContentType)
 	defer response.close()
 	reading, stopReading := context.WithCancel(h.running)
 	defer stopReading()
-	stream := &sendStream{backend: h.backend, opener: opener, results: newResultQueue(), suspended: map[pair]struct{}{}}
+	stream := &sendStream{backend: h.backend, opener: opener, results: newResultQueue(), backlog: backlog, suspended: map[uint64]struct{}{}}
 	if response.writeBatch(nil) == nil {
 		response.reader.Go(func() { stream.readRequests(reading, ndjson.NewReader(r.Body)) })
 		h.writeResults(response, stream.results)
@@ -145,12 +150,16 @@ func (c *caller) selectToken(token string) message.TokenHash {
 }
 
 func (s *sendStream) submitLines(now clock.Instant, service message.Service) {
+	backlogError := s.backlog.checkBatch(now)
 	for index := range s.lines {
 		line, result := &s.lines[index], &s.batch.results[index]
-		key := pair{line.request.From, line.request.To}
+		key := maphash.Comparable(pairSeed, [2]string{line.request.From, line.request.To})
 		var session message.Session
 		if line.err == nil {
-			session, line.err = service.Authenticate(key.from, line.token)
+			line.err = backlogError
+		}
+		if line.err == nil {
+			session, line.err = service.Authenticate(line.request.From, line.token)
 		}
 		if _, isSuspended := s.suspended[key]; isSuspended && line.request.Resume {
 			delete(s.suspended, key)
@@ -164,7 +173,7 @@ func (s *sendStream) submitLines(now clock.Instant, service message.Service) {
 		}
 		// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 		if result.err != nil && isTemporary(result.err) {
-			s.suspended[pair{strings.Clone(key.from), strings.Clone(key.to)}] = struct{}{}
+			s.suspended[key] = struct{}{}
 		}
 	}
 }

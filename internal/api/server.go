@@ -36,12 +36,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	defer handler.Close()
 	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: maxHeaderSize,
+		Handler: handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	listener = netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))
+	listener = observedListener{netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))}
 	serve := func() error { return server.Serve(listener) }
 	if config.TLSCertificateFile != "" {
 		loader := &certificateLoader{config: handler.config}

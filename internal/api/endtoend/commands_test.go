@@ -50,8 +50,13 @@ func followInbox(c *testCluster, extra ...string) (expectBody func(string)) {
 	command := c.newCommand("inbox bob --follow --json", extra...)
 	output, err := command.StdoutPipe()
 	apitest.RequireNoError(c.t, err)
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // at the end of the test
 	apitest.RequireNoError(c.t, command.Start())
-	c.t.Cleanup(func() { _ = command.Wait() }) // the end of the test kills it
+	c.t.Cleanup(func() {
+		if err := command.Wait(); !command.ProcessState.Success() {
+			c.t.Errorf("the interrupted command exited with %v, expected status 0", err)
+		}
+	})
 	decoder := json.NewDecoder(output)
 	return func(expected string) {
 		c.t.Helper()

@@ -75,9 +75,10 @@ func TestConsoleScreenshot(t *testing.T) {
 	c := startCluster(t, 64)
 	home := c.findHome("alice")
 	peers := []string{"bob", "carol", "dave", "erin", "frank"}
+	origin := runJSON[client.Address](c, "address alice")
 	measureRoute := func(peer string) float64 {
 		trace := runJSON[client.Trace](c, "trace --from alice --to", peer)
-		return float64(len(trace.Hops)) - math.Cos(trace.Target.Angle-trace.Hops[0].Angle)
+		return -math.Abs(float64(len(trace.Hops)-4)) - math.Cos(trace.Target.Angle-origin.Angle) // highest for three hops across the disk
 	}
 	slices.SortFunc(peers, func(a, b string) int { return cmp.Compare(measureRoute(a), measureRoute(b)) })
 	sendText := func(from, to string, arguments ...string) string {

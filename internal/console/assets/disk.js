@@ -50,15 +50,22 @@ function createPoint(route, { projectAddress }, selectAccount) {
   return createShape("circle", attributes, createShape("title", {}, `${route.account}: radius ${route.radius.toFixed(2)}, angle ${route.angle.toFixed(4)}`));
 }
 
-function createRoute(hops, { projectAddress }) {
+// A route starts at the hosted account that is closest to the target. A dashed arc joins origin to it.
+function createRoute(origin, hops, { projectAddress }) {
   const arcs = hops.slice(1).map((hop, index) => createGeodesic(projectAddress(hops[index]), projectAddress(hop), "route"));
+  if (origin && origin.account !== hops[0]?.account) {
+    const { x, y } = projectAddress(origin);
+    if (hops[0]?.index === 0) arcs.push(createGeodesic({ x, y }, projectAddress(hops[0]), "route same-relay"));
+    arcs.push(createShape("text", { class: "hop-label", x, y: y + (y < 0 ? -14 : 14) }, origin.account));
+  }
+  const meanY = hops.reduce((sum, hop) => sum + projectAddress(hop).y, 0) / hops.length;
   return arcs.concat(hops.map((hop) => {
     const { x, y } = projectAddress(hop);
-    const isEndpoint = hop === hops[0] || hop === hops.at(-1);
+    const isEndpoint = hop.account === origin?.account || hop === hops.at(-1);
     return createShape("g", {},
       createShape("circle", { class: "point route", cx: x, cy: y, r: 9 }),
       createShape("text", { class: "hop-index", x, y }, hop.index),
-      isEndpoint ? createShape("text", { class: "hop-label", x, y: y + (y < 0 ? -20 : 20) }, hop.account) : null);
+      isEndpoint ? createShape("text", { class: "hop-label", x, y: y + (y < meanY ? -20 : 20) }, hop.account) : null);
   }));
 }
 
@@ -83,7 +90,7 @@ export function renderDisk({ table, home, trace }, selectAccount) {
     ...(addresses.length > 0 ? createGrid(scale) : []),
     ...(origin ? createLinks(origin, routes, scale) : []),
     ...routes.map((route) => createPoint(route, scale, selectAccount)),
-    ...createRoute(locatedHops, scale));
+    ...createRoute(origin, locatedHops, scale));
   findElement("#disk-caption").textContent = table
     ? `${table.routes.length} of ${table.total} route entries; radial axis stretched. Click a point to trace it.`
     : "Sign in with the admin token to see this relay's links.";

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// When a relay is short of CPU, the lines of a send stream queue in socket buffers, where no limit
+// of the Service sees them. This file detects that queue. See journal/api-streams.md.
+const (
+	// burstTimeout is how long a backlog may last before the stream refuses lines.
+	burstTimeout = time.Second
+	// overloadTimeout replaces burstTimeout while the backlog keeps returning.
+	overloadTimeout = 200 * time.Millisecond
+	// maxCountedGap caps the time counted between two batches, so that a pause is not an overload.
+	maxCountedGap = 100 * time.Millisecond
+)
+
+var errBacklog = message.Refuse(message.CodeOverloaded, "lines arrive faster than the relay can save them")
+
+// observedConnection records whether a read has emptied the socket's receive buffer.
+type observedConnection struct {
+	net.Conn
+	wasDrained atomic.Bool
+}
+
+func (c *observedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count < len(buffer) {
+		c.wasDrained.Store(true)
+	}
+	return count, err
+}
+
+type observedListener struct{ net.Listener }
+
+func (l observedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &observedConnection{Conn: connection}, nil
+}
+
+type connectionKey struct{}
+
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// backlogDetector decides when a send stream refuses lines in order to catch up.
+type backlogDetector struct {
+	connection             *observedConnection // if nil, the stream relies on flow control alone
+	backlogAge             time.Duration
+	lastBatch, lastRefusal clock.Instant
+}
+
+func newBacklogDetector(r *http.Request) (detector backlogDetector, err error) {
+	switch mode := r.URL.Query().Get("backlog"); mode {
+	case "", "refuse":
+		detector.connection, _ = r.Context().Value(connectionKey{}).(*observedConnection)
+	case "wait":
+	default:
+		err = message.Refuse(message.CodeInvalid, `backlog is %.40q, expected "refuse" or "wait"`, mode)
+	}
+	return detector, err
+}
+
+// checkBatch returns an error for each batch from the timeout until the socket is drained.
+func (d *backlogDetector) checkBatch(now clock.Instant) error {
+	d.backlogAge += min(now.Sub(d.lastBatch), maxCountedGap)
+	if d.lastBatch = now; d.connection == nil || d.connection.wasDrained.Swap(false) {
+		d.backlogAge = 0
+	}
+	timeout := burstTimeout
+	if d.lastRefusal != 0 && now.Sub(d.lastRefusal) < burstTimeout {
+		timeout = overloadTimeout
+	}
+	if d.backlogAge <= timeout {
+		return nil
+	}
+	d.lastRefusal = now
+	return errBacklog
+}
