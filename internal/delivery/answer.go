@@ -13,10 +13,15 @@ import (
 // HandleFailure implements forward.Handler.
 func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
 	switch c := e.scheduler.findByToken(token); {
-	case c == nil || c.queue.Len() == 0:
+	case c == nil:
+	case failure == forward.FailureRouteChanged:
+		e.handleRouteChange(now, c.destination)
+	case c.queue.Len() == 0: // the attempt was a cancel request
+		c.destination.isWatched = failure == forward.FailureTargetAbsent
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
 		c.reason = record.ReasonNetworkOverloaded
 	default:
+		c.destination.isWatched = failure == forward.FailureTargetAbsent
 		e.applyFailureHint(now, c, record.ReasonNoRoute)
 	}
 }

@@ -14,6 +14,12 @@ const (
 	maxAlignedTimers = 256
 	// The first probes repair transient failures between live relays, so they are never extra.
 	initialProbeCount = 3
+
+	// A watched destination is probed only in case its neighbour fails or lies.
+	minWatchedInterval            = 1500 * time.Millisecond
+	maxWatchedInterval            = 2 * time.Minute
+	watchedIntervalPerDestination = time.Second
+	watchedBackoffFactor          = 7
 )
 
 // destination is a recipient that at least one conversation sends to. While it is unreachable,
@@ -33,6 +39,7 @@ type destination struct {
 	probeCount    uint8
 	reason        record.Reason
 	isUnreachable bool
+	isWatched     bool // the latest attempt ended with forward.FailureTargetAbsent
 	isExpedited   bool // the next probe stands in for a new message's first attempt
 }
 
@@ -79,10 +86,7 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	if len(target.parked) == 0 {
 		return
 	}
-	// Plain backoff probes whenever the time of being unreachable has doubled.
-	backoff := min(target.probedAt.Sub(target.unreachableAt), e.limits.MaxProbeInterval.Duration-e.limits.ProbeInterval.Duration)
-	isExtra := target.probeCount >= initialProbeCount && now.Sub(target.probedAt) < backoff
-	if !e.isCongested(now) && (target.isExpedited || e.scheduler.probeBudget.takeProbe(now, isExtra)) {
+	if !e.isCongested(now) && (target.isExpedited || e.admitProbe(now, target)) {
 		c := target.parked[0]
 		if len(target.parked) > 1 {
 			target.parked = append(target.parked[1:], c)
@@ -95,6 +99,32 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	}
 	target.isExpedited, target.probeCount = false, min(target.probeCount+1, maxFailureCount)
 	e.scheduleProbe(now, target)
+}
+
+// admitProbe decides whether a scheduled probe is sent, and charges it.
+func (e *Engine) admitProbe(now clock.Instant, target *destination) bool {
+	age, waited := target.probedAt.Sub(target.unreachableAt), now.Sub(target.probedAt)
+	if target.isWatched {
+		isEarly := waited < e.computeWatchedInterval(age)
+		return e.scheduler.probeBudget.takeWatchedProbe(now, isEarly)
+	}
+	// Plain backoff probes whenever the time of being unreachable has doubled.
+	backoff := min(age, e.limits.MaxProbeInterval.Duration-e.limits.ProbeInterval.Duration)
+	return e.scheduler.probeBudget.takeProbe(now, target.probeCount >= initialProbeCount && waited < backoff)
+}
+
+// computeWatchedInterval returns the pause after a probe that was sent age into an outage.
+// A relay with few destinations can afford to keep it short.
+func (e *Engine) computeWatchedInterval(age time.Duration) time.Duration {
+	affordable := time.Duration(len(e.scheduler.destinations)) * watchedIntervalPerDestination
+	return min(max(watchedBackoffFactor*age, minWatchedInterval), affordable, maxWatchedInterval)
+}
+
+// handleRouteChange probes a destination whose neighbour has reported a route to it.
+func (e *Engine) handleRouteChange(now clock.Instant, target *destination) {
+	if target.isWatched = false; target.isUnreachable {
+		e.expediteProbe(now, target)
+	}
 }
 
 // resumeDestination unparks the conversations of a destination that has answered. If wasLost, it
@@ -111,5 +141,5 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 	}
 	target.parked, target.isUnreachable, target.reason = nil, false, record.ReasonNone
 	e.scheduler.timers.setTimer(&target.timer, clock.Never)
-	e.scheduler.probeBudget.rewardSuccess(now)
+	e.scheduler.probeBudget.rewardSuccess(now, now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration)
 }

@@ -117,7 +117,11 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	}
 	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
 	c.cancelAt = now.Add(minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))).RoundUp(time.Second)
-	if !e.scheduler.probeBudget.takeCancel(now, now.Sub(c.cancelledAt) < age*2/3) {
+	waited := now.Sub(c.cancelledAt)
+	if c.destination.isWatched && waited < e.computeWatchedInterval(age-waited) {
+		return
+	}
+	if !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
 		e.counters.probesOverBudget.Increment()
 		return
 	}
@@ -149,7 +153,7 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	settled := c.unsettled[index]
 	e.stopSettling(settled)
 	e.markResponsive(now, c, true)
-	e.scheduler.probeBudget.rewardSuccess(now)
+	e.scheduler.probeBudget.rewardSuccess(now, true)
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:

@@ -68,7 +68,7 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 	}
 	timeoutQuota := 0
 	if isHinted || front.sentAt.Add(timeout) <= now {
-		if c.timeoutCount++; c.timeoutCount >= maxTimeouts {
+		if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && c.destination.isWatched {
 			e.parkConversation(now, c)
 			return
 		}

@@ -173,6 +173,7 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 // Recovery mode from the first hop cannot be blocked by its own path. The other retries also vary
 // their later hops, to avoid a relay that drops what it acknowledged.
 func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, attempt uint32) bool {
+	c.destination.isWatched = false
 	variant := (attempt - 1) % 4
 	return e.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,

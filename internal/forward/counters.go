@@ -8,7 +8,7 @@ import (
 func (s Service) String() string { return [serviceLimit]string{"delivery", "lookup", "trace"}[s] }
 
 func (f Failure) String() string {
-	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit"}[f]
+	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "route_changed"}[f]
 }
 
 type counters struct {

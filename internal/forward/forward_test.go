@@ -41,10 +41,22 @@ func TestRequestToHostedAccountStaysLocal(t *testing.T) {
 func TestDeadEndFailsDeliveryAndEndsLookup(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 5}, [2]int{5, 1}, [2]int{1, 7})
 	mesh.sendRequest(0, Request{Target: 7})
-	assertEqual(t, "failures", mesh.relays[0].failures, FailureNoRoute)
+	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent)
 	assertEqual(t, "dead ends", []int{mesh.relays[5].deadEndCount}, 1)
 	mesh.sendRequest(0, Request{Service: ServiceLookup, Target: 0})
 	assertEqual(t, "hops to the origin's ring neighbour", mesh.relays[1].arrivalHops, 2)
+}
+
+func TestOriginIsToldOnceWhenAnAbsentTargetReturns(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 4}, [2]int{4, 5}, [2]int{5, 7})
+	table := &mesh.relays[5].table
+	entry, _ := table.Get(mesh.epoch.Addresses.Address(7))
+	table.Delete(entry.Address)
+	mesh.sendRequest(0, Request{Target: 7})
+	mesh.sendRequest(0, Request{Target: 7})
+	table.Put(entry)
+	mesh.RunFor(time.Minute)
+	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent, FailureTargetAbsent, FailureRouteChanged)
 }
 
 func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {

@@ -25,6 +25,8 @@ type Topology interface {
 	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry)
 	// ReportDeadEnd reports that a delivery to target found no next hop.
 	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
+	// GetRingRevision returns a number that changes whenever a hosted account gets a new neighbour.
+	GetRingRevision() uint64
 }
 
 // Config holds the dependencies of a Forwarder.
@@ -54,6 +56,7 @@ type Forwarder struct {
 	peers         []peerState    // indexed by link.Peer
 	seenAttempts  attemptSet
 	transitBudget ratelimit.Bucket
+	watchList     watchList
 	loopback      loopbackQueue
 	frameBuffer   []byte
 	pathBuffer    []byte
@@ -124,6 +127,8 @@ func (f *Forwarder) HandlePeerUp(clock.Instant, link.Peer) {}
 func (f *Forwarder) HandlePeerSilent(now clock.Instant, peer link.Peer, silent bool) {
 	if silent {
 		f.detourUnacknowledged(now, peer, false)
+	} else {
+		f.watchList.isStale = true
 	}
 }
 

@@ -17,11 +17,14 @@ func (f *Forwarder) Deadline() clock.Instant {
 	if len(f.loopback.frames) > 0 {
 		return 0
 	}
-	return clock.Never
+	return f.getWatchDeadline()
 }
 
-// Advance hands queued local arrivals, replies and failures to their Handlers.
+// Advance checks the watches, and hands queued local arrivals, replies and failures to their Handlers.
 func (f *Forwarder) Advance(now clock.Instant) {
+	if f.getWatchDeadline() <= now {
+		f.checkWatches(now)
+	}
 	frames := f.loopback.frames
 	f.loopback = loopbackQueue{frames: f.loopback.spare[:0], spare: frames}
 	for reader := wire.NewReader(frames); reader.Len() > 0; {

@@ -41,7 +41,11 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 			return true
 		}
 	}
-	return f.forward(now, request.Epoch, packet) == 0
+	failure := f.forward(now, request.Epoch, packet)
+	if failure == FailureNoRoute {
+		f.watchTarget(now, request.Epoch, &packet)
+	}
+	return failure == 0
 }
 
 func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
@@ -103,6 +107,8 @@ func (f *Forwarder) forwardOrEnd(now clock.Instant, held *epoch.Epoch, packet *r
 	switch failure := f.forward(now, held, *packet); {
 	case failure == FailureNoRoute && packet.service == ServiceLookup && len(packet.path) > 0:
 		f.arrive(now, held, packet)
+	case failure == FailureNoRoute && f.watchTarget(now, held, packet):
+		f.fail(now, packet, FailureTargetAbsent)
 	case failure != 0:
 		f.fail(now, packet, failure)
 	}

@@ -7,10 +7,14 @@ import (
 
 // Reply implements Sender.
 func (f *Forwarder) Reply(now clock.Instant, path ReturnPath, payload []byte) {
+	f.respond(now, path, 0, payload)
+}
+
+func (f *Forwarder) respond(now clock.Instant, path ReturnPath, failure Failure, payload []byte) {
 	f.pathBuffer = append(f.pathBuffer[:0], path...)
 	var packet responsePacket
 	if packet.decode(f.pathBuffer) == nil {
-		packet.payload = payload
+		packet.failure, packet.payload = failure, payload
 		f.sendResponse(now, packet)
 	}
 }
@@ -42,7 +46,7 @@ func (f *Forwarder) sendResponse(now clock.Instant, packet responsePacket) {
 	}
 	packet.path = packet.path.withoutLast()
 	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0])
-	if len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
+	if len(f.frameBuffer) <= link.MaxUnreliableFrameSize && packet.failure != FailureRouteChanged { // nothing would repeat that one
 		f.links.SendUnreliable(now, peer, f.frameBuffer)
 	} else if !f.links.Send(now, peer, f.frameBuffer) {
 		f.counters.brokenReturnPath.Increment()

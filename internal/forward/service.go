@@ -72,6 +72,8 @@ const (
 	FailureUnknownEpoch                    // a relay on the path does not hold the epoch
 	FailureOverloaded                      // every usable next hop is over its budget
 	FailureHopLimit                        // the attempt used up its hops or detours
+	FailureTargetAbsent                    // the target's ring neighbour has no route to it, and watches for one
+	FailureRouteChanged                    // follows FailureTargetAbsent when another attempt may succeed
 	failureLimit
 )
 
@@ -87,7 +89,7 @@ type Handler interface {
 // local arrivals, replies and failures are queued for the Forwarder's next Advance.
 type Sender interface {
 	// Send starts an attempt. It returns false if the request certainly reached no relay, this
-	// one included; no Handler call follows then.
+	// one included; only FailureRouteChanged can follow then.
 	Send(now clock.Instant, request Request) bool
 	// Reply returns payload to the origin of a request, without acknowledgement.
 	Reply(now clock.Instant, path ReturnPath, payload []byte)

@@ -35,7 +35,7 @@ func DefaultLimits() Limits {
 		FollowEntries:            8192,
 		AdvertisedEntries:        32768,
 		ReducedAdvertisedEntries: 4096,
-		FollowLookupsPerSecond:   4,
+		FollowLookupsPerSecond:   1,
 	}
 }
 

@@ -63,13 +63,16 @@ func (o *Overlay) HandlePeerSilent(now clock.Instant, handle link.Peer, silent b
 		o.detector.silences.PushBack(silence{peer, now})
 		return
 	}
-	if now.Sub(peer.silentSince) < maxStallDuration {
+	wasStall := now.Sub(peer.silentSince) < maxStallDuration
+	if wasStall {
 		o.throttle.raiseLevel(now)
 	}
 	if peer.silentSince = 0; peer.isSuspected {
 		o.setSuspected(peer, false)
 		o.considerAnchor(peer)
-		o.probeThrough(peer)
+		if !wasStall { // a stall is too short for a second ring to form
+			o.probeThrough(peer)
+		}
 	}
 }
 
@@ -86,7 +89,9 @@ func (o *Overlay) advanceFailureDetector() {
 		o.setSuspected(oldest.peer, true)
 		o.removeAnchor(oldest.peer)
 		o.resumeTasks(o.links.Info(oldest.peer.handle).Relay)
-		o.pingRingPeers()
+		if o.throttle.getLevel(o.now) < maxThrottleLevel/2 {
+			o.pingRingPeers()
+		}
 	}
 	o.redialLostRelay()
 }

@@ -17,16 +17,16 @@ const (
 	minPace            = 16 // datagrams a second
 	paceBurstDuration  = 100 * time.Millisecond
 	minRelinkDuration  = 500 * time.Millisecond
-	maxRelinkDuration  = 150 * time.Second
+	maxRelinkDuration  = 4 * time.Minute
 	repairPaceDuration = time.Minute // in which a relay may replace all of its far entries
 )
 
-// computeRelinkDuration returns half of the time until v is activated.
+// computeRelinkDuration returns four fifths of the time until v is activated.
 func (o *Overlay) computeRelinkDuration(v *view) time.Duration {
 	if o.config.GetActivationTime == nil || !o.isUpcoming(v) {
 		return minRelinkDuration
 	}
-	return min(max(o.config.GetActivationTime(o.now, v.epoch).Sub(o.now)/2, minRelinkDuration), maxRelinkDuration)
+	return min(max(o.config.GetActivationTime(o.now, v.epoch).Sub(o.now)*4/5, minRelinkDuration), maxRelinkDuration)
 }
 
 // setPace sets the rate at which announcing v and linking all of its slots takes duration.

@@ -38,7 +38,7 @@ type prober struct {
 func newProber() prober {
 	return prober{
 		auditAt: clock.Never, lastDeadEnd: noAccount,
-		neighbourBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(4, 16),
+		neighbourBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(0.1, 8),
 	}
 }
 
@@ -132,6 +132,9 @@ func (o *Overlay) runProbeStep(running *task, request forward.Request) bool {
 	}
 	return false
 }
+
+// GetRingRevision implements forward.Topology.
+func (o *Overlay) GetRingRevision() uint64 { return o.counters.neighbourChanges.Value }
 
 // ReportDeadEnd implements forward.Topology. Usually the target is offline. If another route or
 // another epoch reaches it, this relay's ring entries are wrong and are repaired.

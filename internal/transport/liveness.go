@@ -89,7 +89,7 @@ func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 }
 
 func (t *Transport) getProbeTimeout(s *session) time.Duration {
-	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.limits.MinSilence.Duration/2)
+	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.limits.MinSilence.Duration/2) + t.queueDelay.getMargin()
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.

@@ -16,12 +16,13 @@ import (
 
 // Transport holds all links of one relay. It is not safe for concurrent use.
 type Transport struct {
-	self     identity.RelayID
-	limits   Limits
-	random   *rand.ChaCha8
-	output   Output
-	counters counters
-	handlers [link.ProtocolLimit]link.Handler
+	queueDelay queueDelayEstimator
+	self       identity.RelayID
+	limits     Limits
+	random     *rand.ChaCha8
+	output     Output
+	counters   counters
+	handlers   [link.ProtocolLimit]link.Handler
 
 	sessions     map[sessionIndex]*session // in every state
 	peers        []*session                // indexed by link.Peer; nil where free
