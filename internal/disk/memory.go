@@ -182,7 +182,7 @@ func (m *Memory) TakeBackup() Backup { return Backup{m.cloneFiles(m.files)} }
 
 // RestoreFiles ends the process and replaces the contents by backup, as cp or tar would.
 func (m *Memory) RestoreFiles(backup Backup) {
-	m.replaceFiles(backup)
+	m.RestoreImageWithoutReboot(backup)
 	for _, name := range listNames(m.files) {
 		m.files[name].info = m.generateInfo(m.files[name].info.Size)
 	}
@@ -191,11 +191,12 @@ func (m *Memory) RestoreFiles(backup Backup) {
 // RestoreImage restarts the machine from backup as from a block-level snapshot, which preserves
 // every file's Info.
 func (m *Memory) RestoreImage(backup Backup) {
-	m.replaceFiles(backup)
+	m.RestoreImageWithoutReboot(backup)
 	m.bootID++
 }
 
-func (m *Memory) replaceFiles(backup Backup) {
+// RestoreImageWithoutReboot is RestoreImage on a running machine, as a file system snapshot allows.
+func (m *Memory) RestoreImageWithoutReboot(backup Backup) {
 	m.Crash()
 	clear(m.removed)
 	m.files = m.cloneFiles(backup.files)

@@ -38,7 +38,7 @@ func OpenOS(path string, post Post) (*OS, error) {
 }
 
 // Close releases the directory's resources. Call it after closing its files.
-func (d *OS) Close() {}
+func (d *OS) Close() { d.queue.close() }
 
 // List implements Directory.
 func (d *OS) List() ([]string, error) {

@@ -54,6 +54,33 @@ func TestRandomFaultsWithManyFailedDisks(t *testing.T) {
 	})
 }
 
+// Whichever member the keys directory names as the primary has every committed record, at every
+// instant of a change of primary.
+func TestDiskLossDuringFailover(t *testing.T) {
+	for seed := range *seedCount {
+		c := newCluster(t, seed)
+		c.addNodes(3)
+		c.waitUntilStable()
+		owner, members := c.nodes[0], c.nodes[0].listMembers()
+		owner.writeInterval, owner.keys.Latency = 5*time.Millisecond, 100*time.Millisecond
+		if c.RunFor(1500 * time.Millisecond); seed%2 == 0 {
+			members[0].Pause()
+		} else {
+			owner.replicator.LocalAddresses = append(owner.replicator.LocalAddresses, members[0].Endpoint.Addr())
+		}
+		c.waitUntil("a change of primary begins", time.Minute, func() bool { return owner.replicator.counters.failovers.Value > 0 })
+		members[0].Resume()
+		members[1].stop()
+		c.RunFor(time.Duration(c.Random.Int64N(int64(3 * owner.keys.Latency))))
+
+		owner.data.Erase()
+		owner.start()
+		members[0].stop()
+		owner.listMembers()[0].start()
+		owner.waitUntilRecovered()
+	}
+}
+
 func runSeeds(t *testing.T, scenario func(*faultInjector)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -256,11 +256,10 @@ func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	for _, member := range members {
 		member.stop()
 	}
-	owner.keys.RestoreImage(keys)
-	owner.data.RestoreImage(data)
+	owner.keys.RestoreImageWithoutReboot(keys)
+	owner.data.RestoreImageWithoutReboot(data)
 	owner.toleratesLoss = true
 	owner.start()
-	owner.replicator.owner.recovery.hasRebooted = false // the image was mounted without a reboot
 	owner.waitUntilRecovered()
 	members[0].start()
 	owner.waitUntilLostRecordsArrive()
@@ -288,6 +287,40 @@ func TestEarlierGenerationIsFencedAndStops(t *testing.T) {
 	}
 	earlier.stop()
 	later.commitRecords(5)
+}
+
+func TestReplicaRejectsFramesOfAnEarlierTerm(t *testing.T) {
+	c := startCluster(t, 2)
+	owner, holder := c.nodes[0], c.nodes[1]
+	earlier := owner.replicator.owner.buildConfigureFrame()
+	owner.start()
+	owner.waitUntilRecovered()
+	owner.commitRecords(5)
+	for _, frame := range [][]byte{
+		earlier.appendTo(beginFrame(nil, kindConfigure, 100)),
+		rewindFrame{term: earlier.version.term, isReset: true}.appendTo(beginFrame(nil, kindRewind, 101)),
+		earlier.appendTo(beginFrame(nil, kindRetire, 102)),
+	} {
+		holder.replicator.HandleFrame(c.Now(), holder.FindPeer(owner.Relay), frame)
+	}
+	if end := holder.findCopy(owner).log.End(); end != owner.getLog().End() || holder.replicator.counters.rejectedStale.Value != 3 {
+		t.Fatalf("the copy ends at %d, expected %d; counters: %v", end, owner.getLog().End(), holder.Counters.Values())
+	}
+}
+
+func TestInterruptedRestoreDoesNotLookIntact(t *testing.T) {
+	c := startCluster(t, 4)
+	owner, members := c.nodes[0], c.nodes[0].listMembers()
+	old := owner.data.TakeBackup()
+	owner.commitRecords(1000)
+	end := owner.getLog().End()
+	owner.data.RestoreImageWithoutReboot(old)
+	owner.start()
+	c.waitUntil("the restore is under way", time.Minute, func() bool { return owner.getLog().Synced() > end/10 })
+	members[0].stop()
+	members[1].stop()
+	owner.start()
+	owner.expectBlocked("the last recovery did not finish")
 }
 
 func TestWholeNetworkRestarts(t *testing.T) {

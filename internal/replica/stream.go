@@ -194,7 +194,8 @@ func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end stor
 func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
 	s := &r.stream
 	isExpected := s.acknowledged < s.requested || isUrgent && s.acknowledged < o.flushed || s.sent-s.acknowledged >= streamWindow
-	if !isExpected || s.isOverdue {
+	// While the local disk is behind too, another primary would gain nothing and add load.
+	if !isExpected || s.isOverdue || s.acknowledged >= o.log.Synced() {
 		return
 	}
 	if s.waitingSince == 0 {
