@@ -85,6 +85,16 @@ func TestDeadlineSurvivesRestartAndClockStep(t *testing.T) {
 	}
 }
 
+func TestNoticeMeetsItsDeadlineWhileTheDiskAcceptsNoWrite(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.crash()
+	sender.send(recipient, "a")
+	w.runFor(time.Second)
+	sender.home.log.isDiskStalled = true
+	w.runFor(defaultTimeout - time.Second)
+	sender.expectEvents("sent a", "failed no_route unknown")
+}
+
 func TestNoticeOvertakesUncommittedEventsAndTheCursorSkipsNothing(t *testing.T) {
 	for _, losesDisk := range []bool{false, true} {
 		w, sender, recipient := newPair(t, nil)

@@ -31,7 +31,7 @@ type Mailbox struct {
 	// Freed is the stamp of the newest event that was deleted.
 	Freed protocol.Sequence
 	// Visible bounds what clients see: Events is the newest committed stamp, and Notices is the
-	// newest overdue failure notice that is on the local disk.
+	// newest overdue failure notice.
 	Visible Cursor
 }
 
