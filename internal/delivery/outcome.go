@@ -131,7 +131,10 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	c.cancelledAt = now
 	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
 	for index := range cancels {
-		cancels[index] = c.unsettled[index].Descriptor
+		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
+		if cancels[index] = c.unsettled[index].Descriptor; cancels[index].SavedAt.Epoch > e.epochs.active.Number {
+			return
+		}
 	}
 	e.counters.cancels.Increment()
 	if c.channel.local != nil {

@@ -95,6 +95,23 @@ func TestNoticeMeetsItsDeadlineWhileTheDiskAcceptsNoWrite(t *testing.T) {
 	sender.expectEvents("sent a", "failed no_route unknown")
 }
 
+func TestCancelWaitsUntilTheEpochOfItsMessageIsActiveAgain(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	newest := w.changeEpoch(epochtest.Change{})
+	w.dropReplies = true
+	sender.send(recipient, "a")
+	w.runFor(defaultTimeout)
+	w.dropReplies, w.epochs = false, w.epochs[:1]
+	sender.home.restart()
+	w.epochs = append(w.epochs, newest)
+	w.runFor(time.Second)
+	expectEqual(t, "malformed packets", recipient.home.getCount("packets_rejected.malformed"), 0)
+	sender.home.engine.AddEpoch(w.now, newest)
+	sender.home.engine.ActivateEpoch(w.now, newest)
+	w.runFor(time.Minute)
+	expectEqual(t, "settlements", sender.home.getCount("messages_settled"), 1)
+}
+
 func TestNoticeOvertakesUncommittedEventsAndTheCursorSkipsNothing(t *testing.T) {
 	for _, losesDisk := range []bool{false, true} {
 		w, sender, recipient := newPair(t, nil)

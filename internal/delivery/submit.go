@@ -126,6 +126,9 @@ func (e *Engine) saveRetry(now clock.Instant, session message.Session, id messag
 		return saved, nil
 	}
 	handle, err := e.validateRetry(sender, failed.recipient)
+	if err == nil && failed.SavedAt.Epoch > e.epochs.active.Number {
+		err = refuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
+	}
 	if err == nil {
 		err = e.admitMessage(now, sender, failed.recipient)
 	}

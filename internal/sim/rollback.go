@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // rollback tracks the one assumption of the fault model that a random scenario can break. A relay
@@ -46,7 +47,12 @@ func (r *relay) observePrimary() {
 // checkRollbackAssumption runs when a process has recovered.
 func (r *relay) checkRollbackAssumption(now clock.Instant) {
 	r.observePrimary()
-	if b := r.rollback; b.unreachableAt != 0 && now.Sub(b.unreachableAt) < r.world.plan.Limits.Replica.DiscoveryTimeout.Duration/2 {
+	isLinked := func(other *relay) bool {
+		peer := r.node.Transport.FindByEndpoint(other.Endpoint)
+		return peer != link.NoPeer && !r.node.Transport.Info(peer).Silent
+	}
+	if b := r.rollback; b.unreachableAt != 0 && !isLinked(b.primary) &&
+		now.Sub(b.unreachableAt) < r.world.plan.Limits.Replica.DiscoveryTimeout.Duration/2 {
 		r.RunShared(func() {
 			r.world.result.BrokenAssumption = fmt.Sprintf(
 				"relay %d lost both its keys directory and its data, and its primary replica, relay %d, could not reach it in time", r.Index, b.primary.Index)
