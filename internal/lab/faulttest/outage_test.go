@@ -39,7 +39,8 @@ func (m *mesh) requireRepair(stoppedAt time.Duration, stopped []int) {
 	getIncrease := func(name string) uint64 { return after[name] - before[name] }
 	m.t.Logf("%d relays stopped: %d of %d deliveries were first attempts", len(stopped), getIncrease(counterFirstAttempts), getIncrease(counterDelivered))
 	if getIncrease(counterFirstAttempts)*1000 <= getIncrease(counterDelivered)*999 {
-		m.t.Errorf("expected over 99.9%% first attempts; links fell silent %d times meanwhile", getIncrease("link_silences"))
+		m.t.Errorf("expected over 99.9%% first attempts; meanwhile links fell silent %d times and %d copies were discarded",
+			getIncrease("link_silences"), getIncrease("delivery_packets_rejected.duplicate"))
 	}
 	m.requireProgress(isLive)
 }

@@ -18,7 +18,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
-var isFull = flag.Bool("full", false, "run the full-length form of each scenario")
+var (
+	isFull         = flag.Bool("full", false, "run the full-length form of each scenario")
+	fullRelayCount = flag.Int("relays", 32, "number of relays in the full form; at least 12")
+)
 
 // TestMain lets the test binary act as the relays' executable.
 func TestMain(m *testing.M) {
@@ -115,7 +118,7 @@ func (s scenario) runScript(t *testing.T, script func(*mesh)) *bench.Result {
 }
 
 func (s scenario) generateMesh(t *testing.T) *mesh {
-	relayCount := selectByForm(12, 32)
+	relayCount := max(12, selectByForm(0, *fullRelayCount))
 	traffic := workload.NewScenario(1, relayCount, s.phases...)
 	traffic.HostedShare, traffic.HotShare = cmp.Or(s.hostedShare, 1), cmp.Or(s.hotShare, traffic.HotShare)
 	if s.phases == nil {
