@@ -1,0 +1,71 @@
+# Simulator
+
+## Problem
+
+The promises concern rare interleavings: a disk lost during a change of replicas, a restart inside an
+epoch change, a notice due after 270 s. Real processes reach few of them a minute and replay none.
+Each state machine had its own tests, but nothing ran all of them together under faults. Every figure
+here is from simulation.
+
+## Design
+
+- **Each seed enables a subset of the fault kinds**, and bursts of messages precede each fault by 2 ms
+  to 500 ms, so that faults find messages at every step.
+- **Counters are checks too.** Events that need a hostile peer, such as malformed packets, must count
+  zero. Two of the bugs below changed nothing that a client saw and were found only that way.
+- **Parallel hosts.** No datagram is faster than the least latency, so hosts can run a window of that
+  length independently. Simultaneous datagrams are ordered by sender, which makes the result independent
+  of the worker count. Small scenarios use one queue and run seeds in parallel instead.
+- **Real cryptography**, except X25519 in handshakes from 100 relays on. In small scenarios X25519 took
+  17% of the CPU time and signature checks 12%. A seed costs about 0.6 CPU-seconds.
+
+## Bugs found
+
+A seed reproduces a failure only with the code of its time, so each fix names its regression test.
+
+| Seeds | Symptom | Cause and fix | Test |
+|---|---|---|---|
+| 8, 10, 12; 34 of the first 200 | Messages failed with `no_route` in a healthy mesh. | The overlay kept one key per account, so an account with a changed key was unreachable in the other epochs. It now keeps all. The fix was made independently; the failures ended with it. | random scenarios |
+| 87, 125, 153; 9 of 400 | A relay never became ready, and its messages got no notice. | A write error during recovery left the log without a deadline, so nothing read the error. It now makes `Advance` due. | `TestWriteErrorMakesAdvanceDue` |
+| 1061, 1171 (ef89f17) | 20 duplicates and 2 reorderings. | A rolled-back disk image looks intact, and after a reboot a relay waited only 20 s for its primary replica. It now waits for the answer. The cost: a rebooted relay is unavailable while that replica is offline. | `TestRolledBackDiskImageWaitsForThePrimary` |
+| 36 (ef89f17) | Honest packets counted as malformed. | A busy reply for a finished conversation reached the receipt parser. | `TestLateBusyReplyIsNotCountedAsMalformed` |
+| 2667 (761bda8) | 13 notices after nearly 6 minutes. | The disk was full, and a provisional notice waited for the local sync. It no longer does. | `TestNoticeMeetsItsDeadlineWhileTheDiskAcceptsNoWrite` |
+| 4047 (b32a852) | Cancel requests rejected as malformed. | After a restart an older epoch was active for 2 s. Cancels and retries now wait for their message's epoch. | `TestCancelWaitsUntilTheEpochOfItsMessageIsActiveAgain` |
+
+The disk-image bug was missed at first: 2,000 seeds passed the clients' checks, but their summed
+counters showed 3 late records, which no fault in the model should cause. That led to a fault that kills
+the victim's current replicas, and 2 of the next 1,200 seeds showed duplicates.
+
+## Not fixed
+
+Seeds 1386 and 3505 (761bda8): a relay gets an old keys directory and loses its data, while a partition
+separates it from replicas that it recruited after that backup. Nothing that it can reach knows of them,
+so after 20 s it starts from an older log, and clients later see duplicates. No local rule can tell this
+from a legitimate restore; waiting for ever would block every restore of a keys directory. The sweep
+recognises the case from the faults (both directories lost, the primary unreachable and unlinked at
+recovery, records late) and lists it apart. I wrote that exemption myself; it has had no independent review.
+
+## Errors in my own checks
+
+- A heal was recorded as an isolation, which failed 50 of the first 200 seeds.
+- Seed 139: the 20 s after which an isolated relay must refuse included time in which it was paused.
+- Seeds 16 and 137: a submission was forwarded, lost unsaved in a crash, and repeated under the same
+  idempotency key in the next epoch. It arrived once, in the first epoch. The check now accepts exactly
+  the epochs of earlier submissions of that key.
+- Seeds 971, 1405 and 1579: a client retried a failed message whose save it had never seen, and my
+  pending count became negative. Clients now retry only messages that they saw saved.
+
+## Limits of the evidence
+
+Random scenarios average 1.1 hops, local and neighbouring recipients included, because ring neighbours
+and anchors link most of 32 relays. Long routes under faults rest on one 100-relay test, with strangers
+over 2.5 hops apart.
+
+## Scale
+
+The table is in `docs/simulator.md`. At 2,000 relays with 5 accounts each, a relay took 680 KB of heap:
+38% disk buffers and 20% expanded link keys. So the largest runs use 5 accounts a relay instead of 50.
+The 40,000-relay run had 30%, 71%, 90% and 98.7% of its relays ready after 10, 20, 30 and 40 virtual
+seconds, and was stopped at 10 minutes and 51 GB. At 20,000 relays, 290,663 initiations were dropped at
+the handshake limit and one relay held 9,764 links. I take the three bootstrap relays, at 1,000
+handshakes a second each, to be what bounds a cold start, but did not test more of them.
