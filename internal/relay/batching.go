@@ -8,8 +8,12 @@ import (
 
 const (
 	// A relay batches while it averages at least minInputsPerBatch over batchesPerWindow intervals.
-	minInputsPerBatch = 2
+	minInputsPerBatch = 3
 	batchesPerWindow  = 32
+
+	// The interval is intervalPerLateness times the mean lateness of the driver's timer.
+	intervalPerLateness = 16
+	latenessSampleCount = 32
 )
 
 // batcher decides whether the driver advances the node after every input, or once an interval.
@@ -17,17 +21,40 @@ const (
 // Left alone, a relay with spare CPU answers each datagram with its own packets and sync, so its
 // cost per message falls only near saturation. Batching brings that saving at moderate load for a
 // delay of at most one interval a step. A quiet relay is never delayed.
+//
+// A late timer means that the relay waits for a CPU, so the interval grows with that lateness.
 type batcher struct {
-	interval    time.Duration // 0 turns batching off
+	limits      ProcessLimits
+	lateness    time.Duration // moving average
+	expiry      clock.Instant // of the driver's timer; clock.Never once lateness includes it
 	windowStart clock.Instant
 	inputCount  int
 	active      bool
 }
 
-// updateMode ends the current window if it is over.
+// getInterval returns 0 if batching is turned off.
+func (b *batcher) getInterval() time.Duration {
+	shortest := b.limits.BatchInterval.Duration
+	if shortest == 0 {
+		return 0
+	}
+	return max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
+}
+
+// recordLateness samples each expiry once, when the relay first runs after it. Samples are
+// capped, so that one stall does not lengthen the interval for long.
+func (b *batcher) recordLateness(now clock.Instant) {
+	if now >= b.expiry {
+		b.lateness += (min(now.Sub(b.expiry), b.limits.MaxBatchInterval.Duration/4) - b.lateness) / latenessSampleCount
+		b.expiry = clock.Never
+	}
+}
+
+// updateMode ends the current window if it is over, or if it already has enough inputs.
 func (b *batcher) updateMode(now clock.Instant) {
-	if elapsed := now.Sub(b.windowStart); b.interval > 0 && elapsed >= batchesPerWindow*b.interval {
-		b.active = time.Duration(b.inputCount) >= minInputsPerBatch*elapsed/b.interval
+	interval, elapsed := b.getInterval(), now.Sub(b.windowStart)
+	if interval > 0 && (elapsed >= batchesPerWindow*interval || b.inputCount >= batchesPerWindow*minInputsPerBatch) {
+		b.active = time.Duration(b.inputCount) >= minInputsPerBatch*elapsed/interval
 		b.windowStart, b.inputCount = now, 0
 	}
 }

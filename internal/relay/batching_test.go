@@ -3,20 +3,49 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 func TestBatchingFollowsTheInputRate(t *testing.T) {
 	for _, interval := range []time.Duration{0, defaultBatchInterval} {
-		state, now := batcher{interval: interval}, startInstant
-		for _, inputsPerSecond := range []int{100, 5000, 600, 400, 5000, 50} {
+		state, now := batcher{limits: ProcessLimits{BatchInterval: clock.Duration{Duration: interval}}}, startInstant
+		for _, inputsPerSecond := range []int{100, 5000, 900, 600, 5000, 50} {
 			for range inputsPerSecond {
 				now = now.Add(time.Second / time.Duration(inputsPerSecond))
 				state.inputCount++
 				state.updateMode(now)
 			}
-			if expected := interval > 0 && inputsPerSecond > 500; state.active != expected {
+			if expected := interval > 0 && inputsPerSecond > 750; state.active != expected {
 				t.Errorf("interval %v, %d inputs a second: active = %t, expected %t", interval, inputsPerSecond, state.active, expected)
 			}
+		}
+	}
+}
+
+func TestBatchIntervalFollowsTimerLateness(t *testing.T) {
+	limits, err := ParseLimits(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, now := batcher{limits: limits.Process}, startInstant
+	for _, step := range []struct {
+		sampleCount        int
+		lateness, expected time.Duration
+	}{
+		{300, 100 * time.Microsecond, defaultBatchInterval},
+		{1, time.Minute, defaultBatchInterval},
+		{300, 500 * time.Microsecond, 8 * time.Millisecond},
+		{300, time.Second, defaultMaxBatchInterval},
+		{300, 0, defaultBatchInterval},
+	} {
+		for range step.sampleCount {
+			state.expiry, now = now, now.Add(step.lateness)
+			state.recordLateness(now)
+			state.recordLateness(now.Add(time.Second)) // a later input of the same batch is no sample
+		}
+		if actual := state.getInterval().Round(time.Millisecond); actual != step.expected {
+			t.Errorf("after %d samples of %v: interval = %v, expected %v", step.sampleCount, step.lateness, actual, step.expected)
 		}
 	}
 }

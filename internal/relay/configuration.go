@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	defaultBatchInterval = 4 * time.Millisecond
-	maxBatchInterval     = 20 * time.Millisecond
+	defaultBatchInterval    = 4 * time.Millisecond
+	defaultMaxBatchInterval = 20 * time.Millisecond
+	// batchIntervalLimit keeps the delay of two batching relays below a link's first probe timeout.
+	batchIntervalLimit = 32 * time.Millisecond
 )
 
 // Limits is the form of config.Settings.Limits.
@@ -27,20 +29,25 @@ type Limits struct {
 
 // ProcessLimits tune how the process drives its node.
 type ProcessLimits struct {
-	// BatchInterval is the longest that a busy relay delays work in order to batch it; 0 never delays.
+	// BatchInterval is how long a busy relay delays work in order to batch it; 0 never delays.
 	BatchInterval clock.Duration `json:"batch_interval"`
+	// MaxBatchInterval is what that interval may grow to while the relay has to wait for a CPU.
+	MaxBatchInterval clock.Duration `json:"max_batch_interval"`
 }
 
 // ParseLimits applies overrides, a JSON object or nothing, to the default limits.
 func ParseLimits(overrides []byte) (Limits, error) {
-	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{clock.Duration{Duration: defaultBatchInterval}}}
+	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{
+		BatchInterval: clock.Duration{Duration: defaultBatchInterval}, MaxBatchInterval: clock.Duration{Duration: defaultMaxBatchInterval},
+	}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {
 			return limits, fmt.Errorf("limits: %w", err)
 		}
 	}
-	if interval := limits.Process.BatchInterval.Duration; interval < 0 || interval > maxBatchInterval {
-		return limits, fmt.Errorf("limits.process: batch_interval is %v, expected 0s to %v", interval, maxBatchInterval)
+	shortest, longest := limits.Process.BatchInterval.Duration, limits.Process.MaxBatchInterval.Duration
+	if min(shortest, longest) < 0 || max(shortest, longest) > batchIntervalLimit {
+		return limits, fmt.Errorf("limits.process: batch_interval is %v and max_batch_interval is %v, expected 0s to %v", shortest, longest, batchIntervalLimit)
 	}
 	return limits, limits.Validate()
 }

@@ -46,6 +46,7 @@ func (d *driver) run(input func(now clock.Instant)) {
 	defer d.mutex.Unlock()
 	now := d.readClock()
 	d.output.now = now
+	d.batcher.recordLateness(now)
 	input(now)
 	if d.batcher.inputCount++; !d.batcher.active {
 		d.advance(now)
@@ -83,11 +84,12 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
-		deadline = now.Add(d.batcher.interval)
+		deadline = now.Add(d.batcher.getInterval())
 	}
 	if deadline != d.deadline {
-		d.deadline = deadline
-		d.timer.Reset(deadline.Sub(d.readClock()))
+		now = d.readClock()
+		d.deadline, d.batcher.expiry = deadline, max(deadline, now)
+		d.timer.Reset(deadline.Sub(now))
 	}
 }
 
@@ -97,6 +99,8 @@ func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
-	d.advance(d.readClock())
+	now := d.readClock()
+	d.batcher.recordLateness(now)
+	d.advance(now)
 	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
 }

@@ -48,7 +48,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	relay := &Relay{driver: driver{started: time.Now(), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
-	relay.batcher.interval = loaded.limits.Process.BatchInterval.Duration
+	relay.batcher = batcher{limits: loaded.limits.Process, expiry: clock.Never}
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
