@@ -58,10 +58,13 @@ func NewTimer(expire func() (suspend bool)) (*Timer, error) {
 	return timer, nil
 }
 
-// awaitReadable blocks the thread and its processor. A signal ends the wait early.
+// awaitReadable blocks the thread and its processor. It defers SIGURG, with which the runtime would
+// preempt it after 10 ms. Any other signal ends the wait early.
 func awaitReadable(descriptor uintptr) {
+	signalMask := uint64(1) << (unix.SIGURG - 1)
 	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, unix.NsecToTimespec(int64(maxSuspension))
-	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)),
+		uintptr(unsafe.Pointer(&signalMask)), unsafe.Sizeof(signalMask), 0)
 }
 
 // Reset replaces the running delay. It must not be called after Close.
