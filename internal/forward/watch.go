@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxWatches       = 4096
+	maxWatches       = 1 << 16           // every relay may be waiting for one popular account
 	watchLifetime    = 150 * time.Second // above the interval at which an origin probes an absent target
 	minWatchInterval = 100 * time.Millisecond
 )
@@ -85,9 +85,11 @@ func (f *Forwarder) getWatchDeadline() clock.Instant {
 func (f *Forwarder) checkWatches(now clock.Instant) {
 	list := &f.watchList
 	list.checkedAt, list.revision, list.isStale = now, f.topology.GetRingRevision(), false
+	var absent watchKey // the last target found to have no route
 	list.keys = slices.DeleteFunc(list.keys, func(key watchKey) bool {
 		if current, held := list.watches[key], f.findEpoch(key.epochTag); held != nil && now < current.expiresAt {
-			if !f.hasRoute(held, key.target) {
+			if key.epochTag == absent.epochTag && key.target == absent.target || !f.hasRoute(held, key.target) {
+				absent = key
 				return false
 			}
 			f.counters.failures[FailureRouteChanged].Increment()
