@@ -38,12 +38,17 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Conditions.RoundTrip.Duration, "rtt", 0, "round-trip time to add between any two relays")
 	flags.Float64Var(&o.Conditions.Loss, "loss", 0, "share of datagrams that each relay drops")
 	o.AddLimitFlags(flags)
-	flags.StringVar(&o.Executable, "relay-binary", "", "run the relays with this hypermesh or meshlab `FILE` instead of this program")
+	o.AddExecutableFlag(flags)
 	flags.BoolVar(&o.Resume, "resume", false, "start again from the keys and data in --dir")
 	flags.Var(&o.Shard, "shard", "run only this machine's part: the relays whose index is INDEX modulo COUNT")
 	flags.StringVar(&o.Host, "host", "", "name or address at which other machines reach this one (default: loopback only)")
 	flags.IntVar(&o.BasePort, "base-port", 0, "first port; each relay takes a peer port and then an API port (default: free ports)")
 	flags.StringSliceVar(&o.Bootstrap, "bootstrap", nil, "`HOST:PORT` list, the same on every machine (default: the first three relays)")
+}
+
+// AddExecutableFlag registers the flag that sets Executable.
+func (o *Options) AddExecutableFlag(flags *pflag.FlagSet) {
+	flags.StringVar(&o.Executable, "relay-binary", "", "run the relays with this hypermesh or meshlab `FILE` instead of this program")
 }
 
 // AddLimitFlags registers the flags that BuildLimits applies.
