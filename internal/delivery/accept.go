@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"math"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -16,6 +17,10 @@ const (
 	// sweepSlotsPerPair is the work done for each new pair. At most 1/8 of the table is expired.
 	sweepSlotsPerPair  = 8
 	sweepSlotsWhenFull = 64
+	// A table above smallTableSize, about an hour's pairs of a typical relay, does not wait for its
+	// epoch to end. It then fails the messages of senders whose clocks are over maxClockLag behind.
+	smallTableSize = 1 << 14
+	maxClockLag    = time.Hour
 )
 
 // openPair returns the pair of an authenticated request, or nil if the table is full.
@@ -32,12 +37,15 @@ func (e *Engine) openPair(now clock.Instant, from *source) *dedup.Pair {
 }
 
 // sweepPairs drops some idle pairs. Normally their epochs must be gone, so that the horizon cannot
-// affect a message that can still arrive. A nearly full table also drops pairs of held epochs by
-// calendar time, which can fail the messages of a sender whose clock is far behind.
+// affect a message that can still arrive. But an epoch lasts for as long as the publishers are
+// absent, so a larger table also drops pairs by calendar time, and a nearly full one does so sooner.
 func (e *Engine) sweepPairs(now clock.Instant) {
 	retention := e.limits.Retention.Duration
 	if e.inbox.pairs.Len() < e.limits.Pairs/8*7 || e.epochs.active == nil {
 		cutoff := protocol.Timestamp{Epoch: e.epochs.getOldestNumber(), UnixMicro: math.MinInt64}
+		if e.inbox.pairs.Len() > smallTableSize {
+			cutoff.UnixMicro = e.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
+		}
 		e.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), cutoff)
 		return
 	}

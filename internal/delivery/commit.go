@@ -100,6 +100,7 @@ func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *recor
 // appendEvent appends an event of owner and, if it has the mailbox role, indexes it. pair is the
 // slot that a received message is charged to, and source is the conversation of an outcome.
 func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
+	e.appendTickIfDue(now)
 	e.buffers.write = event.Append(e.buffers.write[:0], owner.id)
 	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered)
 	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)

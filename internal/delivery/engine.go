@@ -70,6 +70,7 @@ type Engine struct {
 	keyring        *sealing.Keyring
 
 	recoveredAt clock.Instant // 0 until Recover has succeeded
+	tickedAt    clock.Instant // see appendTickIfDue
 	generation  uint64
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64

@@ -166,11 +166,15 @@ func (e *Engine) expireOutbox(now clock.Instant) {
 			e.forgetMessage(expired)
 		}
 	}
+	e.expireHistoryChunk(now)
+}
+
+func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
 	retention := e.limits.Retention.Duration
 	if e.outbox.history.Len() > e.limits.HistoryMessages {
 		retention = e.limits.MessageTimeout.Duration
 	}
-	e.outbox.history.ExpireChunk(now.Add(-retention))
+	return e.outbox.history.ExpireChunk(now.Add(-retention))
 }
 
 // measureThroughput returns the recent number of deliveries per second.

@@ -24,7 +24,7 @@ type inbox struct {
 }
 
 func newInbox(limits *Limits) inbox {
-	return inbox{pairs: dedup.NewTable(limits.Retention.Duration), early: map[dedup.Key]*earlyQueue{}}
+	return inbox{pairs: dedup.NewTable(limits.Retention.Duration + tickInterval), early: map[dedup.Key]*earlyQueue{}}
 }
 
 // source says who sent a request, and how to answer it.

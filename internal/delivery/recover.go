@@ -48,6 +48,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 
 func (e *Engine) replayLog(now clock.Instant) error {
 	var replayed record.Record
+	replayedAt := now.Add(tickInterval) // the first tick after a record proves no age
 	start, end := e.log.Start(), e.log.End()
 	for position := start; position < end; {
 		e.offerMark(start, position)
@@ -58,7 +59,7 @@ func (e *Engine) replayLog(now clock.Instant) error {
 		if err != nil {
 			return fmt.Errorf("replay log position %d: %w", position, err)
 		}
-		e.applyRecord(now, &replayed, position, len(data))
+		e.applyRecord(replayedAt, &replayed, position, len(data))
 		e.buffers.read, position = data, next
 	}
 	return nil
@@ -76,6 +77,8 @@ func (e *Engine) applyRecord(now clock.Instant, applied *record.Record, position
 	case record.KindHorizon:
 		e.inbox.pairs.Horizon.RaiseTo(applied.Horizon)
 		e.notifiedGeneration = max(e.notifiedGeneration, applied.NotifiedGeneration)
+	case record.KindTick:
+		e.applyTick(now)
 	case record.KindHistory:
 		for _, entry := range applied.History {
 			entry.Account = e.accounts.getOrCreate(entry.Sender).index

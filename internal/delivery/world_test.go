@@ -135,6 +135,11 @@ func (w *world) advanceEngines() clock.Instant {
 
 func (w *world) changeEpoch(change epochtest.Change) *epoch.Epoch {
 	next := epochtest.Next(w.epochs[len(w.epochs)-1], change)
+	w.activateEpoch(next)
+	return next
+}
+
+func (w *world) activateEpoch(next *epoch.Epoch) {
 	w.epochs = append(w.epochs, next)
 	for _, relay := range w.relays {
 		if relay.engine != nil {
@@ -142,7 +147,6 @@ func (w *world) changeEpoch(change epochtest.Change) *epoch.Epoch {
 			relay.engine.ActivateEpoch(w.now, next)
 		}
 	}
-	return next
 }
 
 func (w *world) removeOldestEpoch() {

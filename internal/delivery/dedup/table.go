@@ -21,6 +21,7 @@ type Table struct {
 	Horizon protocol.Timestamp
 
 	retention     time.Duration
+	addedAge      time.Duration // every stored instant includes its value at the time
 	slots         map[Key]Slot
 	chunks        []*[chunkSize]Pair
 	slotLimit     Slot
@@ -51,6 +52,9 @@ func (t *Table) SlotLimit() Slot { return t.slotLimit }
 // At returns the pair in a slot below SlotLimit. Its Slot field is 0 if the slot is free.
 func (t *Table) At(slot Slot) *Pair { return &t.chunks[slot/chunkSize][slot%chunkSize] }
 
+// AddAge makes every present pair older by age.
+func (t *Table) AddAge(age time.Duration) { t.addedAge += age }
+
 // FindPair returns the pair for key and marks it as used at now, or returns nil.
 func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 	slot := t.slots[key]
@@ -58,7 +62,7 @@ func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 		return nil
 	}
 	pair := t.At(slot)
-	pair.usedAt = now
+	pair.usedAt = now.Add(t.addedAge)
 	return pair
 }
 
@@ -72,7 +76,7 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 	}
 	t.slots[key] = slot
 	pair := t.At(slot)
-	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now}
+	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
 	return pair
 }
 
@@ -91,6 +95,7 @@ func (t *Table) Classify(pair *Pair, descriptor *protocol.Descriptor) protocol.V
 
 // Merge applies change to pair, and forgets the IDs that its floor releases.
 func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
+	now = now.Add(t.addedAge)
 	t.acceptedCount -= len(pair.Accepted)
 	if change.Watermark.Incarnation > pair.Watermark.Incarnation {
 		pair.incarnatedAt = now
@@ -121,7 +126,7 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Ti
 			t.sweepSlot = 1
 		}
 		pair := t.At(t.sweepSlot)
-		if pair.usedAt >= idleSince || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
+		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
 			continue
 		}
 		t.Horizon.RaiseTo(pair.Newest)

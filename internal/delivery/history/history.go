@@ -4,6 +4,7 @@ package history
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -45,6 +46,7 @@ type History struct {
 	serials    map[Key]uint64 // chunk number * ChunkSize + index in the chunk
 	chunks     deque.Deque[*Chunk]
 	firstChunk uint64
+	addedAge   time.Duration // every stored instant includes its value at the time
 }
 
 // New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
@@ -82,8 +84,11 @@ func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
 	_, end := h.GetChunkRange()
 	chunk := h.chunks.Back()
 	h.serials[key] = (end-1)*ChunkSize + uint64(len(chunk.Entries))
-	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now
+	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now.Add(h.addedAge)
 }
+
+// AddAge makes every present entry older by age.
+func (h *History) AddAge(age time.Duration) { h.addedAge += age }
 
 // GetChunkRange returns the number of the oldest chunk, and one more than that of the newest.
 func (h *History) GetChunkRange() (first, end uint64) {
@@ -94,9 +99,9 @@ func (h *History) GetChunkRange() (first, end uint64) {
 func (h *History) GetChunk(number uint64) *Chunk { return h.chunks.At(int(number - h.firstChunk)) }
 
 // ExpireChunk drops the oldest chunk if all of its entries were added before cutoff.
-func (h *History) ExpireChunk(cutoff clock.Instant) {
-	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff {
-		return
+func (h *History) ExpireChunk(cutoff clock.Instant) (hasExpired bool) {
+	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff.Add(h.addedAge) {
+		return false
 	}
 	for _, entry := range h.chunks.PopFront().Entries {
 		if !entry.ID.IsZero() {
@@ -104,4 +109,5 @@ func (h *History) ExpireChunk(cutoff clock.Instant) {
 		}
 	}
 	h.firstChunk++
+	return true
 }

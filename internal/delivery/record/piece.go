@@ -72,5 +72,5 @@ func (r *Record) isExportOf(account identity.AccountID) bool {
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account
 	}
-	return r.Kind != KindPurge && r.Account == account
+	return r.Kind != KindPurge && r.Kind != KindTick && r.Account == account
 }

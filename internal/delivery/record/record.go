@@ -40,6 +40,7 @@ const (
 	KindHome                 // Home, Freed
 	KindPurge                // deletes the account's events, outgoing messages, tokens and block list
 	KindAbsorbed             // Absorbed
+	KindTick                 // a minute of uptime has passed since the previous one
 	kindLimit
 )
 
@@ -88,7 +89,7 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in KindHistory and KindHorizon
+	Account identity.AccountID // zero in KindHistory, KindHorizon and KindTick
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State

@@ -37,6 +37,7 @@ func listTestRecords() []Record {
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
 		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported}},
 		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
+		{Kind: KindTick},
 		{Kind: KindPurge, Account: account},
 	}
 }

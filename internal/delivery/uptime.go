@@ -1,0 +1,30 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+// Retention is measured in uptime, because a wrong calendar clock must not end it early. Tick
+// records carry the uptime across restarts: consecutive ones are at least tickInterval of uptime
+// apart, so a record that n ticks follow is at least n-1 intervals old.
+const tickInterval = time.Minute
+
+// appendTickIfDue precedes another append, so ticks cost no timer and no sync of their own.
+func (e *Engine) appendTickIfDue(now clock.Instant) {
+	if now.Sub(max(e.tickedAt, e.recoveredAt)) >= tickInterval {
+		e.tickedAt = now
+		e.appendRecord(now, &record.Record{Kind: record.KindTick}, false)
+	}
+}
+
+// applyTick ages what a replay has restored so far. replayedAt is as in replayLog.
+func (e *Engine) applyTick(replayedAt clock.Instant) {
+	e.inbox.pairs.AddAge(tickInterval)
+	e.outbox.history.AddAge(tickInterval)
+	for hasExpired := true; hasExpired; {
+		hasExpired = e.expireHistoryChunk(replayedAt.Add(-tickInterval))
+	}
+}
