@@ -23,6 +23,8 @@ const (
 	joinConcurrency            = 24
 	typicalRate                = 4   // messages a second, in each direction
 	preloadRate                = 200 // likewise
+	// Relinking is spread over an epoch's lead time, and all the peers share a few cores.
+	leadTimePerPeer = 50 * time.Millisecond
 	// At the default rate of lookups, the follow entries would take 34 minutes to fill.
 	fastLookupLimit = "overlay.follow_lookups_per_second=200"
 )
@@ -138,7 +140,7 @@ func (f *footprintExperiment) planEpochStep(number uint64) plannedStep {
 			return err
 		})
 		if err == nil {
-			err = f.cluster.PublishEpoch(ctx, number, path, f.settlingTime, f.cluster.Processes[1:])
+			err = f.cluster.PublishEpoch(ctx, number, path, time.Duration(len(f.peers))*leadTimePerPeer, f.cluster.Processes[1:])
 		}
 		if err != nil {
 			return err
