@@ -146,17 +146,18 @@ func (e *Engine) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
 
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
 func (e *Engine) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
-	event.Roles, event.Type, event.Stamp = record.RoleMailbox|record.RoleState, record.TypeMessage, e.allocateSequence(recipient)
+	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, e.allocateSequence(recipient)
 	e.appendEvent(now, recipient, event, pair.Slot, nil)
-	e.mergeAccepted(now, pair, event)
+	e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	e.counters.received.Increment()
 }
 
-func (e *Engine) mergeAccepted(now clock.Instant, pair *dedup.Pair, event *record.Event) {
-	e.inbox.pairs.Merge(now, pair, &dedup.State{
+// describeAcceptance returns the change that a received message makes to its pair.
+func describeAcceptance(event *record.Event) *dedup.State {
+	return &dedup.State{
 		Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
 		Accepted: []dedup.Accepted{{Sequence: event.Sequence, ID: event.ID}},
-	})
+	}
 }
 
 func (e *Engine) changePair(now clock.Instant, pair *dedup.Pair, change *dedup.State) {

@@ -43,6 +43,8 @@ type accountState struct {
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position
 
+	lateFreed map[protocol.Incarnation]uint64 // the highest counter that a late log tail shows as freed
+
 	activeCount, waitingCount int   // pending messages
 	receivedBytes, ownBytes   int64 // charges of the events in the mailbox
 	unopenedBytes             int64

@@ -18,6 +18,7 @@ func (e *Engine) reportDataLoss(now clock.Instant) {
 	}
 	for _, owner := range e.accounts.all {
 		if owner.isServed() {
+			e.markSurvivors(now, owner)
 			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: e.allocateSequence(owner)}
 			e.appendEvent(now, owner, &event, 0, nil)
 		}
@@ -28,8 +29,37 @@ func (e *Engine) reportDataLoss(now clock.Instant) {
 	e.logger.Warn("notified the hosted accounts of a data loss", "generation", e.notifiedGeneration)
 }
 
+// markSurvivors keeps a late tail from adding the messages that are still in the mailbox: the tail
+// can hold copies of them, and turn up after they were acknowledged.
+func (e *Engine) markSurvivors(now clock.Instant, owner *account) {
+	var stamps []protocol.Sequence
+	for _, entry := range owner.getState().mailbox.Entries() {
+		if entry.Pair != 0 && owner.state.markAbsorbed(entry.Stamp) {
+			stamps = append(stamps, entry.Stamp)
+		}
+	}
+	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk})
+	}
+}
+
+// PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
+// acknowledgement follows it. An acknowledgement counts only within its incarnation: an earlier
+// one may belong to the tail of another loss, which the client never saw.
+func (e *Engine) PreviewLateRecord(data []byte) {
+	var late record.Record
+	if late.Decode(data) != nil || late.Freed.IsZero() {
+		return // HandleLateRecord reports the error
+	}
+	state := e.accounts.getOrCreate(late.Account).getState()
+	if state.lateFreed == nil {
+		state.lateFreed = map[protocol.Incarnation]uint64{}
+	}
+	state.lateFreed[late.Freed.Incarnation] = max(state.lateFreed[late.Freed.Incarnation], late.Freed.Counter)
+}
+
 // HandleLateRecord takes the next record of a lost log tail that has turned up after a data loss.
-// A received message is added to the end of the mailbox. A sent one fails with an unknown outcome
+// An unacknowledged message is added to the end of the mailbox. A sent one fails as unknown
 // and is then settled. A token's revocation takes effect. Repeating records is harmless.
 func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	var late record.Record
@@ -84,7 +114,12 @@ func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
 
 func (e *Engine) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {
 	pair := e.restorePair(now, recipient, event.Peer, e.log.End())
-	if e.inbox.pairs.Classify(pair, &event.Descriptor) != protocol.VerdictDelivered {
+	switch {
+	case e.inbox.pairs.Classify(pair, &event.Descriptor) == protocol.VerdictDelivered:
+	case event.Stamp.Counter <= recipient.state.lateFreed[event.Stamp.Incarnation]:
+		e.changePair(now, pair, describeAcceptance(event))
+	default:
+		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		e.acceptMessage(now, recipient, pair, event)
 		e.counters.lateRecords.Increment()
 	}

@@ -38,7 +38,10 @@ func (e *Engine) Watch(session message.Session, notify func()) (cancel func(), e
 }
 
 func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {
-	return mailbox.Entry{Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size), IsNotice: event.Type == record.TypeFailed}
+	return mailbox.Entry{
+		Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size),
+		IsNotice: event.Type == record.TypeFailed, IsDataLoss: event.Type == record.TypeDataLoss,
+	}
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
@@ -108,6 +111,9 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 	stored, err := e.readEvent(item.Position)
 	if err != nil {
 		return err
+	}
+	if stored.Roles&record.RoleLate != 0 && item.Cursor.BeforeLoss.Covers(stored.LostStamp) {
+		return nil
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.

@@ -7,7 +7,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
-	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -187,27 +186,4 @@ func TestFullPairTableRecoversWithoutAnEpochChange(t *testing.T) {
 	w.runFor(time.Second)
 	recipient.expectBodies()
 	expectEqual(t, "forgotten requests", recipient.home.getCount("packets_rejected.forgotten"), 1)
-}
-
-func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
-	w, affected, peer := newPair(t, nil)
-	peer.send(affected, "in")
-	w.runFor(time.Second)
-	affected.send(peer, "delivered")
-	w.runFor(2 * time.Second)
-	w.dropRequest = func(forward.Request) bool { return true }
-	affected.send(peer, "out")
-	w.runFor(time.Second)
-	home := affected.home
-	home.crash()
-	tail := home.log.truncate(0)
-	home.log.dataLossGeneration, w.dropRequest = home.log.generation+1, nil
-	for range 2 {
-		home.restart()
-		for _, late := range tail {
-			home.engine.HandleLateRecord(w.now, late)
-		}
-		w.runFor(5 * time.Second)
-	}
-	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled yes", "failed data_loss unknown", "settled no")
 }

@@ -137,7 +137,7 @@ func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Eve
 	switch {
 	case event.Roles&record.RoleState == 0:
 	case event.Type == record.TypeMessage:
-		e.mergeAccepted(now, pair, event)
+		e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	case event.Type == record.TypeSent:
 		e.retainMessage(e.outbox.createMessage(owner, event, entry))
 	default:

@@ -76,7 +76,7 @@ func (e *Engine) emitMessage(retained *outgoing, emit emitRecord) error {
 func (e *Engine) emitEvent(entry *mailbox.Entry, emit emitRecord) error {
 	event, err := e.readEvent(entry.Position)
 	if err == nil {
-		event.Roles = record.RoleMailbox
+		event.Roles &^= record.RoleState
 		emit(&e.buffers.record)
 	}
 	return err

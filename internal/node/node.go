@@ -135,7 +135,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(now, replica.Config{
 		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		HandleLateRecord: func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
+		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
+		HandleLateRecord:  func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
 	})
 	if err != nil {
 		return err

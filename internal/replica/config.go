@@ -29,6 +29,8 @@ type Config struct {
 	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
 	// until everything that these calls appended is committed.
 	HandleLateRecord func(now clock.Instant, record []byte)
+	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
+	PreviewLateRecord func(record []byte)
 	// LocalAddresses are this machine's own. Peers at them or on loopback are the last choice.
 	LocalAddresses []netip.Addr
 }

@@ -194,11 +194,15 @@ func (n *node) losePower() {
 }
 
 func (n *node) buildConfig() Config {
+	previewed := map[uint64]bool{}
 	config := Config{
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
 		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits,
+		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
 		HandleLateRecord: func(_ clock.Instant, record []byte) {
-			n.Advance(0)
+			if n.Advance(0); !previewed[n.decodeRecord(record)] {
+				n.failTest("late record %d was not previewed", n.decodeRecord(record))
+			}
 			n.lateRecords[n.decodeRecord(record)]++
 			n.appendRecord(false)
 		},

@@ -14,6 +14,7 @@ const spoolName = "log-late"
 // a replica give up a late tail before the log is ready, which may need that very replica.
 type spool struct {
 	*store.Log
+	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
 	next       store.Position // the first record that Config.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
 }
@@ -68,15 +69,14 @@ func (o *owner) spoolRecord(now clock.Instant, f *fetch, sealed, _ []byte) bool 
 // drainSpool passes late records on, and empties the spool once their effects are committed.
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
-	for limit := s.next + fetchWindow; s.next < min(s.End(), limit) && (*Log)(o).HasRoom(); {
-		entry, err := s.Read(s.next)
-		reader := wire.NewReader(entry)
-		record, isAuthentic := o.keyring.openRecord(nil, readPosition(&reader), reader.Rest())
-		if err != nil {
-			o.fail(fmt.Errorf("read a late record: %w", err))
-			return
+	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
+		if record, isValid := o.readSpool(&s.previewed); isValid && o.PreviewLateRecord != nil {
+			o.PreviewLateRecord(record)
 		}
-		if s.next = s.next.Next(entry); isAuthentic {
+	}
+	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
+	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
+		if record, isValid := o.readSpool(&s.next); isValid {
 			o.counters.lateRecords.Increment()
 			o.HandleLateRecord(now, record)
 			s.handledEnd = o.log.End()
@@ -86,8 +86,20 @@ func (o *owner) drainSpool(now clock.Instant) {
 	case s.End() == 0:
 	case s.next == s.End() && o.committed >= s.handledEnd:
 		s.Reset(0)
-		s.next = 0
+		s.previewed, s.next = 0, 0
 	default:
 		o.scheduleReview(now.Add(spoolPollInterval))
 	}
+}
+
+// readSpool returns the record at *position, and advances position unless the read fails.
+func (o *owner) readSpool(position *store.Position) (record []byte, isValid bool) {
+	entry, err := o.spool.Read(*position)
+	if err != nil {
+		o.fail(fmt.Errorf("read a late record: %w", err))
+		return nil, false
+	}
+	*position = position.Next(entry)
+	reader := wire.NewReader(entry)
+	return o.keyring.openRecord(nil, readPosition(&reader), reader.Rest())
 }

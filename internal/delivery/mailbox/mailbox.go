@@ -17,11 +17,12 @@ const retainedCapacity = 16
 
 // Entry locates one event. It holds no pointer and takes 32 bytes.
 type Entry struct {
-	Stamp    protocol.Sequence
-	Position store.Position
-	Pair     uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
-	Size     uint16 // of the log record, in bytes
-	IsNotice bool   // a failure notice, which may be shown before it is committed
+	Stamp      protocol.Sequence
+	Position   store.Position
+	Pair       uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
+	Size       uint16 // of the log record, in bytes
+	IsNotice   bool   // a failure notice, which may be shown before it is committed
+	IsDataLoss bool
 }
 
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
@@ -98,6 +99,9 @@ func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
 			item := Item{Entry: entry, IsRepeat: entry.IsNotice && !cursor.Notices.Less(entry.Stamp)}
 			switch {
 			case !m.Visible.Events.Less(entry.Stamp):
+				if entry.IsDataLoss {
+					cursor.BeforeLoss = cursor.Events
+				}
 				cursor.Events = entry.Stamp
 			case m.Visible.Notices.Less(entry.Stamp):
 				return

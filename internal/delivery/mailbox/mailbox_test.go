@@ -39,14 +39,14 @@ func TestSortKeepsTheNewestCopyOfEachLiveEvent(t *testing.T) {
 
 func FuzzParseCursor(f *testing.F) {
 	account := identity.AccountID{1}
-	f.Add(string(Cursor{newStamp(1), newStamp(5)}.AppendFormatted(nil, account)))
+	f.Add(string(Cursor{newStamp(1), newStamp(5), newStamp(1)}.AppendFormatted(nil, account)))
 	f.Fuzz(func(t *testing.T, text string) {
 		first, err := ParseCursor(message.Cursor(text), account)
 		if err != nil {
 			return
 		}
 		second, err := ParseCursor(message.Cursor(first.AppendFormatted(nil, account)), account)
-		if err != nil || second.Events != first.Events || first.Events.Less(first.Notices) && second != first {
+		if err != nil || second.Events != first.Events || second.BeforeLoss != first.BeforeLoss || first.Events.Less(first.Notices) && second != first {
 			t.Fatalf("%v became %v with error %v", first, second, err)
 		}
 	})

@@ -49,6 +49,11 @@ func (s Sequence) Compare(other Sequence) int {
 	return cmp.Compare(s.Counter, other.Counter)
 }
 
+// Covers reports whether other is s or precedes it in the same incarnation.
+func (s Sequence) Covers(other Sequence) bool {
+	return s.Incarnation == other.Incarnation && s.Counter >= other.Counter
+}
+
 // RaiseTo sets s to other if other follows it.
 func (s *Sequence) RaiseTo(other Sequence) {
 	if s.Less(other) {

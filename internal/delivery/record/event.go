@@ -17,6 +17,7 @@ type Roles uint8
 const (
 	RoleMailbox Roles = 1 << iota // adds the event to the account's mailbox
 	RoleState                     // changes the state of the pair or of the outgoing message
+	RoleLate                      // marks a received message from a late log tail, which has a LostStamp
 	roleLimit
 )
 
@@ -90,11 +91,12 @@ func (r Reason) String() string { return reasons[r] }
 // Event is one step in the life of a message. An event of TypeSent whose Outcome is not
 // OutcomePending is the compacted form of a failed message.
 type Event struct {
-	Roles   Roles
-	Type    Type
-	Outcome Outcome
-	Reason  Reason
-	Stamp   protocol.Sequence // orders the event in the mailbox
+	Roles     Roles
+	Type      Type
+	Outcome   Outcome
+	Reason    Reason
+	Stamp     protocol.Sequence // orders the event in the mailbox
+	LostStamp protocol.Sequence // RoleLate: its Stamp before the data loss
 	protocol.Descriptor
 	Peer       identity.AccountID
 	PeerHandle []byte // in Epoch; empty if it is not known
@@ -116,6 +118,9 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	} else {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(e.Deadline)), uint64(e.Attempts))
 	}
+	if e.Roles&RoleLate != 0 {
+		buffer = e.LostStamp.Append(buffer)
+	}
 	return append(buffer, e.Content...)
 }
 
@@ -135,6 +140,9 @@ func (e *Event) read(reader *wire.Reader) {
 		e.Floor, e.Hops = protocol.ReadSequence(reader), uint32(reader.Uvarint())
 	} else {
 		e.Deadline, e.Attempts = int64(reader.Uint64()), uint32(reader.Uvarint())
+	}
+	if e.Roles&RoleLate != 0 {
+		e.LostStamp = protocol.ReadSequence(reader)
 	}
 	if e.HasContent() {
 		e.Content = reader.Rest()

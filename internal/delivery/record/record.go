@@ -101,7 +101,7 @@ type Record struct {
 	Home    Home
 
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
-	Absorbed           []protocol.Sequence // the original stamps of events taken from a late log tail
+	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
 }
 
 // Append appends the encoding of r.
@@ -127,6 +127,9 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
 		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
+		if beforeLoss := r.Token.Acknowledged.BeforeLoss; !beforeLoss.IsZero() {
+			buffer = beforeLoss.Append(buffer)
+		}
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
@@ -163,7 +166,9 @@ func (r *Record) Decode(data []byte) error {
 		reader.Fill(r.Token.Hash[:])
 		r.Token.Status = readEnum(&reader, tokenStatusLimit)
 		r.Token.Acknowledged = mailbox.Cursor{Events: protocol.ReadSequence(&reader), Notices: protocol.ReadSequence(&reader)}
-		r.Freed = protocol.ReadSequence(&reader)
+		if r.Freed = protocol.ReadSequence(&reader); reader.Len() > 0 {
+			r.Token.Acknowledged.BeforeLoss = protocol.ReadSequence(&reader)
+		}
 	case KindBlock:
 		reader.Fill(r.Peer[:])
 		r.Blocked = reader.Bool()

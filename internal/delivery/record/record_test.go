@@ -37,6 +37,8 @@ func listTestRecords() []Record {
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
 		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported}},
 		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
+		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
+		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
 		{Kind: KindPurge, Account: account},
 	}

@@ -1,0 +1,119 @@
+package delivery_test
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// loseTail restarts the relay, as after an operator's override, without the records from position on.
+func (r *testRelay) loseTail(position store.Position) (tail [][]byte) {
+	r.crash()
+	tail, r.log.dataLossGeneration = r.log.truncate(position), r.log.generation+1
+	r.start()
+	return tail
+}
+
+func (r *testRelay) receiveLateTail(tail [][]byte) {
+	for _, late := range tail {
+		r.engine.PreviewLateRecord(late)
+	}
+	for _, late := range tail {
+		r.engine.HandleLateRecord(r.world.now, late)
+	}
+	r.world.runFor(5 * time.Second)
+}
+
+// deliverEach sends each body once the previous one's outcome is committed, so the floor passes it.
+func (u *user) deliverEach(to *user, bodies ...string) {
+	for _, body := range bodies {
+		u.send(to, body)
+		u.world.runFor(2 * time.Second)
+	}
+}
+
+func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
+	w, affected, peer := newPair(t, nil)
+	peer.send(affected, "in")
+	w.runFor(time.Second)
+	affected.send(peer, "delivered")
+	w.runFor(2 * time.Second)
+	w.dropRequest = func(forward.Request) bool { return true }
+	affected.send(peer, "out")
+	w.runFor(time.Second)
+	tail := affected.home.loseTail(0)
+	w.dropRequest = nil
+	for range 2 {
+		affected.home.receiveLateTail(tail)
+		affected.home.restart()
+	}
+	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled yes", "failed data_loss unknown", "settled no")
+}
+
+func TestLateTailOmitsAcknowledgedMessages(t *testing.T) {
+	_, sender, recipient := newPair(t, nil)
+	sender.deliverEach(recipient, "acknowledged")
+	recipient.expectBodies("acknowledged")
+	recipient.acknowledge()
+	sender.deliverEach(recipient, "unread")
+	recipient.home.receiveLateTail(recipient.home.loseTail(0))
+	recipient.cursor = ""
+	recipient.expectEvents("data_loss", "message unread")
+}
+
+func TestLateTailShowsEachCursorWhatItHasNotSeen(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.deliverEach(recipient, "a")
+	recipient.expectBodies("a")
+	otherDevice := *recipient
+	sender.deliverEach(recipient, "b")
+	recipient.expectBodies("b")
+	sender.deliverEach(recipient, "c")
+	tail := recipient.home.loseTail(0)
+	w.runFor(time.Second)
+	recipient.expectEvents("data_loss")
+	otherDevice.expectEvents("data_loss")
+	recipient.acknowledge()
+	recipient.home.receiveLateTail(tail)
+	recipient.moveTo(w.relays[2])
+	recipient.home.restart()
+	recipient.cursor, otherDevice.home = "", recipient.home
+	recipient.expectBodies("c")
+	otherDevice.expectBodies("b", "c")
+}
+
+func TestLateTailOmitsCopiesOfMessagesThatSurvived(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	sender.deliverEach(recipient, "a", "b")
+	home, neighbour := recipient.home, w.users[4]
+	backup := home.log
+	for round := 0; home.log.start < backup.end; round++ {
+		sender.sendNumbered(neighbour, string(rune('c'+round)), 20)
+		w.runFor(2 * time.Second)
+		neighbour.readNewEvents()
+		neighbour.acknowledge()
+	}
+	tail := home.log.truncate(0)
+	home.log = backup
+	home.loseTail(backup.end)
+	w.runFor(time.Second)
+	recipient.expectBodies("a", "b")
+	recipient.acknowledge()
+	home.receiveLateTail(tail)
+	recipient.expectBodies()
+}
+
+func TestReadsBeforeASecondLossDoNotHideTheFirstTail(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.deliverEach(recipient, "unread")
+	first := recipient.home.loseTail(0)
+	w.runFor(time.Second)
+	sender.deliverEach(recipient, "acknowledged")
+	recipient.expectBodies("acknowledged")
+	recipient.acknowledge()
+	recipient.home.receiveLateTail(append(first, recipient.home.loseTail(0)...))
+	recipient.expectBodies("unread")
+}
