@@ -75,6 +75,8 @@ func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair
 	verdict := e.classifyMessage(now, pair, &attempt.Descriptor)
 	isBlocked := from.recipient.state.isBlocked(from.sender)
 	switch {
+	case verdict == protocol.VerdictForgotten && attempt.Origin.Less(pair.Floor):
+		e.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
 	case verdict == protocol.VerdictForgotten:
 		e.counters.forgotten.Increment()
 	case verdict == protocol.VerdictBarred && isBlocked:

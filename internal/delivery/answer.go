@@ -96,6 +96,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	case protocol.VerdictBlocked:
 		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
 	case protocol.VerdictForgotten:
+		e.counters.failedAsForgotten.Increment()
 		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
 	case protocol.VerdictHeld:
 		answered.isHeld = true

@@ -11,6 +11,7 @@ type counters struct {
 	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
 	refusedInvalid, refusedNotReady, refusedBacklog              *counter.Counter
 	refusedDestination, refusedMailbox, refusedStorage           *counter.Counter
+	belowFloor, failedAsForgotten                                *counter.Counter
 	commitTimeouts, staleAnswers                                 *counter.Counter
 	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
 	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
@@ -27,6 +28,7 @@ func registerCounters(set *counter.Set) counters {
 		delivered:             set.Register("delivery_messages_delivered"),
 		deliveredFirstAttempt: set.Register("delivery_first_attempts_delivered"),
 		failed:                set.Register("delivery_messages_failed"),
+		failedAsForgotten:     set.Register("delivery_messages_forgotten"),
 		settled:               set.Register("delivery_messages_settled"),
 		abandoned:             set.Register("delivery_settlements_abandoned"),
 		received:              set.Register("delivery_messages_received"),
@@ -65,6 +67,7 @@ func registerCounters(set *counter.Set) counters {
 		duplicate:     registerRejection("duplicate"),
 		barred:        registerRejection("barred"),
 		blocked:       registerRejection("blocked"),
+		belowFloor:    registerRejection("below_floor"),
 		forgotten:     registerRejection("forgotten"),
 		noRoom:        registerRejection("storage_full"),
 		mailboxIsFull: registerRejection("mailbox_full"),

@@ -164,6 +164,7 @@ func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {
 	sender.send(recipient, "b")
 	w.runFor(time.Minute)
 	sender.expectEvents("sent a", "failed no_answer unknown", "failed forgotten unknown", "sent b", "delivered")
+	expectEqual(t, "forgotten messages", sender.home.getCount("messages_forgotten"), 1)
 	recipient.expectBodies("b")
 }
 
@@ -186,4 +187,16 @@ func TestFullPairTableRecoversWithoutAnEpochChange(t *testing.T) {
 	w.runFor(time.Second)
 	recipient.expectBodies()
 	expectEqual(t, "forgotten requests", recipient.home.getCount("packets_rejected.forgotten"), 1)
+}
+
+func TestLateCopyBelowTheFloorAffectsNoMessage(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.captureRequests = true
+	sender.deliverEach(recipient, "a", "b")
+	sender.send(recipient, "c")
+	w.deliverRequest(w.requests[0])
+	w.runFor(2 * time.Second)
+	expectEqual(t, "copies below the floor", recipient.home.getCount("packets_rejected.below_floor"), 1)
+	recipient.expectBodies("a", "b", "c")
+	sender.expectEvents("sent a", "delivered", "sent b", "delivered", "sent c", "delivered")
 }
