@@ -36,6 +36,11 @@ type trackedMessage struct {
 	// A client's submissions keep their order unless it repeats one that was refused or failed.
 	number      int
 	isReordered bool
+	// Every message, reordered or not, must arrive in the turn of one of the sends that its relay took.
+	turns      []int
+	takenAt    clock.Instant // of the latest of those sends
+	takenSkew  time.Duration
+	firstEvent int // index of the sender's first event after it
 
 	isRetrying, isReceived         bool
 	hasOutcome, hadDeliveredStatus bool
@@ -50,6 +55,8 @@ type model struct {
 	unconfirmed  []*trackedMessage
 	byID         map[message.ID]*trackedMessage
 	lastReceived map[[2]*user]int
+	lastTurn     map[[2]*user]int
+	turnCount    int
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
@@ -71,7 +78,7 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 }
 
 func runModel(t *testing.T, seed uint64) *model {
-	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}}
+	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
 		limits.MessageTimeout.Duration, limits.CompactionSlackBytes = modelTimeout, 4<<10
 		if seed%3 == 0 {
@@ -122,17 +129,18 @@ func (m *model) injectFault() {
 		moved := m.users[m.random.IntN(len(m.users))]
 		if old := moved.home; old != relay && old.engine != nil && !old.log.isReplicaStalled && !relay.log.isReplicaStalled && !relay.log.isFull {
 			moved.moveTo(relay)
+			moved.movedAt = m.now
 		}
 	}
 }
 
-// exemptExpiredFromOrder marks the messages that failed before they were ever confirmed. Later
-// messages have passed them, so repeating them after a crash amounts to a retry.
+// exemptExpiredFromOrder marks the messages that failed unconfirmed and that a crash is about to
+// lose. Later messages have passed them, so repeating them amounts to a retry.
 func (m *model) exemptExpiredFromOrder(relay *testRelay) {
-	for _, data := range relay.log.records {
+	for index, data := range relay.log.records {
 		var stored record.Record
 		m.check(stored.Decode(data))
-		if stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
+		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
 			continue
 		}
 		content, err := protocol.DecodeContent(stored.Event.Content)
@@ -147,11 +155,18 @@ func (m *model) exemptExpiredFromOrder(relay *testRelay) {
 }
 
 func (m *model) sendRequest(tracked *trackedMessage) {
-	if tracked.engine = tracked.from.home.engine; tracked.isRetrying {
+	home := tracked.from.home
+	pendingCount := home.engine.Status().PendingMessages
+	if tracked.engine = home.engine; tracked.isRetrying {
 		tracked.request = tracked.from.retry(tracked.id)
 		tracked.retryCount++
 	} else {
 		tracked.request = tracked.from.send(tracked.to, tracked.body)
+	}
+	if home.engine.Status().PendingMessages > pendingCount {
+		m.turnCount++
+		tracked.turns, tracked.hasOutcome = append(tracked.turns, m.turnCount), false
+		tracked.takenAt, tracked.takenSkew, tracked.firstEvent = m.now, home.clockSkew, len(tracked.from.events)
 	}
 }
 
@@ -226,7 +241,12 @@ func (m *model) checkReceived(reader *user, tracked *trackedMessage, event *mess
 		m.t.Fatalf("%s received message %+v again, or from the wrong sender %s", reader.handle, tracked, event.Peer)
 	}
 	tracked.isReceived = true
-	if pair := [2]*user{tracked.from, reader}; !tracked.isReordered {
+	pair := [2]*user{tracked.from, reader}
+	index, _ := slices.BinarySearch(tracked.turns, m.lastTurn[pair])
+	if index == len(tracked.turns) {
+		m.t.Fatalf("message %s, taken in turns %v, arrived after turn %d", tracked.body, tracked.turns, m.lastTurn[pair])
+	}
+	if m.lastTurn[pair] = tracked.turns[index]; !tracked.isReordered {
 		expectBetween(m.t, "number of the next message of a pair", tracked.number, m.lastReceived[pair], math.MaxInt)
 		m.lastReceived[pair] = tracked.number
 	}
@@ -236,6 +256,7 @@ func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
 	if tracked.outcome == message.OutcomeYes {
 		m.t.Fatalf("message %s has a %s event after it was delivered", tracked.body, event.Type)
 	}
+	expectEqual(m.t, "failure as forgotten of message "+tracked.body, event.Reason == "forgotten", false)
 	tracked.hasOutcome, tracked.outcome = true, cmp.Or(event.Outcome, message.OutcomeYes)
 	if tracked.outcome == message.OutcomeNo {
 		tracked.noCount++
@@ -247,19 +268,31 @@ func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
 	}
 }
 
-// checkDeadlines requires delivery or a notice by the deadline, if the sender's relay has not
-// restarted. The delivered event itself can be later, because it needs a commit.
+// computeDeadline returns when the latest send of a message must have an outcome. A relay that was
+// down then gets the notice margin from its start. After a move, or a restart with a stepped clock,
+// the message's age is unknown, and the whole timeout counts from that event.
+func (t *trackedMessage) computeDeadline() clock.Instant {
+	home, allowance := t.from.home, modelTimeout/10
+	if home.startSkew != t.takenSkew || t.from.movedAt >= t.takenAt {
+		allowance = modelTimeout
+	}
+	return max(max(t.takenAt, t.from.movedAt).Add(modelTimeout), home.startedAt.Add(allowance))
+}
+
+// checkDeadlines requires delivery or a notice by the deadline. The delivered event itself can be
+// later, because it needs a commit, but a recipient whose relay is up must have read the message.
 func (m *model) checkDeadlines() {
 	for _, tracked := range m.messages {
-		if tracked.savedAt != 0 && !tracked.hasOutcome && tracked.engine == tracked.from.home.engine && m.now.Sub(tracked.savedAt) > modelTimeout {
-			tracked.hasOutcome = slices.ContainsFunc(tracked.from.events, func(event message.Event) bool {
-				return event.ID == tracked.id && event.Type == message.EventFailed
-			})
-			if !tracked.hasOutcome && tracked.from.getStatus(tracked.id).State == message.StateDelivered {
-				tracked.hasOutcome, tracked.hadDeliveredStatus = true, true
-			}
-			expectEqual(m.t, "presence of an outcome at the deadline of message "+tracked.body, tracked.hasOutcome, true)
+		if tracked.savedAt == 0 || tracked.hasOutcome || tracked.isRetrying || tracked.from.home.engine == nil || m.now <= tracked.computeDeadline() {
+			continue
 		}
+		tracked.hasOutcome = slices.ContainsFunc(tracked.from.events[tracked.firstEvent:], func(event message.Event) bool {
+			return event.ID == tracked.id && event.Type == message.EventFailed
+		})
+		if !tracked.hasOutcome && tracked.from.getStatus(tracked.id).State == message.StateDelivered {
+			tracked.hasOutcome, tracked.hadDeliveredStatus = tracked.isReceived || tracked.to.home.engine == nil, true
+		}
+		expectEqual(m.t, "presence of an outcome at the deadline of message "+tracked.body, tracked.hasOutcome, true)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -21,6 +22,7 @@ type user struct {
 	account identity.Account
 	session message.Session
 	home    *testRelay
+	movedAt clock.Instant
 	cursor  message.Cursor
 	events  []message.Event
 }

@@ -57,6 +57,8 @@ type testRelay struct {
 	log       fakeLog
 	counters  *counter.Set
 	clockSkew time.Duration
+	startedAt clock.Instant
+	startSkew time.Duration
 	isCutOff  bool
 	refusal   *message.Refusal
 }
@@ -237,6 +239,7 @@ func (r *testRelay) startWithoutRecovery() {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.random.Uint64())
 	r.log.generation++
+	r.startedAt, r.startSkew = w.now, r.clockSkew
 	r.counters = &counter.Set{}
 	r.engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
