@@ -54,6 +54,16 @@ recovery, records late) and lists it apart. I wrote that exemption myself; it ha
   the epochs of earlier submissions of that key.
 - Seeds 971, 1405 and 1579: a client retried a failed message whose save it had never seen, and my
   pending count became negative. Clients now retry only messages that they saw saved.
+- Seed 8903: a repeated send was answered after an explicit retry of the same message, with the retry's
+  epoch, and I recorded that reply against the first send.
+
+## 10,000 seeds
+
+Seeds 1 to 10,000 at commit 73465d7 sent 3,095,096 messages: 2,413,965 were delivered, 48,020 failed
+with a notice and 20,715 were retried. The slowest recovery took 27.8 s. 9,997 seeds passed. Seed 8903
+was the checker's error above, and passes after its correction. Seeds 1386 and 9600 are the case under
+"Not fixed". Earlier sweeps that hit a time limit lost the numbers of a few failed seeds; this run covers
+their ranges.
 
 ## Limits of the evidence
 

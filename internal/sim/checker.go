@@ -106,9 +106,12 @@ func (c *checker) recordRetry(failure *message.Event) {
 }
 
 func (w *world) recordSaved(offset time.Duration, number history.Number, saved message.Saved) {
+	m := w.checker.getMessage(saved.ID)
+	if m.isRetried { // a repeated send was answered after the retry, so the reply describes the second life
+		return
+	}
 	saved.Epoch = w.checker.reconcileEpoch(number, saved.Epoch, false)
 	w.recorder.RecordSaved(offset, number, saved)
-	m := w.checker.getMessage(saved.ID)
 	sender := w.clients[w.plan.Workload.Trace[number].Sender].relay
 	// The reply to a repeated send comes later than the save that its deadline refers to.
 	remaining := saved.Deadline.Sub(sender.Wall(w.traceStart.Add(offset)))
