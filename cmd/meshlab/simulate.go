@@ -16,10 +16,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/sim"
 )
 
+// siteRoundTrip is the round trip between two relays of one site.
+const siteRoundTrip = 4 * time.Millisecond
+
 type simulateFlags struct {
 	workloadDirectory, historyPath string
 	seed                           uint64
 	seedCount, workerCount         int
+	siteCount                      int
+	lossRate                       float64
 	roundTrip, warmup              time.Duration
 	limits                         cluster.Options
 	printsLog                      bool
@@ -43,6 +48,8 @@ func newSimulateCommand() *cobra.Command {
 	set.IntVar(&flags.seedCount, "seeds", 1, "run this many random scenarios and summarise them")
 	set.IntVar(&flags.workerCount, "workers", 0, "threads to use; the result does not depend on it (default: all cores)")
 	set.DurationVar(&flags.roundTrip, "rtt", 80*time.Millisecond, "round trip between the relays of a workload")
+	set.IntVar(&flags.siteCount, "sites", 0, "spread the relays over this many sites, --rtt apart and 4 ms across")
+	set.Float64Var(&flags.lossRate, "loss", 0, "share of a workload's datagrams that are lost")
 	set.DurationVar(&flags.warmup, "warmup", 20*time.Second, "time from all relays being ready to the start of a workload's trace")
 	set.BoolVar(&flags.printsLog, "log", false, "print faults, relay logs and client events on standard error")
 	flags.limits.AddLimitFlags(set)
@@ -57,10 +64,10 @@ func runSimulate(command *cobra.Command, flags *simulateFlags) error {
 	switch {
 	case flags.seedCount < 1:
 		return fmt.Errorf("--seeds is %d, expected at least 1", flags.seedCount)
-	case flags.workerCount < 0 || flags.roundTrip < 0 || flags.warmup < 0:
-		return errors.New("--workers, --rtt and --warmup must not be negative")
-	case !isSet("workload") && slices.ContainsFunc([]string{"rtt", "warmup", "limit", "product-limits"}, isSet):
-		return errors.New("--rtt, --warmup, --limit and --product-limits need --workload; a random scenario draws its own")
+	case flags.workerCount < 0 || flags.roundTrip < 0 || flags.warmup < 0 || flags.siteCount < 0 || flags.lossRate < 0:
+		return errors.New("--workers, --rtt, --sites, --loss and --warmup must not be negative")
+	case !isSet("workload") && slices.ContainsFunc([]string{"rtt", "sites", "loss", "warmup", "limit", "product-limits"}, isSet):
+		return errors.New("--rtt, --sites, --loss, --warmup, --limit and --product-limits need --workload; a random scenario draws its own")
 	}
 	options := sim.Options{Workers: flags.workerCount, Progress: command.ErrOrStderr()}
 	if isSet("seeds") {
@@ -106,5 +113,9 @@ func buildSimulationPlan(command *cobra.Command, flags *simulateFlags) (*sim.Pla
 	}
 	limits, err := relay.ParseLimits(overrides)
 	plan.Limits, plan.Conditions.Latency, plan.Warmup = limits.Limits, flags.roundTrip/2, flags.warmup
+	plan.Conditions.LossRate, plan.SiteCount = flags.lossRate, flags.siteCount
+	if flags.siteCount > 0 && flags.roundTrip > siteRoundTrip {
+		plan.Conditions.Latency, plan.SiteLatency = siteRoundTrip/2, (flags.roundTrip-siteRoundTrip)/2
+	}
 	return plan, err
 }

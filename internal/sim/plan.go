@@ -32,6 +32,10 @@ type Plan struct {
 	Relays     []RelayProfile    // by relay; relays beyond its end have the zero profile
 	Clients    []ClientProfile   // by account, likewise
 
+	// Relay i is in site i modulo SiteCount, if that is positive. SiteLatency is added between sites.
+	SiteCount   int
+	SiteLatency time.Duration
+
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.
 	QuietAt time.Duration

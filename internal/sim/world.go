@@ -109,6 +109,9 @@ func (w *world) getPathConditions(from, to *simnet.Host) simnet.Conditions {
 		conditions = w.plan.Degraded
 	}
 	conditions.Latency += getProfile(w.plan.Relays, from.Index).Latency + getProfile(w.plan.Relays, to.Index).Latency
+	if count := w.plan.SiteCount; count > 0 && from.Index%count != to.Index%count {
+		conditions.Latency += w.plan.SiteLatency
+	}
 	return conditions
 }
 
