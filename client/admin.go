@@ -88,8 +88,10 @@ func (a *Admin) RevokeToken(ctx context.Context, account, tokenID string) error 
 
 // ExportAccount retires an account on this relay, and writes its keys, events and pending sends to
 // output. It can be repeated until DiscardAccount.
-func (a *Admin) ExportAccount(ctx context.Context, account string, output io.Writer) error {
-	body, err := a.client.sendRequest(ctx, a.newAccountRequest(http.MethodPost, account, "/export"))
+func (a *Admin) ExportAccount(ctx context.Context, account string, move Move, output io.Writer) error {
+	r := a.newAccountRequest(http.MethodPost, account, "/export")
+	r.query = url.Values{"to": {move.To}, "redirect": {strconv.FormatBool(move.Redirect)}}
+	body, err := a.client.sendRequest(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func (a *Admin) ExportAccount(ctx context.Context, account string, output io.Wri
 	return err
 }
 
-// ImportAccount makes this relay the home of an exported account. Import an export on one relay only.
+// ImportAccount makes this relay the home of an account that was exported to it.
 func (a *Admin) ImportAccount(ctx context.Context, export io.Reader) (HostedAccount, error) {
 	r := a.newRequest(http.MethodPost, "/v1/admin/imports")
 	r.body, r.contentType = export, "application/octet-stream"

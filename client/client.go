@@ -88,6 +88,12 @@ func New(baseURL string, options Options) (*Client, error) {
 // Close closes the idle connections. Open streams are not affected.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
+// CheckHealth returns nil if the relay's process answers.
+func (c *Client) CheckHealth(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/healthz"}, nil)
+	return err
+}
+
 // CheckReady returns nil if the relay accepts sends.
 func (c *Client) CheckReady(ctx context.Context) error {
 	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/readyz"}, nil)

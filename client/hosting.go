@@ -40,6 +40,14 @@ type Enrolment struct {
 	Token  string `json:"token,omitzero"` // the first token of a new account
 }
 
+// Move selects the relay to which an account is exported.
+type Move struct {
+	// To is the ID of the only relay that will import the export, or its first 16 digits.
+	To string
+	// Redirect replaces the destination of an earlier export, which must never be imported.
+	Redirect bool
+}
+
 // Token describes a bearer token. A relay stores only its hash, so Token is set only on creation.
 type Token struct {
 	ID    string `json:"id"` // the first 8 bytes of the token's SHA-256 hash, in hexadecimal

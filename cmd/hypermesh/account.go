@@ -25,11 +25,6 @@ func newAccountCommand() *cobra.Command {
 	return command
 }
 
-// newCommandGroup returns a command that only has subcommands, and rejects an unknown one.
-func newCommandGroup(name, summary string) *cobra.Command {
-	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
-}
-
 // findStoppedRelay returns the keys directory of the selected relay if it is local and not running.
 func (c *connectionFlags) findStoppedRelay(account string) (config.Directory, bool) {
 	location, err := c.locateRelay(account)

@@ -10,11 +10,12 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/cli"
 )
 
-const moveExample = `  hypermesh account export carol --out carol.export   # on the old relay
-  hypermesh account import carol.export                # on the new relay
-  hypermesh account discard carol                      # on the old relay`
+const moveExample = `  hypermesh account export carol --to 3712f9aef5c7bee5 --out carol.export   # on the old relay
+  hypermesh account import carol.export   # on relay 3712f9aef5c7bee5
+  hypermesh account discard carol         # on the old relay`
 
 type movedAccount struct {
 	Account string `json:"account"`
@@ -23,24 +24,28 @@ type movedAccount struct {
 
 func newAccountExportCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export HANDLE --out FILE",
+		Use:   "export HANDLE --to RELAY --out FILE",
 		Short: "Retire an account on this relay, and write the file that moves it",
 		Long: `Retire an account on this relay, and write its keys, tokens, mailbox and pending sends to a file.
 Import the file within 4 minutes: messages to the account wait that long, and then fail.
-The export can be repeated until "account discard". To undo it, import the file on the same relay.`,
+The export can be repeated until "account discard". To cancel the move, export with --redirect to this
+relay's own ID, and import that file here.`,
 		Example: moveExample,
 		Args:    cobra.ExactArgs(1),
 	}
 	path := command.Flags().String("out", "", "the `file` to create")
-	_ = command.MarkFlagRequired("out") // fails only for an unknown flag
+	var move client.Move
+	command.Flags().StringVar(&move.To, "to", "", "`ID` of the only relay that will import the file, as its \"status\" shows it")
+	command.Flags().BoolVar(&move.Redirect, "redirect", false, "replace the destination of an earlier export, which must never be imported")
+	cli.RequireFlags(command, "to", "out")
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
 		if _, err := os.Lstat(*path); err == nil || *path == "" {
 			return movedAccount{}, fmt.Errorf("--out is %q, expected a file that does not exist", *path)
 		}
-		err := atomicfile.Write(*path, 0o600, func(file *os.File) error { return admin.ExportAccount(ctx, arguments[0], file) })
+		err := atomicfile.Write(*path, 0o600, func(file *os.File) error { return admin.ExportAccount(ctx, arguments[0], move, file) })
 		return movedAccount{arguments[0], *path}, err
 	}, func(output io.Writer, moved movedAccount) {
-		fmt.Fprintf(output, "Account %q is offline until %s is imported, on one relay only.\n", moved.Account, moved.File)
+		fmt.Fprintf(output, "Account %q is offline until %s is imported on relay %s.\n", moved.Account, moved.File, abbreviateID(move.To))
 		fmt.Fprintln(output, "The file holds its private key and messages: copy it securely, and delete it after the import.")
 	})
 	return command

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +12,7 @@ import (
 )
 
 func newClusterCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cluster", Short: "Run a test network on this machine, one process per relay"}
+	command := newCommandGroup("cluster", "Run a test network on this machine, one process per relay")
 	directory := command.PersistentFlags().String("dir", cluster.DefaultDirectory, "the cluster's `DIRECTORY`")
 	command.AddCommand(newClusterUpCommand(directory), newClusterDownCommand(directory), newClusterStatusCommand(directory))
 	return command
@@ -65,11 +64,11 @@ func newClusterStatusCommand(directory *string) *cobra.Command {
 }
 
 func (s *clusterStatus) writeText(output io.Writer) {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "RELAY\tSTATE\tPID\tAPI\tACCOUNTS\tEPOCH\tDIGEST\tPEERS\tROUTES\tPROBLEMS")
+	table := cli.NewTable(output)
+	table.AddRow("RELAY", "STATE", "PID", "API", "ACCOUNTS", "EPOCH", "DIGEST", "PEERS", "ROUTES", "PROBLEMS")
 	for _, relay := range s.Relays {
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%d\t%.8s\t%d\t%d\t%s\n", relay.Index, relay.State, relay.PID, relay.APIURL,
-			relay.Accounts, relay.Epoch, relay.Digest, relay.Peers, relay.RouteEntries, strings.Join(relay.Problems, " "))
+		table.AddRow(relay.Index, relay.State, relay.PID, relay.APIURL, relay.Accounts, relay.Epoch,
+			abbreviateID(relay.Digest), relay.Peers, relay.RouteEntries, strings.Join(relay.Problems, " "))
 	}
 	table.Flush()
 	fmt.Fprintf(output, "%d of %d relays are ready.\n", s.ReadyCount, len(s.Relays))

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -153,11 +155,25 @@ func (c *connectionFlags) connectAdmin(account string) (*client.Admin, error) {
 	if err != nil {
 		return nil, err
 	}
+	if location.directory != "" && !waitForRelay(c.command.Root().Context(), relay) {
+		return nil, fmt.Errorf("no relay is running at %s; start it with \"hypermesh relay --dir %s\"", location.url, location.directory)
+	}
 	token := cmp.Or(c.token, location.adminToken, os.Getenv(adminTokenVariable))
 	if token == "" {
 		return nil, fmt.Errorf("the relay's admin token is needed: pass --token or set %s", adminTokenVariable)
 	}
 	return relay.Admin(token), nil
+}
+
+// waitForRelay reports whether a local relay listens. It allows for one that was just started.
+func waitForRelay(ctx context.Context, relay *client.Client) bool {
+	const startTimeout, pollInterval = time.Second, 50 * time.Millisecond
+	for deadline := time.Now().Add(startTimeout); errors.Is(relay.CheckHealth(ctx), syscall.ECONNREFUSED); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
 }
 
 // runAdminCall returns a RunE that prints the result of call. The command's first argument, if it

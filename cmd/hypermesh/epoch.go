@@ -8,7 +8,7 @@ import (
 )
 
 func newEpochCommand() *cobra.Command {
-	command := &cobra.Command{Use: "epoch", Short: "Sign and publish epochs"}
+	command := newCommandGroup("epoch", "Sign and publish epochs")
 	command.AddCommand(newEpochSignCommand(), newEpochPublishCommand())
 	return command
 }

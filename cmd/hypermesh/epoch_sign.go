@@ -65,7 +65,7 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 	flags.IntVar(&options.successorThreshold, "successor-threshold", 0, "signatures that later manifests need (default: the smallest majority)")
 	flags.Uint32Var(&options.proposal.MinSoftwareVersion, "min-software-version", 0, "oldest software `version` that may use the epoch (default: unchanged)")
 	flags.Uint32Var(&options.proposal.EmbeddingVersion, "embedding-version", 0, "`version` of the address computation (default: unchanged)")
-	_ = command.MarkFlagRequired("snapshot")
+	cli.RequireFlags(command, "snapshot")
 	return command
 }
 
@@ -89,8 +89,12 @@ func (o *epochSignOptions) writeManifest(command *cobra.Command) error {
 		"signatures": len(signed.Signatures), "threshold": signed.Publishers.Threshold, "manifest_file": o.outputPath,
 	}
 	return cli.PrintResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "wrote %s: epoch %d, activating at %s, with %d of %d required signatures\n",
-			o.outputPath, signed.Number, signed.ActivatesAt.Format(time.RFC3339), len(signed.Signatures), signed.Publishers.Threshold)
+		activation := "at " + signed.ActivatesAt.Format(time.RFC3339)
+		if signed.Number == 1 { // a relay without an epoch does not wait
+			activation = "when published"
+		}
+		fmt.Fprintf(output, "wrote %s: epoch %d, activating %s, with %d of %d required signatures\n",
+			o.outputPath, signed.Number, activation, len(signed.Signatures), signed.Publishers.Threshold)
 	})
 }
 

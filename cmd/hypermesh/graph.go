@@ -12,7 +12,7 @@ import (
 )
 
 func newGraphCommand() *cobra.Command {
-	command := &cobra.Command{Use: "graph", Short: "Build snapshots of the follow graph"}
+	command := newCommandGroup("graph", "Build snapshots of the follow graph")
 	command.AddCommand(newGraphImportCommand())
 	return command
 }
@@ -45,8 +45,7 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 	flags.BoolVar(&options.Undirected, "undirected", false, "read each row as a follow in both directions")
 	flags.BoolVar(&options.TestKeys, "test-keys", false, "derive missing keys from public data; only a test network accepts the snapshot")
 	flags.StringVar(&options.OutputPath, "out", "", "snapshot `file` to write")
-	_ = command.MarkFlagRequired("follows")
-	_ = command.MarkFlagRequired("out")
+	cli.RequireFlags(command, "follows", "out")
 	return command
 }
 

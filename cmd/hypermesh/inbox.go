@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +21,7 @@ type inboxOptions struct {
 	query       client.EventQuery
 	showAll     bool
 	follow      bool
+	jsonLines   bool
 	acknowledge bool
 }
 
@@ -33,7 +33,8 @@ func newInboxCommand() *cobra.Command {
 		Long:  "Show the messages that this token has not acknowledged. The relay keeps them until it has.",
 		Example: `  hypermesh inbox bob
   hypermesh inbox bob --ack              # and do not show them again
-  hypermesh inbox bob --follow           # keep printing; with --json, one event a line
+  hypermesh inbox bob --follow           # keep printing until interrupted
+  hypermesh inbox bob --follow --json-lines | jq .body
   hypermesh inbox alice --all            # with sent messages, deliveries and failures
   hypermesh inbox bob --wait 10s --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -46,6 +47,7 @@ func newInboxCommand() *cobra.Command {
 	flags.DurationVar(&options.query.Wait, "wait", time.Second, "how long to wait if there is nothing to show")
 	flags.BoolVar(&options.showAll, "all", false, "show every type of event")
 	flags.BoolVarP(&options.follow, "follow", "f", false, "keep showing events until interrupted")
+	flags.BoolVar(&options.jsonLines, "json-lines", false, "with --follow, print each event as one line of JSON")
 	flags.BoolVar(&options.acknowledge, "ack", false, "acknowledge the events read, so that the relay can free them")
 	command.MarkFlagsMutuallyExclusive("follow", "limit")
 	command.MarkFlagsMutuallyExclusive("follow", "wait")
@@ -53,6 +55,9 @@ func newInboxCommand() *cobra.Command {
 }
 
 func (o *inboxOptions) showEvents(command *cobra.Command, _ []string) error {
+	if o.jsonLines && (!o.follow || cli.IsJSON(command)) {
+		return errors.New("--json-lines needs --follow, and excludes --json")
+	}
 	handle := cmp.Or(command.Flags().Arg(0), os.Getenv(accountVariable))
 	account, err := o.connection.connectAccount(handle)
 	if err != nil {
@@ -87,27 +92,6 @@ func (o *inboxOptions) writePageHint(ctx context.Context, output io.Writer, acco
 		fmt.Fprintln(output, "No messages.")
 	} else if next, _ := account.ReadEvents(ctx, client.EventQuery{After: page.Cursor, Limit: 1, Types: o.query.Types}); len(next.Events) > 0 {
 		fmt.Fprintln(output, "There are more; continue with --after", cli.EscapeText(page.Cursor))
-	}
-}
-
-func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Follower) error {
-	for {
-		event, err := follower.Next(command.Context())
-		switch {
-		case errors.Is(err, context.Canceled):
-			return nil
-		case err != nil || event.Type == client.EventCheckpoint:
-		case cli.IsJSON(command):
-			err = json.NewEncoder(command.OutOrStdout()).Encode(event)
-		default:
-			err = writeEvent(command.OutOrStdout(), event)
-		}
-		if err != nil {
-			return err
-		}
-		if o.acknowledge {
-			follower.Acknowledge(event)
-		}
 	}
 }
 

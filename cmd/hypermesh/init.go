@@ -37,7 +37,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.settings.Advertise, "advertise", "", "public host and port, if they differ from --listen")
 	flags.StringVar(&options.settings.APIListen, "api-listen", "127.0.0.1:7401", "host and port of the HTTP API")
 	flags.StringSliceVar(&options.settings.Bootstrap, "bootstrap", nil, "endpoints to join through, instead of the network file's")
-	cobra.CheckErr(command.MarkFlagRequired("network"))
+	cli.RequireFlags(command, "network")
 	return command
 }
 

@@ -14,14 +14,25 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
-	root.AddCommand(newGraphCommand())
-	root.AddCommand(newNetworkCommand(), newEpochCommand())
-	root.AddCommand(newInitCommand())
-	root.AddCommand(relay.NewCommands()...)
 	root.Version = relay.ReadVersion()
-	root.AddCommand(newClusterCommand())
-	root.AddCommand(newEmbedCommand())
-	root.AddCommand(newAccountCommand(), newStatusCommand(), newPeersCommand(), newAcceptDataLossCommand())
-	root.AddCommand(newSendCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand())
+	addRoleCommands(root, "an account's owner", newSendCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand())
+	addRoleCommands(root, "a relay's operator",
+		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(), newAcceptDataLossCommand())...)
+	addRoleCommands(root, "the graph's publishers", newNetworkCommand(), newGraphCommand(), newEpochCommand(), newEmbedCommand())
+	addRoleCommands(root, "developers", newClusterCommand())
 	return root
+}
+
+// addRoleCommands adds commands under one heading of the help text.
+func addRoleCommands(root *cobra.Command, role string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: role, Title: "For " + role + ":"})
+	for _, command := range commands {
+		command.GroupID = role
+		root.AddCommand(command)
+	}
+}
+
+// newCommandGroup returns a command that only has subcommands, and rejects an unknown one.
+func newCommandGroup(name, summary string) *cobra.Command {
+	return &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
 }

@@ -20,7 +20,7 @@ import (
 const defaultPublisherKeyPath = "publisher.key"
 
 func newNetworkCommand() *cobra.Command {
-	command := &cobra.Command{Use: "network", Short: "Create a network and its publisher keys"}
+	command := newCommandGroup("network", "Create a network and its publisher keys")
 	command.AddCommand(newNetworkInitCommand(), newNetworkKeygenCommand())
 	return command
 }
@@ -71,8 +71,7 @@ one publisher, whose key is read from --key or created there.`,
 	flags.StringVar(&options.keyPath, "key", defaultPublisherKeyPath, "key `file` of the only publisher")
 	flags.StringVar(&options.outputPath, "out", config.NetworkFile, "network `file` to write")
 	command.MarkFlagsMutuallyExclusive("publisher", "key")
-	_ = command.MarkFlagRequired("name")
-	_ = command.MarkFlagRequired("bootstrap")
+	cli.RequireFlags(command, "name", "bootstrap")
 	return command
 }
 

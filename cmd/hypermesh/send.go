@@ -51,7 +51,7 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&options.message.IdempotencyKey, "idempotency-key", "", "a rerun with the same `key` sends no second message")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
 	flags.DurationVar(&options.timeout, "timeout", 15*time.Second, "how long to retry while the relay is down or busy")
-	_ = command.MarkFlagRequired("to") // fails only for an unknown flag
+	cli.RequireFlags(command, "to")
 	return command
 }
 

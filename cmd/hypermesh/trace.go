@@ -3,9 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -14,47 +14,26 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 )
 
-func newAddressCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "address ACCOUNT",
-		Short:   "Show an account's hyperbolic address in the active epoch",
-		Example: "  hypermesh address bob\n  hypermesh address bob --url https://relay.example --json",
-		Args:    cobra.ExactArgs(1),
-	}
-	connection := addConnectionFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		relay, _, err := connection.connectRelay(arguments[0])
-		if err != nil {
-			return err
-		}
-		address, err := relay.GetAddress(command.Context(), arguments[0])
-		return printOutcome(command, address, err, writeAddress)
-	}
-	return command
-}
-
-func writeAddress(output io.Writer, address client.Address) {
-	fmt.Fprintf(output, "%s has radius %.4f and angle %.6f (%.2f°) in epoch %d\n",
-		cli.EscapeText(address.Account), address.Radius, address.Angle, address.Angle*180/math.Pi, address.Epoch)
-}
-
 type routeTracer interface {
 	TraceRoute(ctx context.Context, target string) (client.Trace, error)
 }
 
 func newTraceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "trace [--from ACCOUNT] --to ACCOUNT",
+		Use:   "trace [--from ACCOUNT] [--to] ACCOUNT",
 		Short: "Show the route to an account, without sending a message",
 		Example: `  hypermesh trace --from alice --to bob
-  hypermesh trace --dir /var/lib/hypermesh/keys --to bob   # as the relay's operator`,
-		Args: cobra.NoArgs,
+  hypermesh trace bob   # as the relay's operator`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	connection := addConnectionFlags(command)
 	from := command.Flags().String("from", "", "start at the relay of this `handle` (environment: "+accountVariable+")")
 	to := command.Flags().String("to", "", "the target's `handle`")
-	_ = command.MarkFlagRequired("to") // fails only for an unknown flag
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if (*to == "") == (len(arguments) == 0) {
+			return errors.New("name the target either as the argument or with --to")
+		}
+		*to = cmp.Or(*to, command.Flags().Arg(0))
 		var tracer routeTracer
 		if account := cmp.Or(*from, os.Getenv(accountVariable)); account != "" {
 			tracer, err = connection.connectAccount(account)

@@ -22,7 +22,7 @@ func addWorkloadFlags(command *cobra.Command, options *bench.Options) {
 	flags.StringVar(&options.Cluster.Directory, "dir", "", "`DIRECTORY` for the relays' keys, data and logs, which is kept (default: a temporary one)")
 	flags.IntVar(&options.MinRelayCount, "relays", 0, "add relays without accounts, up to this many in all")
 	options.Cluster.AddFlags(flags)
-	_ = command.MarkFlagRequired("workload")
+	cli.RequireFlags(command, "workload")
 }
 
 func newBenchCommand() *cobra.Command {

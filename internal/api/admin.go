@@ -19,7 +19,7 @@ type Administration interface {
 	CreateToken(ctx context.Context, account string) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
 	RevokeToken(ctx context.Context, account, tokenID string) error
-	ExportAccount(ctx context.Context, account string, output io.Writer) error
+	ExportAccount(ctx context.Context, account string, move client.Move, output io.Writer) error
 	ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error)
 	DiscardAccount(ctx context.Context, account string, force bool) error
 }
@@ -111,7 +111,8 @@ func (t *transfer) Write(data []byte) (int, error) {
 func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &transfer{response: w, request: r}
-	err := h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), body)
+	move := client.Move{To: r.URL.Query().Get("to"), Redirect: r.URL.Query().Get("redirect") == "true"}
+	err := h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), move, body)
 	if err != nil && body.hasWritten {
 		h.config.Logger.Warn("account export was interrupted", "error", err)
 		panic(http.ErrAbortHandler) // breaks the connection, so that the client sees the truncation

@@ -370,6 +370,16 @@ paths:
       tags: [operator]
       summary: Retire an account on this relay and download it
       security: [{adminToken: []}]
+      parameters:
+        - name: to
+          in: query
+          required: true
+          description: The ID of the only relay that will import the file, or its first 16 digits.
+          schema: {type: string}
+        - name: redirect
+          in: query
+          description: Replace the destination of an earlier export, which must never be imported.
+          schema: {type: boolean}
       responses:
         '200':
           description: The export file, which holds private keys.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -41,13 +42,21 @@ func Execute(root *cobra.Command) int {
 		return 0
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
-	if IsJSON(command) && root.Annotations[printedAnnotation] == "" {
-		_ = PrintResult(command, map[string]any{"error": map[string]string{"message": err.Error()}}, nil)
+	isJSON := IsJSON(command) || slices.Contains(os.Args, "--"+jsonFlag) // a usage error can stop the parser before that flag
+	if isJSON && root.Annotations[printedAnnotation] == "" {
+		_ = writeJSON(root.OutOrStdout(), map[string]any{"error": map[string]string{"message": err.Error()}})
 	}
 	if exit, ok := errors.AsType[*ExitError](err); ok {
 		return exit.Status
 	}
 	return 1
+}
+
+// RequireFlags makes command fail unless each of the named flags is given.
+func RequireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name)) // fails only for an undefined flag
+	}
 }
 
 // ExitError makes a command exit with a status other than 1.
@@ -64,14 +73,23 @@ func IsJSON(command *cobra.Command) bool {
 	return enabled
 }
 
+// MarkResultPrinted keeps Execute from printing a second JSON value if the command fails.
+func MarkResultPrinted(command *cobra.Command) {
+	command.Root().Annotations[printedAnnotation] = "true"
+}
+
 // PrintResult writes result to standard output as JSON under --json, and otherwise calls writeText.
 func PrintResult(command *cobra.Command, result any, writeText func(io.Writer)) error {
-	command.Root().Annotations[printedAnnotation] = "true"
+	MarkResultPrinted(command)
 	if !IsJSON(command) {
 		writeText(command.OutOrStdout())
 		return nil
 	}
-	encoder := json.NewEncoder(command.OutOrStdout())
+	return writeJSON(command.OutOrStdout(), result)
+}
+
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(result)
+	return encoder.Encode(value)
 }

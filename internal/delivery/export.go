@@ -33,15 +33,11 @@ type moveProgress struct {
 }
 
 // BeginExport implements message.Mover.
-func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, done func(message.Export, error)) {
-	owner := e.accounts.byID[id]
-	if owner == nil || owner.home.Phase != record.PhaseExported {
-		if _, err := e.findServedAccount(id); err != nil {
-			done(message.Export{}, err)
-			return
-		}
-		e.setPhase(now, owner, record.PhaseExported)
-		owner.notifyWatchers()
+func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
+	owner, err := e.retireAccount(now, id, move)
+	if err != nil {
+		done(message.Export{}, err)
+		return
 	}
 	progress := &moveProgress{messages: e.outbox.listMessages(func(retained *outgoing) bool { return retained.sender == owner })}
 	for _, retained := range progress.messages {
@@ -57,6 +53,29 @@ func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, done func
 	owner.state.move = progress
 	export := message.Export{MoveCounter: owner.home.MoveCounter + 1}
 	e.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
+}
+
+// retireAccount binds the account's next move counter to one destination, so that no two relays
+// can become its home with the same counter.
+func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
+	owner := e.accounts.byID[id]
+	switch {
+	case owner == nil || owner.home.Phase != record.PhaseExported:
+		if _, err := e.findServedAccount(id); err != nil {
+			return nil, err
+		}
+	case owner.home.Destination == move.Destination:
+		return owner, nil
+	case move.Redirect:
+		owner.home.MoveCounter++
+	default:
+		return nil, message.Refuse(message.CodeConflict,
+			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.home.Destination)
+	}
+	owner.home.Destination = move.Destination
+	e.setPhase(now, owner, record.PhaseExported)
+	owner.notifyWatchers()
+	return owner, nil
 }
 
 func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase) {

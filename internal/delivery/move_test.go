@@ -56,3 +56,23 @@ func TestInterruptedMoveCanBeRepeatedButAFinishedOneCannot(t *testing.T) {
 	newHome.restart()
 	moved.expectBodies(bodies...)
 }
+
+func TestEachMoveCounterHasOneDestination(t *testing.T) {
+	w, moved, _ := newPair(t, nil)
+	var moveCounter uint32
+	beginExport := func(move message.Move) error {
+		moved.home.restart()
+		return w.await(func(done func(error)) {
+			moved.home.engine.BeginExport(w.now, moved.account.ID, move, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
+		})
+	}
+	w.check(beginExport(message.Move{Destination: 1}))
+	expectCode(t, beginExport(message.Move{Destination: 2}), message.CodeConflict)
+	w.check(beginExport(message.Move{Destination: 1}))
+	expectEqual(t, "move counter of the repeated export", moveCounter, 1)
+	for range 2 {
+		w.check(beginExport(message.Move{Destination: 2, Redirect: true}))
+		expectEqual(t, "move counter of the redirected export", moveCounter, 2)
+	}
+	expectCode(t, beginExport(message.Move{Destination: 1}), message.CodeConflict)
+}

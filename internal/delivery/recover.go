@@ -115,7 +115,9 @@ func (e *Engine) applySetting(owner *account, setting *record.Record, position s
 	case record.KindBlock:
 		state.setBlocked(setting.Peer, setting.Blocked)
 	case record.KindHome:
-		owner.home = record.Home{MoveCounter: max(owner.home.MoveCounter, setting.Home.MoveCounter), Phase: setting.Home.Phase}
+		moveCounter := max(owner.home.MoveCounter, setting.Home.MoveCounter)
+		owner.home = setting.Home
+		owner.home.MoveCounter = moveCounter
 		state.mailbox.Freed.RaiseTo(setting.Freed)
 	case record.KindAbsorbed:
 		for _, stamp := range setting.Absorbed {

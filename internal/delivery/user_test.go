@@ -129,7 +129,7 @@ func (u *user) expectBodies(expected ...string) {
 func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 	w, engine := u.world, u.home.engine
 	w.check(w.await(func(done func(error)) {
-		engine.BeginExport(w.now, u.account.ID, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
+		engine.BeginExport(w.now, u.account.ID, message.Move{}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 	}))
 	for offset := uint64(0); ; {
 		piece, next, err := engine.ReadExport(u.account.ID, offset)

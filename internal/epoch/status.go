@@ -22,6 +22,12 @@ const (
 	StateSuperseded  State = "superseded" // held for the messages pinned to it
 )
 
+var lateReasons = map[State]string{
+	StateUnsupported: "cannot use it without an upgrade",
+	StateFetching:    "is still downloading its snapshot",
+	StateEmbedding:   "is still computing its addresses",
+}
+
 // Info describes one epoch that a relay knows of.
 type Info struct {
 	Number      uint64       `json:"number"`
@@ -75,7 +81,7 @@ func (m *Manager) Status(now clock.Instant) Status {
 		if due.Error != "" {
 			cause = " (" + due.Error + ")"
 		}
-		addProblem("Epoch %d is due, but its state is still %q%s.", due.Number, due.State, cause)
+		addProblem("Epoch %d is late: the relay %s%s.", due.Number, lateReasons[due.State], cause)
 	}
 	if status.Retired {
 		addProblem("Epoch %d is retired, so sends are refused until a newer epoch is active.", status.Active)

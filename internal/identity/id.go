@@ -46,6 +46,19 @@ type RelayTag uint64
 
 func (t RelayTag) String() string { return fmt.Sprintf("%016x", uint64(t)) }
 
+// MarshalText encodes the tag as hexadecimal.
+func (t RelayTag) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText decodes a hexadecimal tag, or takes it from a whole RelayID.
+func (t *RelayTag) UnmarshalText(text []byte) error {
+	var id RelayID
+	if id.UnmarshalText(text) != nil && DecodeHex(id[:8], text, "relay tag") != nil {
+		return fmt.Errorf("relay is %.80q, expected its ID of 64 hexadecimal digits or the first 16", text)
+	}
+	*t = id.Tag()
+	return nil
+}
+
 // DecodeHex fills destination from text, which must have exactly the matching length.
 // An error starts with description and never repeats text, which may be secret.
 func DecodeHex(destination, text []byte, description string) error {

@@ -8,6 +8,13 @@ import (
 // MaxExportPieceSize is the size limit of a piece of an export, in bytes.
 const MaxExportPieceSize = 256 << 10
 
+// Move names the only relay that may import an export.
+type Move struct {
+	Destination identity.RelayTag
+	// Redirect replaces the destination of an earlier export. The new one has a higher move counter.
+	Redirect bool
+}
+
 // Export describes an account that its home relay has retired.
 type Export struct {
 	MoveCounter uint32 // the account's move counter at its new home
@@ -18,7 +25,8 @@ type Export struct {
 // the rules for calls and callbacks are those of Service.
 type Mover interface {
 	// BeginExport durably retires account on this relay. It can be repeated until DiscardExport.
-	BeginExport(now clock.Instant, account identity.AccountID, done func(Export, error))
+	// It returns CodeConflict for another destination than before, unless move.Redirect is set.
+	BeginExport(now clock.Instant, account identity.AccountID, move Move, done func(Export, error))
 	// ReadExport returns the piece at offset, which starts at 0, and the offset of the next
 	// piece. An empty piece marks the end. After a restart, begin again with BeginExport.
 	ReadExport(account identity.AccountID, offset uint64) (piece []byte, next uint64, err error)

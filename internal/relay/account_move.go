@@ -10,22 +10,27 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
 const newHomeProbeTimeout = 5 * time.Second
 
-func (a *administration) ExportAccount(ctx context.Context, account string, output io.Writer) error {
+func (a *administration) ExportAccount(ctx context.Context, account string, requested client.Move, output io.Writer) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	record, err := a.findRecord(account)
 	if err != nil {
 		return err
 	}
+	move, err := a.validateMove(ctx, record, requested)
+	if err != nil {
+		return err
+	}
 	node := a.relay.node
 	export, err := api.AwaitResult(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
-		if node.Delivery.BeginExport(now, record.ID, done); node.Delivery.IsRetired(record.ID) {
+		if node.Delivery.BeginExport(now, record.ID, move, done); node.Delivery.IsRetired(record.ID) {
 			node.Overlay.RemoveAccount(now, record.ID)
 		}
 	})
@@ -34,7 +39,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, outp
 	}
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
-		Seeds: record.Seeds, MoveCounter: export.MoveCounter,
+		Seeds: record.Seeds, MoveCounter: export.MoveCounter, Destination: move.Destination,
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
@@ -44,6 +49,17 @@ func (a *administration) ExportAccount(ctx context.Context, account string, outp
 		}
 	}
 	return err
+}
+
+func (a *administration) validateMove(ctx context.Context, record config.Account, requested client.Move) (message.Move, error) {
+	move := message.Move{Redirect: requested.Redirect}
+	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
+		return move, message.Refuse(message.CodeInvalid, "to: %v", err)
+	}
+	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.isReachable(ctx, described.Account) {
+		return move, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
+	}
+	return move, nil
 }
 
 // ImportAccount can be repeated after a crash at any step. The pieces durably mark the account as
@@ -81,6 +97,9 @@ func (a *administration) importPieces(ctx context.Context, export io.Reader) (ex
 	}
 	if header.Network != a.relay.network.ID() {
 		return header, message.Refuse(message.CodeInvalid, "the export of account %q is from another network", header.Handle)
+	}
+	if self := identity.RelayID(a.relay.key.Public()).Tag(); header.Destination != self {
+		return header, message.Refuse(message.CodeConflict, "account %q was exported to relay %s, and this is relay %s", header.Handle, header.Destination, self)
 	}
 	mover := a.relay.node.Delivery
 	a.relay.run(func(now clock.Instant) { err = mover.BeginImport(now, header.ID, header.MoveCounter) })

@@ -1,7 +1,6 @@
 package endtoend
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
-	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
 func (c *testCluster) writeFile(name, content string) {
@@ -85,79 +83,4 @@ func TestTokenChangesSurviveRestart(t *testing.T) {
 	if listed := strings.TrimSpace(c.runCommand("account token list bob")); listed != kept.ID {
 		t.Errorf("token IDs are %q, expected only %s", listed, kept.ID)
 	}
-}
-
-// startTraffic sends the numbers from 0 upwards until the result is called, which returns their count.
-func startTraffic(t *testing.T, sender *client.Account, recipient string) (stopTraffic func() int) {
-	ctx, cancel := context.WithCancel(t.Context())
-	counts := make(chan int, 1)
-	go func() {
-		count := 0
-		for ; cluster.Sleep(ctx, 10*time.Millisecond); count++ {
-			if _, err := sender.Send(t.Context(), client.Message{To: recipient, Body: strconv.Itoa(count)}); err != nil && t.Context().Err() == nil {
-				t.Errorf("message %d: %v", count, err)
-			}
-		}
-		counts <- count
-	}()
-	return func() int {
-		cancel()
-		return <-counts
-	}
-}
-
-func TestAccountMovesAndReturnsUnderTraffic(t *testing.T) {
-	c := startCluster(t, 5)
-	token, carolIndex := c.findHome("bob").Accounts["bob"], c.findHome("carol").Index
-	oldHome, newHome := c.Processes[1].Client.Account("bob", token), c.Processes[3].Client.Account("bob", token)
-	for range 40 { // makes the export several pieces long
-		_, err := oldHome.Send(t.Context(), client.Message{To: "alice", Body: strings.Repeat("x", client.MaxBodySize)})
-		apitest.RequireNoError(t, err)
-	}
-	stopTraffic := startTraffic(t, c.openAccount("alice"), "bob")
-	c.killRelay(carolIndex)
-	pending := runJSON[client.MessageStatus](c, "send --from bob --to carol --idempotency-key k pending")
-	earlyCursor := waitForEvents(t, oldHome, client.EventMessage, 20)[9].Cursor
-
-	c.expectFailure("has not been exported", "account discard bob --force")
-	c.expectFailure("no such file", "account export bob --out missing/bob.export")
-	c.expectAccountState(1, "bob", client.AccountActive)
-	c.runCommand("account export bob --out bob.export")
-	c.expectFailure("does not exist", "account export bob --out bob.export")
-	c.expectFailure("403", "inbox bob")
-	c.expectFailure("only copy", "account discard bob")
-	export, err := os.ReadFile(filepath.Join(c.workingDirectory, "bob.export"))
-	apitest.RequireNoError(t, err)
-	c.writeFile("truncated.export", string(export[:len(export)-100]))
-	c.expectFailure("truncated", "account import truncated.export --relay 3")
-	c.restartRelay(3)
-	c.runCommand("account import bob.export --relay 3")
-	c.expectFailure("409", "account import bob.export --relay 3")
-	for _, index := range []int{3, 1, carolIndex} {
-		c.restartRelay(index)
-	}
-	c.expectAccountState(1, "bob", client.AccountRetired)
-
-	if page, err := newHome.ReadEvents(t.Context(), client.EventQuery{After: earlyCursor, Limit: 1, Types: []client.EventType{client.EventMessage}}); err != nil || page.Events[0].Body != "10" {
-		t.Errorf("a cursor of the old home gives %+v with error %v, expected message 10", page, err)
-	}
-	if repeated := runJSON[client.MessageStatus](c, "send --wait --relay 3 --from bob --to carol --idempotency-key k pending"); repeated.ID != pending.ID {
-		t.Errorf("the repeated send has ID %s, expected %s", repeated.ID, pending.ID)
-	}
-	waitForEvents(t, newHome, client.EventMessage, len(waitForEvents(t, newHome, client.EventMessage, 0))+20)
-
-	c.runCommand("account export bob --relay 3 --out return.export")
-	c.runCommand("account import return.export --relay 1")
-	count := stopTraffic()
-	for index, event := range waitForEvents(t, oldHome, client.EventMessage, count) {
-		if event.Body != strconv.Itoa(index) {
-			t.Fatalf("message %d of %d has body %q", index, count, event.Body)
-		}
-	}
-	waitForEvents(t, c.openAccount("alice"), client.EventDelivered, count)
-	if events := waitForEvents(t, c.openAccount("carol"), client.EventMessage, 1); len(events) != 1 {
-		t.Errorf("carol received %+v, expected the pending message once", events)
-	}
-	apitest.WaitUntil(t, "the former home finds the new one", func() bool { return c.newCommand("account discard bob --relay 3").Run() == nil })
-	c.expectFailure("holds no key", "account export bob --relay 3 --out again.export")
 }

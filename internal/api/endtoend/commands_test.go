@@ -1,12 +1,15 @@
 package endtoend
 
 import (
+	"bytes"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +50,7 @@ func TestSendAndInbox(t *testing.T) {
 
 // followInbox runs "inbox bob --follow" and returns a function that checks the next message's body.
 func followInbox(c *testCluster, extra ...string) (expectBody func(string)) {
-	command := c.newCommand("inbox bob --follow --json", extra...)
+	command := c.newCommand("inbox bob --follow --json-lines", extra...)
 	output, err := command.StdoutPipe()
 	apitest.RequireNoError(c.t, err)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // at the end of the test
@@ -77,6 +80,40 @@ func TestInboxFollowsAcrossRelayCrash(t *testing.T) {
 	c.runCommand("send --from alice --to bob during")
 	c.restartRelay(1)
 	expectBody("during")
+}
+
+func TestInterruptedFollowPrintsOneJSONValue(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, body := range []string{"first", "second"} {
+		c.runCommand("send --wait --from alice --to bob", body)
+	}
+	output, err := os.Create(filepath.Join(c.workingDirectory, "events.json"))
+	apitest.RequireNoError(t, err)
+	defer output.Close()
+	readOutput := func() []byte {
+		content, err := os.ReadFile(output.Name())
+		apitest.RequireNoError(t, err)
+		return content
+	}
+	command := c.newCommand("inbox bob --follow --json")
+	command.Stdout = output
+	apitest.RequireNoError(t, command.Start())
+	apitest.WaitUntil(t, "both messages are printed", func() bool { return bytes.Contains(readOutput(), []byte("second")) })
+	apitest.RequireNoError(t, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
+	var page client.EventPage
+	if err := json.Unmarshal(readOutput(), &page); err != nil || len(page.Events) != 2 || page.Cursor != page.Events[1].Cursor {
+		t.Errorf("output is %s with error %v, expected a page of two events", readOutput(), err)
+	}
+}
+
+func TestEveryFailurePrintsOneJSONValue(t *testing.T) {
+	c := &testCluster{t: t, workingDirectory: t.TempDir()}
+	for _, line := range []string{"unknown", "graph unknown", "epoch unknown", "network unknown", "cluster unknown", "send --unknown", "embed", "init", "status", "inbox bob --follow"} {
+		var result client.ErrorResponse
+		if output, err := c.newCommand(line, "--json").Output(); err == nil || json.Unmarshal(output, &result) != nil || result.Error == nil {
+			t.Errorf("%s: output is %q with error %v, expected a failure and one JSON error", line, output, err)
+		}
+	}
 }
 
 func TestOperatorCommands(t *testing.T) {

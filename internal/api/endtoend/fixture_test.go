@@ -81,10 +81,7 @@ func (c *testCluster) killRelay(index int) {
 func (c *testCluster) restartRelay(index int) {
 	c.killRelay(index)
 	apitest.RequireNoError(c.t, c.Processes[index].Start())
-	apitest.WaitUntil(c.t, "the restarted relay is ready", func() bool {
-		output, _ := c.newCommand("status --dir", string(c.Processes[index].KeysDirectory)).Output()
-		return bytes.HasPrefix(output, []byte("The relay is ready."))
-	})
+	c.waitForStatus(index, "The relay is ready.")
 }
 
 func (c *testCluster) updateSettings(index int, update func(*config.Settings)) {

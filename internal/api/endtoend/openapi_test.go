@@ -114,7 +114,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 		response.Body.Close()
 	}
 
-	_, _ = admin.GetStatus(ctx)
+	status, _ := admin.GetStatus(ctx)
 	_, _ = admin.ListPeers(ctx)
 	_, _ = admin.CreateAccount(ctx, client.NewAccount{Account: "newcomer", ExternalID: "17"})
 	_, _ = admin.RotateKey(ctx, "newcomer")
@@ -124,12 +124,12 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = admin.ListTokens(ctx, "newcomer")
 	_ = admin.RevokeToken(ctx, "newcomer", created.ID)
 	var export bytes.Buffer
-	_ = admin.ExportAccount(ctx, "alice", &export)
+	_ = admin.ExportAccount(ctx, "alice", client.Move{To: status.RelayID}, &export)
 	_, _ = admin.ImportAccount(ctx, &export)
-	_ = admin.ExportAccount(ctx, "newcomer", io.Discard)
+	_ = admin.ExportAccount(ctx, "newcomer", client.Move{To: status.RelayID}, io.Discard)
 	_ = admin.DiscardAccount(ctx, "newcomer", true)
 	_ = admin.AcceptDataLoss(ctx)
-	delete(transport.untested, "acceptDataLoss") // a healthy relay refuses it
+	delete(transport.untested, "acceptDataLoss") // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)
 	}

@@ -78,6 +78,7 @@ const (
 type Home struct {
 	MoveCounter uint32
 	Phase       Phase
+	Destination identity.RelayTag // of the export; stored in PhaseExported only
 }
 
 // HistoryEntry is a history.Entry with the ID of its account. Entry.Account is not stored.
@@ -134,6 +135,9 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
 		buffer = r.Freed.Append(append(binary.LittleEndian.AppendUint32(buffer, r.Home.MoveCounter), byte(r.Home.Phase)))
+		if r.Home.Phase == PhaseExported {
+			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Home.Destination))
+		}
 	case KindAbsorbed:
 		for _, stamp := range r.Absorbed {
 			buffer = stamp.Append(buffer)
@@ -173,8 +177,11 @@ func (r *Record) Decode(data []byte) error {
 		reader.Fill(r.Peer[:])
 		r.Blocked = reader.Bool()
 	case KindHome:
-		r.Home = Home{reader.Uint32(), readEnum(&reader, phaseLimit)}
+		r.Home = Home{MoveCounter: reader.Uint32(), Phase: readEnum(&reader, phaseLimit)}
 		r.Freed = protocol.ReadSequence(&reader)
+		if r.Home.Phase == PhaseExported {
+			r.Home.Destination = identity.RelayTag(reader.Uint64())
+		}
 	case KindAbsorbed:
 		for r.Absorbed = nil; reader.Len() > 0; {
 			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))

@@ -35,7 +35,7 @@ func listTestRecords() []Record {
 		{Kind: KindHorizon, Horizon: timestamp, NotifiedGeneration: 3},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
-		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported}},
+		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported, 7}},
 		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},

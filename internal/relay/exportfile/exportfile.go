@@ -29,6 +29,7 @@ type Header struct {
 	Handle      string              `json:"handle"`
 	Seeds       []config.SecretSeed `json:"seeds"`        // oldest first
 	MoveCounter uint32              `json:"move_counter"` // at the new home
+	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
 }
 
 type frameHeader struct{ Length, Checksum uint32 }
