@@ -1,11 +1,7 @@
 package api
 
 import (
-	"context"
-	"crypto/tls"
-	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -25,42 +21,9 @@ const (
 
 var errBacklog = message.Refuse(message.CodeOverloaded, "lines arrive faster than the relay can save them")
 
-// observedConnection records whether a read has emptied the socket's receive buffer.
-type observedConnection struct {
-	net.Conn
-	wasDrained atomic.Bool
-}
-
-func (c *observedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if count < len(buffer) {
-		c.wasDrained.Store(true)
-	}
-	return count, err
-}
-
-type observedListener struct{ net.Listener }
-
-func (l observedListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &observedConnection{Conn: connection}, nil
-}
-
-type connectionKey struct{}
-
-func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, connection)
-}
-
 // backlogDetector decides when a send stream refuses lines in order to catch up.
 type backlogDetector struct {
-	connection             *observedConnection // if nil, the stream relies on flow control alone
+	connection             *clientConnection // if nil, the stream relies on flow control alone
 	backlogAge             time.Duration
 	lastBatch, lastRefusal clock.Instant
 }
@@ -68,7 +31,7 @@ type backlogDetector struct {
 func newBacklogDetector(r *http.Request) (detector backlogDetector, err error) {
 	switch mode := r.URL.Query().Get("backlog"); mode {
 	case "", "refuse":
-		detector.connection, _ = r.Context().Value(connectionKey{}).(*observedConnection)
+		detector.connection = findConnection(r)
 	case "wait":
 	default:
 		err = message.Refuse(message.CodeInvalid, `backlog is %.40q, expected "refuse" or "wait"`, mode)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -126,7 +127,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	err := h.checkHost(r)
 	if err == nil {
-		err = h.checkOrigin(w.Header(), r)
+		err = cmp.Or(h.checkOrigin(w.Header(), r), checkConnection(r))
 	}
 	switch {
 	case err != nil:

@@ -1,30 +1,22 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 const (
-	defaultMaxConnections = 4096
-	maxHeaderSize         = 16 << 10
+	maxHeaderSize = 16 << 10
 
 	headerTimeout = 10 * time.Second
 	// requestTimeout bounds the reading of a request and the writing of its response, streams excepted.
 	requestTimeout  = 30 * time.Second
 	idleTimeout     = 60 * time.Second
 	shutdownTimeout = 3 * time.Second
-
-	certificateReloadInterval = time.Minute
 )
 
 // Serve runs the API on listener until ctx ends, then ends the streams and returns nil.
@@ -41,7 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	listener = observedListener{netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))}
+	listener = newClientListener(listener, handler)
 	serve := func() error { return server.Serve(listener) }
 	if config.TLSCertificateFile != "" {
 		loader := &certificateLoader{config: handler.config}
@@ -63,31 +55,4 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer cancel()
 	_ = server.Shutdown(shutdown) // on timeout, the deferred Close aborts the remaining connections
 	return nil
-}
-
-// certificateLoader rereads the TLS files, so that a renewed certificate needs no restart.
-type certificateLoader struct {
-	config      Config
-	mutex       sync.Mutex
-	certificate *tls.Certificate
-	loadedAt    time.Time
-}
-
-func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if time.Since(l.loadedAt) < certificateReloadInterval {
-		return l.certificate, nil
-	}
-	loaded, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
-	switch {
-	case err == nil:
-		l.certificate = &loaded
-	case l.certificate == nil:
-		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
-	default:
-		l.config.Logger.Warn("TLS certificate reload failed; the previous certificate stays in use", "error", err)
-	}
-	l.loadedAt = time.Now()
-	return l.certificate, nil
 }

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const certificateReloadInterval = time.Minute
+
+// certificateLoader rereads the TLS files, so that a renewed certificate needs no restart.
+type certificateLoader struct {
+	config      Config
+	mutex       sync.Mutex
+	certificate *tls.Certificate
+	loadedAt    time.Time
+}
+
+func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.loadedAt) < certificateReloadInterval {
+		return l.certificate, nil
+	}
+	loaded, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
+	switch {
+	case err == nil:
+		l.certificate = &loaded
+	case l.certificate == nil:
+		return nil, fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+	default:
+		l.config.Logger.Warn("TLS certificate reload failed; the previous certificate stays in use", "error", err)
+	}
+	l.loadedAt = time.Now()
+	return l.certificate, nil
+}
