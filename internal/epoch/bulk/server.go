@@ -60,7 +60,7 @@ type Backend interface {
 type ServerConfig struct {
 	Key     *identity.PrivateKey
 	Backend Backend
-	// MaxUploads bounds concurrent uploads. Further clients turn to other relays, so a snapshot spreads as a tree.
+	// MaxUploads bounds the uploads that are not slow. Further clients turn to other relays, so a snapshot spreads as a tree.
 	MaxUploads           int
 	UploadBytesPerSecond int // over all uploads
 	Logger               *slog.Logger
@@ -69,6 +69,7 @@ type ServerConfig struct {
 type server struct {
 	ServerConfig
 	uploadLimiter, dialBackLimiter *rate.Limiter
+	uploads                        *uploadTable
 }
 
 // Serve answers requests on listener until ctx is cancelled, and closes listener.
@@ -78,10 +79,13 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	if err != nil {
 		return err
 	}
-	s := &server{config, rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), rate.NewLimiter(1, 8)}
+	s := &server{
+		ServerConfig: config, uploads: newUploadTable(config.MaxUploads, config.UploadBytesPerSecond),
+		uploadLimiter: rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), dialBackLimiter: rate.NewLimiter(1, 8),
+	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+probePath, s.newHandler(maxConnections, s.handleProbe))
-	routes.HandleFunc("GET "+snapshotsPath+"{hash}", s.newHandler(config.MaxUploads, s.handleDownload))
+	routes.HandleFunc("GET "+snapshotsPath+"{hash}", s.newHandler(maxConnections, s.handleDownload))
 	routes.HandleFunc("POST "+epochsPath, s.newHandler(maxPublications, s.handlePublication))
 	routes.HandleFunc("POST "+dialBackPath, s.newHandler(maxConnections, s.handleDialBack))
 	httpServer := &http.Server{
@@ -148,13 +152,20 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 			return wire.ErrMalformed
 		}
 	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	admitted := s.uploads.admitUpload(time.Now(), parseSource(request.RemoteAddr), cancel)
+	if admitted == nil {
+		return errBusy
+	}
+	defer s.uploads.removeUpload(admitted)
 	delta, err := s.Backend.OpenDelta(hashes[0], hashes[1:])
 	if err != nil {
 		return err
 	}
 	defer delta.Close()
 	response.Header().Set("Content-Type", "application/octet-stream")
-	if copyThrottled(request.Context(), response, delta, s.uploadLimiter) != nil {
+	if s.copyThrottled(ctx, response, delta, admitted) != nil {
 		panic(http.ErrAbortHandler) // the client must not see a complete response
 	}
 	return nil

@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // progressReader extends a deadline each time chunkSize bytes have arrived, so that a transfer of
@@ -29,16 +27,18 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 }
 
 // copyThrottled sends input as the response body, within a rate limit that all uploads share.
-func copyThrottled(ctx context.Context, response http.ResponseWriter, input io.Reader, limiter *rate.Limiter) error {
+func (s *server) copyThrottled(ctx context.Context, response http.ResponseWriter, input io.Reader, current *upload) error {
 	controller, chunk := http.NewResponseController(response), make([]byte, chunkSize)
+	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now()) })() // interrupts a blocked write
 	for {
 		count, err := input.Read(chunk)
 		if errors.Is(err, io.EOF) && count == 0 {
 			return nil
 		}
-		if err := errors.Join(err, limiter.WaitN(ctx, count), controller.SetWriteDeadline(time.Now().Add(chunkTimeout))); err != nil {
+		if err := errors.Join(err, s.uploadLimiter.WaitN(ctx, count), controller.SetWriteDeadline(time.Now().Add(chunkTimeout)), ctx.Err()); err != nil {
 			return err
 		}
+		s.uploads.recordProgress(time.Now(), current, count)
 		if _, err := response.Write(chunk[:count]); err != nil {
 			return err
 		}

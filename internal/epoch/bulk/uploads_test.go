@@ -1,0 +1,57 @@
+package bulk
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+func TestSlowUploadsReleaseTheirSlotsAndStayBounded(t *testing.T) {
+	table, now := newUploadTable(2, 16<<20), time.Unix(1, 0)
+	fast := table.admitUpload(now, parseSource("127.0.0.1:1"), func() { t.Error("the fast upload was cancelled") })
+	if table.admitUpload(now, parseSource("[::ffff:127.0.0.1]:2"), nil) != nil {
+		t.Error("one source got two slots")
+	}
+	const slowCount = 3 * maxSlowUploads
+	var cancelled []int
+	for index := range slowCount {
+		slow := table.admitUpload(now, parseSource("127.0.0.2:1"), func() { cancelled = append(cancelled, index) })
+		if slow == nil {
+			t.Fatalf("%d slow uploads occupy the second slot", index)
+		}
+		table.recordProgress(now, slow, (slowCount-index)<<20) // socket buffers take the first megabytes at once
+		if table.admitUpload(now, parseSource("127.0.0.3:1"), nil) != nil {
+			t.Fatal("a third upload got a slot")
+		}
+		for range 2 * slowUploadTimeout / time.Second {
+			now = now.Add(time.Second)
+			table.recordProgress(now, fast, slowBytesPerSecond)
+			table.recordProgress(now, slow, slowBytesPerSecond/4)
+		}
+	}
+	if len(table.uploads) != 2+maxSlowUploads || len(cancelled) != slowCount-1-maxSlowUploads || slices.Contains(cancelled, 0) {
+		t.Errorf("%d uploads remain and %v were cancelled, expected a full table with the most advanced ones", len(table.uploads), cancelled)
+	}
+}
+
+func TestStalledClientDoesNotBlockDownloads(t *testing.T) {
+	t.Parallel()
+	client, backend := startServer(t, make([]byte, 32<<20), 1<<30)
+	discardBody := func(body io.Reader) error {
+		_, err := io.Copy(io.Discard, body)
+		return err
+	}
+	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, func(stalled io.Reader) error {
+		for client.DownloadDelta(t.Context(), graph.Hash{}, nil, discardBody) != nil {
+			<-backend.rejections
+			time.Sleep(100 * time.Millisecond)
+		}
+		return discardBody(stalled)
+	})
+	if err != nil {
+		t.Errorf("the stalled download failed with %v, expected it to finish after the other one", err)
+	}
+}
