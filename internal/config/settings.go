@@ -37,7 +37,7 @@ type settingsFile struct {
 
 // Validate checks the form of the settings.
 func (s Settings) Validate() error {
-	problems := []error{validateEndpoint("listen", s.Listen), validateEndpoint("api_listen", s.APIListen)}
+	problems := []error{validateEndpoint("listen", s.Listen), validateEndpoint("api_listen", s.APIListen), s.API.Validate()}
 	if s.Advertise != "" {
 		problems = append(problems, validateEndpoint("advertise", s.Advertise))
 	}
