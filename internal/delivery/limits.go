@@ -98,7 +98,7 @@ func DefaultLimits() Limits {
 		ProbesPerSecond:       1000,
 		ExtraProbesPerSecond:  2,
 		FailedMessages:        1 << 18,
-		HistoryMessages:       1 << 18,
+		HistoryMessages:       1 << 15,
 		MaxHistoryMessages:    1 << 25,
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,

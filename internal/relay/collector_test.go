@@ -1,0 +1,25 @@
+package relay
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCollectorBecomesBusyAtOnceAndQuietAfterADelay(t *testing.T) {
+	t.Setenv("GOGC", "")
+	tuner, now := newCollectorTuner(), startInstant
+	for index, step := range []struct {
+		elapsed  time.Duration
+		cores    float64
+		expected int
+	}{{quietDelay, 0, quietGCPercent}, {time.Second, 1, busyGCPercent}, {quietDelay / 2, 0, busyGCPercent}, {quietDelay / 2, 0, quietGCPercent}} {
+		now = now.Add(step.elapsed)
+		if tuner.updatePercent(now, step.cores); tuner.percent != step.expected {
+			t.Fatalf("percent after step %d is %d, expected %d", index, tuner.percent, step.expected)
+		}
+	}
+	t.Setenv("GOGC", "200")
+	if tuner = newCollectorTuner(); tuner.updatePercent(now, 1) {
+		t.Fatal("the tuner overrode GOGC=200")
+	}
+}
