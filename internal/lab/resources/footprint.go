@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
@@ -23,8 +22,7 @@ const (
 	joinConcurrency            = 24
 	typicalRate                = 4   // messages a second, in each direction
 	preloadRate                = 200 // likewise
-	// Relinking is spread over an epoch's lead time, and all the peers share a few cores.
-	leadTimePerPeer = 50 * time.Millisecond
+	nextEpochLead              = time.Hour
 	// At the default rate of lookups, the follow entries would take 34 minutes to fill.
 	fastLookupLimit = "overlay.follow_lookups_per_second=200"
 )
@@ -71,13 +69,13 @@ func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, e
 	}
 	options.Cluster.Limits = append([]string{fastLookupLimit}, options.Cluster.Limits...)
 	return runExperiment(ctx, options.Cluster, t.snapshot, &placement, func(ctx context.Context, e *experiment) error {
-		f := &footprintExperiment{experiment: e, topology: t, random: rand.New(rand.NewPCG(1, 0)), settlingTime: min(options.Duration, 10*time.Second)}
+		f := &footprintExperiment{experiment: e, topology: t, random: rand.New(rand.NewPCG(1, 0)), settlingTime: min(options.Duration, 20*time.Second)}
 		defer f.stopPeers()
 		if err := f.startPeers(ctx, ports); err != nil {
 			return err
 		}
 		return e.measureSteps(ctx, []plannedStep{
-			{"join", f.joinNetwork}, f.planEpochStep(2), f.planEpochStep(3), planIdleStep(options.Duration),
+			{"join", f.joinNetwork}, planIdleStep(options.Duration),
 			f.planTrafficStep("preload", options.Preload, preloadRate), f.planTrafficStep("typical", options.Duration, typicalRate),
 		})
 	})
@@ -86,7 +84,7 @@ func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, e
 func (f *footprintExperiment) startPeers(ctx context.Context, ports []int) error {
 	bootstrap := f.cluster.Processes[1]
 	network, err := relay.ReadNetwork(bootstrap.KeysDirectory.Resolve(config.NetworkFile))
-	if err := errors.Join(err, f.startRelays(ctx, f.cluster.Processes...)); err != nil {
+	if err := errors.Join(err, f.publishEpochs(ctx)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
@@ -114,39 +112,33 @@ func (f *footprintExperiment) stopPeers() {
 }
 
 // joinNetwork restarts the relay, whose lookups have backed off while the peers were missing.
+// It returns once the table has not grown for settlingTime.
 func (f *footprintExperiment) joinNetwork(ctx context.Context) error {
 	if err := f.restartRelay(ctx); err != nil {
 		return err
 	}
-	return f.waitForTable(ctx, 1)
-}
-
-// waitForTable returns once that epoch is active and its table has not grown for settlingTime.
-func (f *footprintExperiment) waitForTable(ctx context.Context, epochNumber uint64) error {
 	size, grownAt := 0, time.Now()
 	return f.waitForStatus(ctx, func(status *client.RelayStatus) bool {
-		if current := status.RouteEntries + status.Peers; status.Epoch != epochNumber || current > size {
+		if current := status.RouteEntries + status.Peers; current > size {
 			size, grownAt = current, time.Now()
 		}
 		return time.Since(grownAt) >= f.settlingTime
 	})
 }
 
-func (f *footprintExperiment) planEpochStep(number uint64) plannedStep {
-	return plannedStep{fmt.Sprint("epoch ", number), func(ctx context.Context) error {
-		path := f.cluster.GetScratchPath("footprint.snapshot")
-		err := atomicfile.Write(path, 0o600, func(file *os.File) error {
-			_, err := f.snapshot.WriteTo(file)
-			return err
-		})
-		if err == nil {
-			err = f.cluster.PublishEpoch(ctx, number, path, time.Duration(len(f.peers))*leadTimePerPeer, f.cluster.Processes[1:])
-		}
-		if err != nil {
+// publishEpochs leaves the network with a previous, an active and a next epoch. It precedes the
+// peers, which would overload their few cores if they all relinked at once.
+func (f *footprintExperiment) publishEpochs(ctx context.Context) error {
+	path := f.cluster.GetScratchPath("footprint.snapshot")
+	if err := errors.Join(atomicfile.WriteBytes(path, f.snapshot.Bytes(), 0o600), f.startRelays(ctx, f.cluster.Processes...)); err != nil {
+		return err
+	}
+	for index, leadTime := range []time.Duration{0, nextEpochLead} {
+		if err := f.cluster.PublishEpoch(ctx, uint64(2+index), path, leadTime, f.cluster.Processes[1:]); err != nil {
 			return err
 		}
-		return f.waitForTable(ctx, number)
-	}}
+	}
+	return f.waitForStatus(ctx, func(status *client.RelayStatus) bool { return status.Epoch == 2 })
 }
 
 // planTrafficStep exchanges as many messages as a typical relay does in duration, at rate.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/overlay"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
+
+// minTimerDelay keeps timers from starving the goroutines that wait for sockets.
+const minTimerDelay = 5 * time.Millisecond
 
 // peer is a relay inside this process: a node.Node in real time, with a loopback socket and
 // in-memory disks. An account's token is its handle.
@@ -89,7 +94,7 @@ func (p *peer) runInput(input func(clock.Instant)) {
 	if now := p.readClock(); p.node != nil {
 		input(now)
 		p.node.Advance(now)
-		p.timer.Reset(p.node.Deadline().Sub(p.readClock()))
+		p.timer.Reset(max(p.node.Deadline().Sub(p.readClock()), minTimerDelay))
 	}
 }
 
@@ -107,8 +112,12 @@ func (p *peer) receiveDatagrams() {
 	}
 }
 
+// isJoined does not wait for the next epoch's ring, which is built slowly.
 func (p *peer) isJoined() (isJoined bool) {
-	p.runInput(func(clock.Instant) { isJoined = p.node.Overlay.IsJoined() })
+	p.runInput(func(clock.Instant) {
+		settled := slices.DeleteFunc(p.node.Overlay.Status().Epochs, func(held overlay.EpochStatus) bool { return !held.Settled })
+		isJoined = p.node.Overlay.IsJoined() && len(settled) >= 2
+	})
 	return isJoined
 }
 
