@@ -17,12 +17,6 @@ const (
 type Limits struct {
 	// TransitBytesPerSecond is the transit budget. A request counts as at least 512 bytes.
 	TransitBytesPerSecond int `json:"transit_bytes_per_second"`
-	// HedgedHops is the number of leading hops at which a delivery also goes to the next-best peer.
-	// It is an experiment, off by default: journal/hedging-and-proximity.md.
-	HedgedHops int `json:"hedged_hops"`
-	// ProximityBits is by how many powers of two a near peer's distance code may exceed the best.
-	// It is an experiment, off by default: journal/hedging-and-proximity.md.
-	ProximityBits int `json:"proximity_bits"`
 }
 
 // DefaultLimits returns a budget several hundred times a typical relay's transit traffic.

@@ -1,8 +1,6 @@
 package forward
 
 import (
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/fixed"
@@ -20,11 +18,8 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 		}
 		return FailureNoRoute
 	}
-	if packet.service == ServiceDelivery && entry.Account != packet.target {
-		entry, progress = f.preferNearPeer(now, held, &packet, entry, progress)
-		if packet.path.count() < f.config.Limits.HedgedHops {
-			f.sendHedge(now, held, packet, entry.Peer)
-		}
+	if near, nearProgress, exists := f.findNearAlternative(now, held, &packet, entry, progress); exists {
+		entry, progress = near, nearProgress
 	}
 	packet.progress = progress
 	if !f.transmit(now, entry.Peer, &packet) {
@@ -91,34 +86,4 @@ func (f *Forwarder) pickRandomPeer(now clock.Instant, held *epoch.Epoch, packet 
 		}
 	}
 	return link.NoPeer
-}
-
-// sendHedge sends a copy of packet to the best peer other than first.
-func (f *Forwarder) sendHedge(now clock.Instant, held *epoch.Epoch, packet requestPacket, first link.Peer) {
-	if packet.excluded.count() == maxExcluded {
-		return
-	}
-	packet.excluded = appendTag(packet.excluded[:len(packet.excluded):len(packet.excluded)], f.links.Info(first).Relay.Tag())
-	if entry, progress, found := f.chooseNextHop(now, held, &packet); found {
-		packet.progress = progress
-		f.transmit(now, entry.Peer, &packet)
-	}
-}
-
-// preferNearPeer returns an entry that is nearly as close as best and has under half its round trip, or best.
-func (f *Forwarder) preferNearPeer(
-	now clock.Instant, held *epoch.Epoch, packet *requestPacket, best route.Entry, progress route.Progress,
-) (route.Entry, route.Progress) {
-	if f.config.Limits.ProximityBits == 0 || progress.Mode != route.Greedy {
-		return best, progress
-	}
-	bound := route.Progress{Bound: min(packet.progress.Bound, progress.Bound+uint64(f.config.Limits.ProximityBits)<<56)}
-	maxRoundTrip := f.links.Info(best.Peer).RoundTrip/2 - 5*time.Millisecond
-	near, nearProgress, found := f.topology.Table(held).NextHop(held.Addresses.Address(packet.target), bound, func(peer link.Peer) bool {
-		return peer == link.NoPeer || f.links.Info(peer).RoundTrip < maxRoundTrip && f.isUsable(peer, packet) && !f.isLastChoice(now, peer, packet)
-	})
-	if found && nearProgress.Mode == route.Greedy {
-		return near, nearProgress
-	}
-	return best, progress
 }

@@ -28,6 +28,10 @@ func (d Distance) Float64() float64 {
 	return 2 * math.Asinh(math.Sqrt(math.Ldexp(float64(mantissa), bitLength-mantissaBits-sumFractionBits)))
 }
 
+// ShiftLeft multiplies the encoded sum by 2^bitCount. d must be the distance between two distinct
+// addresses, and bitCount at most 127.
+func (d Distance) ShiftLeft(bitCount uint8) Distance { return d + Distance(bitCount)<<mantissaBits }
+
 // Target is an address prepared for repeated distance computations.
 type Target struct {
 	address    Address

@@ -47,9 +47,8 @@ func Start(mode Mode) Progress { return Progress{mode, unbounded} }
 // Only entries whose peer is usable count; hosted accounts count if link.NoPeer is usable.
 func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(link.Peer) bool) (Entry, Progress, bool) {
 	if progress.Mode == Greedy {
-		best, distance := t.findClosest(target, geometry.Distance(progress.Bound), unbounded, usable)
-		if best.Peer != link.NoPeer {
-			return best, Progress{Greedy, uint64(distance)}, true
+		if best, next, found := t.NextGreedyHop(target, geometry.Distance(progress.Bound), usable); found {
+			return best, next, true
 		}
 		progress = Start(Recovery)
 	}
@@ -61,6 +60,12 @@ func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(
 		return Entry{}, progress, false
 	}
 	return best, Progress{Recovery, uint64(geometry.AngularGap(best.Address.Angle, target.Angle))}, true
+}
+
+// NextGreedyHop is NextHop without the fallback to Recovery mode.
+func (t *Table) NextGreedyHop(target geometry.Address, bound geometry.Distance, usable func(link.Peer) bool) (Entry, Progress, bool) {
+	best, distance := t.findClosest(target, bound, unbounded, usable)
+	return best, Progress{Greedy, uint64(distance)}, best.Peer != link.NoPeer
 }
 
 // findHostedGap returns the smallest gap between angle and a hosted account, or bound if that is smaller.
