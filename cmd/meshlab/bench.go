@@ -55,6 +55,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.ClockSkew, "clock-skew", 0, "spread the relays' calendar clocks over this range")
 	flags.Float64Var(&options.LateRelayShare, "late-share", 0, "share of relays that load each new epoch late")
 	flags.DurationVar(&options.LateEpochDelay, "late-by", options.LateEpochDelay, "how late they are")
+	flags.IntVar(&options.RelayNiceness, "relay-niceness", 0, "lower the relays' priority, so that on a saturated machine they do not delay the clients")
 	flags.StringVar(&options.RelayCPUs, "relay-cpus", "", "confine the relays to this taskset `LIST`, such as 0-27")
 	flags.StringVar(&options.HotRelayCPUs, "hot-relay-cpus", "", "confine the relay that receives the most messages to this `LIST`")
 	flags.StringVar(&options.ProfileDirectory, "profile", "", "write CPU and heap profiles to this `DIRECTORY`")

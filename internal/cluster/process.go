@@ -24,8 +24,9 @@ const (
 // Process controls the successive processes of one relay. It is safe for concurrent use.
 type Process struct {
 	*Relay
-	Client *client.Client
-	CPUs   string // if not empty, Start confines the relay to this taskset list
+	Client   *client.Client
+	CPUs     string // if not empty, Start confines the relay to this taskset list
+	Niceness int    // Start adds it to the launcher's own
 
 	cluster *Cluster
 
@@ -72,10 +73,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(p.Command[0], p.Command[1:]...)
-	if p.CPUs != "" {
-		command = exec.Command("taskset", append([]string{"--cpu-list", p.CPUs}, p.Command...)...)
-	}
+	command := p.buildCommand()
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, p.cluster.watchdog.getRelayAttributes()
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start relay %d: %w", p.Index, err)
@@ -84,6 +82,17 @@ func (p *Process) Start() error {
 	p.PID, p.current = command.Process.Pid, &incarnation{process: command.Process, exited: make(chan struct{})}
 	go p.awaitExit(command, p.current)
 	return nil
+}
+
+func (p *Process) buildCommand() *exec.Cmd {
+	arguments := p.Command
+	if p.CPUs != "" {
+		arguments = append([]string{"taskset", "--cpu-list", p.CPUs}, arguments...)
+	}
+	if p.Niceness != 0 {
+		arguments = append([]string{"nice", "-n", fmt.Sprint(p.Niceness)}, arguments...)
+	}
+	return exec.Command(arguments[0], arguments[1:]...)
 }
 
 func (p *Process) awaitExit(command *exec.Cmd, run *incarnation) {

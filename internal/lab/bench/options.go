@@ -38,6 +38,7 @@ type Options struct {
 	LateRelayShare float64       // of relays that take LateEpochDelay longer to load each new epoch
 	LateEpochDelay time.Duration
 
+	RelayNiceness    int
 	RelayCPUs        string // for taskset; empty means all
 	HotRelayCPUs     string // likewise, for the relay that receives the most messages
 	ProfileDirectory string
