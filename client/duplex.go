@@ -146,7 +146,7 @@ func (d *duplex) Read(buffer []byte) (int, error) {
 func (d *duplex) receiveLine(value any) error {
 	line, err := d.responses.ReadLine()
 	if err == nil {
-		if _, err = fastjson.Parse(bytes.Clone(line), value, fastjson.DontCopyString); err != nil {
+		if rest, parseErr := fastjson.Parse(bytes.Clone(line), value, fastjson.DontCopyString); parseErr != nil || len(rest) > 0 {
 			// The decoder's error would quote the line, which can hold a private message.
 			err = fmt.Errorf("a response line of %d bytes is truncated or malformed: %w", len(line), io.ErrUnexpectedEOF)
 		}
