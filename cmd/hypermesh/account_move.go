@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/progress"
 )
 
 const moveExample = `  hypermesh account export carol --to 3712f9aef5c7bee5 --out carol.export   # on the old relay
@@ -42,7 +43,11 @@ relay's own ID, and import that file here.`,
 		if _, err := os.Lstat(*path); err == nil || *path == "" {
 			return movedAccount{}, fmt.Errorf("--out is %q, expected a file that does not exist", *path)
 		}
-		err := atomicfile.Write(*path, 0o600, func(file *os.File) error { return admin.ExportAccount(ctx, arguments[0], move, file) })
+		meter := progress.NewMeter(command.ErrOrStderr(), "exporting", 0)
+		defer meter.Close()
+		err := atomicfile.Write(*path, 0o600, func(file *os.File) error {
+			return admin.ExportAccount(ctx, arguments[0], move, io.MultiWriter(file, meter))
+		})
 		return movedAccount{arguments[0], *path}, err
 	}, func(output io.Writer, moved movedAccount) {
 		fmt.Fprintf(output, "Account %q is offline until %s is imported on relay %s.\n", moved.Account, moved.File, abbreviateID(move.To))
@@ -62,17 +67,23 @@ func newAccountImportCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			file, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			account, err := admin.ImportAccount(command.Context(), file)
+			account, err := importAccount(command, admin, arguments[0])
 			return printOutcome(command, account, err, func(output io.Writer, account client.HostedAccount) {
 				fmt.Fprintf(output, "This relay now hosts account %q. Its tokens and cursors remain valid.\n", account.Account)
 			})
 		},
 	}
+}
+
+func importAccount(command *cobra.Command, admin *client.Admin, path string) (client.HostedAccount, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	defer file.Close()
+	meter := progress.NewMeter(command.ErrOrStderr(), "importing", progress.MeasureInput(file))
+	defer meter.Close()
+	return admin.ImportAccount(command.Context(), io.TeeReader(file, meter))
 }
 
 func newAccountDiscardCommand(connection *connectionFlags) *cobra.Command {

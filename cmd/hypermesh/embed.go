@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/progress"
 )
 
 type embedOptions struct {
@@ -60,14 +61,12 @@ func runEmbed(command *cobra.Command, snapshotPath string, options embedOptions)
 		return err
 	}
 	defer snapshot.Close()
+	meter := progress.NewMeter(command.ErrOrStderr(), "embedding", 100)
 	table, err := embed.Compute(command.Context(), snapshot, embed.Options{
-		Workers: options.workerCount,
-		ReportProgress: func(percent int) {
-			if time.Since(start) > time.Second {
-				fmt.Fprintf(command.ErrOrStderr(), "embedding: %d%%\n", percent)
-			}
-		},
+		Workers:        options.workerCount,
+		ReportProgress: func(percent int) { meter.SetCompleted(int64(percent)) },
 	})
+	meter.Close()
 	if err == nil && options.tablePath != "" {
 		err = atomicfile.Write(options.tablePath, 0o644, func(file *os.File) error {
 			_, err := table.WriteTo(file)

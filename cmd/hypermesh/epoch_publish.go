@@ -73,7 +73,7 @@ func (o *epochPublishOptions) publishAndReport(command *cobra.Command, manifestP
 		o.survey.Endpoints = network.Bootstrap
 	}
 	result := epochPublishResult{Epoch: manifest.Number, Hash: manifest.Hash()}
-	if result.Relay, err = o.publishEpoch(command.Context(), manifest); errors.Is(err, bulk.ErrNoSnapshot) {
+	if result.Relay, err = o.publishEpoch(command, manifest); errors.Is(err, bulk.ErrNoSnapshot) {
 		return fmt.Errorf("%w\npass the snapshot with --snapshot", err)
 	} else if err != nil {
 		return err
@@ -84,8 +84,8 @@ func (o *epochPublishOptions) publishAndReport(command *cobra.Command, manifestP
 	return errors.Join(err, cli.PrintResult(command, result, result.writeText))
 }
 
-func (o *epochPublishOptions) publishEpoch(ctx context.Context, manifest *epoch.SignedManifest) (endpoint string, err error) {
-	publication := publisher.Publication{Manifest: manifest}
+func (o *epochPublishOptions) publishEpoch(command *cobra.Command, manifest *epoch.SignedManifest) (endpoint string, err error) {
+	publication := publisher.Publication{Manifest: manifest, Progress: command.ErrOrStderr()}
 	if o.snapshotPath != "" {
 		if publication.Snapshot, err = graph.OpenValidated(o.snapshotPath); err != nil {
 			return "", err
@@ -98,7 +98,7 @@ func (o *epochPublishOptions) publishEpoch(ctx context.Context, manifest *epoch.
 		}
 		defer publication.Base.Close()
 	}
-	return publication.Publish(ctx, o.survey.Endpoints)
+	return publication.Publish(command.Context(), o.survey.Endpoints)
 }
 
 func (o *epochPublishOptions) waitForAdoption(command *cobra.Command) (*publisher.Adoption, error) {
@@ -106,7 +106,7 @@ func (o *epochPublishOptions) waitForAdoption(command *cobra.Command) (*publishe
 	defer cancel()
 	var lastLine string
 	adoption, err := o.survey.WaitForAdoption(ctx, o.minAdoption, func(sample publisher.Adoption) {
-		if line := sample.String(); line != lastLine {
+		if line := sample.String(); line != lastLine && sample.ActiveShare < o.minAdoption {
 			lastLine = line
 			fmt.Fprintln(command.ErrOrStderr(), line)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -28,6 +29,9 @@ A file may be gzip-compressed, and "-" reads standard input.`,
   hypermesh graph import --follows edges.txt.gz --undirected --test-keys --out test.snapshot`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.OutputPath == "" {
+				return errors.New("--out is empty")
+			}
 			options.StandardInput, options.Log = command.InOrStdin(), command.ErrOrStderr()
 			snapshot, err := importer.Import(command.Context(), options)
 			if err != nil {
@@ -35,7 +39,7 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 			}
 			defer snapshot.Close()
 			summary := snapshot.Summarize()
-			return cli.PrintResult(command, summary, func(output io.Writer) { printSnapshotSummary(output, summary) })
+			return cli.PrintResult(command, summary, func(output io.Writer) { writeSnapshotSummary(output, summary) })
 		},
 	}
 	flags := command.Flags()
@@ -49,7 +53,7 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 	return command
 }
 
-func printSnapshotSummary(output io.Writer, summary graph.Summary) {
+func writeSnapshotSummary(output io.Writer, summary graph.Summary) {
 	fmt.Fprintf(output, "snapshot %s\n%d accounts (%d enrolled), %d follows\n",
 		summary.Hash, summary.AccountCount, summary.EnrolledCount, summary.FollowCount)
 }

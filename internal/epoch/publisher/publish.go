@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/progress"
 )
 
 // Publication is an epoch to hand to the mesh.
@@ -19,6 +20,7 @@ type Publication struct {
 	Manifest *epoch.SignedManifest
 	Snapshot *graph.Snapshot // may be nil if the relay has it
 	Base     *graph.Snapshot // optional: if the relay has it, only the difference is uploaded
+	Progress io.Writer       // optional: receives the progress of the upload
 }
 
 // Publish hands the epoch to the first of endpoints that accepts it, and returns that endpoint.
@@ -53,7 +55,9 @@ func (p Publication) uploadSnapshot(ctx context.Context, client bulk.Client) err
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		writer.CloseWithError(graph.WriteDelta(writer, base, p.Snapshot))
+		meter := progress.NewMeter(p.Progress, "uploading to "+client.Endpoint, 0)
+		defer meter.Close()
+		writer.CloseWithError(graph.WriteDelta(io.MultiWriter(writer, meter), base, p.Snapshot))
 	}()
 	err := client.PublishEpoch(ctx, p.Manifest, reader)
 	reader.Close()

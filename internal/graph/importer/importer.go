@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/progress"
 )
 
 // StandardInputPath is the path that selects Options.StandardInput.
@@ -18,7 +19,7 @@ const StandardInputPath = "-"
 const (
 	defaultStake        = 1
 	rowsPerContextCheck = 1 << 16
-	rowsPerProgressLine = 10_000_000
+	largeAccountCount   = 200_000 // building the snapshot takes seconds
 )
 
 // Options selects the input and output of Import.
@@ -66,6 +67,9 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 	if err := m.checkHandles(); err != nil {
 		return nil, err
 	}
+	if len(m.ordinals) >= largeAccountCount {
+		fmt.Fprintf(options.Log, "sorting the follows of %d accounts\n", len(m.ordinals))
+	}
 	m.ordinals = nil
 	if options.OutputPath == "" {
 		return m.builder.Build()
@@ -112,7 +116,9 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 		defer file.Close()
 		input = file
 	}
-	table, err := newTableReader(input, schema)
+	meter := progress.NewMeter(m.options.Log, "reading "+describePath(path), progress.MeasureInput(input))
+	defer meter.Close()
+	table, err := newTableReader(io.TeeReader(input, meter), schema)
 	if err != nil {
 		return fmt.Errorf("%s: %w", describePath(path), err)
 	}
@@ -124,9 +130,7 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 		if rowCount%rowsPerContextCheck == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if rowCount++; rowCount%rowsPerProgressLine == 0 {
-			m.logf(path, "read %d rows", rowCount)
-		}
+		rowCount++
 		return visit(row{lineNumber, values, table.layout.positions})
 	})
 	if err != nil {
