@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
 )
 
 func newEpochCommand() *cobra.Command {
@@ -13,14 +15,14 @@ func newEpochCommand() *cobra.Command {
 	return command
 }
 
-// parseFile passes the content of a file to parse, and names the file in an error.
-func parseFile[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+func readManifest(path string) (*epoch.SignedManifest, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
-	if value, err = parse(data); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+	manifest, err := epoch.ParseManifest(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return value, nil
+	return manifest, nil
 }

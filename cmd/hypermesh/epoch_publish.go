@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/epoch/publisher"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 type epochPublishOptions struct {
@@ -61,12 +62,12 @@ func (o *epochPublishOptions) publishAndReport(command *cobra.Command, manifestP
 	if isShare := o.minAdoption >= 0 && o.minAdoption <= 1; !isShare || o.survey.SampleSize < 1 {
 		return errors.New("--min-adoption must be from 0 to 1, and --sample at least 1")
 	}
-	manifest, err := parseFile(manifestPath, epoch.ParseManifest)
+	manifest, err := readManifest(manifestPath)
 	if err != nil {
 		return err
 	}
 	if o.survey.Manifest = &manifest.Manifest; len(o.survey.Endpoints) == 0 {
-		network, err := parseFile(o.networkPath, epoch.ParseNetwork)
+		network, err := relay.ReadNetwork(o.networkPath)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/publisher"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 type epochSignOptions struct {
@@ -70,7 +71,7 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 }
 
 func (o *epochSignOptions) writeManifest(command *cobra.Command) error {
-	existing, err := parseFile(o.outputPath, epoch.ParseManifest)
+	existing, err := readManifest(o.outputPath)
 	if info, _ := os.Stat(o.outputPath); err != nil && info != nil && (info.Size() > 0 || !info.Mode().IsRegular()) {
 		return err // overwrite nothing but a manifest
 	}
@@ -99,7 +100,7 @@ func (o *epochSignOptions) writeManifest(command *cobra.Command) error {
 }
 
 func (o *epochSignOptions) signManifest() (*epoch.SignedManifest, error) {
-	network, err := parseFile(o.networkPath, epoch.ParseNetwork)
+	network, err := relay.ReadNetwork(o.networkPath)
 	if err != nil {
 		return nil, err
 	}
@@ -118,14 +119,14 @@ func (o *epochSignOptions) signManifest() (*epoch.SignedManifest, error) {
 	}
 	defer o.proposal.Snapshot.Close()
 	if o.proposedPath != "" {
-		proposed, err := parseFile(o.proposedPath, epoch.ParseManifest)
+		proposed, err := readManifest(o.proposedPath)
 		if err != nil {
 			return nil, err
 		}
 		return signer.CosignManifest(proposed, o.proposal.Terms)
 	}
 	if o.previousPath != "" {
-		previous, err := parseFile(o.previousPath, epoch.ParseManifest)
+		previous, err := readManifest(o.previousPath)
 		if err != nil {
 			return nil, err
 		}

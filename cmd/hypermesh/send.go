@@ -14,6 +14,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cli"
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 const maxStatusPollInterval = time.Second
@@ -106,10 +107,8 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 func waitForOutcome(ctx context.Context, account *client.Account, status client.MessageStatus, progress io.Writer) (client.MessageStatus, error) {
 	reportedReason := ""
 	for interval := 5 * time.Millisecond; status.State == client.StatePending; interval = min(2*interval, maxStatusPollInterval) {
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return status, fmt.Errorf("interrupted; message %s is saved and still pending", status.ID)
-		case <-time.After(interval):
 		}
 		latest, err := account.GetMessageStatus(ctx, status.ID)
 		switch refusal, isRefusal := errors.AsType[*client.Error](err); {

@@ -2,6 +2,7 @@
 package atomicfile
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -48,4 +49,13 @@ func SyncDirectory(directory string) error {
 	}
 	defer handle.Close()
 	return handle.Sync()
+}
+
+// WriteJSON is Write for an indented JSON value.
+func WriteJSON(path string, value any, mode os.FileMode) error {
+	return Write(path, mode, func(file *os.File) error {
+		encoder := json.NewEncoder(file)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(value)
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -127,22 +128,11 @@ func (c *Cluster) WaitReady(ctx context.Context, processes []*Process) error {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() {
-		for Sleep(ctx, progressInterval) {
+		for clock.Sleep(ctx, progressInterval) {
 			c.options.ReportProgress("%d of %d relays are ready", readyCount.Load(), len(processes))
 		}
 	})
 	return group.Wait()
-}
-
-// Sleep waits for duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // Stop ends every relay with signal, kills those that outlast stopTimeout, and calls Release.

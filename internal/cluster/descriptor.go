@@ -75,9 +75,5 @@ func (d *Descriptor) FindHome(handle string) *Relay {
 }
 
 func (d *Descriptor) write(directory string) error {
-	return atomicfile.Write(filepath.Join(directory, DescriptorFile), 0o600, func(file *os.File) error {
-		encoder := json.NewEncoder(file)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(d)
-	})
+	return atomicfile.WriteJSON(filepath.Join(directory, DescriptorFile), d, 0o600)
 }

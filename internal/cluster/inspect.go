@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -38,7 +39,7 @@ func stopLockHolders(ctx context.Context, holders map[config.Directory]int) erro
 			_ = syscall.Kill(pid, syscall.SIGCONT)
 		}
 		for deadline := time.Now().Add(stopTimeout); len(holders) > 0 && time.Now().Before(deadline); {
-			if !Sleep(ctx, 20*time.Millisecond) {
+			if !clock.Sleep(ctx, 20*time.Millisecond) {
 				return context.Cause(ctx)
 			}
 			maps.DeleteFunc(holders, func(directory config.Directory, pid int) bool { return directory.FindLockHolder() != pid })

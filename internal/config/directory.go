@@ -148,9 +148,5 @@ func DecodeStrict(text []byte, value any) error {
 }
 
 func (d Directory) writeJSON(name string, value any) error {
-	return atomicfile.Write(d.Resolve(name), privateMode, func(file *os.File) error {
-		encoder := json.NewEncoder(file)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(value)
-	})
+	return atomicfile.WriteJSON(d.Resolve(name), value, privateMode)
 }

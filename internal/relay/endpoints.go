@@ -28,7 +28,7 @@ const (
 // bootstrap relays, saves some peers' endpoints for the next start, and has a peer dial back.
 func (r *Relay) maintainEndpoints(ctx context.Context) {
 	var saved []netip.AddrPort
-	for interval := firstMaintenanceInterval; sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
+	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
 		bootstrap, remembered := r.resolveBootstrap(ctx), saved
 		r.post(func(now clock.Instant) {
 			if len(bootstrap) > 0 {

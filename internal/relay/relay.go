@@ -93,7 +93,7 @@ func (r *Relay) drain(ctx context.Context) {
 			r.node.StartDraining()
 			inFlight = r.node.Delivery.HasMessagesInFlight()
 		})
-		if !inFlight || !sleep(ctx, drainPollInterval) {
+		if !inFlight || !clock.Sleep(ctx, drainPollInterval) {
 			return
 		}
 	}
@@ -114,14 +114,4 @@ func (r *Relay) close() {
 		cleanup()
 	}
 	r.background.Wait()
-}
-
-// sleep waits for duration, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

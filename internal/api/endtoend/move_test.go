@@ -12,7 +12,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
-	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
@@ -27,7 +27,7 @@ func startTraffic(t *testing.T, sender *client.Account, recipient string) (stopT
 	counts := make(chan int, 1)
 	go func() {
 		count := 0
-		for ; cluster.Sleep(ctx, 10*time.Millisecond); count++ {
+		for ; clock.Sleep(ctx, 10*time.Millisecond); count++ {
 			if _, err := sender.Send(t.Context(), client.Message{To: recipient, Body: strconv.Itoa(count)}); err != nil && t.Context().Err() == nil {
 				t.Errorf("message %d: %v", count, err)
 			}

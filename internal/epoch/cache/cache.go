@@ -11,11 +11,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
@@ -145,7 +144,7 @@ func (c Cache) OpenEpoch(ctx context.Context, network epoch.Network, manifest *e
 			entry.Close()
 		}
 	}()
-	if entry.pin, err = openLocked(c.snapshotPath(hash), os.O_RDONLY, unix.LOCK_SH); err != nil {
+	if entry.pin, err = filelock.Open(c.snapshotPath(hash), os.O_RDONLY, fileMode, filelock.Shared); err != nil {
 		return nil, err
 	}
 	if entry.Epoch.Snapshot, err = c.OpenSnapshot(network, hash); err != nil {

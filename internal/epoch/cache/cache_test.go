@@ -12,10 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
@@ -109,7 +108,7 @@ func TestOtherSnapshotIsNotStored(t *testing.T) {
 func TestWaiterTakesOverFromSuspendedHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := t.TempDir() + "/file"
-		suspended, err := openLocked(path+lockSuffix, os.O_CREATE|os.O_RDWR, unix.LOCK_EX)
+		suspended, err := filelock.Open(path+lockSuffix, os.O_CREATE|os.O_RDWR, fileMode, filelock.Exclusive)
 		if err != nil {
 			t.Fatal(err)
 		}

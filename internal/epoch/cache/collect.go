@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
@@ -50,11 +49,11 @@ func (c Cache) CollectGarbage(now time.Time) error {
 }
 
 func (c Cache) removeUnpinned(hash graph.Hash, paths []string) error {
-	lock, err := openLocked(c.snapshotPath(hash), os.O_RDONLY, unix.LOCK_EX)
+	lock, err := filelock.Open(c.snapshotPath(hash), os.O_RDONLY, fileMode, filelock.Exclusive)
 	switch {
 	case err == nil:
 		defer lock.Close()
-	case errors.Is(err, unix.EWOULDBLOCK):
+	case errors.Is(err, filelock.ErrHeld):
 		return nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return err

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 )
 
 const (
@@ -33,17 +36,15 @@ func ensureFile(ctx context.Context, path string, produce func() error) error {
 	}
 	watcher := lockWatcher{path: path + lockSuffix}
 	for interval := minPollInterval; !isVerified(path); interval = min(2*interval, maxPollInterval) {
-		lock, err := openLocked(watcher.path, os.O_CREATE|os.O_RDWR, unix.LOCK_EX)
+		lock, err := filelock.Open(watcher.path, os.O_CREATE|os.O_RDWR, fileMode, filelock.Exclusive)
 		if err == nil {
 			return produceLocked(lock, path, produce)
-		} else if !errors.Is(err, unix.EWOULDBLOCK) {
+		} else if !errors.Is(err, filelock.ErrHeld) {
 			return produce() // intact files stay usable on a full or read-only disk
 		}
 		watcher.removeIfStale()
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return ctx.Err()
-		case <-time.After(interval):
 		}
 	}
 	return nil
@@ -85,19 +86,6 @@ func (w *lockWatcher) removeIfStale() {
 	case time.Since(w.changedAt) > heartbeatTimeout:
 		_ = os.Remove(w.path) // another waiter may have been first
 	}
-}
-
-// openLocked opens path and locks it without blocking. Closing the file releases the lock.
-func openLocked(path string, flags, lockMode int) (*os.File, error) {
-	file, err := os.OpenFile(path, flags, fileMode)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), lockMode|unix.LOCK_NB); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("lock %s: %w", path, err)
-	}
-	return file, nil
 }
 
 // markVerified records that the file at path is intact now. If that fails, as on a full disk,

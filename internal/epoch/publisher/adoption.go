@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
@@ -105,10 +106,8 @@ func (s Survey) WaitForAdoption(ctx context.Context, minShare float64, progress 
 		if latest.Sampled > 0 && latest.ActiveShare >= minShare {
 			break
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, interval) {
 			return latest, fmt.Errorf("epoch %d is %s: %w", s.Manifest.Number, latest, context.Cause(ctx))
-		case <-time.After(interval):
 		}
 	}
 	if len(latest.Digests) > 1 || latest.Conflicting > 0 {

@@ -7,14 +7,15 @@ import (
 	"fmt"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // formatVersion is the version of key files and ledgers.
 const formatVersion = 1
+
+const privateMode = 0o600
 
 type keyFile struct {
 	Version   int                `json:"version"`
@@ -31,10 +32,10 @@ func CreateKey(path string) (identity.PublicKey, error) {
 	}
 	key := identity.GeneratePrivateKey()
 	seed := key.Seed()
-	if err := writeJSON(path, keyFile{formatVersion, key.Public(), hex.EncodeToString(seed[:])}); err != nil {
+	if err := atomicfile.WriteJSON(path, keyFile{formatVersion, key.Public(), hex.EncodeToString(seed[:])}, privateMode); err != nil {
 		return identity.PublicKey{}, err
 	}
-	return key.Public(), writeJSON(path+ledgerSuffix, newLedger())
+	return key.Public(), atomicfile.WriteJSON(path+ledgerSuffix, newLedger(), privateMode)
 }
 
 // ReadKey returns the publisher key in the file at path.
@@ -55,20 +56,9 @@ func ReadKey(path string) (*identity.PrivateKey, error) {
 
 // lockKey excludes other signers with the same key file until the result is closed.
 func lockKey(path string) (*os.File, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	file, err := filelock.Open(path, os.O_RDONLY, 0, filelock.Exclusive)
+	if errors.Is(err, filelock.ErrHeld) {
+		return nil, fmt.Errorf("%s is in use by another signer", path)
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by another signer: %w", path, err), file.Close())
-	}
-	return file, nil
-}
-
-func writeJSON(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteBytes(path, append(data, '\n'), 0o600)
+	return file, err
 }

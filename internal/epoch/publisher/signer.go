@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -127,7 +128,7 @@ func (s *Signer) signManifest(manifest *epoch.SignedManifest, terms Terms) (*epo
 		return nil, err
 	}
 	s.ledger.Networks[s.network.ID()], s.ledgerLost = ledgerEntry{manifest.Manifest, summary}, false
-	if err := writeJSON(s.ledgerPath, s.ledger); err != nil {
+	if err := atomicfile.WriteJSON(s.ledgerPath, s.ledger, privateMode); err != nil {
 		return nil, err
 	}
 	return manifest, nil

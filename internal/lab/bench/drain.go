@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 )
@@ -48,7 +49,7 @@ func (r *run) countPending() (count int) {
 
 func (r *run) waitForOutcomes(ctx context.Context, deadline time.Duration) {
 	for r.countPending() > 0 && r.getOffset() < deadline && ctx.Err() == nil {
-		cluster.Sleep(ctx, outcomePollInterval)
+		clock.Sleep(ctx, outcomePollInterval)
 	}
 }
 
@@ -59,7 +60,7 @@ func (r *run) waitForStatus(ctx context.Context, deadline time.Duration, isDone 
 	for {
 		r.monitor.scrape(ctx, remaining)
 		remaining = slices.DeleteFunc(remaining, func(relay *cluster.Process) bool { return isDone(r.monitor.getStatus(relay)) })
-		if len(remaining) == 0 || r.getOffset() >= deadline || !cluster.Sleep(ctx, statusPollInterval) {
+		if len(remaining) == 0 || r.getOffset() >= deadline || !clock.Sleep(ctx, statusPollInterval) {
 			return remaining
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -48,7 +48,7 @@ func startEventReader(ctx context.Context, relay *relayClient) {
 			if relay.IsRunning() {
 				reader.followStream(ctx)
 			}
-			if !cluster.Sleep(ctx, reconnectDelay) {
+			if !clock.Sleep(ctx, reconnectDelay) {
 				return
 			}
 		}
@@ -76,7 +76,7 @@ func (e *eventReader) followStream(ctx context.Context) {
 	var converted message.Event
 	for stream.Receive(&event) == nil {
 		for e.relay.isReadingSuspended.Load() && ctx.Err() == nil {
-			cluster.Sleep(ctx, reconnectDelay)
+			clock.Sleep(ctx, reconnectDelay)
 		}
 		e.handleEvent(&event, &converted)
 	}
@@ -89,7 +89,7 @@ func (e *eventReader) followStream(ctx context.Context) {
 func (e *eventReader) writeCommands(ctx context.Context, stream *client.EventStream) {
 	interval := e.relay.run.options.AcknowledgeInterval
 	for delay := rand.N(interval); ; delay = interval { // the relays must not all acknowledge at once
-		if stream.Subscribe(e.takeCursors(&e.unsubscribed)...) != nil || !cluster.Sleep(ctx, delay) ||
+		if stream.Subscribe(e.takeCursors(&e.unsubscribed)...) != nil || !clock.Sleep(ctx, delay) ||
 			stream.Acknowledge(e.takeCursors(&e.dirty)...) != nil {
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -137,7 +138,7 @@ func (r *run) publishEpoch(ctx context.Context, number int) error {
 			r.reportProgress("%4.0f s: published epoch %d", r.getOffset().Seconds(), number)
 			return nil
 		}
-		if r.getOffset() > r.load.Duration()+r.options.Drain || !cluster.Sleep(ctx, time.Second) {
+		if r.getOffset() > r.load.Duration()+r.options.Drain || !clock.Sleep(ctx, time.Second) {
 			return fmt.Errorf("publish epoch %d: %w", number, err)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 )
 
@@ -71,7 +71,7 @@ func (r *run) commitObservations() {
 }
 
 func (r *run) commitPeriodically(ctx context.Context) {
-	for !r.isSharded() && cluster.Sleep(ctx, commitInterval) {
+	for !r.isSharded() && clock.Sleep(ctx, commitInterval) {
 		r.commitObservations()
 	}
 }

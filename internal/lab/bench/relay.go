@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -185,7 +186,7 @@ func (r *run) handleCrash(ctx context.Context, process *cluster.Process, exit er
 		return
 	}
 	r.monitor.addProblem(exit)
-	if !cluster.Sleep(ctx, crashRestartDelay) {
+	if !clock.Sleep(ctx, crashRestartDelay) {
 		return
 	}
 	relay := r.relays[process.Index]

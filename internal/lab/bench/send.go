@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -59,7 +59,7 @@ func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipB
 }
 
 func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
-	return cluster.Sleep(ctx, offset-r.getOffset())
+	return clock.Sleep(ctx, offset-r.getOffset())
 }
 
 func (c *relayClient) recordRefusals(cause string, numbers []history.Number) {

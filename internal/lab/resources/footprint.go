@@ -11,6 +11,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -98,7 +99,7 @@ func (f *footprintExperiment) startPeers(ctx context.Context, ports []int) error
 			}
 			f.peers, joining = append(f.peers, started), append(joining, started)
 		}
-		if !cluster.Sleep(ctx, sampleInterval) {
+		if !clock.Sleep(ctx, sampleInterval) {
 			return fmt.Errorf("%d of %d peers have joined: %w", len(f.peers)-len(joining), len(ports), ctx.Err())
 		}
 	}
@@ -153,7 +154,7 @@ func (f *footprintExperiment) planTrafficStep(name string, duration time.Duratio
 		defer sender.Close()
 		consumed := make(chan error)
 		go func() { consumed <- consumeEvents(ctx, f.relay, 2*count) }()
-		for number, start := 0, time.Now(); number < 2*count && cluster.Sleep(ctx, time.Duration(number)*interval/2-time.Since(start)); number++ {
+		for number, start := 0, time.Now(); number < 2*count && clock.Sleep(ctx, time.Duration(number)*interval/2-time.Since(start)); number++ {
 			if local, remote, home := f.choosePair(); number%2 == 0 {
 				home.submitMessage(remote, local, fail)
 			} else if _, err := sender.Enqueue(ctx, client.SendRequest{From: local, Token: f.relay.Accounts[local], Message: client.Message{To: remote, Body: bodyPadding}}); err != nil {

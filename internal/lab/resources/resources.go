@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -113,7 +114,7 @@ func (e *experiment) measureStep(ctx context.Context, planned plannedStep) (Step
 	var peakBytes int64
 	sampling, stopSampling := context.WithCancel(ctx)
 	sampler.Go(func() {
-		for cluster.Sleep(sampling, sampleInterval) {
+		for clock.Sleep(sampling, sampleInterval) {
 			peakBytes = max(peakBytes, e.relay.MeasureUsage().PrivateBytes)
 		}
 	})
@@ -154,7 +155,7 @@ func (e *experiment) killRelay() {
 func (e *experiment) waitForStatus(ctx context.Context, condition func(*client.RelayStatus) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	for reportedAt := time.Now(); cluster.Sleep(ctx, sampleInterval); {
+	for reportedAt := time.Now(); clock.Sleep(ctx, sampleInterval); {
 		status, err := e.relay.Client.Admin(e.relay.AdminToken).GetStatus(ctx)
 		if err != nil || condition(&status) {
 			return err
@@ -205,7 +206,7 @@ func (e *experiment) restartRelay(ctx context.Context) error {
 
 func planIdleStep(duration time.Duration) plannedStep {
 	return plannedStep{"idle", func(ctx context.Context) error {
-		cluster.Sleep(ctx, duration)
+		clock.Sleep(ctx, duration)
 		return ctx.Err()
 	}}
 }

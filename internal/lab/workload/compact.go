@@ -49,8 +49,8 @@ func (s *Scenario) WriteCompactDirectory(follows *graphgen.Graph, directory stri
 	if err != nil {
 		return nil, err
 	}
-	text, err := json.MarshalIndent(scenarioFile{scenarioVersion, *s}, "", "  ")
-	return load, errors.Join(err, writeFaults(load.GetPath(FaultsFile), load.Faults), atomicfile.WriteBytes(load.GetPath(ScenarioFile), text, fileMode))
+	err = atomicfile.WriteJSON(load.GetPath(ScenarioFile), scenarioFile{scenarioVersion, *s}, fileMode)
+	return load, errors.Join(err, writeFaults(load.GetPath(FaultsFile), load.Faults))
 }
 
 // Open returns a shard's part of the workload in directory, which has either form, and the snapshot

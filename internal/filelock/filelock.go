@@ -1,0 +1,34 @@
+// Package filelock takes advisory file locks, which end with the process that holds them.
+package filelock
+
+import (
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Mode is the kind of a lock.
+type Mode int
+
+// The kinds of lock.
+const (
+	Shared    Mode = unix.LOCK_SH
+	Exclusive Mode = unix.LOCK_EX
+)
+
+// ErrHeld reports that another open file holds a conflicting lock.
+var ErrHeld error = unix.EWOULDBLOCK
+
+// Open is os.OpenFile followed by a lock that does not block. Closing the file releases the lock.
+func Open(path string, flags int, permissions fs.FileMode, mode Mode) (*os.File, error) {
+	file, err := os.OpenFile(path, flags, permissions)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), int(mode)|unix.LOCK_NB); err != nil {
+		file.Close()
+		return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
+	}
+	return file, nil
+}
