@@ -70,3 +70,51 @@ The first version of the checker demanded two things that are not promised, and 
 
 The first version remembered the highest stamp that it had taken from a late tail. Review showed that compacted copies are
 out of stamp order, so that could drop a message. It now keeps the exact set.
+
+A late tail could still repeat every message in it that the client had read, which is up to two hours' worth on a typical relay.
+Review found a worse case: the tail holds compacted copies of messages that survived, so one that was read and acknowledged
+*after* the `data_loss` event came again. Three kinds of evidence now prevent a repeat:
+
+| Evidence | How it is used |
+|---|---|
+| The message was in the mailbox at the override | Its stamp joins the set above. |
+| The tail holds its acknowledgement | The tail is read twice, acknowledgements first. |
+| The client's cursor was at or past it | The cursor keeps that stamp when it passes `data_loss`, and the late copy keeps its old stamp. |
+
+Treating the cursor as an acknowledgement was rejected: two devices can share a token. So was "at or below the stamp", which
+drops the first tail's unread messages after a second loss. Evidence counts only within its own incarnation, so a restart between
+a message and its acknowledgement still gives a repeat. One case cannot be prevented: a sender that is still retrying, with a
+clock ahead of the horizon, reaches a relay that has no record of the message.
+
+## Independent review of the two corrected checks
+
+Verdict: both corrections were right, because P1 promises delivery or a notice, not an event, and P2 orders what the relay took.
+But the result was less strict than the promises, and was tightened.
+
+| Gap | Now |
+|---|---|
+| No deadline was checked once the sender's relay had restarted or the account had moved. | Every send and retry has one. It is extended only if the relay was down at it, restarted with a stepped clock, or the account moved. |
+| The status `delivered` was checked only at the end of the run. | If the recipient's relay is up, its client must have read the message by the deadline. |
+| The exemption from order also covered records that survived the crash. | It covers only those that the crash loses. |
+| Exempt and retried messages could arrive in any order. | Each must arrive in the turn of one of the sends that its relay took. |
+
+The product passed 500 seeds unchanged. Planted bugs, as seeds of 40 that fail:
+
+| Bug | Before | After |
+|---|---|---|
+| a restart begins the deadline again | 0 | 38 |
+| a retry's deadline is 3 s late | 23 | 31 |
+| a retry does not name its `previous` | 0 | 0 |
+
+The last breaks no promise: the messages that it overtakes are barred, and fail with a true "no".
+
+## 2,174 `forgotten` requests in four minutes
+
+A run of 2,560 real relays counted that many, long before any pair could be dropped. They were late copies: the run was overloaded
+(517,387 duplicates), and a copy that arrives after its pair's floor has passed it gets the same verdict as one behind the horizon.
+Its sender has committed the outcome by then, and ignores the answer. A pending message would have failed at once, and that run
+had no failed message.
+
+The two causes now have separate counters, and the sender counts real failures. In 500 seeds of the model, 547,818 messages gave
+6,792 copies below the floor, none behind the horizon and no such failure, which the model now forbids. Pausing 8 of 40 real relays
+for 15 s did not reproduce a single one.

@@ -59,6 +59,19 @@ damaged replica that had trimmed records which were live again after an accepted
 Then five safety checks were removed one at a time. The default test run caught only one: a random crash seldom lands in a
 failover's few milliseconds, and the other replica usually hides the loss. Each now has a test that fails without it.
 
+## Independent review of the tests for a reboot
+
+Commit 56017e2 removed the half of a test in which a relay that lost power started within 23 s without its replicas, and 5f40bc8
+added the 20 s wait to the limits of tests with a reboot. Verdict: both are right. The removed half demanded what P7 forbids, since
+such a relay cannot tell itself from an old image, and no promise limits that time. The replacements had two gaps, now closed:
+
+- No test still had a power loss with both replicas dead. One now requires that the relay waits, also after a further restart, and
+  keeps every record whether the replicas return or the operator overrides.
+- Waiting for the primary alone, the first fix's own mistake, passed the tests of reboots, images and restores. An image from before
+  a failover now catches it. Ignoring the reboot, and proceeding after a timeout, were already caught.
+
+The price is real: with 10% of relays offline, 19% of reboots wait for a replica, and an override then reports a loss that did not happen.
+
 ## Not built
 
 A replica that starts at the tail and fills in backwards. It would remove the pause when both replicas of a large log fail

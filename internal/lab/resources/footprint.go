@@ -47,7 +47,7 @@ type footprintExperiment struct {
 }
 
 // MeasureFootprint measures a relay with PeerCount peers and a full route table in three epochs:
-// first idle, and then while it sends and receives 4 messages a second with random accounts.
+// idle, while it sends and receives 4 messages a second with random accounts, and after a restart.
 func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, error) {
 	if options.PeerCount < minPeerCount || options.PeerCount > maxPeerCount {
 		return nil, fmt.Errorf("peer count is %d, expected %d to %d", options.PeerCount, minPeerCount, maxPeerCount)
@@ -78,6 +78,7 @@ func MeasureFootprint(ctx context.Context, options FootprintOptions) (*Report, e
 		return e.measureSteps(ctx, []plannedStep{
 			{"join", f.joinNetwork}, planIdleStep(options.Duration),
 			f.planTrafficStep("preload", options.Preload, preloadRate), f.planTrafficStep("typical", options.Duration, typicalRate),
+			{"restart", f.joinNetwork},
 		})
 	})
 }
@@ -112,7 +113,7 @@ func (f *footprintExperiment) stopPeers() {
 	}
 }
 
-// joinNetwork restarts the relay, whose lookups have backed off while the peers were missing.
+// joinNetwork restarts the relay, which ends the backoff of lookups made before the peers started.
 // It returns once the table has not grown for settlingTime.
 func (f *footprintExperiment) joinNetwork(ctx context.Context) error {
 	if err := f.restartRelay(ctx); err != nil {
