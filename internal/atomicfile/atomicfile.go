@@ -25,7 +25,7 @@ func Write(path string, mode fs.FileMode, fill func(*os.File) error) error {
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, filepath.Base(path)+".*"+TemporarySuffix)
 	if err != nil {
-		return err
+		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)} // the temporary name would confuse
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()

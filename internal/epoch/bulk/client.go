@@ -29,6 +29,7 @@ var errStalled = errors.New("relay stopped responding")
 type Client struct {
 	Endpoint string           // HOST:PORT
 	Relay    identity.RelayID // if zero, any relay at Endpoint is accepted
+	SourceIP net.IP           // if nil, the operating system chooses
 }
 
 // FetchProbe returns the relay's description of itself.
@@ -99,8 +100,12 @@ func (c Client) sendRequest(ctx context.Context, current call) (*http.Response, 
 	if current.header != nil {
 		request.Header = current.header
 	}
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	if c.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.SourceIP}
+	}
 	transport := &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: handshakeTimeout}).DialContext,
+		DialContext:     dialer.DialContext,
 		TLSClientConfig: newClientTLSConfig(c.Relay), TLSHandshakeTimeout: handshakeTimeout,
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderSize,
 	}

@@ -37,7 +37,7 @@ func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, file
 	}
 	config := ServerConfig{identity.NewPrivateKey(identity.Seed{}), backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler)}
 	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
-	return Client{listener.Addr().String(), identity.RelayID(config.Key.Public())}, backend
+	return Client{Endpoint: listener.Addr().String(), Relay: identity.RelayID(config.Key.Public())}, backend
 }
 
 func TestUploadsAreLimitedInRateAndNumber(t *testing.T) {
@@ -68,5 +68,21 @@ func TestFailuresAreCountedAndRevealNoPath(t *testing.T) {
 	err := client.DownloadDelta(t.Context(), graph.Hash{}, nil, nil)
 	if err == nil || strings.Contains(err.Error(), backend.path) || <-backend.rejections != RejectionInternal {
 		t.Errorf("got error %v", err)
+	}
+}
+
+func TestDialBackReachesTheSourceAddress(t *testing.T) {
+	client, _ := startServer(t, nil, chunkSize)
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip("there is no second loopback address:", err)
+	}
+	config := ServerConfig{Key: identity.GeneratePrivateKey(), MaxUploads: 1, Logger: slog.New(slog.DiscardHandler)}
+	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
+	local := listener.Addr().(*net.TCPAddr)
+	client.SourceIP = local.IP
+	result, err := client.RequestDialBack(t.Context(), DialBackRequest{Relay: identity.RelayID(config.Key.Public()), Port: uint16(local.Port)})
+	if err != nil || !result.TCPReachable {
+		t.Errorf("result is %+v with error %v, expected %v to be reachable", result, err, local)
 	}
 }

@@ -49,8 +49,9 @@ type Config struct {
 
 // Service is the epoch.Loader of a real relay, and the backend of its bulk server.
 type Service struct {
-	config Config
-	cache  cache.Cache
+	config   Config
+	cache    cache.Cache
+	listenIP net.IP // nil if the relay listens on every address
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -98,6 +99,9 @@ func Open(config Config) (*Service, error) {
 // Serve starts to answer bulk requests on listener, which Close closes. It does not block.
 func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links link.Links) {
 	s.manager, s.links = manager, links
+	if address, ok := listener.Addr().(*net.TCPAddr); ok && !address.IP.IsUnspecified() {
+		s.listenIP = address.IP
+	}
 	limits := s.config.Limits
 	s.startGoroutine(func() {
 		s.publishInstalledManifest()
