@@ -24,5 +24,22 @@ and a token that never acknowledges keeps every event of the account.
 
 **Test.** Five real processes, with a message to the account every 10 ms or so: export with a send pending to a dead relay,
 a truncated import, a kill, the full import, kills of both homes, then a move back. Every message arrived once and in
-order, and the old home's cursor and idempotency key worked at the new one. A crash between storing the keys and the
-activation is reasoned about, not tested. Importing one file on two relays is not prevented.
+order, and the old home's cursor and idempotency key worked at the new one. Another test builds the state of a crash
+between storing the keys and the activation: the account is not served, and the repeated import succeeds.
+
+## One file, two homes
+
+**Problem.** At first any relay accepted an export. Importing it twice gave two homes with one move counter. The overlay
+keeps whichever it saw first, so senders would reach different mailboxes, and a retry could be shown at both.
+
+| Option | Verdict |
+|---|---|
+| The importer traces the account first | Misses two imports at once, a partition, and a first home that is down. |
+| Break the tie by relay ID | Converges, but the loser has accepted messages by then. |
+| The importer redeems the file at the old home | Exact, but needs a new protocol and an old home that is still up. |
+| **The export names its destination** | One comparison, and no communication. The operator must copy an ID. |
+
+The destination is in the old home's replicated log, not its keys directory, which may be restored from any backup.
+Otherwise a second `export` would reopen the gap. A mistyped ID must not strand the account, so `--redirect` names another
+relay under the next move counter. That is an operator's override: it is refused if a trace reaches the account, and if the
+first file was imported after all, the higher counter wins. The check guards against mistakes only, since whoever has the file has the key.
