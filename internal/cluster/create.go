@@ -39,6 +39,7 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 	if err != nil {
 		return err
 	}
+	c.reportUnlistedAccounts(snapshot, placement)
 	executable, err := installExecutable(c.options.Executable, c.getPath(launcherDirectory))
 	if err != nil {
 		return fmt.Errorf("install the relays' executable: %w", err)
@@ -90,6 +91,16 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 		return nil, err
 	}
 	return plans, c.planSettings(plans, placement)
+}
+
+// reportUnlistedAccounts warns of what is either a typing error or an account of a later epoch.
+func (c *Cluster) reportUnlistedAccounts(snapshot *graph.Snapshot, placement *workload.Placement) {
+	for _, handle := range placement.Handles {
+		if _, found := snapshot.FindHandle(handle); !found {
+			c.options.ReportProgress("the placement has accounts that are not in the graph, such as %q", handle)
+			return
+		}
+	}
 }
 
 // planAccount also covers an account that first appears in a later epoch.
