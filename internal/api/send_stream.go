@@ -181,5 +181,5 @@ func (s *sendStream) submitLines(now clock.Instant, service message.Service) {
 // isTemporary reports whether err describes the relay's condition and not the request.
 func isTemporary(err error) bool {
 	refusal, ok := errors.AsType[*message.Refusal](err)
-	return ok && (refusal.Code == message.CodeOverloaded || refusal.Code == message.CodeNotReady || refusal.Code == message.CodeUnavailable)
+	return ok && refusal.Code.IsTemporary()
 }

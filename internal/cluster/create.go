@@ -95,8 +95,8 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 
 // reportUnlistedAccounts warns of what is either a typing error or an account of a later epoch.
 func (c *Cluster) reportUnlistedAccounts(snapshot *graph.Snapshot, placement *workload.Placement) {
-	for _, handle := range placement.Handles {
-		if _, found := snapshot.FindHandle(handle); !found {
+	for account, handle := range placement.Handles {
+		if _, found := snapshot.FindHandle(handle); !found && placement.Homes[account] != workload.NoRelay {
 			c.options.ReportProgress("the placement has accounts that are not in the graph, such as %q", handle)
 			return
 		}

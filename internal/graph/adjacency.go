@@ -16,9 +16,9 @@ type adjacency struct {
 	targets []Index
 }
 
-func (a adjacency) rowCount() Index { return Index(len(a.offsets) - 1) }
+func (a adjacency) countRows() Index { return Index(len(a.offsets) - 1) }
 
-func (a adjacency) row(index Index) []Index {
+func (a adjacency) getRow(index Index) []Index {
 	start, end := a.offsets[index], a.offsets[index+1]
 	return a.targets[start:end:end]
 }
@@ -43,9 +43,9 @@ func groupPairs(rowCount int, pairs iter.Seq2[Index, Index]) adjacency {
 
 // transpose reverses every edge. The rows of the result are sorted.
 func (a adjacency) transpose() adjacency {
-	return groupPairs(int(a.rowCount()), func(yield func(Index, Index) bool) {
-		for row := range a.rowCount() {
-			for _, target := range a.row(row) {
+	return groupPairs(int(a.countRows()), func(yield func(Index, Index) bool) {
+		for row := range a.countRows() {
+			for _, target := range a.getRow(row) {
 				if !yield(target, row) {
 					return
 				}
@@ -56,13 +56,13 @@ func (a adjacency) transpose() adjacency {
 
 // normalizeRows sorts each row and removes its duplicates, in place.
 func (a *adjacency) normalizeRows() {
-	parallel.ForEachChunk(0, int(a.rowCount()), accountsPerTask, func(_, start, end int) {
+	parallel.ForEachChunk(0, int(a.countRows()), accountsPerTask, func(_, start, end int) {
 		for row := start; row < end; row++ {
-			slices.Sort(a.row(Index(row)))
+			slices.Sort(a.getRow(Index(row)))
 		}
 	})
 	var start, length uint32
-	for row := range a.rowCount() {
+	for row := range a.countRows() {
 		end := a.offsets[row+1]
 		length += uint32(copy(a.targets[length:], slices.Compact(a.targets[start:end])))
 		start, a.offsets[row+1] = end, length

@@ -136,7 +136,7 @@ func (b *Builder) takeContent() (content, error) {
 	*b = Builder{}
 	follows.normalizeRows()
 	header.followCount = uint32(len(follows.targets))
-	return content{header, func(index Index) Account { return accounts[index] }, follows.row, follows.transpose().row}, nil
+	return content{header, func(index Index) Account { return accounts[index] }, follows.getRow, follows.transpose().getRow}, nil
 }
 
 // checkLimits returns a header with accountCount and handleBytes set.

@@ -101,7 +101,7 @@ func decodeHeader(data []byte) (header, error) {
 
 func (h header) computeSectionSizes() [sectionCount]int64 {
 	accounts, follows := int64(h.accountCount), int64(h.followCount)
-	offsets, buckets := 4*(accounts+1), 4*(int64(newBucketing(int(accounts)).bucketCount())+1)
+	offsets, buckets := 4*(accounts+1), 4*(int64(newBucketing(int(accounts)).countBuckets())+1)
 	return [sectionCount]int64{
 		sectionIDs: 16 * accounts, sectionKeys: 32 * accounts, sectionStakes: 8 * accounts,
 		sectionHandles: int64(h.handleBytes), sectionHandleOffsets: offsets,
@@ -131,7 +131,7 @@ type bucketing uint8
 
 func newBucketing(accountCount int) bucketing { return bucketing(bits.Len(uint(accountCount) / 2)) }
 
-func (b bucketing) bucketCount() int { return 1 << b }
+func (b bucketing) countBuckets() int { return 1 << b }
 
 func (b bucketing) locateID(id identity.AccountID) Index {
 	return Index(binary.BigEndian.Uint64(id[:]) >> (64 - b))

@@ -142,10 +142,10 @@ func (s *Snapshot) Account(account Index) Account {
 }
 
 // Follows returns the accounts that account follows, in ascending order.
-func (s *Snapshot) Follows(account Index) []Index { return s.follows.row(account) }
+func (s *Snapshot) Follows(account Index) []Index { return s.follows.getRow(account) }
 
 // Followers returns the accounts that follow account, in ascending order.
-func (s *Snapshot) Followers(account Index) []Index { return s.followers.row(account) }
+func (s *Snapshot) Followers(account Index) []Index { return s.followers.getRow(account) }
 
 // FindID returns the index of the account with the given ID.
 func (s *Snapshot) FindID(id identity.AccountID) (Index, bool) {
@@ -168,7 +168,7 @@ func (s *Snapshot) FindHandle(handle string) (Index, bool) {
 }
 
 func (s *Snapshot) findExactHandle(handle string) (Index, bool) {
-	bucket := s.handleBuckets.row(s.bucketing.locateHandle(handle))
+	bucket := s.handleBuckets.getRow(s.bucketing.locateHandle(handle))
 	position, found := slices.BinarySearchFunc(bucket, handle, func(account Index, handle string) int {
 		return strings.Compare(s.viewHandle(account), handle)
 	})

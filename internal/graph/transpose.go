@@ -45,11 +45,11 @@ func (t *fileTransposer) recordRow(follows []Index) []Index {
 
 // computeFollowers must be called for each account in order, after all rows are in the file.
 func (t *fileTransposer) computeFollowers(account Index) []Index {
-	if account == t.windowStart+t.window.rowCount() {
+	if account == t.windowStart+t.window.countRows() {
 		t.selectWindow(account)
 		t.fillWindow()
 	}
-	return t.window.row(account - t.windowStart)
+	return t.window.getRow(account - t.windowStart)
 }
 
 func (t *fileTransposer) selectWindow(start Index) {
@@ -65,7 +65,7 @@ func (t *fileTransposer) selectWindow(start Index) {
 }
 
 func (t *fileTransposer) fillWindow() {
-	cursors := slices.Clone(t.window.offsets[:t.window.rowCount()])
+	cursors := slices.Clone(t.window.offsets[:t.window.countRows()])
 	input := bufio.NewReaderSize(io.NewSectionReader(t.section, 0, t.section.Size()), 256<<10)
 	var follows []Index
 	for follower, count := range t.followCounts {

@@ -80,7 +80,7 @@ func (s *Snapshot) checkEncoding() error {
 // checkFollows checks that rows ascend strictly and that followers is the transpose of follows
 // for the shardSize followees from shardStart. It advances their cursors past each matched follower.
 func (s *Snapshot) checkFollows(cursors []uint32, shardStart, shardSize Index) error {
-	accountCount := s.follows.rowCount()
+	accountCount := s.follows.countRows()
 	for follower := range accountCount {
 		var minimum Index
 		for _, followee := range s.Follows(follower) {

@@ -61,11 +61,11 @@ func writeSnapshot(output io.Writer, source content) (Hash, error) {
 	return hash, err
 }
 
-func (c content) accountCount() Index { return Index(c.header.accountCount) }
+func (c content) countAccounts() Index { return Index(c.header.accountCount) }
 
 func (c content) checkAccounts() error {
 	var previous Account
-	for index := range c.accountCount() {
+	for index := range c.countAccounts() {
 		account := c.account(index)
 		if err := ValidateHandle(account.Handle); err != nil {
 			return err
@@ -79,12 +79,12 @@ func (c content) checkAccounts() error {
 }
 
 func (c content) groupAccounts(locate func(bucketing, Account) Index) adjacency {
-	bucketing := newBucketing(int(c.accountCount()))
-	buckets := make([]Index, c.accountCount())
-	for index := range c.accountCount() {
+	bucketing := newBucketing(int(c.countAccounts()))
+	buckets := make([]Index, c.countAccounts())
+	for index := range c.countAccounts() {
 		buckets[index] = locate(bucketing, c.account(index))
 	}
-	return groupPairs(bucketing.bucketCount(), func(yield func(Index, Index) bool) {
+	return groupPairs(bucketing.countBuckets(), func(yield func(Index, Index) bool) {
 		for index, bucket := range buckets {
 			if !yield(bucket, Index(index)) {
 				return
@@ -96,8 +96,8 @@ func (c content) groupAccounts(locate func(bucketing, Account) Index) adjacency 
 func (c content) indexHandles() (adjacency, error) {
 	buckets := c.groupAccounts(func(b bucketing, a Account) Index { return b.locateHandle(a.Handle) })
 	compareHandles := func(a, b Index) int { return strings.Compare(c.account(a).Handle, c.account(b).Handle) }
-	for bucket := range buckets.rowCount() {
-		row := buckets.row(bucket)
+	for bucket := range buckets.countRows() {
+		row := buckets.getRow(bucket)
 		slices.SortFunc(row, compareHandles)
 		for position := 1; position < len(row); position++ {
 			if compareHandles(row[position-1], row[position]) == 0 {
@@ -129,7 +129,7 @@ func (w *sectionWriter) writeSection(data []byte) {
 // writeColumn writes a section with one fixed-size field per account.
 func (w *sectionWriter) writeColumn(appendField func([]byte, Account) []byte) {
 	var field []byte
-	for index := range w.source.accountCount() {
+	for index := range w.source.countAccounts() {
 		field = appendField(field[:0], w.source.account(index))
 		w.writeBytes(field)
 	}
@@ -138,8 +138,8 @@ func (w *sectionWriter) writeColumn(appendField func([]byte, Account) []byte) {
 
 // writeRows writes a section with one row per account, then the section of its element offsets.
 func (w *sectionWriter) writeRows(elementSize int, encodeRow func(Index) []byte) {
-	offsets := make([]uint32, w.source.accountCount()+1)
-	for index := range w.source.accountCount() {
+	offsets := make([]uint32, w.source.countAccounts()+1)
+	for index := range w.source.countAccounts() {
 		row := encodeRow(index)
 		w.writeBytes(row)
 		offsets[index+1] = offsets[index] + uint32(len(row)/elementSize)

@@ -38,3 +38,8 @@ func Refuse(code Code, format string, arguments ...any) *Refusal {
 }
 
 func (r *Refusal) Error() string { return r.Detail }
+
+// IsTemporary reports whether the same request can succeed later.
+func (c Code) IsTemporary() bool {
+	return c == CodeOverloaded || c == CodeNotReady || c == CodeUnavailable
+}

@@ -26,10 +26,10 @@ func packEntry(entry Entry) packedEntry {
 	return packedEntry{entry.Address, entry.Account, uint32(entry.Peer)<<flagBits | uint32(entry.Flags)}
 }
 
-func (e packedEntry) peer() link.Peer { return link.Peer(e.peerAndFlags >> flagBits) }
+func (e packedEntry) getPeer() link.Peer { return link.Peer(e.peerAndFlags >> flagBits) }
 
 func (e packedEntry) unpack() Entry {
-	return Entry{Account: e.account, Address: e.address, Peer: e.peer(), Flags: Flags(e.peerAndFlags)}
+	return Entry{Account: e.account, Address: e.address, Peer: e.getPeer(), Flags: Flags(e.peerAndFlags)}
 }
 
 // chunk is a run of entries that are adjacent in a Table.

@@ -80,7 +80,7 @@ func (t *Table) findHostedGap(angle geometry.Angle, bound uint64) uint64 {
 			if gap >= min(bound, halfTurn+1) {
 				break
 			}
-			if entry.peer() == link.NoPeer {
+			if entry.getPeer() == link.NoPeer {
 				bound = gap
 			}
 			at.offset += int(step)
@@ -145,7 +145,7 @@ func (s *search) scanChunk(current *chunk, offset int, step direction, usable fu
 		if !s.canImprove(entry.address.Angle, step, current.minRadius) {
 			return
 		}
-		if distance := s.target.DistanceFrom(entry.address); distance < s.distance && usable(entry.peer()) {
+		if distance := s.target.DistanceFrom(entry.address); distance < s.distance && usable(entry.getPeer()) {
 			s.best, s.distance = entry, distance
 		}
 	}

@@ -38,21 +38,21 @@ type Cache struct {
 	EmbedWorkers int
 }
 
-func (c Cache) snapshotPath(hash graph.Hash) string {
+func (c Cache) getSnapshotPath(hash graph.Hash) string {
 	return filepath.Join(c.Directory, hash.String()+snapshotSuffix)
 }
 
-func (c Cache) tablePath(hash graph.Hash) string {
+func (c Cache) getTablePath(hash graph.Hash) string {
 	return filepath.Join(c.Directory, fmt.Sprintf("%s.v%d.addresses", hash, embed.Version))
 }
 
-func (c Cache) deltaPath(base, target graph.Hash) string {
+func (c Cache) getDeltaPath(base, target graph.Hash) string {
 	return filepath.Join(c.Directory, fmt.Sprintf("%s.%s%s", target, base, deltaSuffix))
 }
 
 // HasSnapshot reports whether a file for the snapshot exists, without verifying it.
 func (c Cache) HasSnapshot(hash graph.Hash) bool {
-	_, err := os.Stat(c.snapshotPath(hash))
+	_, err := os.Stat(c.getSnapshotPath(hash))
 	return err == nil
 }
 
@@ -67,7 +67,7 @@ func (c Cache) FetchSnapshot(ctx context.Context, hash graph.Hash, download func
 	if download == nil && !c.HasSnapshot(hash) {
 		return ErrNoSnapshot
 	}
-	return ensureFile(ctx, c.snapshotPath(hash), func() error {
+	return ensureFile(ctx, c.getSnapshotPath(hash), func() error {
 		if c.HasSnapshot(hash) {
 			if err := c.runTask(ctx, task{Kind: taskVerify, Snapshot: hash}); c.HasSnapshot(hash) {
 				return err
@@ -100,7 +100,7 @@ func (c Cache) StoreDelta(ctx context.Context, manifest *epoch.Manifest, delta i
 // OpenDelta returns a delta to target from the first of bases that is in the cache. If there is
 // none, or the snapshots have too little in common, the base is the empty snapshot.
 func (c Cache) OpenDelta(ctx context.Context, target graph.Hash, bases []graph.Hash) (*os.File, error) {
-	targetInfo, err := os.Stat(c.snapshotPath(target))
+	targetInfo, err := os.Stat(c.getSnapshotPath(target))
 	if err != nil {
 		return nil, ErrNoSnapshot
 	}
@@ -122,7 +122,7 @@ func (c Cache) OpenDelta(ctx context.Context, target graph.Hash, bases []graph.H
 }
 
 func (c Cache) ensureDelta(ctx context.Context, base, target graph.Hash) (path string, err error) {
-	path = c.deltaPath(base, target)
+	path = c.getDeltaPath(base, target)
 	return path, ensureFile(ctx, path, func() error { return c.runTask(ctx, task{Kind: taskWriteDelta, Snapshot: target, Base: base}) })
 }
 
@@ -144,16 +144,16 @@ func (c Cache) OpenEpoch(ctx context.Context, network epoch.Network, manifest *e
 			entry.Close()
 		}
 	}()
-	if entry.pin, err = filelock.Open(c.snapshotPath(hash), os.O_RDONLY, fileMode, filelock.Shared); err != nil {
+	if entry.pin, err = filelock.Open(c.getSnapshotPath(hash), os.O_RDONLY, fileMode, filelock.Shared); err != nil {
 		return nil, err
 	}
 	if entry.Epoch.Snapshot, err = c.OpenSnapshot(network, hash); err != nil {
 		return nil, err
 	}
-	if err := ensureFile(ctx, c.tablePath(hash), func() error { return c.runTask(ctx, task{Kind: taskEmbed, Snapshot: hash}) }); err != nil {
+	if err := ensureFile(ctx, c.getTablePath(hash), func() error { return c.runTask(ctx, task{Kind: taskEmbed, Snapshot: hash}) }); err != nil {
 		return nil, err
 	}
-	if entry.Epoch.Addresses, err = embed.OpenTable(c.tablePath(hash)); err != nil {
+	if entry.Epoch.Addresses, err = embed.OpenTable(c.getTablePath(hash)); err != nil {
 		return nil, err
 	}
 	return entry, nil
@@ -161,7 +161,7 @@ func (c Cache) OpenEpoch(ctx context.Context, network epoch.Network, manifest *e
 
 // OpenSnapshot maps a snapshot that was verified, if network accepts it.
 func (c Cache) OpenSnapshot(network epoch.Network, hash graph.Hash) (*graph.Snapshot, error) {
-	snapshot, err := graph.Open(c.snapshotPath(hash))
+	snapshot, err := graph.Open(c.getSnapshotPath(hash))
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func TestDamagedFilesAreReplaced(t *testing.T) {
 	f.loadEpoch()()
 	flipBit := func(data []byte) []byte { data[len(data)/2] ^= 1; return data }
 	truncate := func(data []byte) []byte { return data[:len(data)/2] }
-	for _, path := range []string{f.snapshotPath(f.manifest.Snapshot), f.tablePath(f.manifest.Snapshot)} {
+	for _, path := range []string{f.getSnapshotPath(f.manifest.Snapshot), f.getTablePath(f.manifest.Snapshot)} {
 		for _, damage := range []func([]byte) []byte{flipBit, truncate} {
 			data, _ := os.ReadFile(path)
 			if err := errors.Join(os.WriteFile(path+".new", damage(data), fileMode), os.Rename(path+".new", path)); err != nil {

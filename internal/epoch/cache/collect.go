@@ -49,7 +49,7 @@ func (c Cache) CollectGarbage(now time.Time) error {
 }
 
 func (c Cache) removeUnpinned(hash graph.Hash, paths []string) error {
-	lock, err := filelock.Open(c.snapshotPath(hash), os.O_RDONLY, fileMode, filelock.Exclusive)
+	lock, err := filelock.Open(c.getSnapshotPath(hash), os.O_RDONLY, fileMode, filelock.Exclusive)
 	switch {
 	case err == nil:
 		defer lock.Close()

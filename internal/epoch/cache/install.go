@@ -16,7 +16,7 @@ import (
 // the epoch as soon as they start. They verify the manifest like any other. snapshot must be valid.
 func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epoch.SignedManifest, snapshot *graph.Snapshot) error {
 	err := c.FetchSnapshot(ctx, snapshot.Hash(), func() error {
-		return writeVerified(c.snapshotPath(snapshot.Hash()), func(file *os.File) error {
+		return writeVerified(c.getSnapshotPath(snapshot.Hash()), func(file *os.File) error {
 			_, err := snapshot.WriteTo(file)
 			return err
 		})
@@ -29,12 +29,12 @@ func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epo
 		return err
 	}
 	entry.Close()
-	return atomicfile.WriteBytes(c.manifestPath(network), manifest.EncodeFile(), fileMode)
+	return atomicfile.WriteBytes(c.getManifestPath(network), manifest.EncodeFile(), fileMode)
 }
 
 // ReadInstalledManifest returns the manifest of the last Install for network, or nil.
 func (c Cache) ReadInstalledManifest(network epoch.Network) (*epoch.SignedManifest, error) {
-	data, err := os.ReadFile(c.manifestPath(network))
+	data, err := os.ReadFile(c.getManifestPath(network))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -43,6 +43,6 @@ func (c Cache) ReadInstalledManifest(network epoch.Network) (*epoch.SignedManife
 	return epoch.ParseManifest(data)
 }
 
-func (c Cache) manifestPath(network epoch.Network) string {
+func (c Cache) getManifestPath(network epoch.Network) string {
 	return filepath.Join(c.Directory, "installed-"+epoch.Hash(network.ID()).String()+manifestSuffix)
 }

@@ -59,7 +59,7 @@ func (t task) execute(ctx context.Context) error {
 // openIntactSnapshot removes the snapshot's file if it is damaged. The hash suffices as a check,
 // because only valid snapshots enter the cache.
 func (t task) openIntactSnapshot(hash graph.Hash) (*graph.Snapshot, error) {
-	path := t.Cache.snapshotPath(hash)
+	path := t.Cache.getSnapshotPath(hash)
 	snapshot, err := graph.Open(path)
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || err == nil && isVerified(path) {
 		return snapshot, err
@@ -99,7 +99,7 @@ func (t task) applyDelta() error {
 		return err
 	}
 	defer base.Close()
-	return writeVerified(t.Cache.snapshotPath(t.Snapshot), func(file *os.File) error { return graph.ApplyDelta(file, base, delta) })
+	return writeVerified(t.Cache.getSnapshotPath(t.Snapshot), func(file *os.File) error { return graph.ApplyDelta(file, base, delta) })
 }
 
 func (t task) writeDelta(target *graph.Snapshot) error {
@@ -108,12 +108,12 @@ func (t task) writeDelta(target *graph.Snapshot) error {
 		return err
 	}
 	defer base.Close()
-	return writeVerified(t.Cache.deltaPath(t.Base, t.Snapshot), func(file *os.File) error { return graph.WriteDelta(file, base, target) })
+	return writeVerified(t.Cache.getDeltaPath(t.Base, t.Snapshot), func(file *os.File) error { return graph.WriteDelta(file, base, target) })
 }
 
 // writeTable computes the address table, unless an intact one exists.
 func (t task) writeTable(ctx context.Context, snapshot *graph.Snapshot) error {
-	path := t.Cache.tablePath(t.Snapshot)
+	path := t.Cache.getTablePath(t.Snapshot)
 	if existing, err := embed.OpenTable(path); err == nil {
 		defer existing.Close()
 		if existing.SnapshotHash() == t.Snapshot && existing.Verify() == nil {

@@ -202,13 +202,13 @@ func (m *monitor) sampleResources(ctx context.Context) {
 		sample = ResourceSample{Second: int(offset / time.Second), DiskMiB: sample.DiskMiB}
 		for index, usage := range current.usage {
 			sample.RelayCores += float64(usage.RelayCPU-previous.usage[index].RelayCPU) / float64(current.offset-previous.offset)
-			sample.PrivateMiB += toMiB(usage.PrivateBytes)
-			sample.MaxPrivateMiB = max(sample.MaxPrivateMiB, toMiB(usage.PrivateBytes))
+			sample.PrivateMiB += convertToMiB(usage.PrivateBytes)
+			sample.MaxPrivateMiB = max(sample.MaxPrivateMiB, convertToMiB(usage.PrivateBytes))
 		}
 		if offset >= nextDiskSample {
 			sample.DiskMiB, nextDiskSample = 0, offset+diskSampleInterval
 			for _, process := range m.run.cluster.Processes {
-				sample.DiskMiB += toMiB(process.MeasureDisk())
+				sample.DiskMiB += convertToMiB(process.MeasureDisk())
 			}
 		}
 		sample.Pending, previous = m.run.countPending(), current

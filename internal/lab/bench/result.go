@@ -164,7 +164,7 @@ func (r *Result) addRelays(summaries []*ShardSummary) {
 			r.EmbeddingCPUSeconds += relay.EmbeddingCPU.Seconds()
 			r.BusiestTransitShare = max(r.BusiestTransitShare, divide(relay.Transits, r.Delivered))
 			cores = append(cores, divide(relay.RelayCPU.Seconds(), summary.MeasuredTime.Seconds()))
-			private, disk = append(private, toMiB(relay.PrivateBytes)), append(disk, toMiB(relay.DiskBytes))
+			private, disk = append(private, convertToMiB(relay.PrivateBytes)), append(disk, convertToMiB(relay.DiskBytes))
 			peers, entries = append(peers, float64(relay.Peers)), append(entries, float64(relay.RouteEntries))
 		}
 	}

@@ -70,7 +70,7 @@ type FaultSummary struct {
 	RelayCount int             `json:"relays"`
 }
 
-func toMiB(size int64) float64 { return float64(size) / (1 << 20) }
+func convertToMiB(size int64) float64 { return float64(size) / (1 << 20) }
 
 // Err returns an error if this summary alone shows that the run failed.
 func (s *ShardSummary) Err() error {

@@ -35,7 +35,7 @@ const flowGroupCount = 3
 // selectFlowGroup separates the messages whose relays were scheduled to be down. Each group then has
 // nearly constant states, which compress to almost nothing. Without shards a flow is in trace order.
 func (l *ledger) selectFlowGroup(e *entry) int {
-	switch when := e.scheduled(); {
+	switch when := e.getScheduledOffset(); {
 	case l.header.Shard.Count <= 1:
 		return 0
 	case !l.availability.isUp(l.header.Homes[e.sender], when, when):

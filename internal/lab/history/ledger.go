@@ -27,7 +27,7 @@ const (
 // delay is a time since a message's scheduled send, in microseconds. It saturates at 71 minutes.
 type delay uint32
 
-func (d delay) duration() time.Duration { return time.Duration(d) * time.Microsecond }
+func (d delay) getDuration() time.Duration { return time.Duration(d) * time.Microsecond }
 
 // entry is everything known about one message. It takes 48 bytes and holds no pointer.
 type entry struct {
@@ -46,10 +46,12 @@ type entry struct {
 
 func (e *entry) has(flags entryFlags) bool { return e.flags&flags != 0 }
 
-func (e *entry) scheduled() time.Duration { return time.Duration(e.scheduledMS) * time.Millisecond }
+func (e *entry) getScheduledOffset() time.Duration {
+	return time.Duration(e.scheduledMS) * time.Millisecond
+}
 
 func (e *entry) measureDelay(now time.Duration) delay {
-	return delay(min(max(now-e.scheduled(), 0)/time.Microsecond, math.MaxUint32))
+	return delay(min(max(now-e.getScheduledOffset(), 0)/time.Microsecond, math.MaxUint32))
 }
 
 // noticeKey names a message as its sender's event stream does.
@@ -282,5 +284,5 @@ func (l *ledger) claimUnmatched(e *entry, key noticeKey) {
 func (l *ledger) describe(number Number) string {
 	e := l.getEntry(number)
 	return fmt.Sprintf("message %d (scheduled at %v, relay %d to relay %d)",
-		number, e.scheduled(), l.header.Homes[e.sender], l.header.Homes[e.recipient])
+		number, e.getScheduledOffset(), l.header.Homes[e.sender], l.header.Homes[e.recipient])
 }

@@ -68,7 +68,7 @@ func (l *ledger) summarize() *Summary {
 			l.claimUnmatched(e, noticeKey{e.id, e.sender})
 			l.checkSenderView(number, e)
 			outgoing[l.locateShard(e.recipient)].add(e, l.selectFlowGroup(e), e.getSenderState())
-			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.scheduled(), e.scheduled()+eligibilityHorizon) {
+			if e.has(flagSaved) && l.availability.isUp(l.header.Homes[e.sender], e.getScheduledOffset(), e.getScheduledOffset()+eligibilityHorizon) {
 				summary.SaveLatency.add(e.replyDelay, true)
 			}
 		}
@@ -110,13 +110,13 @@ func (l *ledger) checkSenderView(number Number, e *entry) {
 	if e.has(flagRefused) && e.getSenderState() != stateRefused {
 		v.add(&v.RefusedDelivered, "%s was refused and also saved", l.describe(number))
 	}
-	limit := e.replyDelay.duration() + NoticeDeadline
-	if !e.has(flagSaved) || e.notices == 0 || e.noticeDelay.duration() <= limit {
+	limit := e.replyDelay.getDuration() + NoticeDeadline
+	if !e.has(flagSaved) || e.notices == 0 || e.noticeDelay.getDuration() <= limit {
 		return
 	}
-	deadline, isReceivedInTime := e.scheduled()+limit, e.has(flagReceived) && e.receiveDelay.duration() <= limit
+	deadline, isReceivedInTime := e.getScheduledOffset()+limit, e.has(flagReceived) && e.receiveDelay.getDuration() <= limit
 	if !isReceivedInTime && l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
-		v.add(&v.LateNotices, "%s got its first notice after %v", l.describe(number), e.noticeDelay.duration())
+		v.add(&v.LateNotices, "%s got its first notice after %v", l.describe(number), e.noticeDelay.getDuration())
 	}
 }
 
@@ -139,12 +139,12 @@ func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
 	isFinite := e.has(flagReceived) && e.notices&noticeFailed == 0
 	exposure := eligibilityHorizon
 	if isFinite {
-		exposure = min(exposure, e.receiveDelay.duration())
+		exposure = min(exposure, e.receiveDelay.getDuration())
 	} else if e.has(flagRefused) {
-		exposure = min(exposure, e.replyDelay.duration())
+		exposure = min(exposure, e.replyDelay.getDuration())
 	}
 	homes := l.header.Homes
-	if l.availability.areConnected(homes[e.sender], homes[e.recipient], e.scheduled(), e.scheduled()+exposure) {
+	if l.availability.areConnected(homes[e.sender], homes[e.recipient], e.getScheduledOffset(), e.getScheduledOffset()+exposure) {
 		second.Latency.add(e.receiveDelay, isFinite)
 		if e.recipient != hot && homes[e.recipient] == homes[hot] {
 			summary.BesideHot.add(e.receiveDelay, isFinite)

@@ -30,7 +30,7 @@ func newAccountGraph(snapshot *graph.Snapshot, addresses *embed.Table, removed [
 	points := mmap.MakeHugeSlice[accountPoint](snapshot.AccountCount())
 	parallel.ForEachChunk(0, len(points), 1024, func(_, start, end int) {
 		for account := graph.Index(start); account < graph.Index(end); account++ {
-			points[account] = accountPoint{addresses.Address(account).Angle, float32(countNeighbors(snapshot, account))}
+			points[account] = accountPoint{addresses.Address(account).Angle, float32(countNeighbours(snapshot, account))}
 		}
 	})
 	for _, account := range removed {
@@ -39,7 +39,7 @@ func newAccountGraph(snapshot *graph.Snapshot, addresses *embed.Table, removed [
 	return accountGraph{snapshot, points}
 }
 
-func countNeighbors(snapshot *graph.Snapshot, account graph.Index) int {
+func countNeighbours(snapshot *graph.Snapshot, account graph.Index) int {
 	followers := snapshot.Followers(account)
 	count := len(followers)
 	for _, followee := range snapshot.Follows(account) {
@@ -66,7 +66,7 @@ func (g accountGraph) measureSuccess(ctx context.Context, pairs []accountPair) f
 // routePair terminates because the distance falls at every second step until the route turns back.
 func (g accountGraph) routePair(ends accountPair) bool {
 	for previous, current := ends.source, ends.source; current != ends.target; {
-		next := g.findClosestNeighbor(current, g.points[ends.target].angle)
+		next := g.findClosestNeighbour(current, g.points[ends.target].angle)
 		if next == previous {
 			return false
 		}
@@ -75,18 +75,18 @@ func (g accountGraph) routePair(ends accountPair) bool {
 	return true
 }
 
-// findClosestNeighbor returns account itself if it has no neighbour, and the lowest index among ties.
+// findClosestNeighbour returns account itself if it has no neighbour, and the lowest index among ties.
 // It evaluates the limit of large R, in which distance to a fixed target increases with sin(gap/2) / degree.
-func (g accountGraph) findClosestNeighbor(account graph.Index, target geometry.Angle) graph.Index {
+func (g accountGraph) findClosestNeighbour(account graph.Index, target geometry.Angle) graph.Index {
 	closest, closestScore := account, math.Inf(1)
-	for _, neighbors := range [][]graph.Index{g.snapshot.Follows(account), g.snapshot.Followers(account)} {
-		for _, neighbor := range neighbors {
-			gap, degree := geometry.AngularGap(g.points[neighbor].angle, target).Float64(), float64(g.points[neighbor].degree)
+	for _, neighbours := range [][]graph.Index{g.snapshot.Follows(account), g.snapshot.Followers(account)} {
+		for _, neighbour := range neighbours {
+			gap, degree := geometry.AngularGap(g.points[neighbour].angle, target).Float64(), float64(g.points[neighbour].degree)
 			if degree == 0 || gap > 4*closestScore*degree { // sin(gap/2) exceeds gap/4
 				continue
 			}
-			if score := math.Sin(gap/2) / degree; score < closestScore || score == closestScore && neighbor < closest {
-				closest, closestScore = neighbor, score
+			if score := math.Sin(gap/2) / degree; score < closestScore || score == closestScore && neighbour < closest {
+				closest, closestScore = neighbour, score
 			}
 		}
 	}

@@ -65,9 +65,9 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 		accounts = append(accounts, own.Account)
 		for _, offset := range offsets {
 			for _, step := range [...]int{offset, len(m.ring) - offset} {
-				neighbor := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
-				if m.homes[neighbor] != relay {
-					entries, ringPeers = append(entries, m.makeEntry(neighbor)), append(ringPeers, m.homes[neighbor])
+				neighbour := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
+				if m.homes[neighbour] != relay {
+					entries, ringPeers = append(entries, m.makeEntry(neighbour)), append(ringPeers, m.homes[neighbour])
 				}
 			}
 		}

@@ -27,7 +27,7 @@ func samplePairs(snapshot *graph.Snapshot, count int, friendsOfFriends bool, isE
 	for draw := 0; len(accounts) > 1 && len(pairs) < count && draw < maxDrawsPerPair*count; draw++ {
 		source, target := accounts[random.IntN(len(accounts))], accounts[random.IntN(len(accounts))]
 		if friendsOfFriends {
-			target = sampleNeighbor(snapshot, sampleNeighbor(snapshot, source, random), random)
+			target = sampleNeighbour(snapshot, sampleNeighbour(snapshot, source, random), random)
 		}
 		if source != target && isEligible(target) {
 			pairs = append(pairs, accountPair{source, target})
@@ -36,8 +36,8 @@ func samplePairs(snapshot *graph.Snapshot, count int, friendsOfFriends bool, isE
 	return pairs
 }
 
-// sampleNeighbor returns the other end of a random follow from or to account, or account if it has none.
-func sampleNeighbor(snapshot *graph.Snapshot, account graph.Index, random *rand.Rand) graph.Index {
+// sampleNeighbour returns the other end of a random follow from or to account, or account if it has none.
+func sampleNeighbour(snapshot *graph.Snapshot, account graph.Index, random *rand.Rand) graph.Index {
 	follows, followers := snapshot.Follows(account), snapshot.Followers(account)
 	if len(follows)+len(followers) == 0 {
 		return account

@@ -151,7 +151,7 @@ func (g *generator) generateChurn() {
 	if offlineCount > 0 {
 		add(0, Kill, relays[:offlineCount]...)
 	}
-	for departure := 1.0; departure < g.DeparturesPerSecond*g.duration().Seconds() && offlineCount < len(relays); departure++ {
+	for departure := 1.0; departure < g.DeparturesPerSecond*g.getDuration().Seconds() && offlineCount < len(relays); departure++ {
 		offset := time.Duration(departure/g.DeparturesPerSecond*1000) * time.Millisecond
 		leaving, returning := offlineCount+random.IntN(len(relays)-offlineCount), 0
 		add(offset, Kill, relays[leaving])

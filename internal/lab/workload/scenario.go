@@ -77,13 +77,13 @@ func (s *Scenario) Validate() error {
 		}
 		rowCount += phase.Rate * phase.Duration.Seconds()
 	}
-	if rowCount > MaxRows || s.duration() > MaxOffset {
-		return fmt.Errorf("a trace of %.0f rows over %v exceeds the limits of %d rows and %v", rowCount, s.duration(), MaxRows, MaxOffset)
+	if rowCount > MaxRows || s.getDuration() > MaxOffset {
+		return fmt.Errorf("a trace of %.0f rows over %v exceeds the limits of %d rows and %v", rowCount, s.getDuration(), MaxRows, MaxOffset)
 	}
 	return nil
 }
 
-func (s *Scenario) duration() time.Duration {
+func (s *Scenario) getDuration() time.Duration {
 	var total time.Duration
 	for _, phase := range s.Phases {
 		total += phase.Duration
