@@ -63,9 +63,13 @@ func (d *driver) post(completion func(now clock.Instant)) {
 }
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
+	d.processors.addJob(d.readClock())
 	go func() {
 		work()
-		d.post(done)
+		d.post(func(now clock.Instant) {
+			d.processors.jobCount--
+			done(now)
+		})
 	}()
 }
 

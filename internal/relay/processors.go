@@ -13,6 +13,8 @@ const (
 	usageSampleInterval = 250 * time.Millisecond
 	// The processor count doubles above this share of its capacity, and halves below a third of that.
 	highUsageShare = 0.85
+	// It also doubles, without waiting for a sample, above this many offloaded jobs per processor.
+	maxJobsPerProcessor = 2
 )
 
 // processorScaler sets GOMAXPROCS to what the load needs. With a spare processor, the Go scheduler
@@ -23,6 +25,8 @@ type processorScaler struct {
 	collector    collectorTuner
 	sampledAt    clock.Instant
 	cpuTime      time.Duration
+	jobCount     int           // offloaded and not yet finished
+	heldUntil    clock.Instant // count does not fall before it
 }
 
 // newProcessorScaler leaves GOMAXPROCS alone if the environment sets it.
@@ -48,14 +52,24 @@ func (s *processorScaler) adjustCount(now clock.Instant) {
 	if s.limit <= 1 {
 		return
 	}
-	share, count := cores/float64(s.count), s.count
-	if share > highUsageShare {
-		count = min(2*count, s.limit)
-	} else if share < highUsageShare/3 {
-		count = max(count/2, 1)
+	if share := cores / float64(s.count); share > highUsageShare {
+		s.setCount(2 * s.count)
+	} else if share < highUsageShare/3 && now >= s.heldUntil {
+		s.setCount(s.count / 2)
 	}
-	if count != s.count {
+}
+
+// addJob reacts to a burst of key agreements before its backlog has grown for a whole sample.
+func (s *processorScaler) addJob(now clock.Instant) {
+	if s.jobCount++; s.limit > 1 && s.jobCount > maxJobsPerProcessor*s.count {
+		s.setCount(2 * s.count)
+		s.heldUntil = now.Add(usageSampleInterval)
+	}
+}
+
+func (s *processorScaler) setCount(count int) {
+	if count = max(1, min(count, s.limit)); count != s.count {
+		s.count = count
 		runtime.GOMAXPROCS(count)
 	}
-	s.count = count
 }
