@@ -10,13 +10,13 @@ import (
 func TestBatchingFollowsTheInputRate(t *testing.T) {
 	for _, interval := range []time.Duration{0, defaultBatchInterval} {
 		state, now := batcher{limits: ProcessLimits{BatchInterval: clock.Duration{Duration: interval}}}, startInstant
-		for _, inputsPerSecond := range []int{100, 5000, 900, 600, 5000, 50} {
+		for _, inputsPerSecond := range []int{100, 5000, 700, 500, 5000, 50} {
 			for range inputsPerSecond {
 				now = now.Add(time.Second / time.Duration(inputsPerSecond))
 				state.inputCount++
 				state.updateMode(now)
 			}
-			if expected := interval > 0 && inputsPerSecond > 750; state.active != expected {
+			if expected := interval > 0 && inputsPerSecond > 600; state.active != expected {
 				t.Errorf("interval %v, %d inputs a second: active = %t, expected %t", interval, inputsPerSecond, state.active, expected)
 			}
 		}

@@ -11,8 +11,10 @@ import (
 
 const (
 	usageSampleInterval = 250 * time.Millisecond
-	// The processor count doubles above this share of its capacity, and halves below a third of that.
+	// The processor count doubles above highUsageShare of its capacity, and halves below lowUsageShare.
+	// The same load uses less CPU on fewer processors, so the count does not oscillate.
 	highUsageShare = 0.85
+	lowUsageShare  = 0.42
 	// It also doubles, without waiting for a sample, above this many offloaded jobs per processor.
 	maxJobsPerProcessor = 2
 )
@@ -54,7 +56,7 @@ func (s *processorScaler) adjustCount(now clock.Instant) {
 	}
 	if share := cores / float64(s.count); share > highUsageShare {
 		s.setCount(2 * s.count)
-	} else if share < highUsageShare/3 && now >= s.heldUntil {
+	} else if share < lowUsageShare && now >= s.heldUntil {
 		s.setCount(s.count / 2)
 	}
 }
