@@ -15,7 +15,7 @@ const (
 	smallWriteSize = 32 << 10
 	zeroFillSize   = 64 << 10
 
-	// Buffers that exceed idleBufferSize are released after shrinkDelay without a write.
+	// Buffers that exceed idleBufferSize are released after shrinkDelay without a write that needs them.
 	idleBufferSize = 512 << 10
 	shrinkDelay    = 5 * time.Second
 )
@@ -34,6 +34,7 @@ type writer struct {
 	isBlocked bool // by a full disk
 	syncAt    clock.Instant
 	shrinkAt  clock.Instant
+	filledAt  clock.Instant // when a write last used over an eighth of buffer
 	pacer     pacer
 }
 
@@ -71,6 +72,10 @@ func (l *Log) canWriteRecords() bool {
 
 func (l *Log) writeRecords(now clock.Instant) {
 	w := &l.writer
+	if len(w.buffer) > idleBufferSize && now.Sub(w.filledAt) >= shrinkDelay {
+		w.buffer = nil
+		l.compactTail(0)
+	}
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
 	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
 	if w.issued == l.end {
@@ -93,6 +98,9 @@ func (l *Log) writeBlocks(now clock.Instant, from, to Position, data []byte, don
 	w, size := &l.writer, int(to-from)
 	if size > len(w.buffer) {
 		w.buffer = disk.NewBuffer(min(disk.AlignUp(size+size/4), maxWriteSize))
+	}
+	if size > len(w.buffer)/8 {
+		w.filledAt = now
 	}
 	if max(len(w.buffer), cap(l.tail.data)) > idleBufferSize {
 		w.shrinkAt = now.Add(shrinkDelay)
@@ -160,23 +168,28 @@ func (l *Log) advanceErasure(now clock.Instant) {
 }
 
 // extendTail moves the log's end by size bytes, which the caller then appends to the tail.
-// The tail keeps recent synced records too, in proportion to the write rate.
 func (l *Log) extendTail(size int) {
 	if len(l.tail.data)+size > cap(l.tail.data) {
-		recentSize := l.options.MinRecentBytes
-		if recentSize > 0 {
-			recentSize = max(recentSize, l.allocator.segmentSize/8)
-		}
-		from := disk.AlignDown(l.synced - min(l.synced-l.tail.start, Position(recentSize)))
-		kept, buffer := l.tail.getBytesFrom(from), l.tail.data[:0]
-		if needed := len(kept) + size; cap(buffer) < 2*needed || cap(buffer)/8 > needed {
-			buffer = make([]byte, 0, 3*needed)
-		}
-		l.tail = window{from, append(buffer, kept...)}
+		l.compactTail(size)
 	}
 	l.end += Position(size)
 	if !l.allocator.isEnabled || l.needsSegment() {
 		l.allocator.isEnabled = true
 		l.requestAdvance()
 	}
+}
+
+// compactTail makes room for size more bytes. It keeps the records that are not synced, and recent
+// ones in proportion to the write rate.
+func (l *Log) compactTail(size int) {
+	recentSize := l.options.MinRecentBytes
+	if recentSize > 0 {
+		recentSize = max(recentSize, l.allocator.segmentSize/8)
+	}
+	from := disk.AlignDown(l.synced - min(l.synced-l.tail.start, Position(recentSize)))
+	kept, buffer := l.tail.getBytesFrom(from), l.tail.data[:0]
+	if needed := len(kept) + size; cap(buffer) < 2*needed || cap(buffer)/8 > needed {
+		buffer = make([]byte, 0, 3*needed)
+	}
+	l.tail = window{from, append(buffer, kept...)}
 }

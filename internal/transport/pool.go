@@ -1,6 +1,11 @@
 package transport
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
 
 const (
 	minBufferBits = 10
@@ -8,12 +13,23 @@ const (
 	pooledBytesPerClass = 256 << 10
 	minPooledBuffers    = 2
 	maxPooledBufferBits = 20
+	// Larger classes are emptied every releaseInterval, or one bulk transfer would leave 5 MiB behind.
+	maxRetainedBufferBits = 12
+	releaseInterval       = 10 * time.Second
 )
 
 // bufferPool recycles buffers whose capacities are powers of two, so that an idle link holds none
 // and a busy link allocates none.
 type bufferPool struct {
-	free [maxPooledBufferBits + 1][][]byte
+	free      [maxPooledBufferBits + 1][][]byte
+	releaseAt clock.Instant
+}
+
+func (p *bufferPool) releaseLargeBuffers(now clock.Instant) {
+	if now >= p.releaseAt {
+		clear(p.free[maxRetainedBufferBits+1:])
+		p.releaseAt = now.Add(releaseInterval)
+	}
 }
 
 // get returns an empty buffer with at least the given capacity.

@@ -102,6 +102,7 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 
 // Advance runs due timers, sends queued frames and acknowledgements, and starts queued handshakes.
 func (t *Transport) Advance(now clock.Instant) {
+	t.buffers.releaseLargeBuffers(now)
 	for t.timers.getEarliest() <= now {
 		s := t.timers[0].session
 		t.timers.schedule(s, clock.Never)
