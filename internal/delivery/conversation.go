@@ -19,7 +19,7 @@ type conversation struct {
 	token           uint64 // see tokenSlotBits
 	recipientHandle []byte // in the epoch of the newest message
 	channel         channel
-	timer           timer
+	timer           clock.Timer
 
 	// queue is in order of sequence, and its front is pending. The first sentCount messages have
 	// been sent, and flightBytes is the charge of those that are still pending.
@@ -200,6 +200,6 @@ func (e *Engine) serveConversation(now clock.Instant, c *conversation) {
 			wakeAt = min(wakeAt, c.pausedUntil)
 		}
 	}
-	e.scheduler.timers.setTimer(&c.timer, wakeAt)
+	e.scheduler.timers.SetTimer(&c.timer, timerOwner{conversation: c}, wakeAt)
 	e.closeIfFinished(c)
 }

@@ -33,7 +33,7 @@ type destination struct {
 	sampledAt                 clock.Instant // when it last contributed to scheduler.roundTrip
 
 	parked        []*conversation // in the order in which they probe; some have ended
-	timer         timer
+	timer         clock.Timer
 	unreachableAt clock.Instant
 	probedAt      clock.Instant
 	probeCount    uint8
@@ -54,7 +54,7 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 	if !target.isUnreachable {
 		target.isUnreachable, target.probeCount, target.unreachableAt, target.probedAt = true, 0, now, now
 	}
-	if target.timer.heapIndex == 0 {
+	if !target.timer.IsRunning() {
 		e.scheduleProbe(now, target)
 	}
 }
@@ -63,17 +63,17 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 	interval := e.computeBackoff(minProbeInterval, target.probeCount)
 	probeAt := now.Add(interval)
 	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.
-	if interval > 2*time.Second && len(e.scheduler.timers) < maxAlignedTimers {
+	if interval > 2*time.Second && e.scheduler.timers.Len() < maxAlignedTimers {
 		probeAt = probeAt.Add(-time.Second).RoundUp(time.Second)
 	}
-	e.scheduler.timers.setTimer(&target.timer, probeAt)
+	e.scheduler.timers.SetTimer(&target.timer, timerOwner{destination: target}, probeAt)
 }
 
 // expediteProbe probes soon, so that a new message to a destination that has just returned does
 // not wait for the backoff.
 func (e *Engine) expediteProbe(now clock.Instant, target *destination) {
 	target.isExpedited = true
-	e.scheduler.timers.setTimer(&target.timer, max(now, target.probedAt.Add(minProbeInterval)))
+	e.scheduler.timers.SetTimer(&target.timer, timerOwner{destination: target}, max(now, target.probedAt.Add(minProbeInterval)))
 }
 
 // probeDestination sends the oldest message of the next parked conversation.
@@ -140,6 +140,6 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 		e.scheduler.markReady(c)
 	}
 	target.parked, target.isUnreachable, target.reason = nil, false, record.ReasonNone
-	e.scheduler.timers.setTimer(&target.timer, clock.Never)
-	e.scheduler.probeBudget.rewardSuccess(now, now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration)
+	e.scheduler.timers.StopTimer(&target.timer)
+	e.scheduler.probeBudget.creditSuccess(now, now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration)
 }

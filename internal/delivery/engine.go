@@ -143,7 +143,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
-	return min(e.scheduler.timers.getDeadline(), e.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.timers.Deadline(), e.commits.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.

@@ -42,7 +42,7 @@ func (e *Engine) completeMessage(now clock.Instant, c *conversation, index int) 
 	e.outbox.measureThroughput(now)
 	e.outbox.currentDeliveries++
 	e.scheduler.retryBudget.Charge(now, -retriesPerDelivery)
-	e.scheduler.probeBudget.rewardDelivery(now)
+	e.scheduler.probeBudget.creditDelivery(now)
 	e.counters.delivered.Increment()
 	e.expireOutbox(now)
 }
@@ -156,7 +156,7 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	settled := c.unsettled[index]
 	e.stopSettling(settled)
 	e.markResponsive(now, c, true)
-	e.scheduler.probeBudget.rewardSuccess(now, true)
+	e.scheduler.probeBudget.creditSuccess(now, true)
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:

@@ -54,9 +54,9 @@ func (b *probeBudget) takeCancel(now clock.Instant, isExtra bool) bool {
 	return b.total.Available(now) >= b.cancelReserve && (!isExtra || b.extra.Available(now) >= extraProbeBurst/2) && b.takeProbe(now, isExtra)
 }
 
-func (b *probeBudget) rewardDelivery(now clock.Instant) { b.extra.Charge(now, -extraProbesPerDelivery) }
+func (b *probeBudget) creditDelivery(now clock.Instant) { b.extra.Charge(now, -extraProbesPerDelivery) }
 
-func (b *probeBudget) rewardSuccess(now clock.Instant, wasLongOutage bool) {
+func (b *probeBudget) creditSuccess(now clock.Instant, wasLongOutage bool) {
 	if wasLongOutage {
 		b.earlyWatchedProbes = min(b.earlyWatchedProbes+watchedProbesPerSuccess, extraProbeBurst)
 	}

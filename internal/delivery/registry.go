@@ -59,7 +59,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	target := r.destinations[recipient]
 	if target == nil {
 		target = r.spareDestinations.get()
-		*target = destination{id: recipient, timer: timer{destination: target}}
+		*target = destination{id: recipient}
 		r.destinations[recipient] = target
 	} else if existing := r.findConversation(sender, target); existing != nil {
 		return existing
@@ -67,7 +67,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	c := r.spareConversations.get()
 	*c = conversation{
 		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
-		timer: timer{conversation: c}, retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
+		retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
 	if target.conversationCount++; target.firstConversation == nil {
@@ -85,7 +85,7 @@ func (e *Engine) closeIfFinished(c *conversation) {
 	}
 	r, target, slot := &e.scheduler.registry, c.destination, uint32(c.token%(1<<tokenSlotBits))
 	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
-	e.scheduler.timers.setTimer(&c.timer, clock.Never)
+	e.scheduler.timers.StopTimer(&c.timer)
 	if target.firstConversation == c {
 		target.firstConversation = nil
 	} else {
@@ -95,7 +95,7 @@ func (e *Engine) closeIfFinished(c *conversation) {
 		r.spareConversations.put(c)
 	}
 	if target.conversationCount--; target.conversationCount == 0 {
-		e.scheduler.timers.setTimer(&target.timer, clock.Never)
+		e.scheduler.timers.StopTimer(&target.timer)
 		delete(r.destinations, target.id)
 		r.spareDestinations.put(target)
 	}

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"container/heap"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -22,7 +21,7 @@ const (
 type scheduler struct {
 	registry
 	ready  deque.Deque[*conversation]
-	timers timerHeap
+	timers clock.TimerHeap[timerOwner]
 
 	roundTrip   roundTripEstimator // over all remote destinations
 	retryBudget ratelimit.Bucket
@@ -47,10 +46,8 @@ func (s *scheduler) markReady(c *conversation) {
 }
 
 func (e *Engine) runTimers(now clock.Instant) {
-	for timers := &e.scheduler.timers; timers.getDeadline() <= now; {
-		due := (*timers)[0].timer
-		timers.setTimer(due, clock.Never)
-		if due.conversation != nil {
+	for timers := &e.scheduler.timers; timers.Deadline() <= now; {
+		if due := timers.PopEarliest(); due.conversation != nil {
 			e.scheduler.markReady(due.conversation)
 		} else {
 			e.probeDestination(now, due.destination)
@@ -78,58 +75,8 @@ func (e *Engine) computeBackoff(initial time.Duration, failureCount uint8) time.
 	return e.addJitter(min(initial<<min(failureCount, 20), e.limits.ProbeInterval.Duration))
 }
 
-// timer belongs to either a conversation or a destination.
-type timer struct {
+// timerOwner is either a conversation or a destination.
+type timerOwner struct {
 	conversation *conversation
 	destination  *destination
-	heapIndex    int // 0 if the timer is stopped, otherwise one more than its index
-}
-
-type timerEntry struct {
-	at    clock.Instant
-	timer *timer
-}
-
-// timerHeap is an indexed heap, so that a finished conversation leaves no deadline behind.
-type timerHeap []timerEntry
-
-func (h timerHeap) getDeadline() clock.Instant {
-	if len(h) == 0 {
-		return clock.Never
-	}
-	return h[0].at
-}
-
-// setTimer starts or moves t, or stops it if at is clock.Never.
-func (h *timerHeap) setTimer(t *timer, at clock.Instant) {
-	switch index := t.heapIndex - 1; {
-	case index < 0 && at != clock.Never:
-		*h = append(*h, timerEntry{at, t})
-		t.heapIndex = len(*h)
-		heap.Fix(h, len(*h)-1)
-	case index >= 0 && at == clock.Never:
-		heap.Remove(h, index)
-	case index >= 0 && (*h)[index].at != at:
-		(*h)[index].at = at
-		heap.Fix(h, index)
-	}
-}
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].timer.heapIndex, h[j].timer.heapIndex = i+1, j+1
-}
-
-func (h *timerHeap) Push(any) {
-	panic("delivery: timers are added by setTimer, which does not allocate")
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	(*h)[last].timer.heapIndex = 0
-	(*h)[last], *h = timerEntry{}, (*h)[:last]
-	return nil
 }

@@ -41,12 +41,12 @@ type sampler struct {
 }
 
 // collectSamples samples, for each index below count, the first neighbours that are below placedCount.
-func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbors func(index int) []uint32) {
+func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbours func(index int) []uint32) {
 	s.nodes, s.ends, s.degrees = s.nodes[:0], append(s.ends[:0], 0), s.degrees[:0]
 	for index := range count {
-		neighbors := getNeighbors(index)
-		s.nodes = appendSample(s.nodes, neighbors, uint32(placedCount))
-		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbors), maxDegree)))
+		neighbours := getNeighbours(index)
+		s.nodes = appendSample(s.nodes, neighbours, uint32(placedCount))
+		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbours), maxDegree)))
 	}
 	sampled := slices.Grow(s.states[:0], len(s.nodes))[:len(s.nodes)]
 	for index, node := range s.nodes {
@@ -55,16 +55,16 @@ func (s *sampler) collectSamples(states []nodeState, placedCount, count int, get
 	s.states = sampled
 }
 
-func appendSample(nodes, neighbors []uint32, placedCount uint32) []uint32 {
-	limit := min(baseAnchorCount+len(neighbors)/degreePerAnchor, maxAnchorCount)
+func appendSample(nodes, neighbours []uint32, placedCount uint32) []uint32 {
+	limit := min(baseAnchorCount+len(neighbours)/degreePerAnchor, maxAnchorCount)
 	nodes = slices.Grow(nodes, limit)
 	sample, count := nodes[len(nodes):][:limit], uint(0)
-	for _, neighbor := range neighbors {
+	for _, neighbour := range neighbours {
 		if count >= uint(len(sample)) {
 			break
 		}
-		sample[count] = neighbor
-		count += uint((neighbor - placedCount) >> 31) // neighbor < placedCount, without a branch
+		sample[count] = neighbour
+		count += uint((neighbour - placedCount) >> 31) // neighbour < placedCount, without a branch
 	}
 	return nodes[:len(nodes)+int(count)]
 }
@@ -87,7 +87,7 @@ func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
 }
 
 // sampleAnchors returns the anchors of a single node when all nodes are placed.
-func (s *sampler) sampleAnchors(states []nodeState, neighbors []uint32, model lengthModel) *anchors {
-	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbors })
+func (s *sampler) sampleAnchors(states []nodeState, neighbours []uint32, model lengthModel) *anchors {
+	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbours })
 	return s.buildAnchors(0, model)
 }

@@ -9,11 +9,11 @@ import (
 
 // buildTestAnchors returns the anchors of a node whose neighbours are all of states.
 func buildTestAnchors(s *sampler, states []nodeState, model lengthModel) *anchors {
-	neighbors := make([]uint32, len(states))
-	for node := range neighbors {
-		neighbors[node] = uint32(node)
+	neighbours := make([]uint32, len(states))
+	for node := range neighbours {
+		neighbours[node] = uint32(node)
 	}
-	return s.sampleAnchors(states, neighbors, model)
+	return s.sampleAnchors(states, neighbours, model)
 }
 
 func TestVectorCostMatchesPortableCost(t *testing.T) {

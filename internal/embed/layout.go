@@ -117,7 +117,7 @@ func (l *layout) addLayer(placedCount int) int {
 // fixReference moves node to the nearest minimum of its cost and keeps it there. Any noise in its
 // angle turns the whole disk between epochs, and the single step of a sweep leaves too much.
 func (l *layout) fixReference(node uint32) {
-	anchors := l.samplers[0].sampleAnchors(l.states, l.getNeighbors(int(node)), l.makeLengthModel(fittingLengthDivisor))
+	anchors := l.samplers[0].sampleAnchors(l.states, l.getNeighbours(int(node)), l.makeLengthModel(fittingLengthDivisor))
 	for range referenceShiftCount {
 		l.states[node].angle += anchors.computeMeanShift(l.states[node].angle)
 	}
@@ -136,7 +136,7 @@ func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
 		moves := l.keys[:min(size-first, 1+first/batchGrowthDivisor)]
 		l.pool.forEachChunk(len(moves), min(maxChunkSize, 4+len(moves)/minChunkCount), func(worker, start, end int) {
 			sampler, base := &l.samplers[worker], first+start
-			sampler.collectSamples(l.states, max(first, placedCount), end-start, func(index int) []uint32 { return l.getNeighbors(base + index) })
+			sampler.collectSamples(l.states, max(first, placedCount), end-start, func(index int) []uint32 { return l.getNeighbours(base + index) })
 			for node := base; node < first+end; node++ {
 				hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[node]))
 				angle := sampler.buildAnchors(node-base, model).chooseAngle(l.states[node].angle, hash)
@@ -144,8 +144,8 @@ func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
 			}
 		})
 		for _, move := range moves {
-			if move.payload() != l.reference {
-				l.states[move.payload()].angle = move.value()
+			if move.getPayload() != l.reference {
+				l.states[move.getPayload()].angle = move.getValue()
 			}
 		}
 		first += len(moves)

@@ -20,17 +20,17 @@ const (
 // with at least one such follow, in either direction. They are numbered by decreasing follow count,
 // so the core and every layer are prefixes, and the most often read nodes share cache lines.
 type network struct {
-	nodes     []uint32      // by account
-	accounts  []graph.Index // by node, like the next three
-	seeds     []uint32
-	degrees   []uint32
-	offsets   []uint32
-	neighbors []uint32 // each list is in account ID order, so any prefix is an unbiased sample
-	volume    uint64   // the sum of degrees, at most 2 * graph.MaxFollows < 2^32
+	nodes      []uint32      // by account
+	accounts   []graph.Index // by node, like the next three
+	seeds      []uint32
+	degrees    []uint32
+	offsets    []uint32
+	neighbours []uint32 // each list is in account ID order, so any prefix is an unbiased sample
+	volume     uint64   // the sum of degrees, at most 2 * graph.MaxFollows < 2^32
 }
 
-func (n *network) getNeighbors(node int) []uint32 {
-	return n.neighbors[n.offsets[node]:][:n.degrees[node]]
+func (n *network) getNeighbours(node int) []uint32 {
+	return n.neighbours[n.offsets[node]:][:n.degrees[node]]
 }
 
 func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] &^ unstakedFlag }
@@ -38,7 +38,7 @@ func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] 
 func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) *network {
 	n := numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
-	n.seeds, n.degrees, n.neighbors = make([]uint32, nodeCount), make([]uint32, nodeCount), mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
+	n.seeds, n.degrees, n.neighbours = make([]uint32, nodeCount), make([]uint32, nodeCount), mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
 	buffers := make([][]uint32, pool.workerCount)
 	pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		list := buffers[worker]
@@ -50,8 +50,8 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 			if n.nodes[account]&unstakedFlag != 0 {
 				follows = nil
 			}
-			list = n.mergeNeighbors(list, follows, snapshot.Followers(account))
-			copy(n.neighbors[n.offsets[node]:], list)
+			list = n.mergeNeighbours(list, follows, snapshot.Followers(account))
+			copy(n.neighbours[n.offsets[node]:], list)
 			n.seeds[node], n.degrees[node] = deriveSeed(snapshot, account), uint32(len(list))
 		}
 		buffers[worker] = list
@@ -78,15 +78,15 @@ func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) 
 	}
 	n.accounts, n.offsets = make([]graph.Index, len(keys)), make([]uint32, len(keys)+1)
 	for node, key := range sortKeys(pool, keys, make([]sortKey, len(keys))) {
-		n.accounts[node], n.offsets[node+1] = graph.Index(key.payload()), n.offsets[node]+^key.value()
-		n.nodes[key.payload()] |= uint32(node)
+		n.accounts[node], n.offsets[node+1] = graph.Index(key.getPayload()), n.offsets[node]+^key.getValue()
+		n.nodes[key.getPayload()] |= uint32(node)
 	}
 	return n
 }
 
-// mergeNeighbors returns the nodes of follows and of the staked followers, in account order and once
+// mergeNeighbours returns the nodes of follows and of the staked followers, in account order and once
 // each. It overwrites buffer.
-func (n *network) mergeNeighbors(buffer []uint32, follows, followers []graph.Index) []uint32 {
+func (n *network) mergeNeighbours(buffer []uint32, follows, followers []graph.Index) []uint32 {
 	list := slices.Grow(buffer[:0], len(follows)+len(followers))
 	for _, follower := range followers { // flags the accounts that count only if they have a stake
 		for ; len(follows) > 0 && follows[0] < follower; follows = follows[1:] {
@@ -114,7 +114,7 @@ func (n *network) findInnermostNode(addresses []geometry.Address) uint32 {
 	for account, address := range addresses {
 		innermost = min(innermost, newSortKey(uint32(address.Radius), n.getNode(graph.Index(account))))
 	}
-	return innermost.payload()
+	return innermost.getPayload()
 }
 
 // deriveSeed returns the source of an account's pseudo-random choices. It comes from the ID, so the

@@ -48,7 +48,7 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 	l.pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
 		for rank := start; rank < end; rank++ {
 			angle, _ := r.locateGap(rank)
-			addresses[l.accounts[r.keys[rank].payload()]].Angle = geometry.Angle(angle)
+			addresses[l.accounts[r.keys[rank].getPayload()]].Angle = geometry.Angle(angle)
 		}
 	})
 	r.fillGaps(l.chooseGaps(snapshot, r, passive), addresses)
@@ -83,9 +83,9 @@ func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.In
 		var followees []uint32
 		for index, _ := slices.BinarySearch(passive, start); index < len(passive) && passive[index] < end; index++ {
 			account, seed := passive[index], deriveSeed(snapshot, passive[index])
-			followees = l.mergeNeighbors(followees, snapshot.Follows(account), nil)
+			followees = l.mergeNeighbours(followees, snapshot.Follows(account), nil)
 			angle := l.samplers[worker].sampleAnchors(l.states, followees, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
-			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].value() > angle }) - 1
+			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].getValue() > angle }) - 1
 			choices[index] = newSortKey(uint32(rank), uint32(account))
 		}
 	})
@@ -106,7 +106,7 @@ func (r ring) computePosition(rank int) uint64 {
 		return length
 	}
 	evenLength := length / uint64(evenShareDivisor)
-	return evenLength*uint64(rank)/uint64(len(r.keys)) + (length-evenLength)*uint64(r.keys[rank].value())>>32
+	return evenLength*uint64(rank)/uint64(len(r.keys)) + (length-evenLength)*uint64(r.keys[rank].getValue())>>32
 }
 
 // getOverflowRank returns the rank of the node that follows the overflow arc.
@@ -125,14 +125,14 @@ func (r ring) locateGap(rank int) (start, length uint64) {
 func (r ring) fillGaps(choices []sortKey, addresses []geometry.Address) {
 	spreadAccounts := func(accounts []sortKey, start, length uint64) {
 		for index, key := range accounts {
-			addresses[key.payload()].Angle = geometry.Angle(start + length*uint64(index+1)/uint64(len(accounts)+1))
+			addresses[key.getPayload()].Angle = geometry.Angle(start + length*uint64(index+1)/uint64(len(accounts)+1))
 		}
 	}
 	capacity := uint64(gapCapacityFactor * (1 + len(choices)/len(r.keys)))
 	var overflow []sortKey
 	for len(choices) > 0 {
-		rank := choices[0].value()
-		count := sort.Search(len(choices), func(index int) bool { return choices[index].value() > rank })
+		rank := choices[0].getValue()
+		count := sort.Search(len(choices), func(index int) bool { return choices[index].getValue() > rank })
 		start, length := r.locateGap(int(rank))
 		acceptedCount := min(uint64(count), capacity, length-1)
 		spreadAccounts(choices[:acceptedCount], start, length)

@@ -8,9 +8,9 @@ type sortKey uint64
 
 func newSortKey(value, payload uint32) sortKey { return sortKey(value)<<32 | sortKey(payload) }
 
-func (k sortKey) value() uint32 { return uint32(k >> 32) }
+func (k sortKey) getValue() uint32 { return uint32(k >> 32) }
 
-func (k sortKey) payload() uint32 { return uint32(k) }
+func (k sortKey) getPayload() uint32 { return uint32(k) }
 
 // sortKeys sorts keys, whose payloads must be increasing, with a parallel radix sort on the values.
 // It overwrites keys and scratch, which have equal lengths, and returns the one that holds the result.

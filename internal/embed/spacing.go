@@ -23,7 +23,7 @@ func (l *layout) spreadNodes(size int) {
 	l.pool.forEachChunk(size, blockSize, func(_, start, end int) {
 		var width uint64
 		for _, key := range ring[start:end] {
-			width += l.states[key.payload()].getWidth()
+			width += l.states[key.getPayload()].getWidth()
 		}
 		blockStarts[start/blockSize+1] = width
 	})
@@ -34,7 +34,7 @@ func (l *layout) spreadNodes(size int) {
 	l.pool.forEachChunk(size, blockSize, func(_, start, end int) {
 		position := blockStarts[start/blockSize]
 		for _, key := range ring[start:end] {
-			state := &l.states[key.payload()]
+			state := &l.states[key.getPayload()]
 			state.angle = uint32((2*position + state.getWidth()) * halfWidthAngle >> 32)
 			position += state.getWidth()
 		}

@@ -19,7 +19,7 @@ const (
 // The eigenvalues of a circular graph come in near-equal pairs, so the span converges far sooner
 // than either vector would.
 type subspace struct {
-	neighbors    [][]uint16
+	neighbours   [][]uint16
 	masses       []int64 // regularised degrees, the weights of the inner product
 	points, next [][2]int64
 }
@@ -43,23 +43,23 @@ func computeSpectralAngles(pool *workerPool, n *network, coreSize int) []uint32 
 
 func newSubspace(pool *workerPool, n *network, coreSize int) *subspace {
 	s := &subspace{
-		neighbors: make([][]uint16, coreSize), masses: make([]int64, coreSize),
+		neighbours: make([][]uint16, coreSize), masses: make([]int64, coreSize),
 		points: make([][2]int64, coreSize), next: make([][2]int64, coreSize),
 	}
 	pool.forEachChunk(coreSize, 1, func(_, node, _ int) {
 		var list []uint16
-		for _, neighbor := range n.getNeighbors(node) {
-			if neighbor < uint32(coreSize) {
-				list = append(list, uint16(neighbor))
+		for _, neighbour := range n.getNeighbours(node) {
+			if neighbour < uint32(coreSize) {
+				list = append(list, uint16(neighbour))
 			}
 		}
-		s.neighbors[node] = list
+		s.neighbours[node] = list
 	})
 	volume := 0
-	for _, list := range s.neighbors {
+	for _, list := range s.neighbours {
 		volume += len(list)
 	}
-	for node, list := range s.neighbors {
+	for node, list := range s.neighbours {
 		s.masses[node] = int64(len(list) + 1 + volume/coreSize/regularizationDivisor)
 		hash := fixed.Hash(uint64(n.seeds[node]))
 		s.points[node] = [2]int64{int64(int16(hash)), int64(int16(hash >> 16))}
@@ -75,8 +75,8 @@ func (s *subspace) applyRandomWalk(pool *workerPool) {
 	pool.forEachChunk(len(points), chunkSize, func(_, start, end int) {
 		for node := start; node < end; node++ {
 			var x, y int64
-			for _, neighbor := range s.neighbors[node] {
-				x, y = x+points[neighbor][0], y+points[neighbor][1]
+			for _, neighbour := range s.neighbours[node] {
+				x, y = x+points[neighbour][0], y+points[neighbour][1]
 			}
 			next[node] = [2]int64{points[node][0] + 4*x/s.masses[node], points[node][1] + 4*y/s.masses[node]}
 		}

@@ -62,7 +62,7 @@ func newTable(pool *workerPool, snapshotHash graph.Hash, addresses []geometry.Ad
 		keys[account] = newSortKey(uint32(address.Angle), uint32(account))
 	}
 	for rank, key := range sortKeys(pool, keys, make([]sortKey, len(keys))) {
-		t.ring[rank], t.ranks[key.payload()] = graph.Index(key.payload()), uint32(rank)
+		t.ring[rank], t.ranks[key.getPayload()] = graph.Index(key.getPayload()), uint32(rank)
 	}
 	if err := t.verifyRing(); err != nil {
 		return nil, err

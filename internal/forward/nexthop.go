@@ -51,7 +51,7 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 	}
 	if !found && packet.service != ServiceLookup {
 		host, exists := table.Get(target)
-		if exists && host.Peer != link.NoPeer && !f.getPeerState(host.Peer).isClosing && !packet.rulesOut(f.links.Info(host.Peer)) {
+		if exists && host.Peer != link.NoPeer && !f.getPeerState(host.Peer).isClosing && !packet.excludesPeer(f.links.Info(host.Peer)) {
 			return host, route.Progress{Mode: packet.progress.Mode}, true
 		}
 	}
@@ -71,10 +71,10 @@ func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
 		return packet.service != ServiceLookup || len(packet.path) > 0
 	}
 	info := f.links.Info(peer)
-	return !info.Silent && !f.getPeerState(peer).isClosing && !packet.rulesOut(info)
+	return !info.Silent && !f.getPeerState(peer).isClosing && !packet.excludesPeer(info)
 }
 
-func (p *requestPacket) rulesOut(peer link.Info) bool {
+func (p *requestPacket) excludesPeer(peer link.Info) bool {
 	return p.path.contains(peer.Relay.Tag()) || p.excluded.contains(peer.Relay.Tag())
 }
 

@@ -36,19 +36,7 @@ func readList[T any](reader *wire.Reader, maxCount int, readElement func(*wire.R
 	return elements
 }
 
-func appendEndpoint(buffer []byte, endpoint netip.AddrPort) []byte {
-	var scratch [18]byte
-	encoded, _ := endpoint.AppendBinary(scratch[:0]) // never fails
-	return wire.AppendBytes(buffer, encoded)
-}
-
-func readEndpoint(reader *wire.Reader) netip.AddrPort {
-	var endpoint netip.AddrPort
-	if endpoint.UnmarshalBinary(reader.Bytes()) != nil {
-		reader.Fail()
-	}
-	return normalizeEndpoint(endpoint)
-}
+func readEndpoint(reader *wire.Reader) netip.AddrPort { return normalizeEndpoint(reader.Endpoint()) }
 
 func normalizeEndpoint(endpoint netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(endpoint.Addr().Unmap().WithZone(""), endpoint.Port())
@@ -67,7 +55,7 @@ func readRelayID(reader *wire.Reader) (id identity.RelayID) {
 }
 
 func appendRelayAddress(buffer []byte, address relayAddress) []byte {
-	return appendEndpoint(append(buffer, address.relay[:]...), address.endpoint)
+	return wire.AppendEndpoint(append(buffer, address.relay[:]...), address.endpoint)
 }
 
 func readRelayAddress(reader *wire.Reader) relayAddress {

@@ -108,7 +108,7 @@ type heldEpoch struct {
 func (f helloFrame) appendTo(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(kindHello), wireVersion), f.sequence)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, f.hostsAccounts), f.isJoined)
-	buffer = appendEndpoint(appendEndpoint(buffer, f.observed), f.advertised)
+	buffer = wire.AppendEndpoint(wire.AppendEndpoint(buffer, f.observed), f.advertised)
 	return appendList(buffer, f.epochs, func(buffer []byte, held heldEpoch) []byte {
 		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(held.tag)), held.digest)
 	})

@@ -58,8 +58,10 @@ func (c *connection) Write(buffer []byte) (written int, err error) {
 	if len(buffer) > maxRawWriteSize {
 		return c.TCPConn.Write(buffer)
 	}
-	for size := 0; written < len(buffer) && err == nil; written += size {
+	for written < len(buffer) && err == nil {
+		var size int
 		size, err = c.writing.run(buffer[written:])
+		written += size
 	}
 	return written, err
 }

@@ -133,7 +133,7 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 	case err == nil:
 		c.removeSend(s)
 		c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, s.number, saved) })
-	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && isTemporary(code)):
+	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
 		c.relay.scheduleInput(repeatInterval, func(now clock.Instant) {
 			s.isWaiting = false
 			c.submitSends(now)
@@ -225,7 +225,7 @@ func (c *client) scheduleRetry(id message.ID) {
 
 // repeatOrReport handles the result of a request that a relay may refuse only temporarily.
 func (c *client) repeatOrReport(request string, err error, repeat func(clock.Instant)) {
-	if isTemporary(getCode(err)) {
+	if getCode(err).IsTemporary() {
 		c.relay.scheduleInput(repeatInterval, repeat)
 	} else if err != nil {
 		c.relay.reportViolation("P7: %s of account %d on relay %d: %v", request, c.account, c.relay.Index, err)
@@ -237,8 +237,4 @@ func getCode(err error) message.Code {
 		return refusal.Code
 	}
 	return ""
-}
-
-func isTemporary(code message.Code) bool {
-	return code == message.CodeUnavailable || code == message.CodeNotReady || code == message.CodeOverloaded
 }

@@ -64,7 +64,7 @@ func (d *dialer) remove(s *session) {
 
 // Connect implements link.Links.
 func (t *Transport) Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID) {
-	target := dialTarget{unmapEndpoint(endpoint), expected}
+	target := dialTarget{wire.UnmapEndpoint(endpoint), expected}
 	if _, exists := t.dialer.targets[target]; exists || !t.needsHandshake(now, target) {
 		return
 	}
@@ -145,7 +145,7 @@ func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 		return
 	}
 	s.dial.timeoutCount++
-	t.timers.schedule(s, now.Add(time.Duration(s.dial.timeoutCount)*handshakeRetryStep))
+	t.timers.SetTimer(&s.timer, s, now.Add(time.Duration(s.dial.timeoutCount)*handshakeRetryStep))
 	if s.dial.handshake != nil {
 		t.sendInitiation(now, s, s.endpoint)
 		return

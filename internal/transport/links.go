@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // getLink returns the open or closing link of peer, or nil.
@@ -132,7 +133,7 @@ func (t *Transport) FindByTag(tag identity.RelayTag) link.Peer { return t.byTag[
 
 // FindByEndpoint implements link.Links.
 func (t *Transport) FindByEndpoint(endpoint netip.AddrPort) link.Peer {
-	return t.byEndpoint[unmapEndpoint(endpoint)]
+	return t.byEndpoint[wire.UnmapEndpoint(endpoint)]
 }
 
 // Peers implements link.Links.

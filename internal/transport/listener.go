@@ -134,7 +134,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 		return
 	}
 	t.listener.unconfirmed[key] = s
-	t.timers.schedule(s, roundUpToSecond(now.Add(confirmTimeout)))
+	t.timers.SetTimer(&s.timer, s, now.Add(confirmTimeout).RoundUp(time.Second))
 	t.sendResponse(now, s, attempt)
 }
 

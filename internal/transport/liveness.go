@@ -35,7 +35,7 @@ func (t *Transport) scheduleLink(s *session) {
 	if s.ackAt != 0 {
 		deadline = min(deadline, s.ackAt)
 	}
-	t.timers.schedule(s, deadline)
+	t.timers.SetTimer(&s.timer, s, deadline)
 }
 
 // runLinkTimers acts on the deadlines that have passed. The flush that follows sets the next timer.
@@ -113,7 +113,7 @@ func (s *session) getKeepaliveDeadline() clock.Instant {
 	case s.isInbound && s.wasPinged:
 		interval += keepaliveDeferral
 	}
-	return roundUpToSecond(s.lastHeard.Add(interval))
+	return s.lastHeard.Add(interval).RoundUp(time.Second)
 }
 
 func (s *session) getIdleDeadline() clock.Instant {
@@ -121,7 +121,7 @@ func (s *session) getIdleDeadline() clock.Instant {
 	case s.holders != 0:
 		return clock.Never
 	case s.isHeldByPeer:
-		return roundUpToSecond(s.lastUsed.Add(heldIdleTimeout))
+		return s.lastUsed.Add(heldIdleTimeout).RoundUp(time.Second)
 	}
-	return roundUpToSecond(s.lastUsed.Add(idleTimeout))
+	return s.lastUsed.Add(idleTimeout).RoundUp(time.Second)
 }

@@ -29,7 +29,7 @@ type session struct {
 	localIndex  sessionIndex
 	remoteIndex sessionIndex
 	peer        link.Peer
-	timerSlot   int32 // index in the timer heap plus one; 0 if absent
+	timer       clock.Timer
 
 	state         sessionState
 	holders       uint8       // bit set of link.Protocol
@@ -87,7 +87,7 @@ func (t *Transport) addSession(s *session) *session {
 
 func (t *Transport) removeSession(s *session) {
 	t.endHandshake(s)
-	t.timers.remove(s)
+	t.timers.StopTimer(&s.timer)
 	delete(t.sessions, s.localIndex)
 	s.state, s.keys = stateRemoved, sessionKeys{}
 }

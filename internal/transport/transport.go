@@ -36,7 +36,7 @@ type Transport struct {
 	dialer   dialer
 	listener listener
 
-	timers     timerHeap
+	timers     clock.TimerHeap[*session]
 	flushQueue []*session // sessions with something to send in the next Advance
 
 	ciphers      cipherCache
@@ -77,7 +77,7 @@ func (t *Transport) Register(protocol link.Protocol, handler link.Handler) {
 func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	t.counters.datagramsReceived.Increment()
 	t.counters.bytesReceived.Add(len(datagram))
-	from = unmapEndpoint(from)
+	from = wire.UnmapEndpoint(from)
 	reader := wire.NewReader(datagram)
 	kind, index := reader.Uint8(), sessionIndex(reader.Uint32())
 	switch {
@@ -103,9 +103,8 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 // Advance runs due timers, sends queued frames and acknowledgements, and starts queued handshakes.
 func (t *Transport) Advance(now clock.Instant) {
 	t.buffers.releaseLargeBuffers(now)
-	for t.timers.getEarliest() <= now {
-		s := t.timers[0].session
-		t.timers.schedule(s, clock.Never)
+	for t.timers.Deadline() <= now {
+		s := t.timers.PopEarliest()
 		switch s.state {
 		case stateDialing:
 			t.retryHandshake(now, s)
@@ -136,7 +135,7 @@ func (t *Transport) Deadline() clock.Instant {
 	if len(t.flushQueue) > 0 {
 		return 0
 	}
-	return min(t.timers.getEarliest(), t.getDialDeadline())
+	return min(t.timers.Deadline(), t.getDialDeadline())
 }
 
 // CloseAll sends what the congestion windows allow, tells every peer that its link is closed and
@@ -162,9 +161,4 @@ func (t *Transport) commitDatagram(to netip.AddrPort, datagram []byte) {
 	t.counters.datagramsSent.Increment()
 	t.counters.bytesSent.Add(len(datagram))
 	t.output.Commit(to, len(datagram))
-}
-
-// unmapEndpoint gives an IPv4 endpoint one form, whether or not the socket is dual-stack.
-func unmapEndpoint(endpoint netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())
 }

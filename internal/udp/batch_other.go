@@ -2,7 +2,11 @@
 
 package udp
 
-import "net"
+import (
+	"net"
+
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
 
 type batchSender struct{ connection *net.UDPConn }
 
@@ -29,7 +33,7 @@ func (s *Socket) Receive(handle func([]Datagram)) error {
 		if err != nil {
 			return err
 		}
-		batch[0] = Datagram{unmapEndpoint(source), buffer[:size]}
+		batch[0] = Datagram{wire.UnmapEndpoint(source), buffer[:size]}
 		handle(batch)
 	}
 }

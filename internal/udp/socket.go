@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 const (
@@ -56,7 +57,7 @@ func Listen(address string, counters *counter.Set) (*Socket, error) {
 
 // LocalEndpoint returns the address that the socket is bound to.
 func (s *Socket) LocalEndpoint() netip.AddrPort {
-	return unmapEndpoint(s.connection.LocalAddr().(*net.UDPAddr).AddrPort())
+	return wire.UnmapEndpoint(s.connection.LocalAddr().(*net.UDPAddr).AddrPort())
 }
 
 // Close closes the socket, which makes Receive return net.ErrClosed.
@@ -85,8 +86,4 @@ func (s *Socket) Flush() {
 		s.sendErrors.Add(s.sender.send(s.queued))
 		s.queued, s.buffer = s.queued[:0], s.buffer[:0]
 	}
-}
-
-func unmapEndpoint(endpoint netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())
 }

@@ -16,3 +16,8 @@ func (r *Reader) Endpoint() (endpoint netip.AddrPort) {
 	}
 	return endpoint
 }
+
+// UnmapEndpoint gives an IPv4 endpoint one form, whether or not the socket is dual-stack.
+func UnmapEndpoint(endpoint netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port())
+}
