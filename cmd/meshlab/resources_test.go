@@ -9,8 +9,8 @@ import (
 func TestFootprintLinksThePeersInThreeEpochs(t *testing.T) {
 	t.Parallel()
 	steps := runMeshlab[resources.Report](t, t.TempDir(), "footprint --peers 16 --duration 1s --preload 10s").Steps
-	if last := steps[len(steps)-1]; last.Name != "typical" || last.Peers < 4 || len(last.RouteEntries) != 3 {
-		t.Fatalf("the last step is %+v, expected the typical one with at least 4 peers and 3 epochs", last)
+	if step := steps[len(steps)-2]; step.Name != "typical" || step.Peers < 4 || len(step.RouteEntries) != 3 {
+		t.Fatalf("the step before the restart is %+v, expected the typical one with at least 4 peers and 3 epochs", step)
 	}
 }
 
