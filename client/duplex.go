@@ -111,11 +111,13 @@ type duplex struct {
 	watchdog  *time.Timer   // runs while a read is blocked
 	timeout   time.Duration // of watchdog
 	abort     context.CancelCauseFunc
+	getCause  func() error // returns the first argument of abort, or nil
 }
 
 func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 	d := &duplex{requests: newLineQueue(), timeout: max(silenceTimeout, c.minTimeout)}
 	ctx, d.abort = context.WithCancelCause(ctx)
+	d.getCause = func() error { return context.Cause(ctx) }
 	context.AfterFunc(ctx, func() { d.requests.closeWithError(context.Cause(ctx)) })
 	d.watchdog = time.AfterFunc(max(connectTimeout, c.minTimeout), func() { d.abort(errSilent) })
 	defer d.watchdog.Stop()
@@ -138,7 +140,11 @@ func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
 func (d *duplex) Read(buffer []byte) (int, error) {
 	d.watchdog.Reset(d.timeout)
 	defer d.watchdog.Stop()
-	return d.body.Read(buffer)
+	size, err := d.body.Read(buffer)
+	if err != nil { // abort closes the connection, and net/http may report that instead of the cause
+		err = cmp.Or(d.getCause(), err)
+	}
+	return size, err
 }
 
 // receiveLine decodes the next response line into value, whose strings share one allocation.
