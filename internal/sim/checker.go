@@ -35,8 +35,20 @@ type checker struct {
 }
 
 type keyedSend struct {
-	activeEpochs                          []uint64 // of the sender's relay, at each submission
-	firstEpoch, savedEpoch, receivedEpoch uint64   // 0 until observed
+	submissions                           []submissionState
+	firstEpoch, savedEpoch, receivedEpoch uint64 // 0 until observed
+}
+
+// submissionState describes the sender's relay at one submission.
+type submissionState struct{ activeEpoch, generation uint64 }
+
+// hasRestartBetweenEpochs reports whether an earlier process got a submission in receivedEpoch than
+// one that got a submission in savedEpoch.
+func (s *keyedSend) hasRestartBetweenEpochs() bool {
+	index := slices.IndexFunc(s.submissions, func(first submissionState) bool { return first.activeEpoch == s.receivedEpoch })
+	return index >= 0 && slices.ContainsFunc(s.submissions[index+1:], func(later submissionState) bool {
+		return later.activeEpoch == s.savedEpoch && later.generation != s.submissions[index].generation
+	})
 }
 
 type messageState struct {
@@ -50,6 +62,8 @@ type messageState struct {
 	// A retry starts a second life, with another epoch and position in the pair's order. The history
 	// covers only the first.
 	isRetried          bool
+	isRetrySubmitted   bool
+	hasRetryNotice     bool // a delivered or failed event followed the submission of the retry
 	isPendingInHistory bool
 	isRecipientHosted  bool
 }
@@ -58,11 +72,11 @@ func newChecker() checker {
 	return checker{messages: map[message.ID]*messageState{}, keyedSends: map[history.Number]*keyedSend{}}
 }
 
-func (c *checker) recordSubmission(number history.Number, activeEpoch uint64) {
+func (c *checker) recordSubmission(number history.Number, state submissionState) {
 	if c.keyedSends[number] == nil {
 		c.keyedSends[number] = new(keyedSend)
 	}
-	c.keyedSends[number].activeEpochs = append(c.keyedSends[number].activeEpochs, activeEpoch)
+	c.keyedSends[number].submissions = append(c.keyedSends[number].submissions, state)
 }
 
 // reconcileEpoch returns the epoch to record for a reply or event, which the history requires to
@@ -79,8 +93,7 @@ func (c *checker) reconcileEpoch(number history.Number, observed uint64, isRecep
 		own = &s.receivedEpoch
 	}
 	s.firstEpoch, *own = cmp.Or(s.firstEpoch, observed), cmp.Or(*own, observed)
-	index := slices.Index(s.activeEpochs, s.receivedEpoch)
-	if *own == observed && index >= 0 && slices.Contains(s.activeEpochs[index+1:], s.savedEpoch) {
+	if *own == observed && s.hasRestartBetweenEpochs() {
 		return s.firstEpoch
 	}
 	return observed
@@ -148,12 +161,18 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 	case message.EventMessage:
 		m.receiveCount++
 		m.receivedAt = offset
+		if m.isRetried && !m.isRetrySubmitted && m.outcome == message.OutcomeNo {
+			w.checker.addViolation("P1: message %s arrived between a notice with delivery \"no\" and its retry", m.id)
+		}
 	case message.EventDelivered:
 		m.outcome = message.OutcomeYes
 	case message.EventFailed, message.EventSettled:
 		recipient := w.plan.Workload.FindAccount(event.Peer)
 		m.isRecipientHosted = m.isRecipientHosted || recipient != workload.NoAccount && w.clients[recipient] != nil
 		m.sender, m.outcome = account, event.Outcome
+	}
+	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
+		m.hasRetryNotice = true
 	}
 	if !m.isRetried {
 		event.Epoch = w.checker.reconcileEpoch(w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
@@ -193,6 +212,9 @@ func (w *world) checkMessages() {
 	for _, m := range w.checker.retried {
 		if m.receiveCount > 1 || (m.receiveCount == 1) != (m.outcome == message.OutcomeYes) {
 			w.checker.addViolation("P2: retried message %s was received %d times, and its last notice says %q", m.id, m.receiveCount, m.outcome)
+		}
+		if !m.hasRetryNotice && m.outcome != message.OutcomeYes {
+			w.checker.addViolation("P1: the retry of message %s was neither delivered nor reported as failed", m.id)
 		}
 	}
 	for _, m := range w.checker.saved {

@@ -114,7 +114,8 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
 		if active := c.relay.node.Epochs.Active(); active != nil {
-			c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, active.Number) })
+			state := submissionState{active.Number, c.relay.node.Replicator.Log().Generation()}
+			c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, state) })
 		}
 	}
 	s.attemptCount++
@@ -213,6 +214,7 @@ func (c *client) acknowledgeEvents(now clock.Instant) {
 // scheduleRetry waits up to 13 s, so that retries race with the settlement of unknown outcomes.
 func (c *client) scheduleRetry(id message.ID) {
 	c.relay.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
+		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isRetrySubmitted = true })
 		c.relay.node.Delivery.Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
 			c.relay.logger.Debug("retry", "id", id, "error", err)
 			if err == nil {

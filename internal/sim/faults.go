@@ -97,11 +97,14 @@ func (w *world) replacePartition(fault workload.Fault) {
 func (r *relay) injectFault(action workload.Action) {
 	switch action {
 	case workload.Pause, workload.Outage:
+		if r.IsRunning() {
+			r.pausedAt = r.Now()
+		}
 		r.Pause()
 		r.recordAvailability()
 	case workload.Resume, workload.OutageEnd:
 		if !r.IsRunning() && r.isolatedSince != 0 {
-			r.isolatedSince = r.Now() // a paused process cannot notice its isolation
+			r.isolatedSince = r.isolatedSince.Add(r.Now().Sub(max(r.pausedAt, r.isolatedSince))) // a paused process cannot notice its isolation
 		}
 		r.Resume()
 		r.recordAvailability()

@@ -54,6 +54,7 @@ type relay struct {
 	hasBeenReady bool
 
 	isolatedSince  clock.Instant // 0 unless it is alone on its side of a partition
+	pausedAt       clock.Instant // the start of the latest pause
 	rollback       rollback
 	killedReplicas []*relay
 	fingerprint    uint32 // of every datagram received, and its time

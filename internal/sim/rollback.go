@@ -60,3 +60,10 @@ func (r *relay) checkRollbackAssumption(now clock.Instant) {
 	}
 	r.rollback = rollback{}
 }
+
+// isExplainedByRollback reports whether a relay started from an old log because of a broken
+// assumption, and the history has no kind of violation that an old log cannot cause.
+func (r *Result) isExplainedByRollback() bool {
+	unrelatedCount := r.Loops + r.Corrupted + r.Misdelivered + r.Phantoms + r.RefusedDelivered
+	return r.BrokenAssumption != "" && r.Counters["replica_late_records"] > 0 && unrelatedCount == 0
+}

@@ -89,7 +89,7 @@ func CheckSeed(ctx context.Context, seed uint64) (result *Result, err error) {
 
 func (s *Sweep) addResult(seed uint64, result *Result, err error) {
 	s.Seeds++
-	if result != nil && err != nil && result.BrokenAssumption != "" && result.Counters["replica_late_records"] > 0 {
+	if result != nil && err != nil && result.isExplainedByRollback() {
 		s.OutsideFaultModel = append(s.OutsideFaultModel, SeedFailure{seed, result.BrokenAssumption + "\n" + err.Error()})
 	} else if err != nil {
 		s.Failures = append(s.Failures, SeedFailure{seed, err.Error()})
