@@ -68,7 +68,8 @@ func TestTemporaryRefusalSuspendsOnlyItsPair(t *testing.T) {
 		{`{"from":"alice","to":"bob","body":"4"}`, client.CodePredecessorRefused},
 		{`{"to":"bob","body":"2","resume":true}`, ""},
 		{`{"to":"bob","body":"3"}`, ""},
-		{strings.Repeat("x", 128<<10+1), client.CodeTooLarge},
+		{strings.Repeat("x", 128<<10-2), client.CodeInvalid}, // exactly the limit, with its CR and LF
+		{strings.Repeat("x", 128<<10) + "\n", client.CodeTooLarge},
 	}
 	var request strings.Builder
 	for _, line := range lines {
