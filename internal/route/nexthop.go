@@ -40,9 +40,12 @@ func Start(mode Mode) Progress { return Progress{mode, unbounded} }
 
 // NextHop chooses the entry to forward to, and the progress to send along.
 //
-// In Greedy mode that is the entry hyperbolically closest to target, if it beats the bound and
-// every hosted account. Otherwise, in Recovery mode, it is the hyperbolically closest of the
-// entries that beat the bound and every hosted account in angle. The result is false at a dead end.
+// It is the entry hyperbolically closest to target among those that are nearer in angle than every
+// hosted account. In Greedy mode it must also beat the bound and every hosted account in distance.
+// Otherwise, in Recovery mode, it must beat the bound in angle. The result is false at a dead end.
+//
+// A relay's smallest hosted gap therefore falls at every hop of either mode, so the ring neighbour
+// that an attempt needs is never on a relay that it has visited (journal/first-attempts.md).
 //
 // Only entries whose peer is usable count; hosted accounts count if link.NoPeer is usable.
 func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(link.Peer) bool) (Entry, Progress, bool) {
@@ -65,6 +68,13 @@ func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(
 // NextGreedyHop is NextHop without the fallback to Recovery mode.
 func (t *Table) NextGreedyHop(target geometry.Address, bound geometry.Distance, usable func(link.Peer) bool) (Entry, Progress, bool) {
 	best, distance := t.findClosest(target, bound, unbounded, usable)
+	if best.Peer != link.NoPeer && usable(link.NoPeer) {
+		gap := uint64(geometry.AngularGap(best.Address.Angle, target.Angle))
+		if hostedGap := t.findHostedGap(target.Angle, gap+1); hostedGap <= gap {
+			_, bound = t.findClosest(target, bound, unbounded, isHosted)
+			best, distance = t.findClosest(target, bound, hostedGap, usable)
+		}
+	}
 	return best, Progress{Greedy, uint64(distance)}, best.Peer != link.NoPeer
 }
 
@@ -159,6 +169,8 @@ func (s *search) canImprove(angle geometry.Angle, step direction, minRadius geom
 
 // FindClosestHosted returns the hosted account that is hyperbolically closest to target.
 func (t *Table) FindClosestHosted(target geometry.Address) (Entry, bool) {
-	entry, distance := t.findClosest(target, geometry.MaxDistance, unbounded, func(peer link.Peer) bool { return peer == link.NoPeer })
+	entry, distance := t.findClosest(target, geometry.MaxDistance, unbounded, isHosted)
 	return entry, distance < geometry.MaxDistance
 }
+
+func isHosted(peer link.Peer) bool { return peer == link.NoPeer }

@@ -84,17 +84,21 @@ func scanNextHop(entries []Entry, address geometry.Address, progress Progress) (
 	measureDistance := func(entry Entry) uint64 { return uint64(target.DistanceFrom(entry.Address)) }
 	measureGap := func(entry Entry) uint64 { return uint64(geometry.AngularGap(entry.Address.Angle, address.Angle)) }
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(measureDistance(a), measureDistance(b)) })
+	hostedGap, hostedDistance := uint64(unbounded), uint64(unbounded)
+	for _, entry := range entries {
+		if entry.Peer == link.NoPeer {
+			hostedGap, hostedDistance = min(hostedGap, measureGap(entry)), min(hostedDistance, measureDistance(entry))
+		}
+	}
 	if progress.Mode == Greedy {
-		if len(entries) > 0 && entries[0].Peer != link.NoPeer && measureDistance(entries[0]) < progress.Bound {
-			return entries[0], Progress{Greedy, measureDistance(entries[0])}, true
+		for _, entry := range entries {
+			if measureGap(entry) < hostedGap && measureDistance(entry) < min(progress.Bound, hostedDistance) {
+				return entry, Progress{Greedy, measureDistance(entry)}, true
+			}
 		}
 		progress = Start(Recovery)
 	}
-	for _, entry := range entries {
-		if entry.Peer == link.NoPeer {
-			progress.Bound = min(progress.Bound, measureGap(entry))
-		}
-	}
+	progress.Bound = min(progress.Bound, hostedGap)
 	for _, entry := range entries {
 		if measureGap(entry) < progress.Bound {
 			return entry, Progress{Recovery, measureGap(entry)}, true
@@ -133,6 +137,18 @@ func TestNextHopMatchesScan(t *testing.T) {
 	}
 	if len(outcomes) != 3 {
 		t.Errorf("outcomes = %v, expected greedy hops, recovery hops and dead ends", outcomes)
+	}
+}
+
+func TestNextHopSkipsHubThatIsFartherInAngleThanHostedAccount(t *testing.T) {
+	target := geometry.Address{Radius: geometry.DiskRadius}
+	neighbour := Entry{Account: 1, Peer: 1, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 2 << 24}}
+	var table Table
+	table.Put(neighbour)
+	table.Put(Entry{Account: 2, Peer: link.NoPeer, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 3 << 24}})
+	table.Put(Entry{Account: 3, Peer: 2, Address: geometry.Address{Radius: geometry.DiskRadius - 4*geometry.RadiusUnit, Angle: 4 << 24}})
+	if actual, _, _ := table.NextHop(target, Start(Greedy), func(link.Peer) bool { return true }); actual != neighbour {
+		t.Errorf("next hop = %v, expected %v: the hub's ring route returns to this relay", actual, neighbour)
 	}
 }
 
