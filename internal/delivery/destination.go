@@ -13,6 +13,8 @@ const (
 	minProbeInterval = 250 * time.Millisecond
 	maxAlignedTimers = 256
 	// The first probes repair transient failures between live relays, so they are never extra.
+	// A report of absence, which may be false, does not delay them either: with the retry before
+	// them they make two pairs of complementary paths (see sendRequest).
 	initialProbeCount = 3
 
 	// A watched destination is probed only in case its neighbour fails or lies.
@@ -105,7 +107,7 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 func (e *Engine) admitProbe(now clock.Instant, target *destination) bool {
 	age, waited := target.probedAt.Sub(target.unreachableAt), now.Sub(target.probedAt)
 	if target.isWatched {
-		isEarly := waited < e.computeWatchedInterval(age)
+		isEarly := target.probeCount >= initialProbeCount && waited < e.computeWatchedInterval(age)
 		return e.scheduler.probeBudget.takeWatchedProbe(now, isEarly)
 	}
 	// Plain backoff probes whenever the time of being unreachable has doubled.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -73,11 +74,22 @@ func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
 func TestVariedPathsAvoidARelayThatEveryGreedyPathCrosses(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 1}, [2]int{1, 5}, [2]int{1, 4}, [2]int{5, 7}, [2]int{4, 7})
 	const requestCount = 40
-	for range requestCount {
-		mesh.sendRequest(0, Request{Target: 7, VaryPath: true})
+	for variation := range uint16(requestCount) {
+		mesh.sendRequest(0, Request{Target: 7, VaryPath: true, Variation: variation})
 	}
 	if replyCount, bypassed := len(mesh.relays[0].replies), mesh.getCount(4, "forward_transits.delivery"); replyCount != requestCount || bypassed == 0 {
 		t.Errorf("%d of %d requests were answered, %d through relay 4", replyCount, requestCount, bypassed)
+	}
+}
+
+func TestPairedVariationsAvoidComplementaryHalves(t *testing.T) {
+	for index, relay := range newTestMesh(t, DefaultLimits()).relays {
+		for variation := uint64(0); variation < 64; variation += 2 {
+			first, second := requestPacket{attempt: 1<<16 | variation}, requestPacket{attempt: 2<<16 | (variation + 1)}
+			if peer := (link.Info{Relay: relay.ID}); first.isInAvoidedHalf(peer) == second.isInAvoidedHalf(peer) {
+				t.Errorf("variations %d and %d put relay %d in the same half", variation, variation+1, index)
+			}
+		}
 	}
 }
 

@@ -60,10 +60,16 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 
 // isLastChoice reports whether peer is busy, or is in the half of all relays that a varied attempt
 // avoids. Paths to one target converge, so a relay near it that drops requests is on nearly all of
-// them, wherever they start. Every hop derives the same half from the attempt's random number.
+// them, wherever they start.
 func (f *Forwarder) isLastChoice(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
 	return f.isBusy(now, peer) ||
-		packet.flags&flagVaried != 0 && peer != link.NoPeer && fixed.Hash(packet.attempt^uint64(f.links.Info(peer).Relay.Tag()))&1 != 0
+		packet.flags&flagVaried != 0 && peer != link.NoPeer && packet.isInAvoidedHalf(f.links.Info(peer))
+}
+
+// isInAvoidedHalf gives the same result at every hop. See Request.Variation.
+func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
+	variation := p.attempt & variationMask
+	return fixed.Hash(variation/2^uint64(peer.Relay.Tag()))%2 == variation%2
 }
 
 func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {

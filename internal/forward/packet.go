@@ -80,6 +80,9 @@ type requestPacket struct {
 	flags requestFlags
 }
 
+// variationMask covers the bits of a varied attempt's number that hold Request.Variation.
+const variationMask = 1<<16 - 1
+
 type requestFlags uint8
 
 const (

@@ -20,6 +20,7 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 	}
 	if request.VaryPath {
 		packet.flags |= flagVaried
+		packet.attempt = packet.attempt&^variationMask | uint64(request.Variation)
 	}
 	if request.Recovery || f.topology.IsReduced(request.Epoch) {
 		packet.progress = route.Start(route.Recovery)

@@ -41,9 +41,13 @@ type Request struct {
 	Recovery bool                // route in recovery mode from the first hop
 	Via      link.Peer           // if not NoPeer, the first hop, whatever its distance
 	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
-	VaryPath bool                // every hop passes over one random half of the relays where it can
+	VaryPath bool                // every hop passes over one half of the relays where it can
 	Avoid    []identity.RelayTag // relays that the attempt must not pass through
 	Payload  []byte              // copied by Send
+
+	// Variation selects the half for VaryPath. Values 2n and 2n+1 select complementary halves, so
+	// one of those two attempts passes over any given relay.
+	Variation uint16
 
 	// Unreliable saves the acknowledgement of each hop of a small request. The attempt is then
 	// lost at a dead relay, instead of detoured.

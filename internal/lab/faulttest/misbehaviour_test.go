@@ -168,8 +168,13 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 	}
 }
 
-func dropMessagesAndReportNoRoute(p *testPeer) {
-	prefix := append(bytes.Clone(prefixReceipt[:3]), byte(forward.FailureNoRoute))
+func dropMessagesAndReportNoRoute(p *testPeer) { p.failMessages(forward.FailureNoRoute) }
+
+// dropMessagesAndReportAbsence never follows its reports with forward.FailureRouteChanged.
+func dropMessagesAndReportAbsence(p *testPeer) { p.failMessages(forward.FailureTargetAbsent) }
+
+func (p *testPeer) failMessages(failure forward.Failure) {
+	prefix := append(bytes.Clone(prefixReceipt[:3]), byte(failure))
 	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
 		isMessage := bytes.HasPrefix(frame, prefixMessage)
 		if isMessage {
@@ -226,6 +231,7 @@ var misbehaviours = []struct {
 	{"forged receipts", dropMessagesAndForgeReceipts, 5, []string{"delivery_packets_rejected.unauthentic"}},
 	{"replayed receipts", dropMessagesAndReplayReceipts, 1, []string{"delivery_packets_rejected.stale_answer"}},
 	{"false failures", dropMessagesAndReportNoRoute, 20, []string{"delivery_attempts.retransmission"}},
+	{"false absence", dropMessagesAndReportAbsence, 20, []string{"delivery_attempts.retransmission"}},
 	{"random frames", sendRandomFrames, 5, []string{"forward_dropped.malformed", "replica_frames_rejected.malformed", "epoch_frames_rejected.malformed"}},
 }
 
