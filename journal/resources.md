@@ -1,0 +1,58 @@
+# Keeping a relay within 30 MiB for weeks
+
+## The problem
+
+Every table had a limit, but the limits suit 100,000 messages a second. A typical relay must be held down by expiry instead, and a
+short run cannot show whether it is.
+
+## Expiry that never came
+
+Virtual time, 24 hours at 4 messages a second in new pairs; heap of the delivery engine:
+
+| Life of the relay | Before | After |
+|---|---|---|
+| an epoch every 10 minutes | 7.0 MiB | 7.0 MiB |
+| no new epoch | 72.8 MiB, 331,235 pairs | 7.4 MiB; 7.5 after 14 days |
+| a restart every 50 minutes | 180.9 MiB, 331,011 pairs, 262,025 statuses | 7.4 MiB |
+
+**No new epoch.** A pair stayed until its epoch was retired or the table held 7.3 million. A lower `pairs` would refuse a hot
+account's senders. Always dropping by calendar time would make small networks depend on clocks. It now happens above 16,384 pairs.
+
+**Restarts.** A replay made everything new again. Taking ages from the calendar clock was rejected: a clock that jumps forward would
+expire the IDs that prevent duplicates. The log now has one 18-byte tick for each minute of uptime with traffic, and a replay counts them.
+
+## Real processes
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| `GOGC` 25 when quiet | idle with 2,301 peers | 18.8 MiB | 14.2, 14.8, 14.9 |
+| | at 4 messages a second | 32.8 MiB | 26.8, 26.8, 27.4 |
+| Returning memory on becoming quiet | idle, a million messages in a mailbox | 230 MiB | 47.5, 47.9 |
+| | idle, after emptying it | 208 MiB | 14.8, 14.9 |
+| Both, with `history_messages` 32,768 for 262,144 | soak, 20 relays, last minutes | about 1,500 MiB and rising | 730, flat from minute 15 |
+| Releasing buffers during traffic | soak, minutes 10 to 15 | 672 MiB | 517 |
+
+Each figure is one run. The mailbox's earlier figures are after 15 s and the later ones after 20 s; the runtime would have returned
+part of that memory by itself over some minutes. The history's own gain was not isolated: it was 11 and 14 MiB of two live heaps before, and
+2 and 4 MiB of two afterwards. Its price is that a relay above 9 sends a second, instead of 73, keeps idempotency keys for under an hour.
+
+The store already released its buffers after 5 s without a write, but a relay that carries messages always writes sooner. So one
+copy of a log to a new replica left up to 15 MiB there for good, and 5 MiB in the transport's pool.
+
+The first soak has no verdict from the checker: its directory was deleted by mistake at 1,725 s.
+
+## Building a full table on six cores
+
+40,000 peers do not fit, and 2,300 peers of 80 accounts would need about 190,000 links among themselves. So an eighth of the peers
+host the ring neighbours and the advertised accounts, and the rest a few followed accounts each.
+
+Changing the epoch under those peers failed twice, with 10 s and with 115 s of lead time. They share one process, fell behind, took each
+other for dead and did not recover within two minutes. In that storm the measured relay forwarded 394,000 lookups and its heap reached
+64 MiB. The epochs are now published first, and the peers join 24 at a time.
+
+## Not fixed
+
+- A start reads every log, its preallocated space and other relays' copies included, before the relay answers anything. With a
+  million messages, a restart took 1.5 s alone and 6.6 to 6.8 s with 500 MiB of copies as well.
+- Filling that mailbox peaks at 250 MiB for a 31 MiB index. Half of the allocation is the log's tail buffer being resized.
+- An unread message keeps its index entry and its pair in memory. Bounding that needs an index on disk.
