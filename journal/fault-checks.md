@@ -36,7 +36,7 @@ reordered or looped a message, and every saved message was delivered except wher
 | `EpochChanges` | 10% of accounts change their follows, then an unrelated graph during a partition; 6 relays 150 s late; clocks 10 minutes apart | 108,520 | 47%, then 100% of sampled accounts moved over 1 degree. One digest per epoch. Messages for a late relay wait for it (p99 133 s). |
 | `WipedRelay` | wiped with a shared cache and messages pending in epochs 2 and 3; wiped after epoch 1 was removed | 26,272; 18,523 | It did activate epoch 1 first. The pending messages waited, and arrived in their own epochs. |
 | `HandlesAreSwapped` | two accounts swap handles while a message is pending | 6,097 | The message followed the account. |
-| `Hubs` | 4, then 10 relays killed or paused, with and without epoch changes | 28,396 to 36,643 each | All delivered. **First attempts: 99.77% to 99.98%, so the 99.9% target is missed in about half of the windows.** |
+| `Hubs` | 4, then 10 relays killed or paused, with and without epoch changes | 28,396 to 36,643 each | All delivered. First attempts were 99.77% to 99.98%, below the target in about half of the windows; 99.97% to 100% after [a change of the next-hop rule](first-attempts.md). |
 | `PartitionSides` | halves, both ways and one way, for 10 s and 2 minutes | 46,769; 46,586 | No refusal. The backlog arrived 9.0 to 10.7 s after healing. |
 | `IsolatedRelay` | one relay cut off | 22,832 | 503 `not_ready`; backlog in 6.5 s. |
 | `WholeNetwork` | cold start and 3 restarts; the same with 90% of accounts hosted nowhere | 26,639; 17,795 | Ready in 5 to 6 s. Backlog in 11 to 16 s; 4 to 8 s. |
@@ -86,12 +86,10 @@ requiring a log to damage in a directory that had just been erased.
 
 ## Open
 
-- **First attempts.** Without any fault the same cluster has 99.73%, and every retry there follows a `no_route`. So repair is
-  complete by 30 s, and what remains are dead ends, probably attempts blocked by their own path in these very small tables. 60
-  relays gave 99.80% to 99.95%. The scenario keeps its limit and often fails. On overloaded cores the share fell to 98.6%.
+- On overloaded cores the share of first attempts fell to 98.6%, before the change of the next-hop rule.
 - In a unit model with a capacity of only 100 requests/s, threefold load gives 62% goodput and a 6.6 s queue. A lower floor on
   the queue and a faster drain of the retry budget gave 67%, but doubled the queue at 1,000 requests/s, and were dropped.
 - A dropping relay is avoided by chance on each retry. It is not identified, so first attempts keep using it.
-- A peer that falsely reports a recipient as absent is not tested. It can slow the probes to one in 2 minutes. The partition, hub
+- False reports that a recipient is absent are covered in [first-attempts.md](first-attempts.md). The partition, hub
   and deadline figures above were measured before probes depended on such reports.
 - Healing takes 9 to 11 s of the 15 s allowed, even after a 10 s partition.

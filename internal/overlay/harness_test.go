@@ -267,15 +267,14 @@ func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCou
 	return float64(len(m.arrived)) / float64(requestCount), float64(hopSum) / float64(len(m.arrived))
 }
 
-// requireDelivery checks that an exact ring delivers every attempt in recovery mode. A greedy attempt
-// can be blocked by its own path, and needs the second ring neighbours to get past it.
+// requireDelivery checks that an exact ring delivers every attempt, whichever mode it starts in.
 func (m *mesh) requireDelivery(held *epoch.Epoch, group []*testRelay) {
 	m.tb.Helper()
 	if share, _ := m.measureDelivery(held, group, 1000, true); share < 1 {
 		m.tb.Fatalf("epoch %d: recovery attempts delivered a share of %v, expected 1", held.Number, share)
 	}
-	if share, _ := m.measureDelivery(held, group, 1000, false); share < 0.999 && len(m.limits.RingOffsets) > 1 {
-		m.tb.Fatalf("epoch %d: first attempts delivered a share of %v, expected at least 0.999", held.Number, share)
+	if share, _ := m.measureDelivery(held, group, 1000, false); share < 1 {
+		m.tb.Fatalf("epoch %d: first attempts delivered a share of %v, expected 1", held.Number, share)
 	}
 }
 
