@@ -77,6 +77,7 @@ func (e *Engine) hasStandingQueue(now clock.Instant) bool {
 	if box.activeCount < sustainedCount/2 {
 		box.shortQueueAt, box.sustainedCount = now, sustainedCount*3/2
 	}
-	// A step in latency interrupts the receipts for up to three seconds without lowering the capacity.
-	return box.activeCount >= max(sustainedCount, box.sustainedCount) && now.Sub(box.shortQueueAt) > burstDuration
+	// Behind a long queue, receipts pause and then come in bursts. Neither is the capacity, so the
+	// limit is the one from when the queue was last short.
+	return box.activeCount >= box.sustainedCount && now.Sub(box.shortQueueAt) > burstDuration
 }

@@ -142,6 +142,7 @@ func (e *Engine) sampleRoundTrip(now clock.Instant, c *conversation, answered *o
 		return
 	}
 	target := c.destination
+	target.roundTrip.inheritSlowdown(&e.scheduler.roundTrip, now.Sub(sentAt))
 	if target.roundTrip.addSample(now, now.Sub(sentAt)); c.channel.local == nil && now.Sub(target.sampledAt) >= sampleInterval {
 		e.scheduler.roundTrip.addSample(now, now.Sub(sentAt))
 		target.sampledAt = now

@@ -64,7 +64,7 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 	estimator, front := e.getRoundTrip(c), c.queue.Front()
 	timeout := estimator.getTimeout()
 	if c.timeoutCount == maxTimeouts-1 {
-		timeout = min(2*timeout, maxRetryTimeout)
+		timeout = max(timeout, min(2*timeout, maxRetryTimeout))
 	}
 	timeoutQuota := 0
 	if isHinted || front.sentAt.Add(timeout) <= now {

@@ -11,7 +11,10 @@ const (
 	initialRoundTrip = 400 * time.Millisecond
 	// minTimeoutMargin covers a slow sync or a scheduling delay at the recipient.
 	minTimeoutMargin = 150 * time.Millisecond
-	maxRetryTimeout  = 4 * time.Second
+	// maxRetryTimeout limits what deviation and backoff can make of a timeout. A mean above it
+	// would make every retry spurious, so the mean alone can raise it to maxCongestedTimeout.
+	maxRetryTimeout     = 4 * time.Second
+	maxCongestedTimeout = 10 * time.Second
 )
 
 // roundTripEstimator smooths the time from an attempt to its receipt, as TCP does (RFC 6298).
@@ -39,10 +42,19 @@ func (r *roundTripEstimator) addSample(now clock.Instant, sample time.Duration) 
 	r.smoothed += (sample - r.smoothed) / 8
 }
 
+// inheritSlowdown starts r from the relay's estimator if both that and r's first sample are slow.
+// Otherwise every destination would learn of one slowdown through its own spurious retries.
+func (r *roundTripEstimator) inheritSlowdown(relayWide *roundTripEstimator, sample time.Duration) {
+	if r.smoothed == 0 && min(sample, relayWide.smoothed) > r.getTimeout() {
+		*r = *relayWide
+	}
+}
+
 func (r *roundTripEstimator) getMean() time.Duration { return cmp.Or(r.smoothed, initialRoundTrip) }
 
 // getTimeout returns how long an attempt may go unanswered. Receipts arrive in batches whose
 // samples are alike, which hides the deviation, so the margin is at least half of the mean.
 func (r *roundTripEstimator) getTimeout() time.Duration {
-	return min(maxRetryTimeout, r.getMean()+max(4*r.deviation, r.getMean()/2, minTimeoutMargin))
+	mean := r.getMean()
+	return max(min(maxCongestedTimeout, mean*3/2), min(maxRetryTimeout, mean+max(4*r.deviation, minTimeoutMargin)))
 }

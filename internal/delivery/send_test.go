@@ -213,7 +213,15 @@ func TestDeadRecipientDoesNotRefuseOtherConversations(t *testing.T) {
 }
 
 func TestSendsBeyondTheNetworkCapacityAreRefused(t *testing.T) {
-	const serviceTime, duration = time.Millisecond, 30 * time.Second
+	checkOverload(t, time.Millisecond, 30*time.Second)
+}
+
+func TestRetriesDoNotExceedTheCapacityOfASlowNetwork(t *testing.T) {
+	checkOverload(t, 10*time.Millisecond, time.Minute)
+}
+
+// checkOverload sends three times as fast as a network that takes serviceTime for each request.
+func checkOverload(t *testing.T, serviceTime, duration time.Duration) {
 	w := newWorld(t, 1, 2, 40, nil)
 	var queueDelay time.Duration
 	for number := range int(3 * duration / serviceTime) {
@@ -224,6 +232,7 @@ func TestSendsBeyondTheNetworkCapacityAreRefused(t *testing.T) {
 		w.latency = time.Millisecond + queueDelay/2
 	}
 	capacity := int(duration / serviceTime)
+	t.Logf("%d deliveries of %d possible; queueing delay %v", w.relays[0].getCount("messages_delivered"), capacity, queueDelay)
 	expectBetween(t, "deliveries", w.relays[0].getCount("messages_delivered"), capacity*3/4, capacity*5/4)
 	expectBetween(t, "queueing delay in ms", int(queueDelay.Milliseconds()), 0, 5000)
 }
@@ -237,7 +246,8 @@ func TestSpuriousRetriesExhaustTheRetryBudget(t *testing.T) {
 		w.runFor(20 * time.Millisecond)
 	}
 	savedCount := w.relays[0].getCount("messages_saved")
-	expectBetween(t, "requests", w.requestCount, savedCount, savedCount*7/4)
+	t.Logf("%d requests for %d messages", w.requestCount, savedCount)
+	expectBetween(t, "requests", w.requestCount, savedCount, savedCount*3/2)
 }
 
 func TestSlowNetworkCausesNoRetryStorm(t *testing.T) {
