@@ -54,3 +54,9 @@ up. A missed overload only costs time, so the conservative test stayed.
   one, as `Sender` does, or keep the stream open.
 - A type filter alone would fill the mailbox of an account that only sends, because its client would never get a cursor
   to acknowledge. A `checkpoint` event follows every 64 omitted events.
+
+## Review of the line limit's test
+
+The test's over-long line had been made one byte longer, to 128 KiB + 1. An independent review accepted the reason: the line
+had no newline, so at 128 KiB it was within the documented limit. But the test no longer showed where the limit is. It now sends
+a line of exactly 128 KiB with its line ending, which is read, and one of a byte more, which gets `too_large`.

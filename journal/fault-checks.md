@@ -84,11 +84,32 @@ inputs in all; one failed (bug 7). The decoders of the keys directory, bulk requ
 Three failures were mistakes in the scenarios: ranking the hubs again after the graph had changed, a stale header offset, and
 requiring a log to damage in a directory that had just been erased.
 
+## Independent review of two changed tests
+
+After fix 4, a unit test with threefold load on a network of 100 requests/s missed its limits (75% goodput, a 5 s queue) and was
+dropped. In another, with a 6 s round trip, the bound was raised from 1.5 to 1.75 requests a message. **Neither change was
+accepted:** both tests had found real defects, and both have their original limits again.
+
+- The timeout was capped at 4 s, so any longer round trip repeated every message.
+- Each destination learned of a slowdown by itself, from a first sample limited to 1.2 s.
+- Behind a long queue, receipts come in bursts. A burst of 289 was taken for the capacity, and admitted 1,059 messages.
+
+| Unit model, one seed | Goodput | Queue, s | Requests a message at 6 s |
+|---|---|---|---|
+| Before | 62% | 6.6 | 1.64 |
+| A lower floor on the queue and a faster drain of the budget (dropped: it doubled the queue at 1,000 requests/s) | 67% | | |
+| Four seconds of retry debt (dropped) | 70% | 11.6 | 1.50 |
+| A timeout that follows the mean above 4 s | 73% | 14.5 | 1.50 |
+| New destinations inherit the relay's slow estimate | 64% | 5.7 | 1.63 |
+| Both of those | 73% | 14.5 | 1.30 |
+| Both, refusing stalled pairs whenever the mean is above 1 s (dropped: refusals after a step in latency) | 65% | 7.0 | 1.30 |
+| **Both, and the queue's limit is fixed while the queue stands** | 87% | 3.1 | 1.30 |
+
+At 1,000 requests/s, deliveries fell from 30,685 to 29,702. Timeouts are unchanged while the mean receipt time is below 600 ms.
+
 ## Open
 
 - On overloaded cores the share of first attempts fell to 98.6%, before the change of the next-hop rule.
-- In a unit model with a capacity of only 100 requests/s, threefold load gives 62% goodput and a 6.6 s queue. A lower floor on
-  the queue and a faster drain of the retry budget gave 67%, but doubled the queue at 1,000 requests/s, and were dropped.
 - A dropping relay is avoided by chance on each retry. It is not identified, so first attempts keep using it.
 - False reports that a recipient is absent are covered in [first-attempts.md](first-attempts.md). The partition, hub
   and deadline figures above were measured before probes depended on such reports.

@@ -34,6 +34,11 @@ Recording a message's four observations, with the file encoding, took 1.2 µs in
 | From the send to the outcome | The slower a message, the likelier some later fault excuses it. That censors the tail. |
 | **From the send to the outcome, but for at most 1 s** | Excuses a message that was slow for under 1 s when the fault came. |
 
+An independent review found the rule as strict as the key number's definition. Time runs from the scheduled send, a refusal,
+lost reply or failure is infinite, and neither a dead transit relay or replica nor an earlier outage excuses a message: sends
+just after a heal counted with up to 4.6 s. Two things are excluded and must be read beside p99: the time that a restarted
+relay takes to be ready (`restart_seconds`; a fixed 10 s in a sharded run), and at most 1 s of sends before each fault.
+
 Windows slide by 1 s. With fixed 10 s windows, an outage across a boundary is halved and can disappear from p99.
 
 ## First findings (real processes, shared 32-core machine)

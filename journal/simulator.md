@@ -43,7 +43,7 @@ separates it from replicas that it recruited after that backup. Nothing that it 
 so after 20 s it starts from an older log, and clients later see duplicates. No local rule can tell this
 from a legitimate restore; waiting for ever would block every restore of a keys directory. The sweep
 recognises the case from the faults (both directories lost, the primary unreachable and unlinked at
-recovery, records late) and lists it apart. I wrote that exemption myself; it has had no independent review.
+recovery, records late) and lists it apart. Its review is below.
 
 ## Errors in my own checks
 
@@ -56,6 +56,19 @@ recovery, records late) and lists it apart. I wrote that exemption myself; it ha
   pending count became negative. Clients now retry only messages that they saw saved.
 - Seed 8903: a repeated send was answered after an explicit retry of the same message, with the retry's
   epoch, and I recorded that reply against the first send.
+
+### Independent review of these corrections
+
+| Correction | Verdict | Change |
+|---|---|---|
+| A heal is no isolation | Right. | None. |
+| Paused time | Too lenient: any pause, however short, restarted the 20 s. | The limit grows by the length of the pause only. |
+| Epoch of a repeated send | Too lenient: it did not require the crash, so a relay that moved a saved message to another epoch could pass. It also accepted a case that `docs/promises.md` did not state. | The two submissions must reach different processes, and the case is documented. It occurs with real processes too (`final-check.md`). |
+| Retry only what was seen saved | It narrows the workload and weakens no check. A retry of a send with only a provisional notice is now not simulated. | None. |
+| Reply after a retry | Right, but it showed how little was checked after a retry: one that was dropped silently passed, on the first notice. | A retry needs its own notice or a delivery, and nothing may arrive between `"no"` and the retry. |
+| The exemption under "Not fixed" | The condition is narrow and is assumption 2 of `docs/durability.md`, but it excused every violation in the run. If both directories share a disk, it is a real gap in P7. | Loops, phantoms and corrupted, misdelivered or refused messages now fail such a run too. |
+
+Seeds 1 to 400 pass the stricter checks.
 
 ## 10,000 seeds
 
