@@ -137,7 +137,7 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 	if r.contentType != "" {
 		httpRequest.Header.Set("Content-Type", r.contentType)
 	}
-	response, err := c.http.Do(httpRequest)
+	response, err := c.exchangeRequest(httpRequest)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (e *SendError) recordAttempt(cause error) {
 	if refusal, ok := errors.AsType[*Error](cause); ok && (refusal.Status < http.StatusInternalServerError || refusal.Code == CodeNotReady) {
 		return
 	}
-	if failure, ok := errors.AsType[*net.OpError](cause); (!ok || failure.Op != "dial") && !isHandshakeFailure(cause) {
+	if failure, ok := errors.AsType[*net.OpError](cause); (!ok || failure.Op != "dial") && !isHandshakeFailure(cause) && !errors.Is(cause, errNotConnected) {
 		e.Delivery = DeliveryUnknown
 	}
 }
