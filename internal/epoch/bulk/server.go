@@ -54,6 +54,8 @@ type Backend interface {
 	// PublishEpoch verifies manifest before it reads delta, which is nil if the client sent none.
 	PublishEpoch(manifest *epoch.SignedManifest, delta io.Reader) error
 	CountRejection(Rejection)
+	// ReserveUplink takes one of the slots that all relays of the machine share, or returns nil.
+	ReserveUplink(slotCount int) (release func())
 }
 
 // ServerConfig holds the dependencies of Serve.
@@ -159,6 +161,11 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 		return errBusy
 	}
 	defer s.uploads.removeUpload(admitted)
+	releaseUplink := s.Backend.ReserveUplink(s.MaxUploads)
+	if releaseUplink == nil {
+		return errBusy
+	}
+	defer releaseUplink()
 	delta, err := s.Backend.OpenDelta(hashes[0], hashes[1:])
 	if err != nil {
 		return err

@@ -27,6 +27,8 @@ type fileBackend struct {
 
 func (b fileBackend) OpenDelta(graph.Hash, []graph.Hash) (*os.File, error) { return os.Open(b.path) }
 
+func (fileBackend) ReserveUplink(int) func() { return func() {} }
+
 func (b fileBackend) CountRejection(cause Rejection) { b.rejections <- cause }
 
 func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, fileBackend) {

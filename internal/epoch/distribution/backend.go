@@ -78,6 +78,8 @@ func (b backend) submitManifest(manifest *epoch.SignedManifest, submit func(cloc
 	})
 }
 
+func (b backend) ReserveUplink(slotCount int) func() { return b.cache.ReserveUplink(slotCount) }
+
 func (b backend) CountRejection(cause bulk.Rejection) {
 	b.postCompletion(func(clock.Instant) { b.rejections[cause].Increment() })
 }
