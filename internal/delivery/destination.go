@@ -88,6 +88,11 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	if len(target.parked) == 0 {
 		return
 	}
+	if now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration && !target.isWatched && !e.admitBacklog(now) {
+		e.counters.probesOverBudget.Increment()
+		e.scheduleProbe(now, target) // an expedited probe stays expedited
+		return
+	}
 	if !e.isCongested(now) && (target.isExpedited || e.admitProbe(now, target)) {
 		c := target.parked[0]
 		if len(target.parked) > 1 {

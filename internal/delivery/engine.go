@@ -51,6 +51,8 @@ type Dependencies struct {
 	Wall     clock.Wall
 	Logger   *slog.Logger
 	Offload  func(work func(), done func(now clock.Instant))
+	// AreLinksCongested, if set, reports that the backlog of an outage must be released slowly.
+	AreLinksCongested func() bool
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
 	Limits         Limits
@@ -58,16 +60,17 @@ type Dependencies struct {
 
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
 type Engine struct {
-	network        forward.Sender
-	log            Log
-	random         *rand.Rand
-	wall           clock.Wall
-	logger         *slog.Logger
-	checkAdmission func() *message.Refusal
-	limits         Limits
-	counters       counters
-	sealer         *sealing.Sealer
-	keyring        *sealing.Keyring
+	network           forward.Sender
+	log               Log
+	random            *rand.Rand
+	wall              clock.Wall
+	logger            *slog.Logger
+	areLinksCongested func() bool
+	checkAdmission    func() *message.Refusal
+	limits            Limits
+	counters          counters
+	sealer            *sealing.Sealer
+	keyring           *sealing.Keyring
 
 	recoveredAt clock.Instant // 0 until Recover has succeeded
 	tickedAt    clock.Instant // see appendTickIfDue
@@ -111,16 +114,16 @@ func New(dependencies Dependencies) *Engine {
 		random:         rand.New(dependencies.Random),
 		wall:           dependencies.Wall,
 		logger:         dependencies.Logger,
-		checkAdmission: dependencies.CheckAdmission,
-		limits:         limits,
-		counters:       counters,
-		sealer:         sealing.NewSealer(dependencies.Random),
-		keyring:        sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
-		accounts:       newAccountTable(),
-		outbox:         newOutbox(dependencies.Random.Uint64()),
-		scheduler:      newScheduler(&limits),
-		inbox:          newInbox(&limits),
-		compactor:      compactor{stepAt: clock.Never},
+		checkAdmission: dependencies.CheckAdmission, areLinksCongested: dependencies.AreLinksCongested,
+		limits:    limits,
+		counters:  counters,
+		sealer:    sealing.NewSealer(dependencies.Random),
+		keyring:   sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
+		accounts:  newAccountTable(),
+		outbox:    newOutbox(dependencies.Random.Uint64()),
+		scheduler: newScheduler(&limits),
+		inbox:     newInbox(&limits),
+		compactor: compactor{stepAt: clock.Never},
 	}
 }
 

@@ -121,7 +121,7 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	if c.destination.isWatched && waited < e.computeWatchedInterval(age-waited) {
 		return
 	}
-	if !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
+	if !e.admitBacklog(now) || !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
 		e.counters.probesOverBudget.Increment()
 		return
 	}

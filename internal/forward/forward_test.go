@@ -161,3 +161,14 @@ func FuzzHandleFrame(f *testing.F) {
 		assertEqual(t, "replies", mesh.relays[0].replies, "payload")
 	})
 }
+
+func TestCongestedRelayMakesNoDetour(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[0].forwarder.config.IsCongested = func() bool { return true }
+	mesh.relays[5].Pause()
+	mesh.sendRequest(0, Request{Target: 7})
+	mesh.relays[5].Resume()
+	mesh.RunFor(5 * time.Second)
+	assertEqual(t, "replies", mesh.relays[0].replies, "payload")
+	assertEqual(t, "detours", []uint64{mesh.getCount(0, "forward_detours")}, 0)
+}

@@ -36,6 +36,8 @@ type Config struct {
 	Limits   Limits
 	Random   *rand.ChaCha8
 	Counters *counter.Set
+	// IsCongested, if set, reports that silence probably means overload, which detours would add to.
+	IsCongested func() bool
 	// ReportEpochMismatch, if set, is called when peer and this relay hold different epochs.
 	ReportEpochMismatch func(now clock.Instant, peer link.Peer)
 }

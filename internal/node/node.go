@@ -112,6 +112,7 @@ func (n *Node) buildMesh(config Config) {
 	})
 	n.Forwarder = forward.New(forward.Config{
 		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
+		IsCongested:         n.Transport.IsCongested,
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { n.Epochs.ReportMismatch(now, peer) },
 	})
 	n.Tracer = forward.NewTracer(n.Forwarder)
@@ -144,7 +145,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		CheckAdmission: func() *message.Refusal { return n.refusal },
+		AreLinksCongested: n.Transport.IsCongested,
+		CheckAdmission:    func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {
 		n.Delivery.AddAccount(now, account.Account, account.Tokens)

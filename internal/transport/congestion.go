@@ -73,8 +73,9 @@ func (e *roundTripEstimator) getUpperBound() time.Duration {
 type queueDelayEstimator struct{ mean time.Duration }
 
 const (
-	maxQueueDelay     = 600 * time.Millisecond
-	maxQueueDelayStep = 200 * time.Millisecond // so that one paused peer moves the mean little
+	maxQueueDelay       = 600 * time.Millisecond
+	congestedQueueDelay = 100 * time.Millisecond
+	maxQueueDelayStep   = 200 * time.Millisecond // so that one paused peer moves the mean little
 )
 
 func (e *queueDelayEstimator) addSample(delay time.Duration) {
@@ -83,6 +84,9 @@ func (e *queueDelayEstimator) addSample(delay time.Duration) {
 
 // getMargin returns the time to add to every link's timeout.
 func (e *queueDelayEstimator) getMargin() time.Duration { return 4 * e.mean }
+
+// IsCongested reports whether queues delay most links. Protocols then hold back optional traffic.
+func (t *Transport) IsCongested() bool { return t.queueDelay.mean > congestedQueueDelay }
 
 // congestionWindow limits the bytes in flight. It doubles each round trip until congestion,
 // shrinks to 70% once per round trip with congestion, and otherwise grows by one datagram or 1/32 a
