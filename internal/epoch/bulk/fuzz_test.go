@@ -43,3 +43,5 @@ func FuzzParseDialBackDatagram(f *testing.F) {
 		}
 	})
 }
+
+func (emptyBackend) ReserveUplink(int) func() { return func() {} }
