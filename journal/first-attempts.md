@@ -38,7 +38,8 @@ attempt not varied at all. Two changes, measured only together:
 - The first three probes ignore reports of absence. In the unit model an offline recipient costs at most 8 attempts in 4 minutes.
 
 With a test peer that hosts 10% of the accounts and answers every message with `target_absent` (real processes, 32 relays, three
-runs each), the slowest message took 9.8, 21.2 and 18.0 s before, and 1.7, 0.9 and 7.8 s after.
+runs each), the slowest message took 9.8, 21.2 and 18.0 s before, and 1.7, 0.9 and 7.8 s after. In the whole scenario, after
+13 other misbehaviours, it took 15.4 s.
 
 Requiring reports from two relays was rejected: failures are not authenticated, and a truly absent account has one nearest neighbour.
 
