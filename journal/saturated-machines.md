@@ -47,6 +47,9 @@ Waiting for the next CPU sample left a hot relay on one processor for 250 ms or 
   CPU. Both were still draining when their timeout ended them.
 - In that same period, 64 relays at 150,000 messages/s refused 375,260 of 2,250,000 messages with the
   interval fixed at 4 ms, and about 48,000 with a ceiling of 10 or 20 ms.
+- The 64-relay p99 was 170 to 213 ms at `226fd6d` and 303 to 508 ms later, on other hosts. Alternating
+  the two on one contended host gave 2,228 and 352 ms against 447 and 680, so the host's noise hides any
+  difference between them.
 - A hot recipient at 80 ms refused 9% of its messages on a shared machine, where its relay got 0.7 cores
   and the overlay was still linking. It was not repeated on a quiet one.
 
