@@ -85,6 +85,7 @@ type counters struct {
 	ownSyncs, heldSyncs                   *counter.Counter
 	sentBytes, restoredBytes, lateRecords *counter.Counter
 	recruitments, failovers, probes       *counter.Counter
+	unannouncedFailovers                  *counter.Counter
 	expiredLogs, unreliableLogs           *counter.Counter
 
 	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
@@ -94,21 +95,22 @@ type counters struct {
 func registerCounters(set *counter.Set) counters {
 	const rejected, refused = "replica_frames_rejected", "replica_logs_refused"
 	return counters{
-		ownSyncs:           set.RegisterCause("replica_syncs", "own"),
-		heldSyncs:          set.RegisterCause("replica_syncs", "held"),
-		sentBytes:          set.Register("replica_sent_bytes"),
-		restoredBytes:      set.Register("replica_restored_bytes"),
-		lateRecords:        set.Register("replica_late_records"),
-		recruitments:       set.Register("replica_recruitments"),
-		failovers:          set.Register("replica_failovers"),
-		probes:             set.Register("replica_probes"),
-		expiredLogs:        set.Register("replica_expired_logs"),
-		unreliableLogs:     set.Register("replica_unreliable_logs"),
-		rejectedMalformed:  set.RegisterCause(rejected, "malformed"),
-		rejectedForged:     set.RegisterCause(rejected, "forged"),
-		rejectedStale:      set.RegisterCause(rejected, "stale"),
-		rejectedUnexpected: set.RegisterCause(rejected, "unexpected"),
-		refusedSpread:      set.RegisterCause(refused, "spread"),
-		refusedSpace:       set.RegisterCause(refused, "space"),
+		ownSyncs:             set.RegisterCause("replica_syncs", "own"),
+		heldSyncs:            set.RegisterCause("replica_syncs", "held"),
+		sentBytes:            set.Register("replica_sent_bytes"),
+		restoredBytes:        set.Register("replica_restored_bytes"),
+		lateRecords:          set.Register("replica_late_records"),
+		recruitments:         set.Register("replica_recruitments"),
+		failovers:            set.Register("replica_failovers"),
+		unannouncedFailovers: set.Register("replica_unannounced_failovers"),
+		probes:               set.Register("replica_probes"),
+		expiredLogs:          set.Register("replica_expired_logs"),
+		unreliableLogs:       set.Register("replica_unreliable_logs"),
+		rejectedMalformed:    set.RegisterCause(rejected, "malformed"),
+		rejectedForged:       set.RegisterCause(rejected, "forged"),
+		rejectedStale:        set.RegisterCause(rejected, "stale"),
+		rejectedUnexpected:   set.RegisterCause(rejected, "unexpected"),
+		refusedSpread:        set.RegisterCause(refused, "spread"),
+		refusedSpace:         set.RegisterCause(refused, "space"),
 	}
 }

@@ -11,7 +11,7 @@ import (
 // frameKind is the second byte of a frame. A request ID follows it.
 type frameKind uint8
 
-// The frames of wire version 1. The first six go from an owner to a replica.
+// The frames of wire version 1. An owner receives report, ack, records and location, and sends the others.
 const (
 	kindQuery frameKind = iota + 1
 	kindConfigure
@@ -22,6 +22,9 @@ const (
 	kindReport
 	kindAck
 	kindRecords
+	kindAnnounce
+	kindLocate
+	kindLocation
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -58,7 +61,7 @@ func readBatch(reader *wire.Reader) store.Batch {
 const maxSealedMembershipSize = 4096
 
 // configureFrame gives a replica a membership, and thereby fences all earlier terms. As kindRetire
-// it also deletes the replica's records.
+// it also deletes the replica's records. As kindAnnounce it neither creates nor deletes a copy.
 type configureFrame struct {
 	version version
 	// maxHeldLogs makes a relay refuse a new log if it already holds that many.

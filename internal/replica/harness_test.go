@@ -34,6 +34,8 @@ type node struct {
 	replicator *Replicator
 	// wrapLinks, if set, intercepts what the relay sends from its next start on.
 	wrapLinks func(link.Links) link.Links
+	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
+	nonNeighbour *node
 
 	isAlive, isRecovered bool
 	writeInterval        time.Duration // zero for no background writes
@@ -230,7 +232,7 @@ func (n *node) maintainLinks() {
 	for _, other := range n.cluster.nodes {
 		if peer := n.FindPeer(other.Relay); peer != link.NoPeer {
 			n.Transport.Hold(n.Now(), peer, link.ProtocolOverlay, 0)
-		} else if other != n && other.isAlive && n.cluster.IsReachable(n.Host, other.Host) {
+		} else if other != n && other != n.nonNeighbour && other.isAlive && n.cluster.IsReachable(n.Host, other.Host) {
 			n.Transport.Connect(n.Now(), other.Endpoint, other.ID)
 		}
 	}

@@ -46,29 +46,90 @@ type membership struct {
 	lineage history
 	// lossTerm is the last term that the operator started without a required replica, or 0.
 	lossTerm term
+	// witnesses hold no records. They store a later membership when no member can.
+	witnesses []member
+	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
+	// are established. Once one of those has synced this membership, all are.
+	newcomers []identity.RelayID
+}
+
+func (m *membership) listRelays() []member { return slices.Concat(m.members, m.witnesses) }
+
+func (m *membership) hasRelay(id identity.RelayID) bool {
+	return m.hasMember(id) || slices.ContainsFunc(m.witnesses, func(other member) bool { return other.id == id })
+}
+
+func (m *membership) isEstablished(id identity.RelayID) bool {
+	return m.hasRelay(id) && !slices.Contains(m.newcomers, id)
+}
+
+// listNewcomers returns nil if previous committed nothing, or if no relay is left to confirm them.
+func (m *membership) listNewcomers(previous *membership) (newcomers []identity.RelayID) {
+	relays := m.listRelays()
+	for _, relay := range relays {
+		if !previous.isEstablished(relay.id) {
+			newcomers = append(newcomers, relay.id)
+		}
+	}
+	if previous.primary == noRelay || len(newcomers) == len(relays) {
+		return nil
+	}
+	return newcomers
 }
 
 func (m *membership) hasMember(id identity.RelayID) bool {
 	return slices.ContainsFunc(m.members, func(other member) bool { return other.id == id })
 }
 
-func (m *membership) encode() []byte {
-	buffer := binary.AppendUvarint(appendVersion(nil, m.version), uint64(len(m.members)))
-	for _, member := range m.members {
-		buffer = wire.AppendEndpoint(append(buffer, member.id[:]...), member.endpoint)
-	}
-	buffer = appendHistory(append(buffer, m.primary[:]...), m.lineage)
-	return binary.LittleEndian.AppendUint64(buffer, uint64(m.lossTerm))
+func appendMember(buffer []byte, m member) []byte {
+	return wire.AppendEndpoint(append(buffer, m.id[:]...), m.endpoint)
 }
 
+func readMember(reader *wire.Reader) (m member) {
+	reader.Fill(m.id[:])
+	m.endpoint = reader.Endpoint()
+	return m
+}
+
+func appendMembers(buffer []byte, members []member) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(members)))
+	for _, member := range members {
+		buffer = appendMember(buffer, member)
+	}
+	return buffer
+}
+
+func readMembers(reader *wire.Reader) []member {
+	members := make([]member, reader.Count(len(noRelay)))
+	for index := range members {
+		members[index] = readMember(reader)
+	}
+	return members
+}
+
+func (m *membership) encode() []byte {
+	buffer := appendMembers(appendVersion(nil, m.version), m.members)
+	buffer = appendHistory(append(buffer, m.primary[:]...), m.lineage)
+	buffer = appendMembers(binary.LittleEndian.AppendUint64(buffer, uint64(m.lossTerm)), m.witnesses)
+	for _, relay := range m.listRelays() {
+		buffer = wire.AppendBool(buffer, slices.Contains(m.newcomers, relay.id))
+	}
+	return buffer
+}
+
+// decodeMembership also accepts an encoding that ends before the witnesses.
 func decodeMembership(encoded []byte) (membership, error) {
 	reader := wire.NewReader(encoded)
-	m := membership{version: readVersion(&reader), members: make([]member, reader.Count(len(noRelay)))}
-	for index := range m.members {
-		reader.Fill(m.members[index].id[:])
-		m.members[index].endpoint = reader.Endpoint()
-	}
+	m := membership{version: readVersion(&reader), members: readMembers(&reader)}
 	reader.Fill(m.primary[:])
 	m.lineage, m.lossTerm = readHistory(&reader), term(reader.Uint64())
+	if reader.Len() > 0 {
+		m.witnesses = readMembers(&reader)
+		for _, relay := range m.listRelays() {
+			if reader.Bool() {
+				m.newcomers = append(m.newcomers, relay.id)
+			}
+		}
+	}
 	return m, reader.Finish()
 }

@@ -43,8 +43,9 @@ type owner struct {
 	sealedMembership []byte
 	saving           *pendingSave // nil unless the register is being written
 
-	remotes       []*remote
-	placement     placement
+	remotes   []*remote
+	placement placement
+	witnessSet
 	lastRequestID requestID
 
 	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
@@ -149,6 +150,7 @@ func (o *owner) review(now clock.Instant) {
 	for _, r := range slices.Clone(o.remotes) {
 		o.reviewRemote(now, r)
 	}
+	o.queryWitnesses(now)
 }
 
 func (o *owner) appendRecord(commitLag uint32, record []byte) store.Position {
@@ -196,6 +198,7 @@ func (o *owner) writeRegister() {
 
 func (o *owner) adoptMembership(now clock.Instant, adopted membership) {
 	o.membership = adopted
+	o.adoptWitnesses(now)
 	for _, member := range adopted.members {
 		o.ensureRemote(now, member)
 	}

@@ -116,7 +116,8 @@ func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 // reviewMembership saves a new membership if the members' condition calls for one.
 func (o *owner) reviewMembership(now clock.Instant) {
 	p, c, next := &o.placement, o.takeCensus(now), o.deriveMembership()
-	next.primary = o.choosePrimary(c)
+	next.primary = o.choosePrimary(now, c)
+	o.announceNewcomers(now)
 	next.members = nil
 	for _, r := range o.remotes {
 		if r.isMember && (r.id == next.primary || r.id == o.membership.primary || !o.isDispensable(c, r)) {
@@ -143,14 +144,16 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.counters.failovers.Increment()
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
-	if isChanged || next.primary != o.membership.primary {
+	isChanged = isChanged || next.primary != o.membership.primary
+	if o.chooseWitnesses(now, &next, isChanged); isChanged || !slices.Equal(next.witnesses, o.membership.witnesses) {
+		next.newcomers = next.listNewcomers(&o.membership)
 		o.saveMembership(next)
 	}
 }
 
 // choosePrimary returns another member than the current primary only if that member has
 // acknowledged every committed record.
-func (o *owner) choosePrimary(c census) identity.RelayID {
+func (o *owner) choosePrimary(now clock.Instant, c census) identity.RelayID {
 	current := o.findRemoteByID(o.membership.primary)
 	o.placement.preferredPrimary = noRelay
 	for _, r := range c.caughtUp {
@@ -159,7 +162,7 @@ func (o *owner) choosePrimary(c census) identity.RelayID {
 		}
 		isPreferred := isResponsive(current) && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
 		isAhead := (!isResponsive(current) || !o.isPrimaryCurrent()) && r.stream.acknowledged > o.getAcknowledged(o.membership.primary)
-		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() {
+		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() && o.mayBecomePrimary(now, r) {
 			return r.id
 		}
 		if isPreferred {

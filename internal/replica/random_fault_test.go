@@ -14,7 +14,7 @@ import (
 var seedCount = flag.Uint64("seeds", 24, "number of seeds for each random fault test")
 
 // Any crashes and network faults, and one disk fault at a time: nothing is lost, and every relay
-// recovers without its operator.
+// that has ever been ready recovers without its operator.
 func TestRandomFaultsWithOneFailedDisk(t *testing.T) {
 	runSeeds(t, func(f *faultInjector) {
 		for range 4 {
@@ -29,6 +29,7 @@ func TestRandomFaultsWithOneFailedDisk(t *testing.T) {
 				f.injectTransientFaults()
 			}
 			f.repairAll()
+			f.confirmFirstStarts()
 			f.waitUntilStable()
 		}
 	})
@@ -194,15 +195,14 @@ func (f *faultInjector) damageData(n *node) {
 	n.start()
 }
 
-// rollBackKeys ends the network faults, because the fault model requires that replicas can reach
-// an owner whose keys directory is old.
 func (f *faultInjector) rollBackKeys(n *node) {
 	if f.Random.IntN(4) > 0 {
 		f.damageData(n)
 	}
 	n.stop()
 	n.keys.RestoreFiles(f.keysBackups[n][f.Random.IntN(len(f.keysBackups[n]))])
-	f.repairAll()
+	n.start()
+	f.injectTransientFaults()
 }
 
 // rollBackImage restores a block-level snapshot of the data directory, or of both directories.
@@ -212,8 +212,18 @@ func (f *faultInjector) rollBackImage(n *node) {
 	n.data.RestoreImage(f.dataBackups[n][index])
 	if f.Random.IntN(2) == 0 {
 		n.keys.RestoreImage(f.keysBackups[n][index])
-	} else {
-		f.injectTransientFaults()
+	}
+	f.injectTransientFaults()
+}
+
+// confirmFirstStarts uses the override only for relays that have never been ready, which no replica can prove.
+func (f *faultInjector) confirmFirstStarts() {
+	for _, n := range f.nodes {
+		if !f.RunUntil(time.Minute, func() bool { return n.generation > 0 }) && n.replicator.owner.isHistoryUnknown() {
+			if err := n.replicator.AcceptDataLoss(f.Now()); err != nil {
+				n.failTest("AcceptDataLoss: %v", err)
+			}
+		}
 	}
 }
 

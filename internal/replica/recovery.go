@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -24,9 +25,8 @@ type recovery struct {
 	hasRebooted    bool   // since then
 	isLossAccepted bool
 
-	discoveryTimeout time.Duration
-	firstPeerAt      clock.Instant // timeouts count from here; zero until a link exists
-	fencedAt         clock.Instant // when the members were first sent the new term
+	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
+	fencedAt    clock.Instant // when the members were first sent the new term
 
 	lineage history // of the log that is being restored
 	// requiredEnd covers every committed record of the lineage. Once the required members have
@@ -56,10 +56,8 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id
 	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state), bootID: state.bootID}
 	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
-	o.recovery.discoveryTimeout = o.Limits.DiscoveryTimeout.Duration
-	if saved.term == 0 && o.log.Health() == store.Missing && (isOriginal || encodedState == nil) {
-		o.recovery.discoveryTimeout = min(firstStartTimeout, o.recovery.discoveryTimeout)
-		o.recovery.areKeysCurrent = isOriginal && !o.recovery.hasRebooted
+	if saved.term == 0 && o.log.Health() == store.Missing && isOriginal {
+		o.recovery.areKeysCurrent = !o.recovery.hasRebooted
 	}
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
@@ -157,13 +155,20 @@ func (o *owner) isMembershipMissing() bool {
 	return index < len(o.log.history) && o.log.committed > o.log.history[index].start
 }
 
+// isHistoryUnknown reports whether the keys may be a copy from before the first commit, and no replica
+// has shown what followed. Silence does not prove that the relay never ran.
+func (o *owner) isHistoryUnknown() bool {
+	hasCopy := func(r *remote) bool { return r.isMember && r.report != nil && r.report.state == copyComplete }
+	return o.mayMembershipBeStale() && o.membership.primary == noRelay && !o.hasRemote(hasCopy)
+}
+
 func (o *owner) isBlocked() bool {
 	if required, lineage := o.recovery.requiredEnd, o.recovery.lineage; required > 0 {
 		if _, sourceEnd := o.chooseSource(lineage); max(sourceEnd, o.log.getExtent().findUsableEnd(lineage)) >= required {
 			return false
 		}
 	}
-	return o.isMembershipMissing() || o.hasRemote(o.isAwaited)
+	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
 }
 
 // canProceed applies the operator's override only while a peer is reachable. Nothing could be
@@ -188,7 +193,7 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 	var timeout time.Duration
 	switch {
 	case o.mayMembershipBeStale():
-		timeout = o.recovery.discoveryTimeout
+		timeout = o.Limits.DiscoveryTimeout.Duration
 	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
 		timeout = comparisonTimeout
 	}

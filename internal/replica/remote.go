@@ -13,19 +13,24 @@ import (
 type remote struct {
 	member
 	session
+	connector
 	isMember bool
 
-	peer            link.Peer
-	isSilent        bool
-	minRoundTrip    time.Duration
-	connectAt       clock.Instant
-	connectInterval time.Duration
+	peer         link.Peer
+	isSilent     bool
+	minRoundTrip time.Duration
 
 	hasFailed   bool          // it refused or mishandled a request, and has acknowledged nothing since
 	isRecruit   bool          // this run made it a member
 	hasCaughtUp bool          // at some time since it became a member
 	failedSince clock.Instant // zero while it is healthy
 	retryAt     clock.Instant // no request is sent earlier
+}
+
+// connector is the backoff of the attempts to link to a relay.
+type connector struct {
+	connectAt       clock.Instant
+	connectInterval time.Duration
 }
 
 // session is the part of a remote that a lost link or an unexpected report invalidates.
@@ -63,12 +68,19 @@ func (o *owner) findRemoteByID(id identity.RelayID) *remote {
 	return o.findRemoteFunc(func(r *remote) bool { return r.id == id })
 }
 
+func (e *environment) findPeer(id identity.RelayID) link.Peer {
+	if peer := e.Links.FindByTag(id.Tag()); peer != link.NoPeer && e.Links.Info(peer).Relay == id {
+		return peer
+	}
+	return link.NoPeer
+}
+
 func (o *owner) ensureRemote(now clock.Instant, m member) *remote {
 	r := o.findRemoteByID(m.id)
 	if r == nil {
 		r = &remote{member: m}
 		o.remotes = append(o.remotes, r)
-		if peer := o.Links.FindByTag(m.id.Tag()); peer != link.NoPeer && o.Links.Info(peer).Relay == m.id {
+		if peer := o.findPeer(m.id); peer != link.NoPeer {
 			o.attachLink(r, peer)
 			o.updateHold(now, peer)
 		}
@@ -93,6 +105,7 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 		o.attachLink(r, peer)
 		o.recovery.fencedAt = 0
 	}
+	o.attachWitness(peer)
 	if o.recovery.firstPeerAt == 0 {
 		o.recovery.firstPeerAt = now
 	}
@@ -114,6 +127,10 @@ func (o *owner) handlePeerSilent(peer link.Peer, isSilent bool) {
 func (o *owner) needsPeers() bool { return o.phase != phaseRunning || o.placement.isSearching }
 
 func (o *owner) handlePeerDown(peer link.Peer) {
+	if w := o.findWitness(peer); w != nil {
+		w.peer = link.NoPeer
+		o.requestReview()
+	}
 	if r := o.findRemote(peer); r != nil {
 		r.resetSession()
 		r.peer = link.NoPeer
@@ -134,7 +151,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case !r.isMember && (!r.isLinked() || r.report != nil && r.report.state < copyIncomplete):
 		o.removeRemote(now, r)
 	case !r.isLinked():
-		o.connectRemote(now, r)
+		o.connectMember(now, r.member, &r.connector)
 	case r.request.id != 0 || o.phase == phaseSuperseded || !o.hasPassed(now, r.retryAt):
 	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
@@ -155,13 +172,13 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	}
 }
 
-func (o *owner) connectRemote(now clock.Instant, r *remote) {
-	if now >= r.connectAt {
-		o.Links.Connect(now, r.endpoint, r.id)
-		r.connectInterval = min(r.connectInterval+time.Second, maxContactInterval)
-		r.connectAt = now.Add(r.connectInterval).RoundUp(time.Second)
+func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
+	if now >= c.connectAt {
+		o.Links.Connect(now, m.endpoint, m.id)
+		c.connectInterval = min(c.connectInterval+time.Second, maxContactInterval)
+		c.connectAt = now.Add(c.connectInterval).RoundUp(time.Second)
 	}
-	o.scheduleReview(r.connectAt)
+	o.scheduleReview(c.connectAt)
 }
 
 func (o *owner) buildConfigureFrame() configureFrame {
@@ -194,6 +211,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		o.counters.rejectedForged.Increment()
 		received = report{}
 	}
+	o.recordStoredVersion(peer, held.version)
 	switch {
 	case r == nil:
 	case id == 0:

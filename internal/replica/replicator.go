@@ -8,7 +8,7 @@
 //     acknowledging them all, and while that change is being synced commits need both.
 //  2. A run appends only after it has every record that earlier runs committed: either its
 //     directories are provably the originals, or it has fenced the primary and copied its log.
-//     If the membership itself may be stale, it follows every member to the newest one.
+//     If the membership itself may be stale, it follows every member and witness to the newest one.
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
 // docs/durability.md has the fault model and the full argument.
@@ -17,9 +17,11 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -44,13 +46,13 @@ type environment struct {
 	keysStamp, dataStamp stamp
 	frame                []byte // scratch space for the frame that is being sent
 	err                  error
-	isLinkNeeded         func(link.Peer) bool
+	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
 }
 
 // New opens and verifies the logs in config.Data. Recovery then proceeds as peers appear.
 func New(now clock.Instant, config Config) (*Replicator, error) {
 	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters)}}
-	r.isLinkNeeded = func(peer link.Peer) bool { return r.owner.findRemote(peer) != nil || r.service.isLinkNeeded(peer) }
+	r.getKeepalive = r.chooseKeepalive
 	var keysErr, dataErr, err error
 	r.keysStamp, keysErr = openStamp(config.Keys)
 	r.dataStamp, dataErr = openStamp(config.Data)
@@ -65,6 +67,16 @@ func New(now clock.Instant, config Config) (*Replicator, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+func (r *Replicator) chooseKeepalive(peer link.Peer) time.Duration {
+	switch {
+	case r.owner.findRemote(peer) != nil || r.service.isLinkNeeded(peer):
+		return keepaliveInterval
+	case r.owner.findWitness(peer) != nil:
+		return witnessKeepaliveInterval
+	}
+	return 0
 }
 
 // Log returns the relay's own log.
@@ -110,7 +122,7 @@ func (r *Replicator) Deadline() clock.Instant {
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	r.owner.handlePeerUp(now, peer)
 	r.service.handlePeerUp(peer)
-	if r.isLinkNeeded(peer) {
+	if r.getKeepalive(peer) > 0 {
 		r.updateHold(now, peer)
 	}
 }
@@ -142,6 +154,10 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 		if f := readConfigureFrame(&reader); reader.Finish() == nil {
 			r.service.handleConfigure(now, peer, id, f, kind == kindRetire)
 		}
+	case kindAnnounce:
+		if f := readConfigureFrame(&reader); reader.Finish() == nil {
+			r.service.handleAnnounce(now, peer, f)
+		}
 	case kindRewind:
 		if f := readRewindFrame(&reader); reader.Finish() == nil {
 			r.service.handleRewind(now, peer, id, f)
@@ -165,6 +181,15 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 	case kindRecords:
 		if batch := readBatch(&reader); reader.Finish() == nil {
 			r.owner.handleRecords(now, peer, id, batch)
+		}
+	case kindLocate:
+		var relay identity.RelayID
+		if reader.Fill(relay[:]); reader.Finish() == nil {
+			r.service.handleLocate(now, peer, relay)
+		}
+	case kindLocation:
+		if located := readMember(&reader); reader.Finish() == nil {
+			r.owner.handleLocation(located)
 		}
 	default:
 		reader.Fail()
@@ -190,8 +215,8 @@ func (e *environment) sendFrame(now clock.Instant, peer link.Peer, frame []byte)
 func (e *environment) updateHold(now clock.Instant, peer link.Peer) {
 	switch {
 	case peer == link.NoPeer:
-	case e.isLinkNeeded(peer):
-		e.Links.Hold(now, peer, link.ProtocolReplica, keepaliveInterval)
+	case e.getKeepalive(peer) > 0:
+		e.Links.Hold(now, peer, link.ProtocolReplica, e.getKeepalive(peer))
 	default:
 		e.Links.Release(now, peer, link.ProtocolReplica)
 	}

@@ -153,13 +153,43 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 	case h != nil:
 		h.configure(now, frame, false)
 	default:
-		created, err := s.openHeldLog(now, s.Links.Info(peer).Relay)
-		if s.fail(err); err == nil {
-			created.peer = peer
-			created.configure(now, frame, false)
-		}
+		s.createHeldLog(now, peer, frame, false)
 	}
 	s.handleQuery(now, peer, id)
+}
+
+func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame, isRetired bool) {
+	created, err := s.openHeldLog(now, s.Links.Info(peer).Relay)
+	if s.fail(err); err == nil {
+		created.peer = peer
+		created.configure(now, frame, isRetired)
+	}
+}
+
+// handleAnnounce stores a membership as a witness: in a retired log, unless a copy exists.
+func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame configureFrame) {
+	logCount, _ := s.measureUsage()
+	switch h := s.findHeldLog(peer); {
+	case h != nil && frame.version.isBefore(h.metadata.version):
+		s.counters.rejectedStale.Increment()
+	case h != nil:
+		h.configure(now, frame, h.metadata.isRetired)
+	case len(s.held)-logCount >= 2*maxRetiredLogs: // limitRetiredLogs deletes only idle logs
+		s.counters.refusedSpace.Increment()
+	default:
+		s.createHeldLog(now, peer, frame, true)
+	}
+	s.limitRetiredLogs()
+	if h := s.findHeldLog(peer); h != nil && !h.isReportDue {
+		h.queueReport(0)
+	}
+}
+
+// handleLocate replies only if this relay has a link to relay.
+func (s *service) handleLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
+	if located := s.findPeer(relay); located != link.NoPeer && !s.Links.Info(located).Silent {
+		s.sendFrame(now, peer, appendMember(beginFrame(s.frame, kindLocation, 0), member{relay, s.Links.Info(located).Endpoint}))
+	}
 }
 
 // makeRoom reports whether another log may be held. If a cap forbids it, abandoned logs are deleted.

@@ -123,6 +123,8 @@ func (o *owner) describeBlockage() string {
 	var awaited []string
 	if o.isMembershipMissing() {
 		awaited = append(awaited, "the replicas of the last run to make contact")
+	} else if o.isHistoryUnknown() {
+		awaited = append(awaited, "a replica to make contact (if this relay has never run, there is none and no data to lose)")
 	}
 	for _, r := range o.remotes {
 		switch {
@@ -131,6 +133,11 @@ func (o *owner) describeBlockage() string {
 			awaited = append(awaited, fmt.Sprintf("replica %v, which has lost part or all of its copy", r.member))
 		default:
 			awaited = append(awaited, fmt.Sprintf("replica %v, which has not answered", r.member))
+		}
+	}
+	for _, w := range o.witnesses {
+		if o.isWitnessAwaited(w) {
+			awaited = append(awaited, fmt.Sprintf("witness %v, which may know of later replicas", w.member))
 		}
 	}
 	return fmt.Sprintf("%s; waiting for %s; only accepting data loss overrides this", reason, strings.Join(awaited, " and "))

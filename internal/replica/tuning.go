@@ -27,8 +27,6 @@ const (
 	replacementDelay = 10 * time.Second
 	// comparisonTimeout is how long a start waits for replicas that it does not require.
 	comparisonTimeout = time.Second
-	// firstStartTimeout replaces Limits.DiscoveryTimeout if nothing suggests an earlier start.
-	firstStartTimeout = 3 * time.Second
 
 	keepaliveInterval = 3 * time.Second
 	retryInterval     = time.Second
@@ -47,4 +45,19 @@ const (
 	maxTrimDelay = 256 << 20
 
 	maxRetiredLogs = 32
+	// locatePeerCount is how many peers are asked for an awaited witness at each connection attempt.
+	locatePeerCount = 32
+)
+
+// These values decide how rarely assumption 2 of docs/durability.md can be broken.
+const (
+	witnessCount = 8
+	// announcementTimeout is how long commits wait for an established relay to confirm a new primary.
+	announcementTimeout      = 3 * time.Second
+	witnessSelectionInterval = 3 * time.Second
+	// A witness without a link is dropped after witnessAbsenceTimeout, or after
+	// unannouncedAbsenceTimeout while newcomers have yet to be confirmed.
+	witnessAbsenceTimeout     = 30 * time.Second
+	unannouncedAbsenceTimeout = time.Hour
+	witnessKeepaliveInterval  = time.Minute
 )

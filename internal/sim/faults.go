@@ -47,9 +47,6 @@ type backup struct {
 
 func (w *world) injectFault(fault workload.Fault) {
 	w.newLogger(w.network.Now).Info("fault", "action", fault.Action, "relays", fault.Relays)
-	for _, r := range w.relays {
-		r.observePrimary()
-	}
 	switch fault.Action {
 	case workload.Epoch:
 		w.publishNextEpoch(w.plan.LeadTime)
@@ -152,7 +149,6 @@ func (r *relay) killReplicas(isPrimaryOnly bool) {
 }
 
 func (r *relay) changeDisks(action workload.Action) {
-	r.rollback.recordAction(action)
 	switch action {
 	case LosePower:
 		r.keys.LosePower()

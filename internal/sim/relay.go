@@ -55,7 +55,6 @@ type relay struct {
 
 	isolatedSince  clock.Instant // 0 unless it is alone on its side of a partition
 	pausedAt       clock.Instant // the start of the latest pause
-	rollback       rollback
 	killedReplicas []*relay
 	fingerprint    uint32 // of every datagram received, and its time
 }
@@ -153,7 +152,6 @@ func (r *relay) stopProcess() {
 	if r.node == nil {
 		return
 	}
-	r.rememberPrimary()
 	history.AddCounts(r.pastCounts, r.counters.Values())
 	r.node, r.counters, r.isServing, r.hasBeenReady = nil, new(counter.Set), false, false
 	r.recordAvailability()
@@ -198,7 +196,6 @@ func (r *relay) Advance(now clock.Instant) {
 	}
 	if !r.isServing && r.node.IsRecovered() {
 		r.isServing = true
-		r.checkRollbackAssumption(now)
 		for _, c := range r.clients {
 			r.scheduleInput(0, c.openSession)
 		}

@@ -23,8 +23,6 @@ type Result struct {
 	Fingerprint string `json:"fingerprint"`
 	// FailedChecks describes the first violations that the Report does not count.
 	FailedChecks []string `json:"failed_checks,omitempty"`
-	// BrokenAssumption, if set, says how the faults exceeded the model in which the promises hold.
-	BrokenAssumption string `json:"broken_assumption,omitempty"`
 
 	ReadySeconds    float64 `json:"ready_s"`    // from the cold start until every relay was ready
 	RecoverySeconds float64 `json:"recovery_s"` // from Plan.QuietAt until the last waiting message arrived
@@ -65,9 +63,6 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "per relay: %v peers, %v route entries, %v background datagrams/s, %v bytes/s\n",
 		r.Peers, r.RouteEntries, r.DatagramsPerSecond, r.BytesPerSecond)
 	r.Report.WriteText(output)
-	if r.BrokenAssumption != "" {
-		fmt.Fprintf(output, "outside the fault model: %s\n", r.BrokenAssumption)
-	}
 }
 
 func (w *world) measureWarmup(ctx context.Context) {

@@ -72,6 +72,24 @@ func TestLargeMeshIsMultiHopAndIndependentOfWorkerCount(t *testing.T) {
 	}
 }
 
+// The former replicas return as their successors stop, and answer long before those do.
+func TestRelayWithOldKeysWaitsForReplicasThatItDoesNotKnow(t *testing.T) {
+	for _, relayCount := range []int{6, 24} {
+		plan := newTestPlan(t, relayCount)
+		g, victim := generator{load: plan.Workload}, int(plan.Workload.Homes[plan.Workload.Trace[0].Recipient])
+		g.addFault(time.Second, TakeBackup, victim)
+		g.addFault(2*time.Second, KillReplicas, victim)
+		for _, action := range []workload.Action{RestartReplicas, KillReplicas, RestoreKeys, workload.Wipe, workload.Restart} {
+			g.addFault(18*time.Second, action, victim)
+		}
+		plan.QuietAt = 2 * time.Minute
+		g.addFault(plan.QuietAt, RestartReplicas, victim)
+		if err := runPlan(t, plan, Options{}).Err(); err != nil {
+			t.Errorf("%d relays: %v", relayCount, err)
+		}
+	}
+}
+
 // These plans leave the fault model, so the checks must fail.
 func TestChecksDetectViolations(t *testing.T) {
 	all := []int{0, 1, 2, 3}
@@ -80,7 +98,7 @@ func TestChecksDetectViolations(t *testing.T) {
 			{Action: workload.Kill, Relays: all[3:]}, {Offset: 2 * time.Minute, Action: workload.Restart, Relays: all[3:]},
 		},
 		"is not ready": {{Offset: 5 * time.Second, Action: workload.Wipe, Relays: all}},
-		"lost=":        {{Offset: 5 * time.Second, Action: RestoreKeys, Relays: all}, {Offset: 5 * time.Second, Action: workload.Wipe, Relays: all}},
+		"lost=":        {{Offset: time.Second, Action: TakeBackup, Relays: all}, {Offset: 5 * time.Second, Action: RestoreImage, Relays: all}, {Offset: 5 * time.Second, Action: workload.Restart, Relays: all}},
 	} {
 		plan := newTestPlan(t, len(all))
 		plan.Workload.Faults, plan.Clients = faults, slices.Repeat([]ClientProfile{{ReadDelay: 3 * time.Second}}, 2*len(all))

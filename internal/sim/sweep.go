@@ -18,17 +18,15 @@ const replayInterval = 10
 
 // Sweep is the combined outcome of many random scenarios.
 type Sweep struct {
-	Seeds              int           `json:"seeds"`
-	Sent               int           `json:"sent"`
-	Delivered          int           `json:"delivered"`
-	Failed             int           `json:"failed"`
-	Retried            int           `json:"retried"`
-	MeanHops           float64       `json:"mean_hops"`
-	MaxRecoverySeconds float64       `json:"max_recovery_s"`
-	Failures           []SeedFailure `json:"failures"` // ascending by seed
-	// OutsideFaultModel holds the failures of runs that lost records to a Result.BrokenAssumption.
-	OutsideFaultModel []SeedFailure     `json:"outside_fault_model"`
-	Counters          map[string]uint64 `json:"counters"`
+	Seeds              int               `json:"seeds"`
+	Sent               int               `json:"sent"`
+	Delivered          int               `json:"delivered"`
+	Failed             int               `json:"failed"`
+	Retried            int               `json:"retried"`
+	MeanHops           float64           `json:"mean_hops"`
+	MaxRecoverySeconds float64           `json:"max_recovery_s"`
+	Failures           []SeedFailure     `json:"failures"` // ascending by seed
+	Counters           map[string]uint64 `json:"counters"`
 
 	hopCount int
 }
@@ -42,7 +40,7 @@ type SeedFailure struct {
 // RunSweep runs the random scenarios of seedCount seeds from firstSeed on. It uses only the
 // Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
-	sweep := &Sweep{Failures: []SeedFailure{}, OutsideFaultModel: []SeedFailure{}, Counters: map[string]uint64{}}
+	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
 	var mutex sync.Mutex
 	parallel.ForEachChunk(options.Workers, seedCount, 1, func(_, index, _ int) {
 		if ctx.Err() != nil {
@@ -60,9 +58,7 @@ func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Opti
 			fmt.Fprintf(options.Progress, "%d of %d seeds, %d failed\n", sweep.Seeds, seedCount, len(sweep.Failures))
 		}
 	})
-	for _, failures := range [][]SeedFailure{sweep.Failures, sweep.OutsideFaultModel} {
-		slices.SortFunc(failures, func(a, b SeedFailure) int { return cmp.Compare(a.Seed, b.Seed) })
-	}
+	slices.SortFunc(sweep.Failures, func(a, b SeedFailure) int { return cmp.Compare(a.Seed, b.Seed) })
 	sweep.MeanHops = float64(sweep.hopCount) / float64(max(sweep.Delivered, 1))
 	return sweep, ctx.Err()
 }
@@ -89,9 +85,7 @@ func CheckSeed(ctx context.Context, seed uint64) (result *Result, err error) {
 
 func (s *Sweep) addResult(seed uint64, result *Result, err error) {
 	s.Seeds++
-	if result != nil && err != nil && result.isExplainedByRollback() {
-		s.OutsideFaultModel = append(s.OutsideFaultModel, SeedFailure{seed, result.BrokenAssumption + "\n" + err.Error()})
-	} else if err != nil {
+	if err != nil {
 		s.Failures = append(s.Failures, SeedFailure{seed, err.Error()})
 	}
 	if result == nil {
@@ -121,10 +115,7 @@ func (s *Sweep) WriteText(output io.Writer) {
 	for _, failure := range s.Failures {
 		fmt.Fprintf(output, "seed %d: %s\n", failure.Seed, failure.Error)
 	}
-	for _, failure := range s.OutsideFaultModel {
-		fmt.Fprintf(output, "seed %d, outside the fault model: %s\n", failure.Seed, failure.Error)
-	}
-	fmt.Fprintf(output, "%d seeds; a check failed in %d inside the fault model and in %d outside it\n", s.Seeds, len(s.Failures), len(s.OutsideFaultModel))
+	fmt.Fprintf(output, "%d seeds; a check failed in %d\n", s.Seeds, len(s.Failures))
 	fmt.Fprintf(output, "messages: %d sent, %d delivered in %.2f hops, %d failed with a notice, %d retried; slowest recovery %.1f s\n",
 		s.Sent, s.Delivered, s.MeanHops, s.Failed, s.Retried, s.MaxRecoverySeconds)
 }
