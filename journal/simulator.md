@@ -36,14 +36,13 @@ The disk-image bug was missed at first: 2,000 seeds passed the clients' checks, 
 counters showed 3 late records, which no fault in the model should cause. That led to a fault that kills
 the victim's current replicas, and 2 of the next 1,200 seeds showed duplicates.
 
-## Not fixed
+## An exemption that was wrong
 
 Seeds 1386 and 3505 (761bda8): a relay gets an old keys directory and loses its data, while a partition
-separates it from replicas that it recruited after that backup. Nothing that it can reach knows of them,
-so after 20 s it starts from an older log, and clients later see duplicates. No local rule can tell this
-from a legitimate restore; waiting for ever would block every restore of a keys directory. The sweep
-recognises the case from the faults (both directories lost, the primary unreachable and unlinked at
-recovery, records late) and lists it apart. Its review is below.
+separates it from replicas that it recruited after that backup. Nothing that it could reach knew of them,
+so after 20 s it started from an older log, and clients later saw duplicates. I judged that undecidable, and
+the sweep listed such runs apart. It was undecidable only with what the relay had recorded beforehand.
+[Witnesses](restore-witnesses.md) record enough, and the exemption is removed.
 
 ## Errors in my own checks
 
@@ -75,7 +74,7 @@ Seeds 1 to 400 pass the stricter checks.
 Seeds 1 to 10,000 at commit 73465d7 sent 3,095,096 messages: 2,413,965 were delivered, 48,020 failed
 with a notice and 20,715 were retried. The slowest recovery took 27.8 s. 9,997 seeds passed. Seed 8903
 was the checker's error above, and passes after its correction. Seeds 1386 and 9600 are the case under
-"Not fixed". Earlier sweeps that hit a time limit lost the numbers of a few failed seeds; this run covers
+"An exemption that was wrong". Earlier sweeps that hit a time limit lost the numbers of a few failed seeds; this run covers
 their ranges.
 
 ## Limits of the evidence

@@ -45,7 +45,7 @@ type Limits struct {
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
 	// DiscoveryTimeout is how long a relay whose keys directory may be old, because it is a copy or
-	// the machine restarted, waits to be contacted by replicas that the directory does not name.
+	// the machine restarted, waits at least to be contacted by replicas that the directory does not name.
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`
