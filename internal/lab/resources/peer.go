@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/overlay"
+	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -51,10 +52,15 @@ func startPeer(t *topology, accounts []graph.Index, network epoch.Network, boots
 		return nil, err
 	}
 	p := &peer{topology: t, socket: socket, origin: time.Now().Add(-time.Hour)} // the state machines treat instant 0 as long past
+	keys, err := p.createKeysDirectory()
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
 	key := identity.GeneratePrivateKey()
 	config := node.Config{
 		Key: key, Network: network, Bootstrap: []netip.AddrPort{bootstrap}, Limits: getPeerLimits(), Output: p, Loader: p,
-		Keys: disk.NewMemory(rand.Uint64(), p.scheduleInput), Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
+		Keys: keys, Data: disk.NewMemory(rand.Uint64(), p.scheduleInput),
 		Offload: func(work func(), done func(clock.Instant)) { go func() { work(); p.runInput(done) }() },
 		Wall:    func(instant clock.Instant) time.Time { return p.origin.Add(time.Duration(instant)) },
 		Random:  rand.NewChaCha8(key.Seed()), Counters: &counter.Set{}, Logger: slog.New(slog.DiscardHandler),
@@ -75,6 +81,19 @@ func startPeer(t *topology, accounts []graph.Index, network epoch.Network, boots
 	p.timer = time.AfterFunc(0, func() { p.runInput(func(clock.Instant) {}) })
 	go p.receiveDatagrams()
 	return p, nil
+}
+
+// createKeysDirectory runs the directory's first completions itself, because runInput needs a node.
+func (p *peer) createKeysDirectory() (keys *disk.Memory, err error) {
+	var completions []func(clock.Instant)
+	schedule := func(_ time.Duration, completion func(clock.Instant)) { completions = append(completions, completion) }
+	keys = disk.NewMemory(rand.Uint64(), func(delay time.Duration, completion func(clock.Instant)) { schedule(delay, completion) })
+	replica.InitializeKeys(keys, func(_ clock.Instant, result error) { err = result })
+	for ; len(completions) > 0; completions = completions[1:] {
+		completions[0](p.readClock())
+	}
+	schedule = p.scheduleInput
+	return keys, err
 }
 
 func (p *peer) Close() {
