@@ -20,3 +20,8 @@ The mesh took 112 s to become ready and was still repairing its ring during the 
 16.8 ms of CPU a message, a median latency of 6.3 s, and 3,289 of 60,000 sends refused. Under CPU
 overload, late acknowledgements looked like dead peers, and the repairs added load. That made the
 overlay's packet count the first target.
+
+## The first fully durable commit
+
+The tag `durable` is `c23e9ca`, the commit at which the fault checks of `fault-checks.md` were finished. It already has
+batching and asynchronous disk writes, because speed work ran alongside those checks. `docs/performance.md` compares both tags.
