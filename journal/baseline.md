@@ -25,3 +25,7 @@ overlay's packet count the first target.
 
 The tag `durable` is `c23e9ca`, the commit at which the fault checks of `fault-checks.md` were finished. It already has
 batching and asynchronous disk writes, because speed work ran alongside those checks. `docs/performance.md` compares both tags.
+
+Two earlier alternating sets against NATS at 20,000 messages/s gave ratios of 2.0 (61, 52, 54 against 109, 111, 109 µs) and
+1.8 (56, 57, 54 against 98, 99, 112 µs). The set on the final code, with a new seed, gave 1.8, so the target of 2 is missed.
+An earlier set of 10 s `peak` runs had p99 508, 369 and 303 ms.
