@@ -54,3 +54,14 @@ graph every 20 s. One relay was down for the whole run.
 
 The reviews of changed tests are in `simulator.md`, `fault-checks.md`, `api-streams.md` and `history-checker.md`. The delivery
 change that restored two overload tests came from that review, so it has had no independent review itself.
+
+## Further runs on the final code
+
+These were run by an author of the code, after the check above.
+
+- `-full -run 'EachDiskDamage|FullDisk'` passed, with all eight kinds of damage.
+- `ThreeTimes` ran three times at once, each with a core of its own, to see whether sharing explained its failure. All three
+  passed, but goodput in the first 10 s was only 60%, 61% and 73% of capacity, and above 100% afterwards. So the dip at the start
+  of an overload is real, and the failure above stays open.
+- 500 processes on the Nostr graph, 1,000 messages/s for 60 s, 25 relays killed and restarted: ready in 22 s, 59,214 saved and
+  delivered, no violation, strangers 3.08 hops apart, p50 3.7 ms and p99 1,933 ms, worst in the first 10 s.
