@@ -46,23 +46,23 @@ func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer lin
 	switch {
 	case down && !f.links.Info(peer).Silent:
 		// The peer restarted or closed the link, so it may well be reachable through other relays.
-		packet.progress = route.Start(packet.progress.Mode)
-		f.counters.detours.Increment()
-		f.forwardOrEnd(now, held, packet)
 	case lastHop && down:
 		f.fail(now, packet, FailureNoRoute)
+		return
 	case lastHop: // peer hosts the target, so only the link's retransmissions can help
+		return
 	case packet.excluded.count() == maxExcluded:
 		f.fail(now, packet, FailureHopLimit)
+		return
 	default:
-		// The frame holds the bound that peer's entry set, which no other entry beats. The bound
-		// that the request arrived with is not needed: it is the measure of an account hosted
-		// here, and the next hop must beat every such account anyway.
-		packet.progress = route.Start(packet.progress.Mode)
 		packet.excluded = appendTag(packet.excluded, f.links.Info(peer).Relay.Tag())
-		f.counters.detours.Increment()
-		f.forwardOrEnd(now, held, packet)
 	}
+	// The frame holds the bound that peer's entry set, which no other entry beats. The bound
+	// that the request arrived with is not needed: it is the measure of an account hosted
+	// here, and the next hop must beat every such account anyway.
+	packet.progress = route.Start(packet.progress.Mode)
+	f.counters.detours.Increment()
+	f.forwardOrEnd(now, held, packet)
 }
 
 // attemptsPerGeneration covers minutes of a typical relay's traffic, and several round trips of
