@@ -94,6 +94,26 @@ func TestBenchKeepsPromisesThroughFaults(t *testing.T) {
 	}
 }
 
+func TestIsolatedRelayFetchesEpochIntoPrivateCache(t *testing.T) {
+	t.Parallel()
+	affinity, err := exec.CommandContext(t.Context(), "taskset", "--cpu-list", "--pid", strconv.Itoa(os.Getpid())).Output()
+	if err != nil {
+		t.Skipf("taskset is unavailable: %v", err)
+	}
+	directory, fields := t.TempDir(), strings.Fields(string(affinity))
+	runMeshlab[any](t, directory, "generate --accounts 60 --relays 3 --rate 100 --duration 8s --out workload --fault at=1s,action=epoch,share=0.5")
+	result := runMeshlab[bench.Result](t, directory, "bench --workload workload --dir cluster --warmup 0s --epoch-lead 1s --isolated-relay-cpus "+fields[len(fields)-1])
+	if len(result.EpochChanges) != 1 {
+		t.Fatalf("epoch changes are %+v, expected one", result.EpochChanges)
+	}
+	if change := result.EpochChanges[0]; change.Epoch != 2 || change.RelinkedSeconds < change.EmbeddedSeconds || change.Before.Messages == 0 || change.Before.Messages >= result.Timeline[0].Sent {
+		t.Errorf("unexpected epoch change %+v; the first second has %d messages", change, result.Timeline[0].Sent)
+	}
+	if tables, _ := filepath.Glob(filepath.Join(directory, "cluster/cache/private/*.addresses")); len(tables) != 2 {
+		t.Errorf("the private cache has the address tables %v, expected 2", tables)
+	}
+}
+
 func TestBenchHandlesUnusualRows(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

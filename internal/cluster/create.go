@@ -150,6 +150,9 @@ func (c *Cluster) planSettings(plans []relayPlan, placement *workload.Placement)
 			Listen: joinHostPort(listenHost, peerPort), Advertise: relay.Endpoint, APIListen: joinHostPort(loopbackHost, apiPort),
 			Bootstrap: bootstrap, DataDirectory: relay.DataDirectory, CacheDirectory: c.getPath(cacheDirectory), Limits: limits,
 		}
+		if c.options.PrivateCache && index == len(plans)-1 {
+			plans[index].settings.CacheDirectory = c.getPath(privateCacheDirectory)
+		}
 		if err := plans[index].settings.Validate(); err != nil {
 			return err
 		}

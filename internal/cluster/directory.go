@@ -21,6 +21,8 @@ const (
 	dataDirectory     = "data"
 	logsDirectory     = "logs"
 	cacheDirectory    = "cache" // snapshots and address tables, shared by the relays
+
+	privateCacheDirectory = cacheDirectory + "/private" // see Options.PrivateCache
 )
 
 // clusterEntries are the entries that a new cluster replaces.

@@ -45,6 +45,11 @@ func (c *Cluster) createNetwork(ctx context.Context, snapshot *graph.Snapshot, b
 		return nil, err
 	}
 	c.options.ReportProgress("computing the addresses of %d accounts", snapshot.AccountCount())
+	if c.options.PrivateCache {
+		if err := (cache.Cache{Directory: c.getPath(privateCacheDirectory)}).Install(ctx, signer.Network, manifest, snapshot); err != nil {
+			return nil, err
+		}
+	}
 	return signer.Network.EncodeFile(), errors.Join(
 		atomicfile.WriteBytes(c.GetScratchPath(publisherSeedFile), seed[:], 0o600),
 		atomicfile.WriteBytes(c.getManifestPath(1), manifest.EncodeFile(), 0o600),

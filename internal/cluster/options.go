@@ -21,6 +21,9 @@ type Options struct {
 	ProductLimits bool              // do not scale the overlay's limits down to the cluster's size
 	Limits        []string          // overrides of the form SECTION.NAME=JSON
 	Conditions    config.Conditions // the initial ones of every relay
+	// PrivateCache gives the last relay a cache of its own, so that it downloads and embeds each
+	// published epoch itself.
+	PrivateCache bool
 
 	// A shard is one machine's part of a larger cluster. Its relay number n, counted from 0, uses the
 	// peer port BasePort+2n and the API port after it.

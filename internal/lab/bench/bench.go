@@ -35,6 +35,7 @@ type run struct {
 	dueRowCount     atomic.Int64              // rows that replayTrace has sent or is about to
 	isTraceComplete bool
 	maxDispatchLag  time.Duration // owned by replayTrace
+	epochTimeline   epochTimeline
 
 	mutex    sync.Mutex
 	recorder *history.Recorder
@@ -73,6 +74,7 @@ func (r *run) execute(ctx context.Context) (*ShardSummary, error) {
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	r.options.Cluster.HandleCrash = func(process *cluster.Process, exit error) { r.handleCrash(ctx, process, exit) }
+	r.options.Cluster.PrivateCache = r.options.IsolatedRelayCPUs != ""
 	if err := r.openCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -93,6 +95,7 @@ func (r *run) execute(ctx context.Context) (*ShardSummary, error) {
 	r.commitObservations()
 	summary := r.monitor.summarize()
 	summary.IsResumed, summary.MaxDispatchLag = isResumed, r.maxDispatchLag
+	summary.EpochChanges = r.summarizeEpochChanges()
 	if summary.History, err = r.recorder.FinishShard(r.getOffset(), r.monitor.countLoops()); err != nil {
 		return nil, fmt.Errorf("record the history: %w", err)
 	}
@@ -125,6 +128,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	r.monitor.takeBaseline(ctx, resumedAt > 0)
 	r.workers.Go(func() { r.monitor.sampleResources(ctx) })
 	r.workers.Go(func() { r.monitor.sampleRouting(ctx) })
+	r.workers.Go(func() { r.sampleIsolatedRelay(ctx) })
 	r.workers.Go(func() { r.commitPeriodically(ctx) })
 
 	var replay, profilers sync.WaitGroup

@@ -38,9 +38,13 @@ type Options struct {
 	LateRelayShare float64       // of relays that take LateEpochDelay longer to load each new epoch
 	LateEpochDelay time.Duration
 
-	RelayNiceness    int
-	RelayCPUs        string // for taskset; empty means all
-	HotRelayCPUs     string // likewise, for the relay that receives the most messages
+	RelayNiceness int
+	RelayCPUs     string // for taskset; empty means all
+	HotRelayCPUs  string // likewise, for the relay that receives the most messages
+	// IsolatedRelayCPUs, if not empty, gives the last relay these CPUs and a private cache, and
+	// measures its epoch changes.
+	IsolatedRelayCPUs string
+
 	ProfileDirectory string
 	ProfileRelays    []int // the default is the relay that receives the most messages, and the last one
 }
@@ -62,6 +66,8 @@ func (o *Options) validate() error {
 		return errors.New("the ready timeout and the acknowledgement interval must be positive")
 	case !workload.IsShare(o.LateRelayShare):
 		return fmt.Errorf("late relay share %v is not a fraction from 0 to 1", o.LateRelayShare)
+	case o.IsolatedRelayCPUs != "" && o.Cluster.Shard.Count > 0:
+		return errors.New("--isolated-relay-cpus cannot be combined with --shard")
 	case o.Cluster.Resume && (o.Cluster.Directory == "" || o.HistoryPath == "" || o.Cluster.Shard.Count == 0):
 		return errors.New("--resume needs the --shard and --dir that were prepared, and --history")
 	}

@@ -135,6 +135,7 @@ func (r *run) publishEpoch(ctx context.Context, number int) error {
 	for {
 		err := r.cluster.PublishEpoch(ctx, uint64(number), r.getEpochPath(number), r.options.EpochLead, r.listResponsiveRelays())
 		if err == nil {
+			r.epochTimeline.publishedAt = append(r.epochTimeline.publishedAt, r.getOffset())
 			r.reportProgress("%4.0f s: published epoch %d", r.getOffset().Seconds(), number)
 			return nil
 		}

@@ -110,6 +110,9 @@ func (r *run) pinRelays() {
 			process.CPUs = r.options.HotRelayCPUs
 		}
 	}
+	if isolated := r.getIsolatedRelay(); isolated != nil {
+		isolated.CPUs = r.options.IsolatedRelayCPUs
+	}
 }
 
 // startRelays starts the relays that the schedule has running at resumedAt, and waits until they are

@@ -66,8 +66,9 @@ type Result struct {
 	Routing
 	RoutingTimeline []RoutingPoint `json:"routing_timeline"`
 
-	Digests      map[uint64][]string `json:"digests"`      // by epoch; more than one is a broken promise
-	FinalEpochs  map[uint64]int      `json:"final_epochs"` // relays by their active epoch at the end
+	EpochChanges []EpochChange       `json:"epoch_changes,omitempty"` // of the isolated relay
+	Digests      map[uint64][]string `json:"digests"`                 // by epoch; more than one is a broken promise
+	FinalEpochs  map[uint64]int      `json:"final_epochs"`            // relays by their active epoch at the end
 	StreamErrors map[string]int      `json:"stream_errors"`
 	ProblemCount int                 `json:"relay_problems"` // relays that crashed or were not ready in time
 	Problems     []string            `json:"relay_problem_examples,omitempty"`
@@ -141,6 +142,7 @@ func (r *Result) addShard(summary *ShardSummary) {
 	r.MeasuredSeconds = max(r.MeasuredSeconds, summary.MeasuredTime.Seconds())
 	r.MaxDispatchLagMillis = max(r.MaxDispatchLagMillis, float64(summary.MaxDispatchLag)/float64(time.Millisecond))
 	r.BenchCPUSeconds += summary.BenchCPU.Seconds()
+	r.EpochChanges = append(r.EpochChanges, summary.EpochChanges...)
 	r.Faults = append(r.Faults, summary.Faults...)
 	r.ProblemCount += summary.ProblemCount
 	r.Problems = append(r.Problems, summary.Problems[:min(len(summary.Problems), maxProblems-len(r.Problems))]...)
@@ -229,5 +231,8 @@ func (r *Result) WriteText(output io.Writer) {
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(r.Digests)) {
 		fmt.Fprintf(output, "epoch %-5d digests %.12q, active on %d relays at the end\n", epoch, r.Digests[epoch], r.FinalEpochs[epoch])
+	}
+	for _, change := range r.EpochChanges {
+		change.writeText(output)
 	}
 }

@@ -32,6 +32,7 @@ type ShardSummary struct {
 	BenchCPU       time.Duration
 	MaxDispatchLag time.Duration
 	RestartSeconds []float64
+	EpochChanges   []EpochChange
 	Relays         []RelaySummary
 	Counters       map[string]uint64
 	CounterChanges map[int]map[string]uint64 // see sampleRouting

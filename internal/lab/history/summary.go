@@ -136,20 +136,39 @@ func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
 			summary.StrangerHops.add(int(e.hops), 1)
 		}
 	}
-	isFinite := e.has(flagReceived) && e.notices&noticeFailed == 0
+	if l.isEligible(e) {
+		second.Latency.add(e.receiveDelay, e.hasFiniteLatency())
+		if homes := l.header.Homes; e.recipient != hot && homes[e.recipient] == homes[hot] {
+			summary.BesideHot.add(e.receiveDelay, e.hasFiniteLatency())
+		}
+	}
+}
+
+func (e *entry) hasFiniteLatency() bool { return e.has(flagReceived) && e.notices&noticeFailed == 0 }
+
+// isEligible reports whether a message counts toward latency; see eligibilityHorizon.
+func (l *ledger) isEligible(e *entry) bool {
 	exposure := eligibilityHorizon
-	if isFinite {
+	if e.hasFiniteLatency() {
 		exposure = min(exposure, e.receiveDelay.getDuration())
 	} else if e.has(flagRefused) {
 		exposure = min(exposure, e.replyDelay.getDuration())
 	}
-	homes := l.header.Homes
-	if l.availability.areConnected(homes[e.sender], homes[e.recipient], e.getScheduledOffset(), e.getScheduledOffset()+exposure) {
-		second.Latency.add(e.receiveDelay, isFinite)
-		if e.recipient != hot && homes[e.recipient] == homes[hot] {
-			summary.BesideHot.add(e.receiveDelay, isFinite)
+	return l.availability.areConnected(l.header.Homes[e.sender], l.header.Homes[e.recipient], e.getScheduledOffset(), e.getScheduledOffset()+exposure)
+}
+
+// MeasureRelayLatency returns the latency of the eligible messages from or to relay that were
+// scheduled from offset start up to, but excluding, offset end.
+func (r *Recorder) MeasureRelayLatency(relay int, start, end time.Duration) *Histogram {
+	l, latency := r.ledger, &Histogram{}
+	for number := range Number(l.entryCount) {
+		e := l.getEntry(number)
+		involvesRelay := int(l.header.Homes[e.sender]) == relay || int(l.header.Homes[e.recipient]) == relay
+		if offset := e.getScheduledOffset(); involvesRelay && start <= offset && offset < end && l.isEligible(e) {
+			latency.add(e.receiveDelay, e.hasFiniteLatency())
 		}
 	}
+	return latency
 }
 
 // checkOrder counts the messages that arrived after a later message of the same pair. It links each
