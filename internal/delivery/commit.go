@@ -21,7 +21,7 @@ type commitQueues struct {
 	urgentEnd    store.Position // every urgent record is committed once Log.Committed reaches it
 	completions  deque.Deque[completion]
 	publications deque.Deque[publication]
-	notices      deque.Deque[notice]
+	overdueAt    clock.Instant // no later than that of any publication
 	unnotified   []*account
 }
 
@@ -34,18 +34,14 @@ type completion struct {
 	saved      history.Entry
 }
 
-// publication is an event that becomes visible when its record is committed.
+// publication is an event that becomes visible when its record is committed. A notice also does at
+// overdueAt, because its deadline must hold without a replica.
 type publication struct {
 	position     store.Position
 	owner        *account
 	stamp        protocol.Sequence
 	conversation *conversation // if the event is an outcome, after which the conversation may end
-}
-
-// notice is a failure notice that becomes visible without a replica once it is overdue.
-type notice struct {
-	publication
-	overdueAt clock.Instant
+	overdueAt    clock.Instant // clock.Never unless the event is a notice
 }
 
 var errCommitTimeout = refuseTemporarily(message.CodeUnavailable,
@@ -56,10 +52,31 @@ func (q *commitQueues) getDeadline() clock.Instant {
 	if q.completions.Len() > 0 {
 		deadline = q.completions.Front().expiresAt
 	}
-	if q.notices.Len() > 0 {
-		deadline = min(deadline, q.notices.Front().overdueAt)
+	if q.publications.Len() > 0 {
+		deadline = min(deadline, q.overdueAt)
 	}
 	return deadline
+}
+
+// setNoticeDeadline has the newest event shown by overdueAt, even if it is not committed then.
+func (q *commitQueues) setNoticeDeadline(overdueAt clock.Instant) {
+	notice := q.publications.Back()
+	notice.overdueAt, q.overdueAt = overdueAt, min(q.overdueAt, overdueAt)
+	q.publications.Set(q.publications.Len()-1, notice)
+}
+
+// revealNotices shows the notices that are overdue at cutoff, and their accounts' earlier ones.
+func (q *commitQueues) revealNotices(cutoff clock.Instant) {
+	q.overdueAt = clock.Never
+	for index := range q.publications.Len() {
+		notice := q.publications.At(index)
+		if visible := &notice.owner.state.mailbox.Visible; notice.overdueAt > cutoff {
+			q.overdueAt = min(q.overdueAt, notice.overdueAt)
+		} else if visible.Notices.Less(notice.stamp) {
+			visible.Notices = notice.stamp
+			q.markUnnotified(notice.owner)
+		}
+	}
 }
 
 func (c *completion) finish(err error) {
@@ -109,11 +126,7 @@ func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Ev
 	}
 	owner.getState().mailbox.Add(entry)
 	e.chargeEntry(owner, entry, 1)
-	published := publication{position, owner, event.Stamp, source}
-	e.commits.publications.PushBack(published)
-	if entry.IsNotice {
-		e.commits.notices.PushBack(notice{published, now.Add(e.limits.getNoticeMargin() / 2)})
-	}
+	e.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
 	return entry
 }
 
@@ -160,9 +173,6 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 			e.closeIfFinished(published.conversation)
 		}
 	}
-	for queues.notices.Len() > 0 && queues.notices.Front().position < committed {
-		queues.notices.PopFront()
-	}
 	for queues.completions.Len() > 0 && queues.completions.Front().end <= committed {
 		waiter := queues.completions.PopFront()
 		waiter.finish(nil)
@@ -181,10 +191,8 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 		waiter := queues.completions.PopFront()
 		waiter.finish(errCommitTimeout)
 	}
-	for queues.notices.Len() > 0 && queues.notices.Front().overdueAt <= now {
-		overdue := queues.notices.PopFront()
-		overdue.owner.state.mailbox.Visible.Notices = overdue.stamp
-		queues.markUnnotified(overdue.owner)
+	if queues.overdueAt <= now {
+		queues.revealNotices(now.Add(e.limits.getNoticeMargin() / 4)) // the lead limits the rate of scans
 	}
 	queues.notifyAccounts()
 }

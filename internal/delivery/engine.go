@@ -123,6 +123,7 @@ func New(dependencies Dependencies) *Engine {
 		outbox:    newOutbox(dependencies.Random.Uint64()),
 		scheduler: newScheduler(&limits),
 		inbox:     newInbox(&limits),
+		commits:   commitQueues{overdueAt: clock.Never},
 		compactor: compactor{stepAt: clock.Never},
 	}
 }

@@ -40,7 +40,7 @@ func (e *Engine) Watch(session message.Session, notify func()) (cancel func(), e
 func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {
 	return mailbox.Entry{
 		Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size),
-		IsNotice: event.Type == record.TypeFailed, IsDataLoss: event.Type == record.TypeDataLoss,
+		IsNotice: event.Type == record.TypeFailed || event.Type == record.TypeDelivered, IsDataLoss: event.Type == record.TypeDataLoss,
 	}
 }
 
@@ -117,10 +117,11 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
+	// A provisional delivered event stays true: the recipient has committed the message.
 	switch {
-	case item.IsProvisional:
+	case item.IsProvisional && stored.Outcome == record.OutcomeNo:
 		stored.Outcome = record.OutcomeUnknown
-	case item.IsRepeat && stored.Outcome == record.OutcomeUnknown:
+	case item.IsRepeat && stored.Outcome != record.OutcomeNo:
 		return nil
 	case item.IsRepeat:
 		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone

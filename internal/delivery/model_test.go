@@ -42,21 +42,22 @@ type trackedMessage struct {
 	takenSkew  time.Duration
 	firstEvent int // index of the sender's first event after it
 
-	isRetrying, isReceived         bool
-	hasOutcome, hadDeliveredStatus bool
-	outcome                        message.Outcome // the latest that the sender saw
-	retryCount, noCount            int
+	isRetrying, isReceived, hasOutcome bool
+	outcome                            message.Outcome // the latest that the sender saw
+	retryCount, noCount                int
 }
 
 // model drives random clients and faults, and checks the promises from what the clients see.
 type model struct {
 	*world
-	messages     []*trackedMessage
-	unconfirmed  []*trackedMessage
-	byID         map[message.ID]*trackedMessage
-	lastReceived map[[2]*user]int
-	lastTurn     map[[2]*user]int
-	turnCount    int
+	messages                    []*trackedMessage
+	unconfirmed                 []*trackedMessage
+	byID                        map[message.ID]*trackedMessage
+	lastReceived                map[[2]*user]int
+	lastTurn                    map[[2]*user]int
+	turnCount                   int
+	earlyReceipts, lostReceipts map[message.ID]bool // seen before the ID was known; lost in a crash
+	reportedIDs                 []message.ID        // reported as delivered, and not yet read by the recipient
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
@@ -79,6 +80,7 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 
 func runModel(t *testing.T, seed uint64) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
+	m.earlyReceipts, m.lostReceipts = map[message.ID]bool{}, map[message.ID]bool{}
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
 		limits.MessageTimeout.Duration, limits.CompactionSlackBytes = modelTimeout, 4<<10
 		if seed%3 == 0 {
@@ -109,7 +111,7 @@ func (m *model) injectFault() {
 	case choice < 10:
 		// Any prefix that includes the committed records can survive.
 		relay.log.committed += store.Position(m.random.Uint64N(uint64(relay.log.end-relay.log.committed) + 1))
-		m.exemptExpiredFromOrder(relay)
+		m.inspectLostRecords(relay)
 		relay.crash()
 	case choice < 18:
 		relay.isCutOff = !relay.isCutOff && choice < 14
@@ -134,13 +136,19 @@ func (m *model) injectFault() {
 	}
 }
 
-// exemptExpiredFromOrder marks the messages that failed unconfirmed and that a crash is about to
-// lose. Later messages have passed them, so repeating them amounts to a retry.
-func (m *model) exemptExpiredFromOrder(relay *testRelay) {
+// inspectLostRecords marks the messages whose records a crash is about to lose. A lost receipt is
+// reported again. Later messages have passed one that failed unconfirmed, so repeating it amounts to a retry.
+func (m *model) inspectLostRecords(relay *testRelay) {
 	for index, data := range relay.log.records {
 		var stored record.Record
 		m.check(stored.Decode(data))
-		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
+		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent {
+			continue
+		}
+		if stored.Event.Type == record.TypeDelivered {
+			m.lostReceipts[stored.Event.ID] = true
+		}
+		if stored.Event.Type != record.TypeSent {
 			continue
 		}
 		content, err := protocol.DecodeContent(stored.Event.Content)
@@ -208,6 +216,8 @@ func (m *model) actAsClient() {
 func (m *model) bindID(tracked *trackedMessage, id message.ID) {
 	if !tracked.id.IsZero() {
 		expectEqual(m.t, "ID of message "+tracked.body, id, tracked.id)
+	} else if m.earlyReceipts[id] {
+		tracked.hasOutcome, tracked.outcome = true, message.OutcomeYes
 	}
 	tracked.id, m.byID[id] = id, tracked
 }
@@ -220,6 +230,19 @@ func (m *model) readAllEvents() {
 			}
 		}
 	}
+	m.checkReportedMessages()
+}
+
+// checkReportedMessages requires that a message is readable once it is reported as delivered,
+// unless its recipient's relay is down.
+func (m *model) checkReportedMessages() {
+	m.reportedIDs = slices.DeleteFunc(m.reportedIDs, func(id message.ID) bool {
+		tracked := m.byID[id]
+		if tracked != nil && tracked.to.home.engine != nil {
+			expectEqual(m.t, "reception of reported message "+tracked.body, tracked.isReceived, true)
+		}
+		return tracked != nil && tracked.isReceived
+	})
 }
 
 func (m *model) checkEvent(reader *user, event *message.Event) {
@@ -228,7 +251,12 @@ func (m *model) checkEvent(reader *user, event *message.Event) {
 	}
 	switch tracked := m.byID[event.ID]; {
 	case tracked == nil: // a notice can overtake the sent event of an unconfirmed message
-		expectEqual(m.t, "outcome of an unknown message", event.Outcome, message.OutcomeUnknown)
+		if event.Type == message.EventDelivered {
+			m.reportedIDs = append(m.reportedIDs, event.ID)
+			m.earlyReceipts[event.ID] = true
+		} else {
+			expectEqual(m.t, "outcome of an unknown message", event.Outcome, message.OutcomeUnknown)
+		}
 	case event.Type == message.EventMessage:
 		m.checkReceived(reader, tracked, event)
 	case event.Type != message.EventSent:
@@ -253,11 +281,15 @@ func (m *model) checkReceived(reader *user, tracked *trackedMessage, event *mess
 }
 
 func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
-	if tracked.outcome == message.OutcomeYes {
+	if tracked.outcome == message.OutcomeYes && (!m.lostReceipts[event.ID] || event.Outcome == message.OutcomeNo) {
 		m.t.Fatalf("message %s has a %s event after it was delivered", tracked.body, event.Type)
 	}
 	expectEqual(m.t, "failure as forgotten of message "+tracked.body, event.Reason == "forgotten", false)
 	tracked.hasOutcome, tracked.outcome = true, cmp.Or(event.Outcome, message.OutcomeYes)
+	if tracked.outcome == message.OutcomeYes {
+		delete(m.lostReceipts, event.ID)
+		m.reportedIDs = append(m.reportedIDs, event.ID)
+	}
 	if tracked.outcome == message.OutcomeNo {
 		tracked.noCount++
 	}
@@ -279,19 +311,15 @@ func (t *trackedMessage) computeDeadline() clock.Instant {
 	return max(max(t.takenAt, t.from.movedAt).Add(modelTimeout), home.startedAt.Add(allowance))
 }
 
-// checkDeadlines requires delivery or a notice by the deadline. The delivered event itself can be
-// later, because it needs a commit, but a recipient whose relay is up must have read the message.
+// checkDeadlines requires a delivered or failed event by the deadline.
 func (m *model) checkDeadlines() {
 	for _, tracked := range m.messages {
 		if tracked.savedAt == 0 || tracked.hasOutcome || tracked.isRetrying || tracked.from.home.engine == nil || m.now <= tracked.computeDeadline() {
 			continue
 		}
 		tracked.hasOutcome = slices.ContainsFunc(tracked.from.events[tracked.firstEvent:], func(event message.Event) bool {
-			return event.ID == tracked.id && event.Type == message.EventFailed
+			return event.ID == tracked.id && (event.Type == message.EventFailed || event.Type == message.EventDelivered)
 		})
-		if !tracked.hasOutcome && tracked.from.getStatus(tracked.id).State == message.StateDelivered {
-			tracked.hasOutcome, tracked.hadDeliveredStatus = tracked.isReceived || tracked.to.home.engine == nil, true
-		}
 		expectEqual(m.t, "presence of an outcome at the deadline of message "+tracked.body, tracked.hasOutcome, true)
 	}
 }
@@ -313,6 +341,7 @@ func (m *model) healAndCheckOutcomes() {
 		}
 	}
 	expectEqual(m.t, "number of unconfirmed requests", len(m.unconfirmed), 0)
+	expectEqual(m.t, "number of reported messages that were not received", len(m.reportedIDs), 0)
 	receivedCount := 0
 	for _, tracked := range m.messages {
 		expected := message.OutcomeNo
@@ -321,7 +350,6 @@ func (m *model) healAndCheckOutcomes() {
 			receivedCount++
 			expectBetween(m.t, `number of "no" outcomes of received message `+tracked.body, tracked.noCount, 0, tracked.retryCount)
 		}
-		expectEqual(m.t, "false delivered status of message "+tracked.body, tracked.hadDeliveredStatus && !tracked.isReceived, false)
 		expectEqual(m.t, "final outcome of message "+tracked.body, tracked.outcome, expected)
 	}
 	expectBetween(m.t, "number of received messages", receivedCount, len(m.messages)/10, len(m.messages))

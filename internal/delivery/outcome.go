@@ -30,6 +30,9 @@ func (e *Engine) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	}
 	position := e.appendEvent(now, c.sender, &event, 0, c).Position
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
+	if eventType != record.TypeSettled {
+		e.commits.setNoticeDeadline(max(now, resolved.expiresAt).Add(e.limits.getNoticeMargin() / 2))
+	}
 	if resolved.outcome == record.OutcomeYes {
 		e.outbox.history.Add(now, resolved.summarize(), position)
 		e.forgetMessage(resolved)

@@ -94,6 +94,44 @@ func TestNoticeMeetsItsDeadlineWhileTheDiskAcceptsNoWrite(t *testing.T) {
 	sender.expectEvents("sent a", "failed no_route unknown")
 }
 
+func TestDeliveredEventMeetsItsDeadlineWithoutAReplica(t *testing.T) {
+	for _, losesDisk := range []bool{false, true} {
+		w, sender, recipient := newPair(t, nil)
+		recipient.home.isCutOff = true
+		sender.send(recipient, "a")
+		w.runFor(time.Second)
+		sender.home.log.isReplicaStalled, recipient.home.isCutOff = true, false
+		recipient.send(sender, "uncommitted")
+		w.runFor(time.Minute)
+		sender.expectEvents("sent a")
+		w.runFor(defaultTimeout - 61*time.Second)
+		sender.expectEvents("delivered")
+		if losesDisk {
+			sender.home.restart()
+			w.runFor(10 * time.Second)
+			sender.expectEvents("failed no_answer unknown", "settled yes")
+		} else {
+			sender.home.log.resumeReplica()
+			w.runFor(time.Second)
+			sender.expectEvents("message uncommitted")
+		}
+		recipient.expectBodies("a")
+	}
+}
+
+func TestReceiptWaitsUntilTheRecipientCanReadTheMessage(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.log.isReplicaStalled = true
+	sender.send(recipient, "a")
+	w.runFor(defaultTimeout + time.Minute)
+	sender.expectEvents("sent a", "failed no_answer unknown")
+	recipient.expectBodies()
+	recipient.home.log.resumeReplica()
+	w.runFor(time.Second)
+	sender.expectEvents("settled yes")
+	recipient.expectBodies("a")
+}
+
 func TestCancelWaitsUntilTheEpochOfItsMessageIsActiveAgain(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	newest := w.changeEpoch(epochtest.Change{})

@@ -17,7 +17,7 @@ const (
 )
 
 // Cursor names the set of events that a client has seen: every event up to Events, and every
-// failure notice up to Notices. Stamps are never reused, so a cursor cannot skip an event that is
+// notice up to Notices. Stamps are never reused, so a cursor cannot skip an event that is
 // added after a restart, restore or move.
 type Cursor struct {
 	Events  protocol.Sequence

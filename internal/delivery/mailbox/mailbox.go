@@ -21,7 +21,7 @@ type Entry struct {
 	Position   store.Position
 	Pair       uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
 	Size       uint16 // of the log record, in bytes
-	IsNotice   bool   // a failure notice, which may be shown before it is committed
+	IsNotice   bool   // a delivered or failed event, which may be shown before it is committed
 	IsDataLoss bool
 }
 
@@ -32,7 +32,7 @@ type Mailbox struct {
 	// Freed is the stamp of the newest event that was deleted.
 	Freed protocol.Sequence
 	// Visible bounds what clients see: Events is the newest committed stamp, and Notices is the
-	// newest overdue failure notice.
+	// newest overdue notice.
 	Visible Cursor
 }
 
@@ -96,24 +96,31 @@ type Item struct {
 func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
 		for _, entry := range m.GetEntriesAfter(cursor.Events) {
-			item := Item{Entry: entry, IsRepeat: entry.IsNotice && !cursor.Notices.Less(entry.Stamp)}
-			switch {
-			case !m.Visible.Events.Less(entry.Stamp):
-				if entry.IsDataLoss {
-					cursor.BeforeLoss = cursor.Events
-				}
-				cursor.Events = entry.Stamp
-			case m.Visible.Notices.Less(entry.Stamp):
-				return
-			case entry.IsNotice && !item.IsRepeat:
-				cursor.Notices, item.IsProvisional = entry.Stamp, true
-			default:
-				continue
-			}
-			item.Cursor = cursor
-			if !yield(item) {
+			if m.Visible.Events.Less(entry.Stamp) {
+				m.yieldProvisional(cursor, yield)
 				return
 			}
+			if entry.IsDataLoss {
+				cursor.BeforeLoss = cursor.Events
+			}
+			cursor.Events = entry.Stamp
+			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.IsNotice && !cursor.Notices.Less(entry.Stamp)}) {
+				return
+			}
+		}
+	}
+}
+
+// yieldProvisional yields the overdue notices after cursor, which has seen every committed event.
+func (m *Mailbox) yieldProvisional(cursor Cursor, yield func(Item) bool) {
+	cursor.Notices.RaiseTo(cursor.Events)
+	for _, entry := range m.GetEntriesAfter(cursor.Notices) {
+		if m.Visible.Notices.Less(entry.Stamp) {
+			return
+		}
+		cursor.Notices = entry.Stamp
+		if entry.IsNotice && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
+			return
 		}
 	}
 }
