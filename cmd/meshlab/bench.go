@@ -27,7 +27,8 @@ func addWorkloadFlags(command *cobra.Command, options *bench.Options) {
 
 func newBenchCommand() *cobra.Command {
 	options := bench.DefaultOptions()
-	var summaryPath, plotPath string
+	var summaryPath string
+	var report reportOptions
 	command := &cobra.Command{
 		Use:   "bench --workload WORKLOAD",
 		Short: "Replay a workload on real relay processes, and check every outcome",
@@ -38,13 +39,13 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.Cluster.Progress = command.ErrOrStderr()
-			return runBench(command, options, summaryPath, plotPath)
+			return runBench(command, options, summaryPath, report)
 		},
 	}
 	addWorkloadFlags(command, &options)
 	flags := command.Flags()
 	flags.StringVar(&options.HistoryPath, "history", "", "write what the clients sent and saw to this `FILE`, for \"meshlab check\"")
-	addPlotFlag(command, &plotPath)
+	addReportFlags(command, &report)
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "idle time between the last relay's readiness and the trace")
 	flags.DurationVar(&options.ReadyTimeout, "ready-timeout", options.ReadyTimeout, "limit on the relays' start-up")
 	flags.DurationVar(&options.Drain, "drain", options.Drain, "limit on the wait for outcomes after the trace; a shard always waits this long")
@@ -76,7 +77,7 @@ func parseTime(text string) (time.Time, error) {
 	return time.Parse(time.RFC3339, text)
 }
 
-func runBench(command *cobra.Command, options bench.Options, summaryPath, plotPath string) error {
+func runBench(command *cobra.Command, options bench.Options, summaryPath string, report reportOptions) error {
 	isPartial := options.Cluster.Shard.Count > 1
 	if isPartial && summaryPath == "" {
 		return errors.New("a shard needs --summary")
@@ -89,24 +90,38 @@ func runBench(command *cobra.Command, options bench.Options, summaryPath, plotPa
 		return err
 	}
 	if !isPartial {
-		return printMerged(command, []*bench.ShardSummary{summary}, plotPath)
+		return printMerged(command, []*bench.ShardSummary{summary}, report)
 	}
 	result := map[string]any{"summary": summaryPath, "violations": summary.History.Violations, "relay_problems": summary.ProblemCount}
 	err = cli.PrintResult(command, result, func(output io.Writer) { fmt.Fprintf(output, "Wrote %s\n", summaryPath) })
 	return cmp.Or(err, summary.Err())
 }
 
-func addPlotFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "plot", "", "write an SVG plot of latency through the faults to this `FILE`")
+// reportOptions selects what is reported besides the figures of the whole run.
+type reportOptions struct {
+	plotPath string
+	periods  []bench.Period
 }
 
-func printMerged(command *cobra.Command, summaries []*bench.ShardSummary, plotPath string) error {
+func addReportFlags(command *cobra.Command, report *reportOptions) {
+	command.Flags().StringVar(&report.plotPath, "plot", "", "write an SVG plot of latency through the faults to this `FILE`")
+	command.Flags().Func("period", "also report on the part of the run in `START-END`, such as 20s-5m; repeatable", func(text string) error {
+		period, err := bench.ParsePeriod(text)
+		report.periods = append(report.periods, period)
+		return err
+	})
+}
+
+func printMerged(command *cobra.Command, summaries []*bench.ShardSummary, report reportOptions) error {
 	result, err := bench.Merge(summaries)
 	if err != nil {
 		return err
 	}
-	if err = cli.PrintResult(command, result, result.WriteText); err == nil && plotPath != "" {
-		err = os.WriteFile(plotPath, result.DrawPlot(), 0o666)
+	for _, period := range report.periods {
+		result.AddPeriod(summaries, period)
+	}
+	if err = cli.PrintResult(command, result, result.WriteText); err == nil && report.plotPath != "" {
+		err = os.WriteFile(report.plotPath, result.DrawPlot(), 0o666)
 	}
 	return errors.Join(result.Err(), err)
 }
@@ -136,7 +151,7 @@ func newPrepareCommand() *cobra.Command {
 }
 
 func newMergeCommand() *cobra.Command {
-	var plotPath string
+	var report reportOptions
 	command := &cobra.Command{
 		Use:   "merge SUMMARY...",
 		Short: "Join the summaries of a sharded benchmark, and account for every message",
@@ -148,9 +163,9 @@ func newMergeCommand() *cobra.Command {
 					return err
 				}
 			}
-			return printMerged(command, summaries, plotPath)
+			return printMerged(command, summaries, report)
 		},
 	}
-	addPlotFlag(command, &plotPath)
+	addReportFlags(command, &report)
 	return command
 }

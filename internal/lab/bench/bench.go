@@ -96,6 +96,9 @@ func (r *run) execute(ctx context.Context) (*ShardSummary, error) {
 	summary := r.monitor.summarize()
 	summary.IsResumed, summary.MaxDispatchLag = isResumed, r.maxDispatchLag
 	summary.EpochChanges = r.summarizeEpochChanges()
+	if isResumed {
+		clear(summary.HeldSeconds) // they would be the time of resuming
+	}
 	if summary.History, err = r.recorder.FinishShard(r.getOffset(), r.monitor.countLoops()); err != nil {
 		return nil, fmt.Errorf("record the history: %w", err)
 	}

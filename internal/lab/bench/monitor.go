@@ -50,7 +50,7 @@ type reading struct {
 func newMonitor(r *run) *monitor {
 	m := &monitor{run: r, records: map[*cluster.Process]*relayRecord{}}
 	m.summary = ShardSummary{
-		Version: summaryVersion, Start: r.options.Start, Counters: map[string]uint64{},
+		Version: summaryVersion, Start: r.options.Start, Counters: map[string]uint64{}, HeldSeconds: map[uint64]float64{},
 		CounterChanges: map[int]map[string]uint64{}, StreamErrors: map[string]int{}, Digests: map[uint64][]string{},
 	}
 	for _, process := range r.cluster.Processes {
@@ -102,6 +102,9 @@ func (m *monitor) scrape(ctx context.Context, processes []*cluster.Process) {
 				record.status.Ready = false
 			}
 			for _, held := range status.HeldEpochs {
+				if held.Digest != "" && s.Digests[held.Number] == nil {
+					s.HeldSeconds[held.Number] = max(m.run.getOffset(), 0).Seconds()
+				}
 				addDigest(s.Digests, held.Number, held.Digest)
 			}
 		})

@@ -65,9 +65,11 @@ type Result struct {
 	BusiestTransitShare float64 `json:"busiest_transit_share"` // of delivered messages, through one relay
 	Routing
 	RoutingTimeline []RoutingPoint `json:"routing_timeline"`
+	Periods         []PeriodResult `json:"periods,omitempty"`
 
 	EpochChanges []EpochChange       `json:"epoch_changes,omitempty"` // of the isolated relay
 	Digests      map[uint64][]string `json:"digests"`                 // by epoch; more than one is a broken promise
+	HeldSeconds  map[uint64]float64  `json:"epoch_held_s"`            // by epoch: when the last shard was first seen to hold it
 	FinalEpochs  map[uint64]int      `json:"final_epochs"`            // relays by their active epoch at the end
 	StreamErrors map[string]int      `json:"stream_errors"`
 	ProblemCount int                 `json:"relay_problems"` // relays that crashed or were not ready in time
@@ -107,19 +109,17 @@ func divide[N, D int | uint64 | float64](numerator N, denominator D) float64 {
 
 // Merge combines the summaries of all the shards of one run.
 func Merge(summaries []*ShardSummary) (*Result, error) {
-	var histories []*history.Summary
 	for _, summary := range summaries {
 		if !summary.Start.Equal(summaries[0].Start) {
 			return nil, fmt.Errorf("the summaries are from different runs, which started at %v and %v", summaries[0].Start, summary.Start)
 		}
-		histories = append(histories, summary.History)
 	}
-	report, err := history.Merge(histories)
+	report, err := history.Merge(listHistories(summaries))
 	if err != nil {
 		return nil, err
 	}
 	result := &Result{
-		Report: report, Shards: len(summaries), Digests: map[uint64][]string{}, FinalEpochs: map[uint64]int{},
+		Report: report, Shards: len(summaries), Digests: map[uint64][]string{}, FinalEpochs: map[uint64]int{}, HeldSeconds: map[uint64]float64{},
 		StreamErrors: map[string]int{}, Counters: map[string]uint64{}, Faults: []FaultSummary{}, Resources: mergeResources(summaries),
 	}
 	var restartSeconds []float64
@@ -132,6 +132,13 @@ func Merge(summaries []*ShardSummary) (*Result, error) {
 	result.addRelays(summaries)
 	result.deriveRatios()
 	return result, nil
+}
+
+func listHistories(summaries []*ShardSummary) (histories []*history.Summary) {
+	for _, summary := range summaries {
+		histories = append(histories, summary.History)
+	}
+	return histories
 }
 
 func (r *Result) addShard(summary *ShardSummary) {
@@ -149,6 +156,7 @@ func (r *Result) addShard(summary *ShardSummary) {
 	history.AddCounts(r.Counters, summary.Counters)
 	history.AddCounts(r.StreamErrors, summary.StreamErrors)
 	for epoch, digests := range summary.Digests {
+		r.HeldSeconds[epoch] = max(r.HeldSeconds[epoch], summary.HeldSeconds[epoch])
 		for _, digest := range digests {
 			addDigest(r.Digests, epoch, digest)
 		}
@@ -230,7 +238,10 @@ func (r *Result) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "restarts    ready in a median of %.2f s, at most %.2f s\n", r.RestartSeconds.Median, r.RestartSeconds.Max)
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(r.Digests)) {
-		fmt.Fprintf(output, "epoch %-5d digests %.12q, active on %d relays at the end\n", epoch, r.Digests[epoch], r.FinalEpochs[epoch])
+		fmt.Fprintf(output, "epoch %-5d digests %.12q, held by %.0f s, active on %d relays at the end\n", epoch, r.Digests[epoch], r.HeldSeconds[epoch], r.FinalEpochs[epoch])
+	}
+	for _, period := range r.Periods {
+		fmt.Fprintf(output, "period      %v\n", period)
 	}
 	for _, change := range r.EpochChanges {
 		change.writeText(output)

@@ -28,7 +28,8 @@ func deriveRouting(counters map[string]uint64) Routing {
 type RoutingPoint struct {
 	Second int `json:"second"`
 	Routing
-	PacketsPerSecond float64 `json:"packets_per_second"`
+	PacketsPerSecond float64           `json:"packets_per_second"`
+	Counters         map[string]uint64 `json:"counters"` // the increase of each that changed
 }
 
 // sumCounters returns each counter's total over all relays, earlier processes included.
@@ -43,7 +44,7 @@ func (m *monitor) sumCounters(ctx context.Context) map[string]uint64 {
 	return totals
 }
 
-// sampleRouting records how some counters change in each routingInterval, until ctx ends.
+// sampleRouting records how the counters change in each routingInterval, until ctx ends.
 func (m *monitor) sampleRouting(ctx context.Context) {
 	previous := map[string]uint64{}
 	for _, counters := range m.baseline.counters {
@@ -51,8 +52,10 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 	}
 	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset); offset += routingInterval {
 		current, changes := m.sumCounters(ctx), map[string]uint64{}
-		for _, name := range []string{counterGreedyArrivals, counterRecoveryArrivals, counterFirstAttempts, counterReceipts, counterDatagrams} {
-			changes[name] = current[name] - previous[name]
+		for name, value := range current {
+			if value > previous[name] {
+				changes[name] = value - previous[name]
+			}
 		}
 		m.update(func(s *ShardSummary) { s.CounterChanges[int(offset/time.Second)] = changes })
 		previous = current
@@ -71,7 +74,8 @@ func mergeRouting(summaries []*ShardSummary) []RoutingPoint {
 	}
 	points := []RoutingPoint{}
 	for _, second := range slices.Sorted(maps.Keys(bySecond)) {
-		points = append(points, RoutingPoint{second, deriveRouting(bySecond[second]), divide(bySecond[second][counterDatagrams], routingInterval.Seconds())})
+		changes := bySecond[second]
+		points = append(points, RoutingPoint{second, deriveRouting(changes), divide(changes[counterDatagrams], routingInterval.Seconds()), changes})
 	}
 	return points
 }

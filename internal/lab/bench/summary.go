@@ -38,6 +38,7 @@ type ShardSummary struct {
 	CounterChanges map[int]map[string]uint64 // see sampleRouting
 	Resources      []ResourceSample
 	Digests        map[uint64][]string
+	HeldSeconds    map[uint64]float64 // by epoch: when a relay was first seen to hold it; empty if IsResumed
 	StreamErrors   map[string]int
 	Faults         []FaultSummary // in shard 0 only
 	ProblemCount   int

@@ -10,9 +10,6 @@ import (
 	"time"
 )
 
-// windowSeconds is the length of the sliding window of Report.WorstWindowP99.
-const windowSeconds = 10
-
 // Report is the verdict on a run. Sent = Saved + Refused, and Saved = Delivered + Failed + Lost.
 type Report struct {
 	Sent        int `json:"sent"`        // rows of the trace
@@ -26,19 +23,11 @@ type Report struct {
 	RefusalCauses map[string]int `json:"refusal_causes"`
 	MissingShards []int          `json:"missing_shards,omitempty"` // the counts leave out messages from or to them
 
-	// Latency runs from the scheduled send to the recipient's client, over the Eligible messages:
-	// those whose home relays were up and connected.
-	Eligible          int          `json:"eligible"`
-	InfiniteLatencies int          `json:"infinite_latencies"`
-	P50               Milliseconds `json:"p50_ms"`
-	P99               Milliseconds `json:"p99_ms"`
-	P999              Milliseconds `json:"p999_ms"`
-	Max               Milliseconds `json:"max_ms"`
-	WorstWindowP99    Milliseconds `json:"worst_window_p99_ms"`
-	WorstWindowStart  int          `json:"worst_window_start_s"`
-	SaveP50           Milliseconds `json:"save_p50_ms"` // from the scheduled send to the reply
-	SaveP99           Milliseconds `json:"save_p99_ms"`
-	BesideHotP99      Milliseconds `json:"beside_hot_p99_ms"` // for the other accounts of the busiest recipient's relay
+	Latency
+	ShardP99     []Milliseconds `json:"shard_p99_ms"` // by the recipient's shard, without the missing ones
+	SaveP50      Milliseconds   `json:"save_p50_ms"`  // from the scheduled send to the reply
+	SaveP99      Milliseconds   `json:"save_p99_ms"`
+	BesideHotP99 Milliseconds   `json:"beside_hot_p99_ms"` // for the other accounts of the busiest recipient's relay
 
 	MeanHops           float64        `json:"mean_hops"`
 	StrangerMeanHops   float64        `json:"stranger_mean_hops"`
@@ -49,16 +38,6 @@ type Report struct {
 	LastDeliverySecond float64        `json:"last_delivery_s"`
 
 	Timeline []TimelinePoint `json:"timeline"`
-}
-
-// TimelinePoint describes the messages that were scheduled in one second of the trace.
-type TimelinePoint struct {
-	Second    int          `json:"second"`
-	Sent      int          `json:"sent"`
-	Delivered int          `json:"delivered"`
-	Eligible  int          `json:"eligible"`
-	P50       Milliseconds `json:"p50_ms"`
-	P99       Milliseconds `json:"p99_ms"`
 }
 
 // Merge joins the summaries of the shards of a run, given in any order.
@@ -198,53 +177,6 @@ func (r *Report) countAbsent(senderState byte, name fmt.Stringer) {
 		r.add(&r.FalseDelivered, "%s was reported as delivered but never received", name)
 	default:
 		r.add(&r.Lost, "%s was saved, then neither received nor reported as failed", name)
-	}
-}
-
-// MergeLatency returns the latency of the eligible messages that were scheduled from second start
-// up to, but excluding, second end.
-func MergeLatency(summaries []*Summary, start, end int) *Histogram {
-	total := &Histogram{}
-	for _, summary := range summaries {
-		for index := start; index < min(end, len(summary.Seconds)); index++ {
-			total.merge(&summary.Seconds[index].Latency)
-		}
-	}
-	return total
-}
-
-func (r *Report) addLatency(summaries []*Summary) {
-	merged := &Summary{}
-	for _, summary := range summaries {
-		merged.SaveLatency.merge(&summary.SaveLatency)
-		if summary.HotMessages > merged.HotMessages {
-			merged.HotMessages, merged.BesideHot = summary.HotMessages, summary.BesideHot
-		}
-		for index := range summary.Seconds {
-			if index == len(merged.Seconds) {
-				merged.Seconds = append(merged.Seconds, Second{})
-			}
-			total, part := &merged.Seconds[index], &summary.Seconds[index]
-			total.Sent += part.Sent
-			total.Received += part.Received
-			total.Latency.merge(&part.Latency)
-		}
-	}
-	whole := MergeLatency([]*Summary{merged}, 0, len(merged.Seconds))
-	r.Eligible, r.InfiniteLatencies = whole.Total(), whole.Infinite
-	r.P50, r.P99, r.P999, r.Max = whole.Quantile(500), whole.Quantile(990), whole.Quantile(999), whole.Quantile(1000)
-	r.SaveP50, r.SaveP99, r.BesideHotP99 = merged.SaveLatency.Quantile(500), merged.SaveLatency.Quantile(990), merged.BesideHot.Quantile(990)
-	for start := range max(len(merged.Seconds)-windowSeconds, 0) + 1 {
-		if p99 := MergeLatency([]*Summary{merged}, start, start+windowSeconds).Quantile(990); p99 > r.WorstWindowP99 {
-			r.WorstWindowP99, r.WorstWindowStart = p99, start
-		}
-	}
-	r.Timeline = make([]TimelinePoint, len(merged.Seconds))
-	for index, second := range merged.Seconds {
-		r.Timeline[index] = TimelinePoint{
-			Second: index, Sent: second.Sent, Delivered: second.Received, Eligible: second.Latency.Total(),
-			P50: second.Latency.Quantile(500), P99: second.Latency.Quantile(990),
-		}
 	}
 }
 

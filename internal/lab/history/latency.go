@@ -1,0 +1,91 @@
+package history
+
+// windowSeconds is the length of the sliding window of Latency.WorstWindowP99.
+const windowSeconds = 10
+
+// Latency runs from the scheduled send to the recipient's client, over the Eligible messages: those
+// whose home relays were up and connected.
+type Latency struct {
+	Eligible          int          `json:"eligible"`
+	InfiniteLatencies int          `json:"infinite_latencies"`
+	P50               Milliseconds `json:"p50_ms"`
+	P99               Milliseconds `json:"p99_ms"`
+	P999              Milliseconds `json:"p999_ms"`
+	Max               Milliseconds `json:"max_ms"`
+	WorstWindowP99    Milliseconds `json:"worst_window_p99_ms"`
+	WorstWindowStart  int          `json:"worst_window_start_s"`
+}
+
+// TimelinePoint describes the messages that were scheduled in one second of the trace.
+type TimelinePoint struct {
+	Second    int          `json:"second"`
+	Sent      int          `json:"sent"`
+	Delivered int          `json:"delivered"`
+	Eligible  int          `json:"eligible"`
+	P50       Milliseconds `json:"p50_ms"`
+	P99       Milliseconds `json:"p99_ms"`
+}
+
+// MergeLatency returns the latency of the eligible messages that were scheduled from second start
+// up to, but excluding, second end.
+func MergeLatency(summaries []*Summary, start, end int) *Histogram {
+	total := &Histogram{}
+	for _, summary := range summaries {
+		for index := start; index < min(end, len(summary.Seconds)); index++ {
+			total.merge(&summary.Seconds[index].Latency)
+		}
+	}
+	return total
+}
+
+// MeasureLatency describes the same messages as MergeLatency.
+func MeasureLatency(summaries []*Summary, start, end int) Latency {
+	merged := []*Summary{{Seconds: mergeSeconds(summaries)}}
+	end = min(end, len(merged[0].Seconds))
+	whole := MergeLatency(merged, start, end)
+	latency := Latency{
+		Eligible: whole.Total(), InfiniteLatencies: whole.Infinite,
+		P50: whole.Quantile(500), P99: whole.Quantile(990), P999: whole.Quantile(999), Max: whole.Quantile(1000),
+	}
+	for first := start; first <= max(end-windowSeconds, start); first++ {
+		if p99 := MergeLatency(merged, first, min(first+windowSeconds, end)).Quantile(990); p99 > latency.WorstWindowP99 {
+			latency.WorstWindowP99, latency.WorstWindowStart = p99, first
+		}
+	}
+	return latency
+}
+
+func mergeSeconds(summaries []*Summary) (merged []Second) {
+	for _, summary := range summaries {
+		for index := range summary.Seconds {
+			if index == len(merged) {
+				merged = append(merged, Second{})
+			}
+			total, part := &merged[index], &summary.Seconds[index]
+			total.Sent += part.Sent
+			total.Received += part.Received
+			total.Latency.merge(&part.Latency)
+		}
+	}
+	return merged
+}
+
+func (r *Report) addLatency(summaries []*Summary) {
+	merged := &Summary{Seconds: mergeSeconds(summaries)}
+	for _, summary := range summaries {
+		merged.SaveLatency.merge(&summary.SaveLatency)
+		if summary.HotMessages > merged.HotMessages {
+			merged.HotMessages, merged.BesideHot = summary.HotMessages, summary.BesideHot
+		}
+		r.ShardP99 = append(r.ShardP99, MergeLatency([]*Summary{summary}, 0, len(summary.Seconds)).Quantile(990))
+	}
+	r.Latency = MeasureLatency([]*Summary{merged}, 0, len(merged.Seconds))
+	r.SaveP50, r.SaveP99, r.BesideHotP99 = merged.SaveLatency.Quantile(500), merged.SaveLatency.Quantile(990), merged.BesideHot.Quantile(990)
+	r.Timeline = make([]TimelinePoint, len(merged.Seconds))
+	for index, second := range merged.Seconds {
+		r.Timeline[index] = TimelinePoint{
+			Second: index, Sent: second.Sent, Delivered: second.Received, Eligible: second.Latency.Total(),
+			P50: second.Latency.Quantile(500), P99: second.Latency.Quantile(990),
+		}
+	}
+}
