@@ -62,6 +62,10 @@ func (m *Manager) runGossipRound(now clock.Instant) {
 	switch {
 	case m.isPolling():
 		delay = min(idleInterval, time.Duration(g.round/pollRoundsPerSecondOfDelay)*time.Second)
+		if g.round >= pushRoundCount {
+			// While most relays poll, each source is still asked once a second, which keeps its uploads busy.
+			contactCount = 1
+		}
 	case g.round >= pushRoundCount:
 		contactCount, delay = 1, idleInterval/2+time.Duration(m.random.Int64N(int64(idleInterval)))
 	}
