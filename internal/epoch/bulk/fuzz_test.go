@@ -23,7 +23,7 @@ func (emptyBackend) PublishEpoch(*epoch.SignedManifest, io.Reader) error { retur
 
 func FuzzDecodeRequest(f *testing.F) {
 	f.Add(graph.Hash{}.String(), baseParameter+"="+graph.Hash{}.String(), "AQ"+strings.Repeat("A", 190))
-	s := &server{uploads: newUploadTable(1, chunkSize), ServerConfig: ServerConfig{Backend: emptyBackend{}}}
+	s := &server{uploads: newUploadTable(1, chunkSize, emptyBackend{}.ReserveUplink), ServerConfig: ServerConfig{Backend: emptyBackend{}}}
 	f.Fuzz(func(t *testing.T, hash, query, manifest string) {
 		request := &http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{manifestHeader: {manifest}}}
 		request.SetPathValue("hash", hash)

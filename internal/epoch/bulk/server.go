@@ -82,7 +82,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		return err
 	}
 	s := &server{
-		ServerConfig: config, uploads: newUploadTable(config.MaxUploads, config.UploadBytesPerSecond),
+		ServerConfig: config, uploads: newUploadTable(config.MaxUploads, config.UploadBytesPerSecond, config.Backend.ReserveUplink),
 		uploadLimiter: rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), dialBackLimiter: rate.NewLimiter(1, 8),
 	}
 	routes := http.NewServeMux()
@@ -156,16 +156,11 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	admitted := s.uploads.admitUpload(time.Now(), parseSource(request.RemoteAddr), cancel)
+	admitted := s.uploads.admitUpload(parseSource(request.RemoteAddr), cancel)
 	if admitted == nil {
 		return errBusy
 	}
 	defer s.uploads.removeUpload(admitted)
-	releaseUplink := s.Backend.ReserveUplink(s.MaxUploads)
-	if releaseUplink == nil {
-		return errBusy
-	}
-	defer releaseUplink()
 	delta, err := s.Backend.OpenDelta(hashes[0], hashes[1:])
 	if err != nil {
 		return err

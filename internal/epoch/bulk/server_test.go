@@ -23,16 +23,17 @@ type fileBackend struct {
 	Backend
 	path       string
 	rejections chan Rejection
+	uplink     *memoryUplink
 }
 
 func (b fileBackend) OpenDelta(graph.Hash, []graph.Hash) (*os.File, error) { return os.Open(b.path) }
 
-func (fileBackend) ReserveUplink(int) func() { return func() {} }
+func (b fileBackend) ReserveUplink(slotCount int) func() { return b.uplink.reserveSlot(slotCount) }
 
 func (b fileBackend) CountRejection(cause Rejection) { b.rejections <- cause }
 
 func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, fileBackend) {
-	backend := fileBackend{path: filepath.Join(t.TempDir(), "delta"), rejections: make(chan Rejection, 8)}
+	backend := fileBackend{path: filepath.Join(t.TempDir(), "delta"), rejections: make(chan Rejection, 8), uplink: &memoryUplink{}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err := errors.Join(err, os.WriteFile(backend.path, content, 0o600)); err != nil {
 		t.Fatal(err)
@@ -79,7 +80,7 @@ func TestDialBackReachesTheSourceAddress(t *testing.T) {
 	if err != nil {
 		t.Skip("there is no second loopback address:", err)
 	}
-	config := ServerConfig{Key: identity.GeneratePrivateKey(), MaxUploads: 1, Logger: slog.New(slog.DiscardHandler)}
+	config := ServerConfig{Key: identity.GeneratePrivateKey(), Backend: fileBackend{}, MaxUploads: 1, Logger: slog.New(slog.DiscardHandler)}
 	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
 	local := listener.Addr().(*net.TCPAddr)
 	client.SourceIP = local.IP

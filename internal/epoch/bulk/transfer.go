@@ -38,7 +38,7 @@ func (s *server) copyThrottled(ctx context.Context, response http.ResponseWriter
 		if err := errors.Join(err, s.uploadLimiter.WaitN(ctx, count), controller.SetWriteDeadline(time.Now().Add(chunkTimeout)), ctx.Err()); err != nil {
 			return err
 		}
-		s.uploads.recordProgress(time.Now(), current, count)
+		s.uploads.recordProgress(current, count)
 		if _, err := response.Write(chunk[:count]); err != nil {
 			return err
 		}

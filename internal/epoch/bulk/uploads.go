@@ -20,24 +20,32 @@ const (
 type uploadTable struct {
 	slotCount         int
 	minBytesPerSecond int
+	reserveSlot       func(slotCount int) (release func()) // see Backend.ReserveUplink
 
 	mutex   sync.Mutex
 	uploads []*upload
 }
 
 type upload struct {
-	source    netip.Prefix
-	cancel    func()
-	sentBytes int64
-	slowAt    time.Time // zero while the relay prepares the delta
+	source      netip.Prefix
+	cancel      func()
+	sentBytes   int64
+	releaseSlot func() // nil once the upload is slow
+	slowAt      time.Time
+	slowTimer   *time.Timer // expires at slowAt; nil while the relay prepares the delta
 }
 
-func newUploadTable(slotCount, bytesPerSecond int) *uploadTable {
+func newUploadTable(slotCount, bytesPerSecond int, reserveSlot func(int) func()) *uploadTable {
 	// The relay's own rate limit must not make an upload slow.
-	return &uploadTable{slotCount: slotCount, minBytesPerSecond: min(slowBytesPerSecond, bytesPerSecond/slotCount/4)}
+	return &uploadTable{slotCount: slotCount, minBytesPerSecond: min(slowBytesPerSecond, bytesPerSecond/slotCount/4), reserveSlot: reserveSlot}
 }
 
-func (u *upload) isSlow(now time.Time) bool { return !u.slowAt.IsZero() && now.After(u.slowAt) }
+func (u *upload) releaseSlotLocked() {
+	if u.releaseSlot != nil {
+		u.releaseSlot()
+		u.releaseSlot = nil
+	}
+}
 
 // parseSource returns the IPv4 address or the IPv6 /64 network of a remote endpoint.
 func parseSource(remoteEndpoint string) netip.Prefix {
@@ -47,42 +55,49 @@ func parseSource(remoteEndpoint string) netip.Prefix {
 	return source
 }
 
-// admitUpload returns nil if no slot is free for source. If the table is full, it cancels the
-// slow upload that has sent the least.
-func (t *uploadTable) admitUpload(now time.Time, source netip.Prefix, cancel func()) *upload {
+// admitUpload returns nil if no slot is free for source. If too many uploads are slow, it cancels
+// the one that has sent the least.
+func (t *uploadTable) admitUpload(source netip.Prefix, cancel func()) *upload {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var slowUploads []*upload
 	for _, current := range t.uploads {
-		if current.isSlow(now) {
+		if current.releaseSlot == nil {
 			slowUploads = append(slowUploads, current)
 		} else if current.source == source {
 			return nil
 		}
 	}
-	if len(t.uploads)-len(slowUploads) >= t.slotCount {
+	admitted := &upload{source: source, cancel: cancel, releaseSlot: t.reserveSlot(t.slotCount)}
+	if admitted.releaseSlot == nil {
 		return nil
 	}
-	if len(t.uploads) >= t.slotCount+maxSlowUploads {
+	if len(slowUploads) > maxSlowUploads {
 		evicted := slices.MinFunc(slowUploads, func(a, b *upload) int { return cmp.Compare(a.sentBytes, b.sentBytes) })
 		evicted.cancel()
 		t.removeUploadLocked(evicted)
 	}
-	admitted := &upload{source: source, cancel: cancel}
 	t.uploads = append(t.uploads, admitted)
 	return admitted
 }
 
 // recordProgress credits an upload with the time that byteCount bytes take at the minimum rate.
-// Both credit and debt are capped at slowUploadTimeout.
-func (t *uploadTable) recordProgress(now time.Time, current *upload, byteCount int) {
+// The credit is capped at slowUploadTimeout.
+func (t *uploadTable) recordProgress(current *upload, byteCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	credit := slowUploadTimeout
-	if !current.slowAt.IsZero() {
-		credit = max(current.slowAt.Sub(now), -slowUploadTimeout) + time.Duration(byteCount)*time.Second/time.Duration(t.minBytesPerSecond)
+	if current.slowTimer == nil {
+		current.slowTimer = time.AfterFunc(credit, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			current.releaseSlotLocked()
+		})
+	} else {
+		credit = min(credit, time.Until(current.slowAt)+time.Duration(byteCount)*time.Second/time.Duration(t.minBytesPerSecond))
+		current.slowTimer.Reset(credit)
 	}
-	current.slowAt = now.Add(min(credit, slowUploadTimeout))
+	current.slowAt = time.Now().Add(credit)
 	current.sentBytes += int64(byteCount)
 }
 
@@ -93,5 +108,6 @@ func (t *uploadTable) removeUpload(removed *upload) {
 }
 
 func (t *uploadTable) removeUploadLocked(removed *upload) {
+	removed.releaseSlotLocked()
 	t.uploads = slices.DeleteFunc(t.uploads, func(current *upload) bool { return current == removed })
 }

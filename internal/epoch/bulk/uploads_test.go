@@ -3,33 +3,51 @@ package bulk
 import (
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
+// memoryUplink counts the upload slots in use.
+type memoryUplink struct{ usedCount atomic.Int64 }
+
+func (u *memoryUplink) reserveSlot(slotCount int) func() {
+	release := func() { u.usedCount.Add(-1) }
+	if u.usedCount.Add(1) > int64(slotCount) {
+		release()
+		return nil
+	}
+	return release
+}
+
 func TestSlowUploadsReleaseTheirSlotsAndStayBounded(t *testing.T) {
-	table, now := newUploadTable(2, 16<<20), time.Unix(1, 0)
-	fast := table.admitUpload(now, parseSource("127.0.0.1:1"), func() { t.Error("the fast upload was cancelled") })
-	if table.admitUpload(now, parseSource("[::ffff:127.0.0.1]:2"), nil) != nil {
+	synctest.Test(t, checkSlowUploads)
+}
+
+func checkSlowUploads(t *testing.T) {
+	table := newUploadTable(2, 16<<20, (&memoryUplink{}).reserveSlot)
+	fast := table.admitUpload(parseSource("127.0.0.1:1"), func() { t.Error("the fast upload was cancelled") })
+	if table.admitUpload(parseSource("[::ffff:127.0.0.1]:2"), nil) != nil {
 		t.Error("one source got two slots")
 	}
 	const slowCount = 3 * maxSlowUploads
 	var cancelled []int
 	for index := range slowCount {
-		slow := table.admitUpload(now, parseSource("127.0.0.2:1"), func() { cancelled = append(cancelled, index) })
+		slow := table.admitUpload(parseSource("127.0.0.2:1"), func() { cancelled = append(cancelled, index) })
 		if slow == nil {
 			t.Fatalf("%d slow uploads occupy the second slot", index)
 		}
-		table.recordProgress(now, slow, (slowCount-index)<<20) // socket buffers take the first megabytes at once
-		if table.admitUpload(now, parseSource("127.0.0.3:1"), nil) != nil {
+		table.recordProgress(slow, (slowCount-index)<<20) // socket buffers take the first megabytes at once
+		if table.admitUpload(parseSource("127.0.0.3:1"), nil) != nil {
 			t.Fatal("a third upload got a slot")
 		}
 		for range 2 * slowUploadTimeout / time.Second {
-			now = now.Add(time.Second)
-			table.recordProgress(now, fast, slowBytesPerSecond)
-			table.recordProgress(now, slow, slowBytesPerSecond/4)
+			time.Sleep(time.Second)
+			table.recordProgress(fast, slowBytesPerSecond)
+			table.recordProgress(slow, slowBytesPerSecond/4)
 		}
 	}
 	if len(table.uploads) != 2+maxSlowUploads || len(cancelled) != slowCount-1-maxSlowUploads || slices.Contains(cancelled, 0) {

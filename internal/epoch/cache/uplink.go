@@ -5,13 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/filelock"
 )
-
-// maxSlotDuration keeps a slow client from holding a slot of the whole machine.
-const maxSlotDuration = 10 * time.Second
 
 // ReserveUplink takes one of slotCount upload slots, and returns nil if none is free. Relays that
 // share a cache also share a network interface. If each admitted its own uploads, hundreds would
@@ -25,11 +21,7 @@ func (c Cache) ReserveUplink(slotCount int) (release func()) {
 		} else if err != nil {
 			return func() {} // a full or read-only disk must not stop uploads
 		}
-		expiry := time.AfterFunc(maxSlotDuration, func() { lock.Close() })
-		return func() {
-			expiry.Stop()
-			lock.Close()
-		}
+		return func() { lock.Close() }
 	}
 	return nil
 }
