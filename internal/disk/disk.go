@@ -51,6 +51,9 @@ type File interface {
 	// Write durably writes data, which comes from NewBuffer, at offset. The offset and the length
 	// are multiples of BlockSize. The caller must not modify data until done runs.
 	Write(data []byte, offset int64, done Completion)
+	// WriteUnsynced overwrites the start of the file's first block, which must exist, without a
+	// system call. The data survives the process. A power loss or an I/O error may undo it.
+	WriteUnsynced(data []byte)
 	// Info describes the file as it was when it was opened or created.
 	Info() Info
 	// Close releases the file. A Write in progress still completes, possibly with an error.

@@ -164,3 +164,26 @@ func BenchmarkDurableWrite(b *testing.B) {
 		d.writeFile(file, data, 0)
 	}
 }
+
+func TestUnsyncedWriteSurvivesTheProcessButNotAPowerLoss(t *testing.T) {
+	memoryDriver, memory := newMemoryDriver(t, 1)
+	for _, d := range []*driver{newOSDriver(t, t.TempDir()), memoryDriver} {
+		file, err := d.createFile("mark", BlockSize)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file.WriteUnsynced([]byte("first"))
+		file.Close()
+		if file, err = d.Open("mark"); err != nil {
+			t.Fatal(err)
+		}
+		if d == memoryDriver {
+			file.WriteUnsynced([]byte("later"))
+			memory.LosePower()
+		}
+		if content := string(readFile(t, file, 5)); content != "first" {
+			t.Errorf("%T: the file starts with %q, expected %q", d.Directory, content, "first")
+		}
+		file.Close()
+	}
+}

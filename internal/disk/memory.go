@@ -56,6 +56,7 @@ func listNames(files map[string]*memoryFile) []string { return slices.Sorted(map
 // Open implements Directory.
 func (m *Memory) Open(name string) (File, error) {
 	if file := m.files[name]; file != nil {
+		file.syncedBlocks = nil
 		return file, nil
 	}
 	return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
@@ -137,6 +138,11 @@ func (m *Memory) LosePower() {
 			if m.random.IntN(2) == 0 {
 				write.file.storeBytes(write.data[start:start+SectorSize], write.offset+int64(start))
 			}
+		}
+	}
+	for _, file := range m.files {
+		if file.syncedBlocks != nil {
+			file.blocks, file.syncedBlocks = file.syncedBlocks, nil
 		}
 	}
 	for _, name := range listNames(m.removed) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -14,7 +15,9 @@ type memoryFile struct {
 	// blocks maps a block's offset to its bytes without trailing zeros. The slices are immutable,
 	// because backups share them.
 	blocks map[int64][]byte
-	info   Info
+	// syncedBlocks is what a power loss restores. It is nil unless WriteUnsynced followed the last Open.
+	syncedBlocks map[int64][]byte
+	info         Info
 }
 
 type memoryWrite struct {
@@ -54,6 +57,13 @@ func (f *memoryFile) Write(data []byte, offset int64, done Completion) {
 		}
 		done(now, err)
 	})
+}
+
+func (f *memoryFile) WriteUnsynced(data []byte) {
+	if f.syncedBlocks == nil {
+		f.syncedBlocks = maps.Clone(f.blocks)
+	}
+	f.storeBytes(data, 0)
 }
 
 func (f *memoryFile) loadBytes(buffer []byte, offset int64) {

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
@@ -117,6 +118,7 @@ type osFile struct {
 	file      *os.File
 	direct    *os.File // the same file, for writes that bypass the page cache; may be nil
 	info      Info
+	mapping   []byte // the first block, once WriteUnsynced has been called
 	isClosed  bool
 }
 
@@ -142,6 +144,17 @@ func (f *osFile) writeDurably(data []byte, offset int64) error {
 	return syncData(f.file)
 }
 
+func (f *osFile) WriteUnsynced(data []byte) {
+	if f.mapping == nil {
+		// After an error the mapping stays nil, and data is dropped.
+		f.mapping, _ = unix.Mmap(int(f.file.Fd()), 0, BlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	// A full copy-on-write file system reports its error as SIGBUS.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	copy(f.mapping, data)
+}
+
 func (f *osFile) Info() Info { return f.info }
 
 // Close does not wait, because closing a removed file frees its blocks, which can take long.
@@ -150,6 +163,7 @@ func (f *osFile) Close() {
 	go func() {
 		f.file.Close()
 		f.direct.Close()
+		_ = unix.Munmap(f.mapping) // fails only if there is no mapping
 	}()
 }
 

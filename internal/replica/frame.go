@@ -25,6 +25,7 @@ const (
 	kindAnnounce
 	kindLocate
 	kindLocation
+	kindCheckpoint
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -61,7 +62,8 @@ func readBatch(reader *wire.Reader) store.Batch {
 const maxSealedMembershipSize = 4096
 
 // configureFrame gives a replica a membership, and thereby fences all earlier terms. As kindRetire
-// it also deletes the replica's records. As kindAnnounce it neither creates nor deletes a copy.
+// it also deletes the replica's records. As kindAnnounce or kindCheckpoint it neither creates nor
+// deletes a copy.
 type configureFrame struct {
 	version version
 	// maxHeldLogs makes a relay refuse a new log if it already holds that many.

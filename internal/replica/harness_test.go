@@ -23,6 +23,8 @@ type cluster struct {
 	t      testing.TB
 	limits Limits
 	nodes  []*node
+	// linkDistance, if positive, limits maintainLinks to nodes whose indexes differ by at most that, cyclically.
+	linkDistance int
 }
 
 // node is a relay with a client of its log. The fields of the model survive restarts, and every
@@ -232,11 +234,16 @@ func (n *node) maintainLinks() {
 	for _, other := range n.cluster.nodes {
 		if peer := n.FindPeer(other.Relay); peer != link.NoPeer {
 			n.Transport.Hold(n.Now(), peer, link.ProtocolOverlay, 0)
-		} else if other != n && other != n.nonNeighbour && other.isAlive && n.cluster.IsReachable(n.Host, other.Host) {
+		} else if n.isNeighbour(other) && other.isAlive && n.cluster.IsReachable(n.Host, other.Host) {
 			n.Transport.Connect(n.Now(), other.Endpoint, other.ID)
 		}
 	}
 	n.After(2*time.Second, n.maintainLinks)
+}
+
+func (n *node) isNeighbour(other *node) bool {
+	c, distance := n.cluster, max(n.Index-other.Index, other.Index-n.Index)
+	return other != n && other != n.nonNeighbour && (c.linkDistance == 0 || min(distance, len(c.nodes)-distance) <= c.linkDistance)
 }
 
 func (n *node) writePeriodically() {

@@ -46,7 +46,7 @@ type membership struct {
 	lineage history
 	// lossTerm is the last term that the operator started without a required replica, or 0.
 	lossTerm term
-	// witnesses hold no records. They store a later membership when no member can.
+	// witnesses hold no records. They store the latest membership.
 	witnesses []member
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
 	// are established. Once one of those has synced this membership, all are.

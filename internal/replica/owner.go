@@ -30,10 +30,11 @@ const (
 // and runs only after an event or a timer that could change the outcome.
 type owner struct {
 	*environment
-	keyring  *keyring
-	log      *indexedLog
-	spool    spool
-	register *store.Register
+	keyring    *keyring
+	log        *indexedLog
+	spool      spool
+	register   *store.Register
+	commitMark commitMark
 
 	phase    phase
 	header   recordHeader // of this run's records
@@ -46,6 +47,7 @@ type owner struct {
 	remotes   []*remote
 	placement placement
 	witnessSet
+	announcer
 	lastRequestID requestID
 
 	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
@@ -79,6 +81,9 @@ func openOwner(environment *environment) (*owner, error) {
 		o.spool.Log, err = store.Open(spoolName, options, func(store.Position, []byte) {})
 	}
 	if err == nil {
+		err = o.commitMark.openFile(o.Keys)
+	}
+	if err == nil {
 		err = o.assessDirectories(encodedState)
 	}
 	if err != nil {
@@ -90,6 +95,7 @@ func openOwner(environment *environment) (*owner, error) {
 
 func (o *owner) closeFiles() {
 	o.register.Close()
+	o.commitMark.closeFile()
 	for _, log := range []*store.Log{o.log.Log, o.spool.Log} {
 		if log != nil {
 			log.Close()
@@ -191,6 +197,7 @@ func (o *owner) writeRegister() {
 			o.fail(fmt.Errorf("write %s: %w", stateName, err))
 		default:
 			o.saving, o.sealedMembership = nil, saving.state.sealedMembership
+			o.savedAt, o.hasNewCommits = now, false
 			o.adoptMembership(now, saving.membership)
 		}
 	})

@@ -117,7 +117,7 @@ func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 func (o *owner) reviewMembership(now clock.Instant) {
 	p, c, next := &o.placement, o.takeCensus(now), o.deriveMembership()
 	next.primary = o.choosePrimary(now, c)
-	o.announceNewcomers(now)
+	o.announceMembership(now)
 	next.members = nil
 	for _, r := range o.remotes {
 		if r.isMember && (r.id == next.primary || r.id == o.membership.primary || !o.isDispensable(c, r)) {
@@ -144,7 +144,7 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.counters.failovers.Increment()
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
-	isChanged = isChanged || next.primary != o.membership.primary
+	isChanged = isChanged || next.primary != o.membership.primary || o.isCheckpointDue(now)
 	if o.chooseWitnesses(now, &next, isChanged); isChanged || !slices.Equal(next.witnesses, o.membership.witnesses) {
 		next.newcomers = next.listNewcomers(&o.membership)
 		o.saveMembership(next)

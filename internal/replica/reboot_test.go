@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // A power loss leaves the log intact, so either way out of the wait must keep every record.
@@ -57,4 +59,93 @@ func TestImageFromBeforeAFailoverWaitsForTheNewPrimary(t *testing.T) {
 	if owner.waitUntilRecovered(); len(owner.committed) != 10 {
 		t.Fatalf("recovered %d records, expected 10", len(owner.committed))
 	}
+}
+
+func TestRebootNeedsOnlyAReadQuorum(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	owner.losePower()
+	owner.start()
+	owner.expectRecoveryWithin(time.Second)
+
+	applyToNodes((*node).losePower, c.nodes)
+	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
+	owner.expectRecoveryWithin(rebootTimeout + 2*time.Second)
+	owner.expectRecoveryWithoutLoss(5)
+}
+
+func TestWitnessThatLostItsDiskDoesNotVote(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	applyToNodes((*node).losePower, c.nodes)
+	witnesses[0].data.Erase()
+	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
+	owner.expectBlocked("any 1 of")
+	witnesses[readQuorum].start()
+	owner.expectRecoveryWithoutLoss(5)
+}
+
+func TestFirstStartAfterARebootNeedsNoOperator(t *testing.T) {
+	for name, isInterrupted := range map[string]bool{"before the first start": false, "before the first commit": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 2)
+			n := c.addNode()
+			if isInterrupted {
+				n.start()
+				c.waitUntil("the term has begun", time.Second, func() bool { return n.replicator.Status().State == "replicating" })
+			}
+			n.losePower()
+			n.start()
+			n.expectRecoveryWithoutLoss(0)
+		})
+	}
+}
+
+// In each case the primary is down, a read quorum answers, and only one source shows the rollback.
+func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
+	for name, test := range map[string]struct {
+		imageAge           time.Duration
+		stoppedMemberCount int
+		includesKeys       bool
+	}{
+		"by the commit mark":   {0, 2, false},
+		"by the other replica": {2 * lazyFlushInterval, 1, true},
+		"by a checkpoint":      {checkpointInterval + witnessSyncDelay + 2*time.Second, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, _ := startClusterWithWitnesses(t, 14)
+			keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()[:test.stoppedMemberCount]
+			owner.commitRecords(2)
+			c.RunFor(test.imageAge)
+			applyToNodes((*node).stop, members)
+			if owner.data.RestoreImage(data); test.includesKeys {
+				owner.keys.RestoreImage(keys)
+			}
+			owner.start()
+			owner.expectBlocked("out of date")
+			applyToNodes((*node).start, members)
+			owner.expectRecoveryWithoutLoss(7)
+		})
+	}
+}
+
+func TestIdleRelayWritesNoCheckpoint(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 6)
+	c.RunFor(2 * checkpointInterval)
+	writeCount := owner.keys.WriteCount + owner.data.WriteCount
+	if c.RunFor(5 * checkpointInterval); owner.keys.WriteCount+owner.data.WriteCount != writeCount {
+		t.Errorf("%d writes without a commit, expected 0", owner.keys.WriteCount+owner.data.WriteCount-writeCount)
+	}
+}
+
+func FuzzCommitMark(f *testing.F) {
+	f.Add(uint64(1<<32), uint64(100), uint8(0))
+	f.Fuzz(func(t *testing.T, markTerm, position uint64, bitIndex uint8) {
+		var mark commitMark
+		mark.setPosition(term(markTerm), store.Position(position))
+		if mark.getPosition(term(markTerm)) != store.Position(position) || mark.getPosition(term(markTerm+1)) != 0 {
+			t.Fatalf("mark %x does not give position %d for term %d only", mark.encoded, position, markTerm)
+		}
+		if mark.encoded[bitIndex/8%commitMarkSize] ^= 1 << (bitIndex % 8); mark.getPosition(term(markTerm)) != 0 {
+			t.Fatalf("damaged mark %x was accepted", mark.encoded)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -33,53 +32,6 @@ type recovery struct {
 	// established it, any copy that reaches it will do. It is zero before then.
 	requiredEnd store.Position
 	successor   membership // in phaseSuperseded
-}
-
-// assessDirectories decides what the two directories prove by themselves.
-func (o *owner) assessDirectories(encodedState []byte) (err error) {
-	var state savedState
-	if encodedState != nil {
-		if state, err = decodeSavedState(encodedState); err != nil {
-			return fmt.Errorf("read %s: %w", stateName, err)
-		}
-	}
-	saved, isAuthentic := o.keyring.openMembership(state.sealedMembership)
-	if !isAuthentic && len(state.sealedMembership) > 0 {
-		return fmt.Errorf("%s in the keys directory was written with another relay's key", stateName)
-	}
-	if first, err := o.log.Read(o.log.Start()); err == nil {
-		if _, isAuthentic := o.keyring.openRecord(nil, o.log.Start(), first); !isAuthentic {
-			return errors.New("the log in the data directory was written with another relay's key")
-		}
-	}
-
-	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id
-	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state), bootID: state.bootID}
-	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
-	if saved.term == 0 && o.log.Health() == store.Missing && isOriginal {
-		o.recovery.areKeysCurrent = !o.recovery.hasRebooted
-	}
-	if o.log.history.getLastTerm() > saved.term {
-		o.recovery.areKeysCurrent = false
-	}
-	o.adoptMembership(0, saved)
-	return nil
-}
-
-func (o *owner) findDataProblem(state savedState) string {
-	switch health := o.log.Health(); {
-	case health == store.Missing:
-		return "the data directory holds no log"
-	case health == store.Damaged:
-		return fmt.Sprintf("the log is damaged at position %d", o.log.End())
-	case state.dataStamp == 0:
-		return "the last recovery did not finish"
-	case health == store.Copied || state.dataStamp != o.dataStamp.id:
-		return "the data directory is a copy and may be out of date"
-	case o.log.End() < state.synced:
-		return "the data directory is out of date"
-	}
-	return ""
 }
 
 func (o *owner) advanceRecovery(now clock.Instant) {
@@ -111,95 +63,6 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 	}
 }
 
-// learnMembership takes note of an authentic membership that a replica holds.
-func (o *owner) learnMembership(now clock.Instant, learned membership) {
-	switch {
-	case o.phase == phaseDiscovering && o.membership.isBefore(learned.version):
-		o.adoptMembership(now, learned)
-	case o.phase != phaseDiscovering && o.phase != phaseSuperseded && learned.term > o.header.term:
-		o.phase, o.recovery.successor = phaseSuperseded, learned
-	default:
-		return
-	}
-	o.recovery.areKeysCurrent = false
-	o.requestReview()
-}
-
-// isAwaited reports whether recovery cannot safely go on without hearing more from member r.
-func (o *owner) isAwaited(r *remote) bool {
-	// A relay that looks intact needs only answers: if the primary has lost its copy, then the
-	// primary's disk is the one that failed.
-	needsCopy := r.id == o.membership.primary && (o.recovery.dataProblem != "" || !o.recovery.areKeysCurrent)
-	if !o.hasAnswered(r) {
-		return r.isMember && (needsCopy || o.mayMembershipBeStale())
-	}
-	_, isRelated := r.report.findFork(o.membership.lineage)
-	return needsCopy && (r.report.state != copyComplete || !isRelated)
-}
-
-// mayMembershipBeStale includes every reboot, because a disk image that was rolled back looks intact.
-func (o *owner) mayMembershipBeStale() bool {
-	return !o.recovery.areKeysCurrent || o.recovery.hasRebooted
-}
-
-// hasAnswered reports whether r's report is final for the current phase. A replica that is fenced,
-// or has no copy, acknowledges nothing more for an earlier term.
-func (o *owner) hasAnswered(r *remote) bool {
-	return r.report != nil && (o.phase == phaseDiscovering || r.version.term == o.header.term || r.report.state < copyIncomplete)
-}
-
-// isMembershipMissing reports whether the local log shows that a later term than the membership's
-// has committed records. The replicas of that term will make contact.
-func (o *owner) isMembershipMissing() bool {
-	index, _ := o.log.history.findTerm(o.membership.term + 1)
-	return index < len(o.log.history) && o.log.committed > o.log.history[index].start
-}
-
-// isHistoryUnknown reports whether the keys may be a copy from before the first commit, and no replica
-// has shown what followed. Silence does not prove that the relay never ran.
-func (o *owner) isHistoryUnknown() bool {
-	hasCopy := func(r *remote) bool { return r.isMember && r.report != nil && r.report.state == copyComplete }
-	return o.mayMembershipBeStale() && o.membership.primary == noRelay && !o.hasRemote(hasCopy)
-}
-
-func (o *owner) isBlocked() bool {
-	if required, lineage := o.recovery.requiredEnd, o.recovery.lineage; required > 0 {
-		if _, sourceEnd := o.chooseSource(lineage); max(sourceEnd, o.log.getExtent().findUsableEnd(lineage)) >= required {
-			return false
-		}
-	}
-	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
-}
-
-// canProceed applies the operator's override only while a peer is reachable. Nothing could be
-// committed before then, and that peer may be the awaited one.
-func (o *owner) canProceed() bool {
-	return o.recovery.firstPeerAt != 0 && (!o.isBlocked() || o.recovery.isLossAccepted && o.hasResponsivePeer())
-}
-
-func (o *owner) hasResponsivePeer() bool {
-	for peer := range o.Links.Peers() {
-		if !o.Links.Info(peer).Silent {
-			return true
-		}
-	}
-	return false
-}
-
-func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
-	if !o.canProceed() {
-		return false
-	}
-	var timeout time.Duration
-	switch {
-	case o.mayMembershipBeStale():
-		timeout = o.Limits.DiscoveryTimeout.Duration
-	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
-		timeout = comparisonTimeout
-	}
-	return o.hasPassed(now, o.recovery.firstPeerAt.Add(timeout))
-}
-
 // beginTerm chooses this run's term. The calendar bound keeps generations rising even where every
 // record of the last one is lost or unreachable; nothing else depends on it.
 func (o *owner) beginTerm(now clock.Instant) {
@@ -215,6 +78,7 @@ func (o *owner) beginTerm(now clock.Instant) {
 		next.lossTerm = next.term
 	}
 	o.phase = phaseFencing
+	o.commitMark.createFile(o.Keys, o.fail)
 	o.saveMembership(next)
 }
 
@@ -250,7 +114,7 @@ func (o *owner) compareLogs(now clock.Instant) {
 		o.appendMarker(now)
 	case !isAppendOnly && o.recovery.dataProblem == "":
 		// A crash during this restore must not leave a log that looks intact.
-		o.recovery.dataProblem = "the data directory is out of date"
+		o.recovery.dataProblem = problemOutdated
 		o.saveMembership(next)
 	default:
 		o.phase = phaseRestoring

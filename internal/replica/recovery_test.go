@@ -89,7 +89,7 @@ func TestRolledBackDiskImageWaitsForThePrimary(t *testing.T) {
 	primary.stop()
 	owner.data.RestoreImage(old)
 	owner.start()
-	owner.expectBlocked("its disk may be an older image")
+	owner.expectBlocked(problemOutdated)
 	primary.start()
 	owner.expectRecoveryWithin(5 * time.Second)
 }

@@ -8,7 +8,8 @@
 //     acknowledging them all, and while that change is being synced commits need both.
 //  2. A run appends only after it has every record that earlier runs committed: either its
 //     directories are provably the originals, or it has fenced the primary and copied its log.
-//     If the membership itself may be stale, it follows every member and witness to the newest one.
+//     After a reboot, a quorum of members and witnesses must know nothing later. If the membership
+//     itself is a copy or outdated, it follows every member and witness to the newest one.
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
 // docs/durability.md has the fault model and the full argument.
@@ -154,9 +155,9 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 		if f := readConfigureFrame(&reader); reader.Finish() == nil {
 			r.service.handleConfigure(now, peer, id, f, kind == kindRetire)
 		}
-	case kindAnnounce:
+	case kindAnnounce, kindCheckpoint:
 		if f := readConfigureFrame(&reader); reader.Finish() == nil {
-			r.service.handleAnnounce(now, peer, f)
+			r.service.handleAnnounce(now, peer, f, kind == kindAnnounce)
 		}
 	case kindRewind:
 		if f := readRewindFrame(&reader); reader.Finish() == nil {

@@ -19,11 +19,16 @@ const heldLogPrefix = "replica-"
 // owner's log only.
 type service struct {
 	*environment
-	held []*heldLog
+	held         []*heldLog
+	witnessTable *witnessTable
 }
 
 func openService(now clock.Instant, environment *environment) (*service, error) {
-	s := &service{environment: environment}
+	table, err := openWitnessTable(environment)
+	if err != nil {
+		return nil, err
+	}
+	s := &service{environment: environment, witnessTable: table}
 	names, err := store.ListLogs(s.Data)
 	for _, name := range names {
 		var ownerID identity.RelayID
@@ -64,6 +69,7 @@ func (s *service) deleteHeldLog(h *heldLog) {
 }
 
 func (s *service) closeFiles() {
+	s.witnessTable.register.Close()
 	for _, h := range s.held {
 		h.log.Close()
 	}
@@ -94,7 +100,7 @@ func (s *service) measureUsage() (logCount int, byteCount int64) {
 }
 
 func (s *service) getDeadline() clock.Instant {
-	deadline := clock.Never
+	deadline := s.witnessTable.getDeadline()
 	for _, h := range s.held {
 		deadline = min(deadline, h.getDeadline())
 	}
@@ -104,6 +110,9 @@ func (s *service) getDeadline() clock.Instant {
 // advance reports a lack of space well before the cap, which leaves an owner time to move its log,
 // and room for notices if it cannot.
 func (s *service) advance(now clock.Instant) {
+	if now >= s.witnessTable.getDeadline() {
+		s.witnessTable.writeRegister(s.confirmAnnouncement)
+	}
 	for _, h := range s.held {
 		if now >= h.getDeadline() {
 			h.advance(now, s.exceedsShare(h, s.Limits.MaxHeldBytes/8*7))
@@ -137,14 +146,14 @@ func (s *service) handleQuery(now clock.Instant, peer link.Peer, id requestID) {
 	if h := s.findHeldLog(peer); h != nil {
 		h.queueReport(id)
 	} else {
-		s.sendFrame(now, peer, report{}.appendTo(beginFrame(s.frame, kindReport, id)))
+		s.sendFrame(now, peer, s.witnessTable.buildReport(s.Links.Info(peer).Relay).appendTo(beginFrame(s.frame, kindReport, id)))
 	}
 }
 
 // handleConfigure replies with a report, from which the owner can tell a refusal.
 func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestID, frame configureFrame, isRetired bool) {
 	switch h := s.findHeldLog(peer); {
-	case h != nil && frame.version.isBefore(h.metadata.version):
+	case s.isStale(peer, frame.version):
 		s.counters.rejectedStale.Increment()
 	case h != nil && (isRetired || !h.metadata.isRetired):
 		h.configure(now, frame, isRetired)
@@ -153,42 +162,16 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 	case h != nil:
 		h.configure(now, frame, false)
 	default:
-		s.createHeldLog(now, peer, frame, false)
+		s.createHeldLog(now, peer, frame)
 	}
 	s.handleQuery(now, peer, id)
 }
 
-func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame, isRetired bool) {
+func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame) {
 	created, err := s.openHeldLog(now, s.Links.Info(peer).Relay)
 	if s.fail(err); err == nil {
 		created.peer = peer
-		created.configure(now, frame, isRetired)
-	}
-}
-
-// handleAnnounce stores a membership as a witness: in a retired log, unless a copy exists.
-func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame configureFrame) {
-	logCount, _ := s.measureUsage()
-	switch h := s.findHeldLog(peer); {
-	case h != nil && frame.version.isBefore(h.metadata.version):
-		s.counters.rejectedStale.Increment()
-	case h != nil:
-		h.configure(now, frame, h.metadata.isRetired)
-	case len(s.held)-logCount >= 2*maxRetiredLogs: // limitRetiredLogs deletes only idle logs
-		s.counters.refusedSpace.Increment()
-	default:
-		s.createHeldLog(now, peer, frame, true)
-	}
-	s.limitRetiredLogs()
-	if h := s.findHeldLog(peer); h != nil && !h.isReportDue {
-		h.queueReport(0)
-	}
-}
-
-// handleLocate replies only if this relay has a link to relay.
-func (s *service) handleLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
-	if located := s.findPeer(relay); located != link.NoPeer && !s.Links.Info(located).Silent {
-		s.sendFrame(now, peer, appendMember(beginFrame(s.frame, kindLocation, 0), member{relay, s.Links.Info(located).Endpoint}))
+		created.configure(now, frame, false)
 	}
 }
 

@@ -106,7 +106,10 @@ func (o *owner) advanceCommit() {
 		o.Logger.Info("the log is ready", "generation", o.header.term.getGeneration(), "bytes", end-o.log.Start())
 		o.requestReview()
 	}
-	o.committed = end
+	if end > o.committed {
+		o.committed = end
+		o.recordCommit()
+	}
 }
 
 // applyTrim always leaves a committed record, by whose term copies can be compared.

@@ -49,9 +49,17 @@ const (
 	locatePeerCount = 32
 )
 
-// These values decide how rarely assumption 2 of docs/durability.md can be broken.
+// These values decide how rarely assumptions 2 and 3 of docs/durability.md can be broken.
 const (
 	witnessCount = 8
+	// readQuorum is how many members and witnesses a start after a reboot needs. It waits
+	// rebootTimeout for the others.
+	readQuorum    = 5
+	rebootTimeout = 3 * time.Second
+	// A commit is followed by a new version of the membership within checkpointInterval, which a
+	// witness syncs within witnessSyncDelay and a second.
+	checkpointInterval = time.Minute
+	witnessSyncDelay   = 3 * time.Second
 	// announcementTimeout is how long commits wait for an established relay to confirm a new primary.
 	announcementTimeout      = 3 * time.Second
 	witnessSelectionInterval = 3 * time.Second

@@ -9,28 +9,27 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-// witness is the owner's view of a relay in membership.witnesses. Members that are replaced while
-// unreachable cannot name their successors, so the owner announces those to the witnesses, and a
-// start whose membership may be stale needs an answer from every witness.
+// witness is the owner's view of a relay in membership.witnesses. A witness stores the owner's
+// latest membership, so that a start can detect a rollback while the members are unreachable or outdated.
 type witness struct {
 	member
 	connector
-	peer        link.Peer
-	absentSince clock.Instant // zero while it is linked
-	hasAnswered bool          // in this run
-	isQueried   bool          // on this link
-	sentVersion version       // on this link
+	peer             link.Peer
+	absentSince      clock.Instant // zero while it is linked
+	hasAnswered      bool          // in this run
+	storesMembership bool          // according to that answer
+	isQueried        bool          // on this link
+	sentVersion      version       // on this link
+	sentKind         frameKind
 	// reportedEndpoint is where a peer has a link to it, if that is not its known endpoint.
 	reportedEndpoint netip.AddrPort
 }
 
-// witnessSet is the state of choosing witnesses and of announcing newcomers.
+// witnessSet is the state of choosing witnesses.
 type witnessSet struct {
 	witnesses []*witness
 	// selectionAt is the earliest time at which new witnesses alone justify saving a membership.
 	selectionAt clock.Instant
-	// announcementDeadline is zero unless a newcomer has qualified as the primary.
-	announcementDeadline clock.Instant
 }
 
 func (o *owner) findWitness(peer link.Peer) *witness {
@@ -64,14 +63,14 @@ func (o *owner) attachWitness(peer link.Peer) {
 	id := o.Links.Info(peer).Relay
 	for _, w := range o.witnesses {
 		if w.id == id {
-			*w = witness{member: w.member, peer: peer, hasAnswered: w.hasAnswered}
+			*w = witness{member: w.member, peer: peer, hasAnswered: w.hasAnswered, storesMembership: w.storesMembership}
 			o.requestReview()
 		}
 	}
 }
 
-// isWitnessAwaited leaves a witness that is also a member to isAwaited.
-func (o *owner) isWitnessAwaited(w *witness) bool {
+// needsQuery leaves a witness that is also a member to reviewRemote.
+func (o *owner) needsQuery(w *witness) bool {
 	return o.mayMembershipBeStale() && !w.hasAnswered && !o.membership.hasMember(w.id)
 }
 
@@ -79,7 +78,7 @@ func (o *owner) isWitnessAwaited(w *witness) bool {
 func (o *owner) queryWitnesses(now clock.Instant) {
 	for _, w := range o.witnesses {
 		switch {
-		case !o.isWitnessAwaited(w):
+		case !o.needsQuery(w):
 		case w.peer == link.NoPeer:
 			o.locateWitness(now, w)
 			o.connectMember(now, w.member, &w.connector)
@@ -112,62 +111,12 @@ func (o *owner) handleLocation(located member) {
 	}
 }
 
-// announceNewcomers sends the membership to the witnesses if no member can confirm its newcomers.
-func (o *owner) announceNewcomers(now clock.Instant) {
-	canConfirm := func(r *remote) bool {
-		return r.isMember && r.failedSince == 0 && !r.stream.isOverdue && o.membership.isEstablished(r.id)
-	}
-	if len(o.membership.newcomers) == 0 || o.announcementDeadline == 0 && o.hasRemote(canConfirm) {
-		return
-	}
-	for _, w := range o.witnesses {
-		switch {
-		case o.membership.hasMember(w.id):
-		case w.peer == link.NoPeer:
-			o.connectMember(now, w.member, &w.connector)
-		case w.sentVersion == o.membership.version:
-		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kindAnnounce, 0))):
-			w.sentVersion = o.membership.version
-		}
-	}
-}
-
 func (o *owner) sendToWitness(now clock.Instant, w *witness, frame []byte) bool {
 	isSent := o.sendFrame(now, w.peer, frame)
 	if !isSent {
 		o.scheduleReview(now.Add(minAckTimeout))
 	}
 	return isSent
-}
-
-// recordStoredVersion takes note that peer has synced the membership of version stored, if any.
-func (o *owner) recordStoredVersion(peer link.Peer, stored version) {
-	if w := o.findWitness(peer); w != nil && !w.hasAnswered {
-		w.hasAnswered = true
-		o.requestReview()
-	}
-	if m := &o.membership; len(m.newcomers) > 0 && stored == m.version && m.isEstablished(o.Links.Info(peer).Relay) {
-		m.newcomers, o.announcementDeadline = nil, 0
-		o.requestReview()
-	}
-}
-
-// mayBecomePrimary delays a newcomer by at most announcementTimeout, so that any two connected
-// relays can commit. docs/durability.md states what that leaves undecidable.
-func (o *owner) mayBecomePrimary(now clock.Instant, r *remote) bool {
-	if o.membership.isEstablished(r.id) {
-		return true
-	}
-	if o.announcementDeadline == 0 {
-		o.announcementDeadline = now.Add(announcementTimeout)
-	}
-	if !o.hasPassed(now, o.announcementDeadline) {
-		return false
-	}
-	o.counters.unannouncedFailovers.Increment()
-	o.Logger.Warn("no earlier replica or witness has confirmed the new primary replica; back up the keys directory again", "replica", r.id)
-	o.announcementDeadline = 0
-	return true
 }
 
 // chooseWitnesses drops the witnesses that have been absent too long, and fills the vacancies.

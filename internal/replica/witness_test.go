@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // startClusterWithWitnesses returns the first node once it has all of its witnesses.
@@ -35,28 +36,33 @@ func (n *node) expectRecoveryWithoutLoss(recordCount int) {
 	}
 }
 
-// Only one witness learns of the successors. The former members report complete copies.
+// Only as many witnesses learn of the successors as the fault model requires. The former members
+// report complete copies.
 func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
-	for name, restore := range map[string]func(*disk.Memory, disk.Backup){
-		"file copy": (*disk.Memory).RestoreFiles, "disk image": (*disk.Memory).RestoreImage,
+	for name, test := range map[string]struct {
+		restore       func(*disk.Memory, disk.Backup)
+		informedCount int
+	}{
+		"file copy":  {(*disk.Memory).RestoreFiles, 1},
+		"disk image": {(*disk.Memory).RestoreImage, replicaCount + witnessCount - readQuorum + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, owner, witnesses := startClusterWithWitnesses(t, 14)
 			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
-			informed := witnesses[0]
-			informed.replicator.Limits.MaxHeldLogs = 0 // so it cannot become a member
-			applyToNodes((*node).stop, witnesses[1:])
+			informed, uninformed := witnesses[:test.informedCount], witnesses[test.informedCount:]
+			applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed) // so they cannot become members
+			applyToNodes((*node).stop, uninformed)
 			former := owner.replaceMembers()
 			successors := owner.listMembers()
 
-			applyToNodes((*node).losePower, successors, []*node{informed})
-			restore(owner.keys, keys)
-			restore(owner.data, data)
-			applyToNodes((*node).start, former, witnesses[1:], []*node{owner})
-			owner.expectBlocked(informed.Endpoint.String() + ", which may know of later replicas")
-			informed.start()
+			applyToNodes((*node).losePower, successors, informed)
+			test.restore(owner.keys, keys)
+			test.restore(owner.data, data)
+			applyToNodes((*node).start, former, uninformed, []*node{owner})
+			owner.expectBlocked(informed[0].Endpoint.String() + ", which may know of later replicas")
+			informed[0].start()
 			owner.expectBlocked(successors[0].Endpoint.String() + ", which has not answered")
-			applyToNodes((*node).start, successors)
+			applyToNodes((*node).start, successors, informed[1:])
 			owner.expectRecoveryWithoutLoss(10)
 		})
 	}
@@ -125,19 +131,16 @@ func TestKeysFromBeforeTheFirstStartWaitForAReplica(t *testing.T) {
 	}
 }
 
-func TestFirstStartAfterACopyOrRebootNeedsTheOperator(t *testing.T) {
+func TestFirstStartAfterACopyNeedsTheOperator(t *testing.T) {
 	c := startCluster(t, 2)
-	rebooted, copied := c.addNode(), c.addNode()
-	rebooted.losePower()
-	copied.keys.RestoreFiles(copied.keys.TakeBackup())
-	for _, n := range []*node{rebooted, copied} {
-		n.start()
-		n.expectBlocked("if this relay has never run")
-		if err := n.replicator.AcceptDataLoss(c.Now()); err != nil {
-			t.Fatal(err)
-		}
-		n.waitUntilRecovered()
+	n := c.addNode()
+	n.keys.RestoreFiles(n.keys.TakeBackup())
+	n.start()
+	n.expectBlocked("if this relay has never run")
+	if err := n.replicator.AcceptDataLoss(c.Now()); err != nil {
+		t.Fatal(err)
 	}
+	n.waitUntilRecovered()
 }
 
 func TestMovedRelayDoesNotWaitForAWitnessThatLeftEarlier(t *testing.T) {
@@ -160,4 +163,24 @@ func TestRebootedRelayLocatesAWitnessAtANewEndpoint(t *testing.T) {
 	witnesses[0].start()
 	owner.start()
 	owner.expectRecoveryWithoutLoss(5)
+}
+
+func TestWitnessTableIsBounded(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 6)
+	table := witnesses[0].replicator.service.witnessTable
+	linkedCount := len(table.entries)
+	for index := range byte(200) {
+		table.storeEntry(witnessEntry{ownerID: identity.RelayID{index}, sealedMembership: []byte("sealed")}, c.Now())
+	}
+	c.RunFor(time.Second)
+	witnesses[0].losePower()
+	witnesses[0].start()
+	c.RunFor(time.Second)
+	entries := witnesses[0].replicator.service.witnessTable.entries
+	if expected := 2*linkedCount + maxAbsentOwners; len(entries) != expected {
+		t.Errorf("the table has %d entries, expected %d", len(entries), expected)
+	}
+	if entries.findEntry(owner.ID).sealedMembership == nil || entries.findEntry(identity.RelayID{199}).sealedMembership == nil {
+		t.Error("the entry of a linked owner or the latest entry was evicted")
+	}
 }

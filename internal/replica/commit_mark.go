@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	commitMarkName    = "replication.committed"
+	commitMarkVersion = 1
+	commitMarkSize    = 1 + 8 + 8 + crc32.Size
+)
+
+// commitMark is the committed position, kept in the keys directory so that a start detects a data
+// directory that was rolled back by even one commit. It is never synced: a power loss leaves an
+// earlier value, which is still a lower bound.
+type commitMark struct {
+	file    disk.File // nil until the file exists
+	encoded [commitMarkSize]byte
+}
+
+func (m *commitMark) openFile(keys disk.Directory) error {
+	switch file, err := keys.Open(commitMarkName); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case file.Info().Size < disk.BlockSize: // its creation was interrupted
+		file.Close()
+	default:
+		m.file = file
+		_, _ = file.ReadAt(m.encoded[:], 0) // an unreadable mark fails its checksum
+	}
+	return nil
+}
+
+// createFile creates the file if it is missing. A full disk postpones that to the next start.
+func (m *commitMark) createFile(keys disk.Directory, done func(error)) {
+	if m.file != nil {
+		return
+	}
+	keys.Create(commitMarkName, disk.BlockSize, func(_ clock.Instant, file disk.File, err error) {
+		if m.file = file; !errors.Is(err, disk.ErrFull) {
+			done(err)
+		}
+	})
+}
+
+func (m *commitMark) closeFile() {
+	if m.file != nil {
+		m.file.Close()
+	}
+}
+
+// getPosition returns 0 unless the mark is valid and was written in expectedTerm.
+func (m *commitMark) getPosition(expectedTerm term) store.Position {
+	reader := wire.NewReader(m.encoded[:])
+	version, markTerm, position := reader.Uint8(), term(reader.Uint64()), store.Position(reader.Uint64())
+	if version != commitMarkVersion || markTerm != expectedTerm || reader.Uint32() != crc32.ChecksumIEEE(m.encoded[:commitMarkSize-crc32.Size]) {
+		return 0
+	}
+	return position
+}
+
+func (m *commitMark) setPosition(currentTerm term, position store.Position) {
+	encoded := binary.LittleEndian.AppendUint64(append(m.encoded[:0], commitMarkVersion), uint64(currentTerm))
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(position))
+	if encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)); m.file != nil {
+		m.file.WriteUnsynced(encoded)
+	}
+}
