@@ -135,7 +135,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.flushAnswers(now)
 	e.runTimers(now)
 	e.serveConversations(now)
-	e.keyring.StartBatches()
+	e.keyring.StartAgreements(now)
 	e.expireCommitWaits(now)
 	if now >= e.compactor.stepAt {
 		e.stepCompaction(now)
@@ -144,7 +144,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartAgreements() {
 		return 0
 	}
 	return min(e.scheduler.timers.Deadline(), e.commits.getDeadline(), e.compactor.stepAt)
