@@ -56,17 +56,12 @@ func runEmbed(command *cobra.Command, snapshotPath string, options embedOptions)
 			return fmt.Errorf("output %s would overwrite the snapshot", outputPath)
 		}
 	}
-	snapshot, err := graph.OpenValidated(snapshotPath)
+	snapshot, err := graph.Open(snapshotPath)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	meter := progress.NewMeter(command.ErrOrStderr(), "embedding", 100)
-	table, err := embed.Compute(command.Context(), snapshot, embed.Options{
-		Workers:        options.workerCount,
-		ReportProgress: func(percent int) { meter.SetCompleted(int64(percent)) },
-	})
-	meter.Close()
+	table, err := validateAndEmbed(command, snapshot, snapshotPath, options.workerCount)
 	if err == nil && options.tablePath != "" {
 		err = atomicfile.Write(options.tablePath, 0o644, func(file *os.File) error {
 			_, err := table.WriteTo(file)
@@ -83,6 +78,17 @@ func runEmbed(command *cobra.Command, snapshotPath string, options embedOptions)
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "digest %s\n%d accounts in %.2f s\n", result.Digest, result.AccountCount, result.Seconds)
 	})
+}
+
+func validateAndEmbed(command *cobra.Command, snapshot *graph.Snapshot, path string, workerCount int) (table *embed.Table, err error) {
+	meter := progress.NewMeter(command.ErrOrStderr(), "embedding", 100)
+	defer meter.Close()
+	options := embed.Options{Workers: workerCount, ReportProgress: func(percent int) { meter.SetCompleted(int64(percent)) }}
+	computeTable := func() { table, err = embed.Compute(command.Context(), snapshot, options) }
+	if err := snapshot.ValidateAndRead(computeTable); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return table, err
 }
 
 func isSameFile(firstPath, secondPath string) bool {

@@ -18,8 +18,11 @@ type adjacency struct {
 
 func (a adjacency) countRows() Index { return Index(len(a.offsets) - 1) }
 
-func (a adjacency) getRow(index Index) []Index {
-	start, end := a.offsets[index], a.offsets[index+1]
+func (a adjacency) getRow(index Index) []Index { return a.getRows(index, index+1) }
+
+// getRows returns the concatenation of the rows from startRow up to, but excluding, endRow.
+func (a adjacency) getRows(startRow, endRow Index) []Index {
+	start, end := a.offsets[startRow], a.offsets[endRow]
 	return a.targets[start:end:end]
 }
 

@@ -177,6 +177,21 @@ func TestValidateDetectsEveryBitFlip(t *testing.T) {
 	}
 }
 
+// Swapping two words keeps every count and sum, unlike a bit flip.
+func TestValidateDetectsSwappedWords(t *testing.T) {
+	m, _ := newRandomModel(5, 7, 20)
+	snapshot := m.buildSnapshot(t)
+	original := snapshot.Bytes()
+	for first := int(snapshot.header.computeSectionOffset(sectionHandleOffsets)); first < len(original)-sha256.Size; first += 4 {
+		for second := first + 4; second < len(original)-sha256.Size; second += 4 {
+			damaged := slices.Clone(original)
+			copy(damaged[first:], original[second:second+4])
+			copy(damaged[second:], original[first:first+4])
+			checkAcceptedOnlyIfCanonical(t, damaged)
+		}
+	}
+}
+
 func FuzzValidate(f *testing.F) {
 	m, _ := newRandomModel(3, 4, 8)
 	f.Add(m.buildSnapshot(f).Bytes())

@@ -1,16 +1,18 @@
 package graph
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
+
+// rowsPerCheck is the number of accounts or buckets that one task validates.
+const rowsPerCheck = 1024
 
 // OpenValidated is Open followed by Validate.
 func OpenValidated(path string) (*Snapshot, error) {
@@ -22,13 +24,19 @@ func OpenValidated(path string) (*Snapshot, error) {
 		_ = snapshot.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	snapshot.ReleasePages()
 	return snapshot, nil
 }
 
 // VerifyHash detects accidental damage: it checks that Hash is the hash of the content.
 func (s *Snapshot) VerifyHash() error {
-	if actual := Hash(sha256.Sum256(s.data[:len(s.data)-len(Hash{})])); actual != s.Hash() {
+	const pieceSize = 16 << 20
+	digest := sha256.New()
+	for piece := range slices.Chunk(s.data[:len(s.data)-len(Hash{})], pieceSize) {
+		if digest.Write(piece); s.mapping != nil {
+			mmap.Region(piece).ReleasePages()
+		}
+	}
+	if actual := Hash(digest.Sum(nil)); actual != s.Hash() {
 		return fmt.Errorf("%w: content has hash %s, expected %s", ErrCorrupt, actual, s.Hash())
 	}
 	return nil
@@ -36,79 +44,118 @@ func (s *Snapshot) VerifyHash() error {
 
 // Validate checks that the bytes, hash included, are exactly those that a Builder writes for some
 // graph. After it succeeds, no method panics for an Index below AccountCount.
-func (s *Snapshot) Validate() error {
-	if err := s.checkOffsets(); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+func (s *Snapshot) Validate() error { return s.ValidateAndRead(func() {}) }
+
+// ValidateAndRead is Validate, and calls read as soon as only the hash remains to be checked, which
+// cannot be parallelised. The results of read must be discarded after an error.
+func (s *Snapshot) ValidateAndRead(read func()) error {
+	hashResult := make(chan error)
+	go func() { hashResult <- s.VerifyHash() }()
+	err := s.checkStructure()
+	if s.ReleasePages(); err != nil {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else {
+		read()
 	}
-	const maxShardCount = 8 // every shard reads all follows
-	shardCount := min(runtime.GOMAXPROCS(0), maxShardCount)
-	shardSize := Index(s.AccountCount()/shardCount + 1)
-	cursors, failures := slices.Clone(s.followers.offsets), make([]error, 1+shardCount)
-	parallel.ForEachChunk(len(failures), len(failures), 1, func(_, task, _ int) {
-		if task == 0 {
-			failures[task] = s.checkEncoding()
-		} else {
-			failures[task] = s.checkFollows(cursors, Index(task-1)*shardSize, shardSize)
-		}
+	return cmp.Or(<-hashResult, err)
+}
+
+func (s *Snapshot) checkStructure() error {
+	if err := cmp.Or(s.checkPadding(), s.checkOffsets()); err != nil {
+		return err
+	}
+	return cmp.Or(
+		checkChunks(s.AccountCount(), rowsPerCheck, s.checkAccounts),
+		checkChunks(s.bucketing.countBuckets(), rowsPerCheck, s.checkHandleBuckets),
+		s.checkFollows(),
+	)
+}
+
+// checkChunks calls check in parallel for chunks of [0, count), and returns the first chunk's error.
+func checkChunks(count, chunkSize int, check func(start, end Index) error) error {
+	failures := make([]error, count/chunkSize+1)
+	parallel.ForEachChunk(0, count, chunkSize, func(_, start, end int) {
+		failures[start/chunkSize] = check(Index(start), Index(end))
 	})
-	if err := cmp.Or(failures...); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if !slices.Equal(cursors[:s.AccountCount()], s.followers.offsets[1:]) {
-		return fmt.Errorf("%w: follower counts do not match the follows", ErrCorrupt)
+	return cmp.Or(failures...)
+}
+
+func (s *Snapshot) checkPadding() error {
+	for section, size := range s.header.computeSectionSizes() {
+		padding := s.data[s.header.computeSectionOffset(section)+size:][:computePadding(size)]
+		if !slices.Equal(padding, make([]byte, len(padding))) {
+			return fmt.Errorf("section %d has nonzero padding", section)
+		}
 	}
 	return nil
 }
 
 func (s *Snapshot) checkOffsets() error {
-	isPartition := func(offsets []uint32, total uint32) bool {
-		return offsets[0] == 0 && offsets[len(offsets)-1] == total && slices.IsSorted(offsets)
+	sections := []struct {
+		offsets []uint32
+		total   uint32
+	}{
+		{s.handleOffsets, s.header.handleBytes},
+		{s.idBuckets, s.header.accountCount},
+		{s.handleBuckets.offsets, s.header.accountCount},
+		{s.follows.offsets, s.header.followCount},
+		{s.followers.offsets, s.header.followCount},
 	}
-	if !isPartition(s.handleOffsets, s.header.handleBytes) ||
-		!isPartition(s.follows.offsets, s.header.followCount) || !isPartition(s.followers.offsets, s.header.followCount) {
-		return errors.New("an offset section does not partition its data section")
-	}
-	return nil
+	return checkChunks(len(sections), 1, func(index, _ Index) error {
+		if offsets := sections[index].offsets; offsets[0] != 0 || offsets[len(offsets)-1] != sections[index].total || !slices.IsSorted(offsets) {
+			return errors.New("an offset section does not partition its data section")
+		}
+		return nil
+	})
 }
 
-// checkEncoding encodes the snapshot again, which covers accounts, lookup tables, padding and hash.
-func (s *Snapshot) checkEncoding() error {
-	_, err := writeSnapshot(&comparingWriter{s.data}, content{s.header, s.viewAccount, s.Follows, s.Followers})
-	return err
+func (s *Snapshot) checkAccounts(start, end Index) error {
+	for account := start; account < end; account++ {
+		if bucket := s.bucketing.locateID(s.ids[account]); uint32(account) < s.idBuckets[bucket] || uint32(account) >= s.idBuckets[bucket+1] {
+			return fmt.Errorf("account %d is not in ID bucket %d", account, bucket)
+		}
+	}
+	return content{account: s.viewAccount}.checkAccounts(start, end)
 }
 
-// checkFollows checks that rows ascend strictly and that followers is the transpose of follows
-// for the shardSize followees from shardStart. It advances their cursors past each matched follower.
-func (s *Snapshot) checkFollows(cursors []uint32, shardStart, shardSize Index) error {
-	accountCount := s.follows.countRows()
-	for follower := range accountCount {
-		var minimum Index
-		for _, followee := range s.Follows(follower) {
-			if followee < minimum || followee >= accountCount || followee == follower {
-				return fmt.Errorf("account %d has the invalid follow %d", follower, followee)
+// checkHandleBuckets accepts each account in one bucket only, and once. The buckets have as many
+// entries as there are accounts, so all accounts are then listed and their handles are unique.
+func (s *Snapshot) checkHandleBuckets(start, end Index) error {
+	accounts := s.handleBuckets.getRows(start, end)
+	if len(accounts) > 0 && slices.Max(accounts) >= Index(s.AccountCount()) {
+		return fmt.Errorf("the handle order has the invalid account %d", slices.Max(accounts))
+	}
+	s.prefetchHandles(accounts)
+	for bucket := start; bucket < end; bucket++ {
+		var previous string
+		for _, account := range s.handleBuckets.getRow(bucket) {
+			handle := s.viewHandle(account)
+			if handle <= previous || s.bucketing.locateHandle(handle) != bucket {
+				return fmt.Errorf("account %d is repeated or misplaced in handle bucket %d", account, bucket)
 			}
-			minimum = followee + 1
-			if followee-shardStart >= shardSize {
-				continue
-			}
-			cursor := cursors[followee]
-			if cursor >= s.header.followCount || s.followers.targets[cursor] != follower {
-				return fmt.Errorf("account %d is missing from the followers of account %d", follower, followee)
-			}
-			cursors[followee]++
+			previous = handle
 		}
 	}
 	return nil
 }
 
-// comparingWriter fails when the bytes written differ from expected.
-type comparingWriter struct{ expected []byte }
-
-func (w *comparingWriter) Write(data []byte) (int, error) {
-	rest, matches := bytes.CutPrefix(w.expected, data)
-	if !matches {
-		return 0, errors.New("hash or lookup tables do not match the content")
+func (s *Snapshot) prefetchHandles(accounts []Index) {
+	mmap.Prefetch(s.handleOffsets, accounts)
+	offsets := make([]uint32, 0, 2*rowsPerCheck)
+	for _, account := range accounts[:min(len(accounts), cap(offsets))] {
+		offsets = append(offsets, s.handleOffsets[account])
 	}
-	w.expected = rest
-	return len(data), nil
+	mmap.Prefetch(s.handles, offsets)
+}
+
+// checkFollows checks the rows of both directions, and that followers is the transpose of follows.
+// Comparing fingerprints reads both sequentially, where a lookup would miss the cache for each follow.
+func (s *Snapshot) checkFollows() error {
+	point := drawFingerprintPoint()
+	follows, followsErr := s.follows.computeFingerprint(point, MaxAccounts, 1)
+	followers, followersErr := s.followers.computeFingerprint(point, 1, MaxAccounts)
+	if err := cmp.Or(followsErr, followersErr); err != nil || follows == followers {
+		return err
+	}
+	return errors.New("the followers do not match the follows")
 }

@@ -26,7 +26,7 @@ func writeSnapshot(output io.Writer, source content) (Hash, error) {
 	if err := requireLittleEndian(); err != nil {
 		return Hash{}, err
 	}
-	if err := source.checkAccounts(); err != nil {
+	if err := source.checkAccounts(0, source.countAccounts()); err != nil {
 		return Hash{}, err
 	}
 	handleBuckets, err := source.indexHandles()
@@ -63,9 +63,12 @@ func writeSnapshot(output io.Writer, source content) (Hash, error) {
 
 func (c content) countAccounts() Index { return Index(c.header.accountCount) }
 
-func (c content) checkAccounts() error {
+func (c content) checkAccounts(start, end Index) error {
 	var previous Account
-	for index := range c.countAccounts() {
+	if start > 0 {
+		previous = c.account(start - 1)
+	}
+	for index := start; index < end; index++ {
 		account := c.account(index)
 		if err := ValidateHandle(account.Handle); err != nil {
 			return err
