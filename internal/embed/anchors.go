@@ -1,6 +1,10 @@
 package embed
 
-import "slices"
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/mmap"
+)
 
 const (
 	// A node samples at most baseAnchorCount + degree/degreePerAnchor of its neighbours.
@@ -12,6 +16,8 @@ const (
 	lengthFractionBits = 12
 	// vectorWidth is the number of anchors that the vector code reads at once.
 	vectorWidth = 8
+	// prefetchDistance is the number of sampled states that are requested before they are needed.
+	prefetchDistance = 64
 )
 
 // anchors are the sampled neighbours of one node, as they attract it. Beyond their common length
@@ -30,33 +36,35 @@ type lengthModel struct {
 }
 
 // sampler is the scratch memory in which one worker collects the anchors of a chunk of nodes. It
-// loads the states of the whole chunk's neighbours in one loop, so that their cache misses overlap.
+// samples the whole chunk first, so that the states for later nodes load while earlier ones move.
 type sampler struct {
-	nodes   []uint32 // the samples of the chunk, concatenated
-	ends    []int    // of each sample in nodes
-	degrees []uint64 // of each sampled node, saturated
-	states  []nodeState
-	anchors anchors
-	_       [64]byte // keeps the samplers of two workers off one cache line
+	states          []nodeState // of all nodes
+	nodes           []uint32    // the samples of the chunk, concatenated
+	prefetchedCount int         // of nodes
+	ends            []int       // of each sample in nodes
+	degrees         []uint64    // of each sampled node, saturated
+	anchors         anchors
+	_               [64]byte // keeps the samplers of two workers off one cache line
 }
 
 // collectSamples samples, for each index below count, the first neighbours that are below placedCount.
+// If that is len(states), all neighbours must be.
 func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbours func(index int) []uint32) {
 	s.nodes, s.ends, s.degrees = s.nodes[:0], append(s.ends[:0], 0), s.degrees[:0]
 	for index := range count {
 		neighbours := getNeighbours(index)
-		s.nodes = appendSample(s.nodes, neighbours, uint32(placedCount))
+		limit := min(len(neighbours), baseAnchorCount+len(neighbours)/degreePerAnchor, maxAnchorCount)
+		if placedCount == len(states) {
+			s.nodes = append(s.nodes, neighbours[:limit]...)
+		} else {
+			s.nodes = appendPlaced(s.nodes, neighbours, uint32(placedCount), limit)
+		}
 		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbours), maxDegree)))
 	}
-	sampled := slices.Grow(s.states[:0], len(s.nodes))[:len(s.nodes)]
-	for index, node := range s.nodes {
-		sampled[index] = states[node]
-	}
-	s.states = sampled
+	s.states, s.prefetchedCount = states, 0
 }
 
-func appendSample(nodes, neighbours []uint32, placedCount uint32) []uint32 {
-	limit := min(baseAnchorCount+len(neighbours)/degreePerAnchor, maxAnchorCount)
+func appendPlaced(nodes, neighbours []uint32, placedCount uint32, limit int) []uint32 {
 	nodes = slices.Grow(nodes, limit)
 	sample, count := nodes[len(nodes):][:limit], uint(0)
 	for _, neighbour := range neighbours {
@@ -69,15 +77,20 @@ func appendSample(nodes, neighbours []uint32, placedCount uint32) []uint32 {
 	return nodes[:len(nodes)+int(count)]
 }
 
-// buildAnchors returns the anchors of the sample at index. They are valid until the next call.
+// buildAnchors returns the anchors of the sample at index, which must not decrease. They
+// are valid until the next call.
 func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
-	states, scale := s.states[s.ends[index]:s.ends[index+1]], model.scale*s.degrees[index]
-	a, count := &s.anchors, len(states)
+	prefetchEnd := min(len(s.nodes), s.ends[index+1]+prefetchDistance)
+	mmap.Prefetch(s.states, s.nodes[s.prefetchedCount:prefetchEnd])
+	s.prefetchedCount = prefetchEnd
+	states, sample, scale := s.states, s.nodes[s.ends[index]:s.ends[index+1]], model.scale*s.degrees[index]
+	a, count := &s.anchors, len(sample)
 	if size := count + vectorWidth; size > cap(a.angles) {
 		*a = anchors{make([]uint32, size), make([]uint32, size), make([]uint32, size)}
 	}
 	angles, lengths, weights := a.angles[:count], a.lengths[:count], a.weights[:count]
-	for position, state := range states {
+	for position, node := range sample {
+		state := states[node]
 		angles[position], weights[position] = state.angle, uint32(state.weight)
 		lengths[position] = model.floor + uint32(min(maxEdgeLength, scale*uint64(state.degree)>>lengthFractionBits))
 	}
@@ -86,8 +99,8 @@ func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
 	return a
 }
 
-// sampleAnchors returns the anchors of a single node when all nodes are placed.
+// sampleAnchors returns the anchors of a single node when all nodes are placed. It skips noNode.
 func (s *sampler) sampleAnchors(states []nodeState, neighbours []uint32, model lengthModel) *anchors {
-	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbours })
+	s.collectSamples(states, noNode, 1, func(int) []uint32 { return neighbours })
 	return s.buildAnchors(0, model)
 }

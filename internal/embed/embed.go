@@ -22,6 +22,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 // Version identifies the function from snapshots to addresses. An epoch manifest names it.
@@ -42,11 +43,9 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 		return nil, fmt.Errorf("worker count %d is negative", options.Workers)
 	}
 	const minFollowsPerWorker = 1 << 14
-	pool := &workerPool{
-		done: ctx.Done(), progress: options.ReportProgress,
-		workerCount: min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), 1+snapshot.FollowCount()/minFollowsPerWorker),
-	}
-	addresses := make([]geometry.Address, snapshot.AccountCount())
+	pool := newWorkerPool(min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), 1+snapshot.FollowCount()/minFollowsPerWorker))
+	pool.done, pool.progress = ctx.Done(), options.ReportProgress
+	addresses := mmap.MakeHugeSlice[geometry.Address](snapshot.AccountCount())
 	weights := computeStakeWeights(pool, snapshot)
 	followCounts := assignRadii(pool, snapshot, weights, addresses)
 	network := buildNetwork(pool, snapshot, weights, followCounts)
@@ -59,5 +58,5 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 	}
 	layout.assignAngles(snapshot, addresses)
 	defer pool.reportProgress(100)
-	return newTable(pool, snapshot.Hash(), addresses)
+	return newTable(network.sorter, snapshot.Hash(), addresses)
 }

@@ -145,7 +145,7 @@ func TestSpectralAnglesOrderRingLattice(t *testing.T) {
 	for index := range 8 * accountCount {
 		g.follows = append(g.follows, [2]int{index / 8, (index/8 + 1 + index%8) % accountCount})
 	}
-	e, pool := embedding{snapshot: g.buildSnapshot(t)}, &workerPool{workerCount: 1}
+	e, pool := embedding{snapshot: g.buildSnapshot(t)}, newWorkerPool(1)
 	weights := computeStakeWeights(pool, e.snapshot)
 	n := buildNetwork(pool, e.snapshot, weights, assignRadii(pool, e.snapshot, weights, make([]geometry.Address, accountCount)))
 	angles := computeSpectralAngles(pool, n, accountCount)

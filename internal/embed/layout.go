@@ -41,12 +41,11 @@ type nodeState struct {
 // layout holds the angles of the network's nodes.
 type layout struct {
 	*network
-	pool          *workerPool
-	states        []nodeState
-	sweepCount    uint64
-	reference     uint32 // the node that marks angle 0 and no longer moves, or noNode
-	keys, scratch []sortKey
-	samplers      []sampler // by worker
+	pool       *workerPool
+	states     []nodeState
+	sweepCount uint64
+	reference  uint32    // the node that marks angle 0 and no longer moves, or noNode
+	samplers   []sampler // by worker
 }
 
 // computeLayout reads only the radii of addresses. Its result is incomplete if pool is cancelled.
@@ -62,7 +61,7 @@ func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *
 		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
 		size = l.addLayer(size)
 	}
-	l.fixReference(n.findInnermostNode(addresses))
+	l.fixReference(n.findInnermostNode(pool, addresses))
 	// Nothing spreads the nodes after this sweep, so the core stays fixed: it would only contract.
 	l.moveNodes(coreSize, nodeCount, nodeCount, l.makeLengthModel(routingLengthDivisor))
 	return l
@@ -72,9 +71,9 @@ func newLayout(pool *workerPool, n *network) *layout {
 	nodeCount := len(n.accounts)
 	l := &layout{
 		network: n, pool: pool, reference: noNode, states: mmap.MakeHugeSlice[nodeState](nodeCount),
-		keys: mmap.MakeHugeSlice[sortKey](nodeCount), scratch: mmap.MakeHugeSlice[sortKey](nodeCount), samplers: make([]sampler, pool.workerCount),
+		samplers: make([]sampler, pool.workerCount),
 	}
-	pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
+	pool.forEachBlock(nodeCount, func(start, end int) {
 		for node := start; node < end; node++ {
 			degree := uint64(min(n.degrees[node], maxDegree))
 			l.states[node] = nodeState{angle: n.seeds[node], degree: uint16(degree), weight: uint16(fixed.Sqrt(fixed.Sqrt(degree << 12)))}
@@ -130,24 +129,29 @@ func (l *layout) fixReference(node uint32) {
 // The nodes of a batch move at once and in parallel, and each batch sees the moves of those before
 // it. So a node follows its better-connected neighbours to where they are now, not where they were.
 func (l *layout) moveNodes(first, size, placedCount int, model lengthModel) {
-	const maxChunkSize, minChunkCount = 128, 32
+	const maxChunkSize, minChunkCount = 256, 64
 	l.sweepCount++
 	for first < size && !l.pool.isCancelled() {
-		moves := l.keys[:min(size-first, 1+first/batchGrowthDivisor)]
-		l.pool.forEachChunk(len(moves), min(maxChunkSize, 4+len(moves)/minChunkCount), func(worker, start, end int) {
-			sampler, base := &l.samplers[worker], first+start
-			sampler.collectSamples(l.states, max(first, placedCount), end-start, func(index int) []uint32 { return l.getNeighbours(base + index) })
-			for node := base; node < first+end; node++ {
-				hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[node]))
-				angle := sampler.buildAnchors(node-base, model).chooseAngle(l.states[node].angle, hash)
-				moves[node-first] = newSortKey(angle, uint32(node))
+		angles := mmap.CastSlice[uint32](l.sorter.keys)[:min(size-first, 1+first/batchGrowthDivisor)]
+		l.pool.ForEachChunk(len(angles), min(maxChunkSize, 1+len(angles)/minChunkCount), func(worker, start, end int) {
+			l.chooseAngles(&l.samplers[worker], angles[start:end], first+start, max(first, placedCount), model)
+		})
+		l.pool.forEachBlock(len(angles), func(start, end int) {
+			for node := first + start; node < first+end; node++ {
+				if uint32(node) != l.reference {
+					l.states[node].angle = angles[node-first]
+				}
 			}
 		})
-		for _, move := range moves {
-			if move.getPayload() != l.reference {
-				l.states[move.getPayload()].angle = move.getValue()
-			}
-		}
-		first += len(moves)
+		first += len(angles)
+	}
+}
+
+// chooseAngles fills angles with the next angles of the nodes from first.
+func (l *layout) chooseAngles(s *sampler, angles []uint32, first, placedCount int, model lengthModel) {
+	s.collectSamples(l.states, placedCount, len(angles), func(index int) []uint32 { return l.getNeighbours(first + index) })
+	for index := range angles {
+		hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[first+index]))
+		angles[index] = s.buildAnchors(index, model).chooseAngle(l.states[first+index].angle, hash)
 	}
 }

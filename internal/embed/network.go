@@ -27,6 +27,7 @@ type network struct {
 	offsets    []uint32
 	neighbours []uint32 // each list is in account ID order, so any prefix is an unbiased sample
 	volume     uint64   // the sum of degrees, at most 2 * graph.MaxFollows < 2^32
+	sorter     *sorter  // with one key per account
 }
 
 func (n *network) getNeighbours(node int) []uint32 {
@@ -38,11 +39,16 @@ func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] 
 func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) *network {
 	n := numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
-	n.seeds, n.degrees, n.neighbours = make([]uint32, nodeCount), make([]uint32, nodeCount), mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
+	n.seeds, n.degrees = mmap.MakeHugeSlice[uint32](nodeCount), mmap.MakeHugeSlice[uint32](nodeCount)
+	n.neighbours = mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
 	buffers := make([][]uint32, pool.workerCount)
 	pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		list := buffers[worker]
 		for account := start; account < end; account++ {
+			if next := account + prefetchRowDistance; next < end {
+				mmap.Prefetch(n.nodes, snapshot.Follows(next))
+				mmap.Prefetch(n.nodes, snapshot.Followers(next))
+			}
 			node, follows := n.getNode(account), snapshot.Follows(account)
 			if node == noNode {
 				continue
@@ -56,49 +62,63 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 		}
 		buffers[worker] = list
 	})
-	for _, degree := range n.degrees {
-		n.volume += uint64(degree)
-	}
+	_, n.volume = pool.sumBlocks(nodeCount, func(start, end int) (sum uint64) {
+		for _, degree := range n.degrees[start:end] {
+			sum += uint64(degree)
+		}
+		return sum
+	})
 	return n
 }
 
 // numberNodes fills nodes, accounts and offsets. A list's capacity counts a mutual follow twice.
 func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) *network {
-	n := &network{nodes: mmap.MakeHugeSlice[uint32](len(followCounts))}
-	keys := make([]sortKey, 0, len(followCounts))
-	for account, followCount := range followCounts {
-		if followCount > 0 {
-			keys = append(keys, newSortKey(^followCount, uint32(account)))
-		} else {
-			n.nodes[account] = noNode
-		}
-		if weights.byAccount[account] == 0 {
-			n.nodes[account] |= unstakedFlag
-		}
+	firstKeys, nodeCount := countNonzero(pool, followCounts)
+	n := &network{
+		nodes: mmap.MakeHugeSlice[uint32](len(followCounts)), sorter: newSorter(pool, len(followCounts)),
+		accounts: mmap.MakeHugeSlice[graph.Index](int(nodeCount)), offsets: mmap.MakeHugeSlice[uint32](int(nodeCount) + 1),
 	}
-	n.accounts, n.offsets = make([]graph.Index, len(keys)), make([]uint32, len(keys)+1)
-	for node, key := range sortKeys(pool, keys, make([]sortKey, len(keys))) {
-		n.accounts[node], n.offsets[node+1] = graph.Index(key.getPayload()), n.offsets[node]+^key.getValue()
-		n.nodes[key.getPayload()] |= uint32(node)
-	}
+	pool.forEachBlock(len(followCounts), func(start, end int) {
+		keys := n.sorter.keys[firstKeys[start/blockSize]:]
+		for account := start; account < end; account++ {
+			if followCount := followCounts[account]; followCount > 0 {
+				keys[0], keys = newSortKey(^followCount, uint32(account)), keys[1:]
+			} else {
+				n.nodes[account] = noNode
+			}
+			if weights.byAccount[account] == 0 {
+				n.nodes[account] |= unstakedFlag
+			}
+		}
+	})
+	n.assignNumbers(pool, n.sorter.sortKeys(int(nodeCount)))
 	return n
+}
+
+// assignNumbers takes the keys (complement of the follow count, account) in node order.
+func (n *network) assignNumbers(pool *workerPool, keys []sortKey) {
+	firstOffsets, _ := pool.sumBlocks(len(keys), func(start, end int) (sum uint64) {
+		for _, key := range keys[start:end] {
+			sum += uint64(^key.getValue())
+		}
+		return sum
+	})
+	pool.forEachBlock(len(keys), func(start, end int) {
+		offset := uint32(firstOffsets[start/blockSize])
+		for node := start; node < end; node++ {
+			account := keys[node].getPayload()
+			offset += ^keys[node].getValue()
+			n.accounts[node], n.offsets[node+1] = graph.Index(account), offset
+			n.nodes[account] |= uint32(node)
+		}
+	})
 }
 
 // mergeNeighbours returns the nodes of follows and of the staked followers, in account order and once
 // each. It overwrites buffer.
 func (n *network) mergeNeighbours(buffer []uint32, follows, followers []graph.Index) []uint32 {
-	list := slices.Grow(buffer[:0], len(follows)+len(followers))
-	for _, follower := range followers { // flags the accounts that count only if they have a stake
-		for ; len(follows) > 0 && follows[0] < follower; follows = follows[1:] {
-			list = append(list, uint32(follows[0]))
-		}
-		if len(follows) == 0 || follows[0] != follower {
-			list = append(list, uint32(follower)|unstakedFlag)
-		}
-	}
-	for _, followee := range follows {
-		list = append(list, uint32(followee))
-	}
+	list := slices.Grow(buffer[:0], len(follows)+len(followers))[:len(follows)+len(followers)]
+	list = list[:mergeAccounts(list, follows, followers)]
 	count := uint32(0)
 	for _, account := range list { // has no branch, so that the cache misses overlap
 		node := n.nodes[account&^unstakedFlag]
@@ -108,13 +128,34 @@ func (n *network) mergeNeighbours(buffer []uint32, follows, followers []graph.In
 	return list[:count]
 }
 
-// findInnermostNode returns the node with the smallest radius, and the lowest among ties.
-func (n *network) findInnermostNode(addresses []geometry.Address) uint32 {
-	innermost := ^sortKey(0)
-	for account, address := range addresses {
-		innermost = min(innermost, newSortKey(uint32(address.Radius), n.getNode(graph.Index(account))))
+// mergeAccounts writes the union of two ascending lists to merged and returns its length. An account
+// that is only in followers gets unstakedFlag, because it counts only if it has a stake.
+func mergeAccounts(merged []uint32, follows, followers []graph.Index) (count int) {
+	var followIndex, followerIndex uint
+	for ; followIndex < uint(len(follows)) && followerIndex < uint(len(followers)); count++ {
+		// The sign bits replace a branch that would be mispredicted for every second account.
+		followee, follower := uint32(follows[followIndex]), uint32(followers[followerIndex])
+		merged[count] = follower + (followee-follower)&uint32(int32(followee-follower)>>31) | (follower-followee)&unstakedFlag
+		followIndex += uint(^(follower - followee) >> 31)
+		followerIndex += uint(^(followee - follower) >> 31)
 	}
-	return innermost.getPayload()
+	count += copy(merged[count:], mmap.CastSlice[uint32](follows[followIndex:]))
+	for _, follower := range followers[followerIndex:] {
+		merged[count] = uint32(follower) | unstakedFlag
+		count++
+	}
+	return count
+}
+
+// findInnermostNode returns the node with the smallest radius, and the lowest among ties.
+func (n *network) findInnermostNode(pool *workerPool, addresses []geometry.Address) uint32 {
+	return slices.Min(mapBlocks(pool, len(addresses), func(start, end int) sortKey {
+		innermost := ^sortKey(0)
+		for account := start; account < end; account++ {
+			innermost = min(innermost, newSortKey(uint32(addresses[account].Radius), n.getNode(graph.Index(account))))
+		}
+		return innermost
+	})).getPayload()
 }
 
 // deriveSeed returns the source of an account's pseudo-random choices. It comes from the ID, so the

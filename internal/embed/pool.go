@@ -5,15 +5,24 @@ import (
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
-// blockSize is the number of iterations per task in loops whose iterations take nanoseconds.
-const blockSize = 1 << 15
+// blockSize is the number of iterations per task in loops whose iterations take nanoseconds. One
+// call of mmap.Prefetch covers a block.
+const blockSize = 1 << 11
+
+// prefetchRowDistance is the number of accounts by which prefetching leads a pass over the follows.
+const prefetchRowDistance = 4
 
 // workerPool runs loops whose iterations are independent, so that results do not depend on workerCount.
 type workerPool struct {
+	*parallel.Pool
 	workerCount     int
 	done            <-chan struct{}   // may be nil
 	progress        func(percent int) // may be nil
 	reportedPercent int
+}
+
+func newWorkerPool(workerCount int) *workerPool {
+	return &workerPool{Pool: parallel.NewPool(workerCount), workerCount: workerCount}
 }
 
 func (p *workerPool) isCancelled() bool {
@@ -33,11 +42,25 @@ func (p *workerPool) reportProgress(percent int) {
 	}
 }
 
-func (p *workerPool) forEachChunk(count, chunkSize int, body func(worker, start, end int)) {
-	parallel.ForEachChunk(p.workerCount, count, chunkSize, body)
+func (p *workerPool) forEachBlock(count int, body func(start, end int)) {
+	p.ForEachChunk(count, blockSize, func(_, start, end int) { body(start, end) })
 }
 
-func countBlocks(count int) int { return (count + blockSize - 1) / blockSize }
+// mapBlocks returns the result of body for each block of [0, count).
+func mapBlocks[T any](pool *workerPool, count int, body func(start, end int) T) []T {
+	results := make([]T, (count+blockSize-1)/blockSize)
+	pool.forEachBlock(count, func(start, end int) { results[start/blockSize] = body(start, end) })
+	return results
+}
+
+// sumBlocks returns the sum of the results of body before each block of [0, count), and over all.
+func (p *workerPool) sumBlocks(count int, body func(start, end int) uint64) (prefixSums []uint64, total uint64) {
+	prefixSums = mapBlocks(p, count, body)
+	for block, sum := range prefixSums {
+		prefixSums[block], total = total, total+sum
+	}
+	return prefixSums, total
+}
 
 // forEachAccountChunk calls body for chunks of all accounts, until cancellation. It releases the
 // snapshot's pages as it advances, because the follows and the network's copy of them would double
@@ -45,9 +68,19 @@ func countBlocks(count int) int { return (count + blockSize - 1) / blockSize }
 func (p *workerPool) forEachAccountChunk(snapshot *graph.Snapshot, body func(worker int, start, end graph.Index)) {
 	const batchSize, chunkSize = 1 << 17, 512
 	for first := 0; first < snapshot.AccountCount() && !p.isCancelled(); first += batchSize {
-		p.forEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(worker, start, end int) {
+		p.ForEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(worker, start, end int) {
 			body(worker, graph.Index(first+start), graph.Index(first+end))
 		})
 		snapshot.ReleasePages()
 	}
+}
+
+// countNonzero is sumBlocks for the number of values that are not 0.
+func countNonzero(pool *workerPool, values []uint32) (prefixSums []uint64, total uint64) {
+	return pool.sumBlocks(len(values), func(start, end int) (count uint64) {
+		for _, value := range values[start:end] {
+			count += uint64(min(value, 1))
+		}
+		return count
+	})
 }

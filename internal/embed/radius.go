@@ -2,6 +2,7 @@ package embed
 
 import (
 	"math/bits"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
@@ -26,23 +27,25 @@ type stakeWeights struct {
 // computeStakeWeights treats a snapshot in which no account has a stake as one with equal stakes.
 func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeights {
 	weights := mmap.MakeHugeSlice[uint32](snapshot.AccountCount())
-	var maxStake, total, stakedCount uint64
-	for account := range weights {
-		maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))
-	}
+	maxStakes := mapBlocks(pool, len(weights), func(start, end int) (maxStake uint64) {
+		for account := start; account < end; account++ {
+			maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))
+		}
+		return maxStake
+	})
+	maxStake := slices.Max(append(maxStakes, 0))
 	shift := bits.LeadingZeros64(maxStake) &^ 1 // gives the roots of small stakes fractional bits
-	pool.forEachChunk(len(weights), blockSize, func(_, start, end int) {
+	_, total := pool.sumBlocks(len(weights), func(start, end int) (sum uint64) {
 		for account := start; account < end; account++ {
 			weights[account] = 1
 			if maxStake > 0 {
 				weights[account] = uint32(fixed.Sqrt(snapshot.Stake(graph.Index(account)) << shift))
 			}
+			sum += uint64(weights[account]) // the total is below 2^32 * graph.MaxAccounts = 2^60
 		}
+		return sum
 	})
-	for _, weight := range weights {
-		total += uint64(weight) // below 2^32 * graph.MaxAccounts = 2^60
-		stakedCount += uint64(min(weight, 1))
-	}
+	_, stakedCount := countNonzero(pool, weights)
 	unit := max(1, total/max(1, stakedCount))
 	return stakeWeights{weights, unit, fixed.Log2(unit, radiusLogBits)}
 }
@@ -60,6 +63,9 @@ func assignRadii(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeight
 	followCounts := make([]uint32, len(addresses))
 	pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
 		for account := start; account < end; account++ {
+			if next := account + prefetchRowDistance; next < end {
+				mmap.Prefetch(weights.byAccount, snapshot.Followers(next))
+			}
 			var followerWeight uint64
 			var followCount uint32
 			for _, follower := range snapshot.Followers(account) {

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 const (
@@ -30,12 +31,6 @@ const (
 // A gap takes only a few, so that free accounts cannot surround a chosen one; the others go to an
 // overflow arc opposite the reference direction.
 func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Address) {
-	var passive []graph.Index
-	for account := range graph.Index(len(addresses)) {
-		if l.getNode(account) == noNode {
-			passive = append(passive, account)
-		}
-	}
 	nodeCount := len(l.states)
 	if nodeCount == 0 {
 		for account := range addresses {
@@ -44,14 +39,31 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 		return
 	}
 	l.orient()
-	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: max(minOverflowLength, uint64(len(passive))+1)}
-	l.pool.forEachChunk(nodeCount, blockSize, func(_, start, end int) {
-		for rank := start; rank < end; rank++ {
-			angle, _ := r.locateGap(rank)
-			addresses[l.accounts[r.keys[rank].getPayload()]].Angle = geometry.Angle(angle)
+	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: max(minOverflowLength, uint64(len(addresses)-nodeCount)+1)}
+	l.pool.forEachBlock(nodeCount, func(start, end int) {
+		mmap.Prefetch(l.accounts, r.keys[start:end])
+		accounts := make([]graph.Index, 0, blockSize)
+		for _, key := range r.keys[start:end] {
+			accounts = append(accounts, l.accounts[key.getPayload()])
+		}
+		mmap.Prefetch(addresses, accounts)
+		for offset, account := range accounts {
+			angle, _ := r.locateGap(start + offset)
+			addresses[account].Angle = geometry.Angle(angle)
 		}
 	})
-	r.fillGaps(l.chooseGaps(snapshot, r, passive), addresses)
+	r.fillGaps(l.chooseGaps(snapshot, r, l.listPassiveAccounts()), addresses)
+}
+
+func (l *layout) listPassiveAccounts() []graph.Index {
+	return slices.Concat(mapBlocks(l.pool, len(l.nodes), func(start, end int) (passive []graph.Index) {
+		for account := graph.Index(start); account < graph.Index(end); account++ {
+			if l.getNode(account) == noNode {
+				passive = append(passive, account)
+			}
+		}
+		return passive
+	})...)
 }
 
 // orient removes the two symmetries of a layout. It puts the reference alone at angle 0, and
@@ -66,19 +78,21 @@ func (l *layout) orient() {
 		triangleSine := quarterTurn - int64(min(offset, -offset))
 		moment += triangleSine * max(1, int64(l.degrees[node])-int64(l.degrees[last]))
 	}
-	for node, state := range l.states {
-		angle := state.angle - origin
-		if moment < 0 {
-			angle = -angle
+	l.pool.forEachBlock(len(l.states), func(start, end int) {
+		for node := start; node < end; node++ {
+			angle := l.states[node].angle - origin
+			if moment < 0 {
+				angle = -angle
+			}
+			l.states[node].angle = max(1, angle)
 		}
-		l.states[node].angle = max(1, angle)
-	}
+	})
 	l.states[l.reference].angle = 0
 }
 
 // chooseGaps returns (rank of the preceding node, account) for each passive account, sorted.
 func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.Index) []sortKey {
-	choices, model := make([]sortKey, len(passive)), l.makeLengthModel(routingLengthDivisor)
+	choices, model := newSorter(l.pool, len(passive)), l.makeLengthModel(routingLengthDivisor)
 	l.pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		var followees []uint32
 		for index, _ := slices.BinarySearch(passive, start); index < len(passive) && passive[index] < end; index++ {
@@ -86,10 +100,10 @@ func (l *layout) chooseGaps(snapshot *graph.Snapshot, r ring, passive []graph.In
 			followees = l.mergeNeighbours(followees, snapshot.Follows(account), nil)
 			angle := l.samplers[worker].sampleAnchors(l.states, followees, model).chooseAngle(seed, fixed.Hash(uint64(seed)))
 			rank := sort.Search(len(r.keys), func(rank int) bool { return r.keys[rank].getValue() > angle }) - 1
-			choices[index] = newSortKey(uint32(rank), uint32(account))
+			choices.keys[index] = newSortKey(uint32(rank), uint32(account))
 		}
 	})
-	return sortKeys(l.pool, choices, make([]sortKey, len(choices)))
+	return choices.sortKeys(len(passive))
 }
 
 // ring maps the nodes, in order of their oriented angles, to final angles.

@@ -1,6 +1,10 @@
 package embed
 
-import "slices"
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/mmap"
+)
 
 // sortKey packs a value above a unique payload, so that keys are distinct and every sorting
 // algorithm puts them in the same order.
@@ -12,39 +16,81 @@ func (k sortKey) getValue() uint32 { return uint32(k >> 32) }
 
 func (k sortKey) getPayload() uint32 { return uint32(k) }
 
-// sortKeys sorts keys, whose payloads must be increasing, with a parallel radix sort on the values.
-// It overwrites keys and scratch, which have equal lengths, and returns the one that holds the result.
-func sortKeys(pool *workerPool, keys, scratch []sortKey) []sortKey {
-	const digitBits, minRadixCount = 11, 512
-	const digitCount = 1 << digitBits
-	if len(keys) < minRadixCount {
+const (
+	digitBits  = 11
+	digitCount = 1 << digitBits
+	// minRadixCount is the number of keys below which a comparison sort is faster.
+	minRadixCount = 512
+	// A segment is the keys that one task moves. Its counters are summed serially, so segments are few.
+	minSegmentSize    = 8 * digitCount
+	segmentsPerWorker = 4
+)
+
+// sorter is a parallel radix sort with reusable buffers.
+type sorter struct {
+	pool          *workerPool
+	keys, scratch []sortKey
+	cursors       [][digitCount]uint32 // by segment
+}
+
+func newSorter(pool *workerPool, capacity int) *sorter {
+	return &sorter{pool: pool, keys: mmap.MakeHugeSlice[sortKey](capacity), scratch: mmap.MakeHugeSlice[sortKey](capacity)}
+}
+
+// sortKeys returns the first count of s.keys in order. Their payloads must be increasing. The result
+// aliases s.keys or s.scratch.
+func (s *sorter) sortKeys(count int) []sortKey {
+	keys, scratch := s.keys[:count], s.scratch[:count]
+	if count < minRadixCount {
 		slices.Sort(keys)
 		return keys
 	}
-	cursors := make([][digitCount]uint32, countBlocks(len(keys)))
 	for shift := uint(32); shift < 64; shift += digitBits {
-		clear(cursors)
-		pool.forEachChunk(len(keys), blockSize, func(_, start, end int) {
-			counts := &cursors[start/blockSize]
-			for _, key := range keys[start:end] {
-				counts[key>>shift%digitCount]++
-			}
-		})
-		total := uint32(0)
-		for digit := range digitCount {
-			for block := range cursors {
-				cursors[block][digit], total = total, total+cursors[block][digit]
-			}
-		}
-		pool.forEachChunk(len(keys), blockSize, func(_, start, end int) {
-			blockCursors := &cursors[start/blockSize]
-			for _, key := range keys[start:end] {
-				cursor := &blockCursors[key>>shift%digitCount]
-				scratch[*cursor] = key
-				*cursor++
-			}
-		})
+		s.sortByDigit(scratch, keys, shift)
 		keys, scratch = scratch, keys
 	}
 	return keys
+}
+
+// sortByDigit is a stable counting sort from keys to sorted, by the digit at bit shift.
+func (s *sorter) sortByDigit(sorted, keys []sortKey, shift uint) {
+	segmentSize := max(minSegmentSize, len(keys)/(segmentsPerWorker*s.pool.workerCount)+1)
+	segmentCount := (len(keys) + segmentSize - 1) / segmentSize
+	s.cursors = slices.Grow(s.cursors[:0], segmentCount)[:segmentCount]
+	s.pool.ForEachChunk(len(keys), segmentSize, func(_, start, end int) {
+		counts := &s.cursors[start/segmentSize]
+		clear(counts[:])
+		for _, key := range keys[start:end] {
+			counts[key>>(shift%64)%digitCount]++
+		}
+	})
+	digitStarts := s.accumulateCounts()
+	s.pool.ForEachChunk(len(keys), segmentSize, func(_, start, end int) {
+		cursors := s.cursors[start/segmentSize]
+		for digit := range cursors {
+			cursors[digit] += digitStarts[digit]
+		}
+		for _, key := range keys[start:end] {
+			cursor := &cursors[key>>(shift%64)%digitCount]
+			sorted[*cursor] = key
+			*cursor++
+		}
+	})
+}
+
+// accumulateCounts replaces each count in s.cursors by that of the earlier segments, and returns
+// the number of keys with a lower digit.
+func (s *sorter) accumulateCounts() *[digitCount]uint32 {
+	var totals [digitCount]uint32
+	for segment := range s.cursors {
+		counts := &s.cursors[segment]
+		for digit, count := range counts {
+			counts[digit], totals[digit] = totals[digit], totals[digit]+count
+		}
+	}
+	var start uint32
+	for digit, total := range &totals {
+		totals[digit], start = start, start+total
+	}
+	return &totals
 }

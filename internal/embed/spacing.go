@@ -1,14 +1,17 @@
 package embed
 
+import "mosaiccommons.example/hypermesh/internal/mmap"
+
 // sortByAngle returns the first size nodes in order of angle, then node number. The next sweep or
 // sort overwrites the result.
 func (l *layout) sortByAngle(size int) []sortKey {
-	l.pool.forEachChunk(size, blockSize, func(_, start, end int) {
-		for node := start; node < end; node++ {
-			l.keys[node] = newSortKey(l.states[node].angle, uint32(node))
+	l.pool.forEachBlock(size, func(start, end int) {
+		keys := l.sorter.keys[start:end]
+		for offset, state := range l.states[start:end] {
+			keys[offset] = newSortKey(state.angle, uint32(start+offset))
 		}
 	})
-	return sortKeys(l.pool, l.keys[:size], l.scratch[:size])
+	return l.sorter.sortKeys(size)
 }
 
 // getWidth returns the relative length of the arc that a node occupies: about the root of its degree.
@@ -19,19 +22,16 @@ func (s nodeState) getWidth() uint64 { return uint64(s.weight) * uint64(s.weight
 // graph to a point, and with equal widths the hubs would gather in one narrow arc.
 func (l *layout) spreadNodes(size int) {
 	ring := l.sortByAngle(size)
-	blockStarts := make([]uint64, countBlocks(size)+1)
-	l.pool.forEachChunk(size, blockSize, func(_, start, end int) {
-		var width uint64
+	blockStarts, totalWidth := l.pool.sumBlocks(size, func(start, end int) (width uint64) {
+		mmap.Prefetch(l.states, ring[start:end])
 		for _, key := range ring[start:end] {
 			width += l.states[key.getPayload()].getWidth()
 		}
-		blockStarts[start/blockSize+1] = width
+		return width
 	})
-	for block := 1; block < len(blockStarts); block++ {
-		blockStarts[block] += blockStarts[block-1]
-	}
-	halfWidthAngle := 1 << 63 / blockStarts[len(blockStarts)-1] // Q32
-	l.pool.forEachChunk(size, blockSize, func(_, start, end int) {
+	halfWidthAngle := 1 << 63 / totalWidth // Q32
+	l.pool.forEachBlock(size, func(start, end int) {
+		mmap.Prefetch(l.states, ring[start:end])
 		position := blockStarts[start/blockSize]
 		for _, key := range ring[start:end] {
 			state := &l.states[key.getPayload()]

@@ -46,7 +46,7 @@ func newSubspace(pool *workerPool, n *network, coreSize int) *subspace {
 		neighbours: make([][]uint16, coreSize), masses: make([]int64, coreSize),
 		points: make([][2]int64, coreSize), next: make([][2]int64, coreSize),
 	}
-	pool.forEachChunk(coreSize, 1, func(_, node, _ int) {
+	pool.ForEachChunk(coreSize, 1, func(_, node, _ int) {
 		var list []uint16
 		for _, neighbour := range n.getNeighbours(node) {
 			if neighbour < uint32(coreSize) {
@@ -72,7 +72,7 @@ func newSubspace(pool *workerPool, n *network, coreSize int) *subspace {
 func (s *subspace) applyRandomWalk(pool *workerPool) {
 	const chunkSize = 256
 	points, next := s.points, s.next
-	pool.forEachChunk(len(points), chunkSize, func(_, start, end int) {
+	pool.ForEachChunk(len(points), chunkSize, func(_, start, end int) {
 		for node := start; node < end; node++ {
 			var x, y int64
 			for _, neighbour := range s.neighbours[node] {

@@ -1,11 +1,13 @@
 package embed
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -44,30 +46,41 @@ type Table struct {
 
 // NewTable returns the table of addresses, which are in account order and must have unique angles.
 func NewTable(snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
-	return newTable(&workerPool{workerCount: 1}, snapshotHash, addresses)
+	return newTable(newSorter(newWorkerPool(1), len(addresses)), snapshotHash, addresses)
 }
 
-func newTable(pool *workerPool, snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
-	t := &Table{snapshotHash: snapshotHash, digest: computeDigest(addresses)}
-	t.mapSections(mmap.CastSlice[byte](make([]uint64, tableHeaderSize/8+bytesPerAccount/8*len(addresses))))
+func newTable(s *sorter, snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
+	t := &Table{snapshotHash: snapshotHash}
+	var hashing sync.WaitGroup
+	hashing.Go(func() { t.digest = computeDigest(addresses) })
+	t.mapSections(mmap.CastSlice[byte](mmap.MakeHugeSlice[uint64](tableHeaderSize/8 + bytesPerAccount/8*len(addresses))))
+	t.fillSections(s, addresses)
+	err := t.verifyRing(s.pool)
+	if hashing.Wait(); err != nil {
+		return nil, err
+	}
 	header := append(t.data[:0], tableMagic...)
 	header = binary.LittleEndian.AppendUint32(header, tableFormatVersion)
 	header = binary.LittleEndian.AppendUint32(header, Version)
 	header = binary.LittleEndian.AppendUint64(header, uint64(len(addresses)))
 	copy(t.data[len(header):], append(snapshotHash[:], t.digest[:]...))
-	copy(t.addresses, addresses)
-
-	keys := make([]sortKey, len(addresses))
-	for account, address := range addresses {
-		keys[account] = newSortKey(uint32(address.Angle), uint32(account))
-	}
-	for rank, key := range sortKeys(pool, keys, make([]sortKey, len(keys))) {
-		t.ring[rank], t.ranks[key.getPayload()] = graph.Index(key.getPayload()), uint32(rank)
-	}
-	if err := t.verifyRing(); err != nil {
-		return nil, err
-	}
 	return t, nil
+}
+
+func (t *Table) fillSections(s *sorter, addresses []geometry.Address) {
+	s.pool.forEachBlock(len(addresses), func(start, end int) {
+		for account := start; account < end; account++ {
+			t.addresses[account], s.keys[account] = addresses[account], newSortKey(uint32(addresses[account].Angle), uint32(account))
+		}
+	})
+	keys := s.sortKeys(len(addresses))
+	s.pool.forEachBlock(len(keys), func(start, end int) {
+		mmap.Prefetch(t.ranks, keys[start:end])
+		for rank := start; rank < end; rank++ {
+			account := keys[rank].getPayload()
+			t.ring[rank], t.ranks[account] = graph.Index(account), uint32(rank)
+		}
+	})
 }
 
 // OpenTable maps the table file at path in constant time. It checks only the header and the size:
@@ -121,15 +134,23 @@ func (t *Table) Verify() error {
 	if digest := computeDigest(t.addresses); digest != t.digest {
 		return fmt.Errorf("%w: addresses have digest %s, expected %s", ErrCorruptTable, digest, t.digest)
 	}
-	return t.verifyRing()
+	return t.verifyRing(newWorkerPool(1))
 }
 
-func (t *Table) verifyRing() error {
-	for rank, account := range t.ring {
+func (t *Table) verifyRing(pool *workerPool) error {
+	return cmp.Or(mapBlocks(pool, len(t.ring), t.verifyRanks)...)
+}
+
+func (t *Table) verifyRanks(start, end int) error {
+	mmap.Prefetch(t.ranks, t.ring[start:end])
+	mmap.Prefetch(t.addresses, t.ring[start:end])
+	first := max(0, start-1)
+	for rank := first; rank < end; rank++ {
+		account := t.ring[rank]
 		if account >= graph.Index(len(t.ranks)) || t.ranks[account] != uint32(rank) {
 			return fmt.Errorf("%w: rank %d does not belong to account %d", ErrCorruptTable, rank, account)
 		}
-		if rank > 0 && t.addresses[account].Angle <= t.addresses[t.ring[rank-1]].Angle {
+		if rank > first && t.addresses[account].Angle <= t.addresses[t.ring[rank-1]].Angle {
 			return fmt.Errorf("%w: angle does not increase at rank %d", ErrCorruptTable, rank)
 		}
 	}

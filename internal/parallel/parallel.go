@@ -15,17 +15,39 @@ func ForEachChunk(workerCount, count, chunkSize int, body func(worker, start, en
 	if workerCount <= 0 {
 		workerCount = runtime.GOMAXPROCS(0)
 	}
-	chunkCount := (count + chunkSize - 1) / chunkSize
-	var claimed atomic.Int64
-	run := func(worker int) {
-		for chunk := int(claimed.Add(1)) - 1; chunk < chunkCount; chunk = int(claimed.Add(1)) - 1 {
-			body(worker, chunk*chunkSize, min(count, (chunk+1)*chunkSize))
-		}
+	l := newLoop(count, chunkSize, body)
+	for worker := 1; worker < min(workerCount, l.chunkCount); worker++ {
+		go l.runChunks(worker)
 	}
-	var group sync.WaitGroup
-	for worker := 1; worker < min(workerCount, chunkCount); worker++ {
-		group.Go(func() { run(worker) })
+	l.runChunks(0)
+	l.completion.Wait()
+}
+
+// loop hands out the chunks of one range. It is complete when they are, so a worker that the
+// operating system starts late delays nothing.
+type loop struct {
+	count, chunkSize, chunkCount int
+	body                         func(worker, start, end int)
+	claimedCount, remainingCount atomic.Int64
+	completion                   sync.WaitGroup
+}
+
+func newLoop(count, chunkSize int, body func(worker, start, end int)) *loop {
+	l := &loop{count: count, chunkSize: chunkSize, chunkCount: (count + chunkSize - 1) / chunkSize, body: body}
+	if l.chunkCount > 0 {
+		l.remainingCount.Store(int64(l.chunkCount))
+		l.completion.Add(1)
 	}
-	run(0)
-	group.Wait()
+	return l
+}
+
+func (l *loop) runChunks(worker int) {
+	var completedCount int64
+	for chunk := int(l.claimedCount.Add(1)) - 1; chunk < l.chunkCount; chunk = int(l.claimedCount.Add(1)) - 1 {
+		l.body(worker, chunk*l.chunkSize, min(l.count, (chunk+1)*l.chunkSize))
+		completedCount++
+	}
+	if completedCount > 0 && l.remainingCount.Add(-completedCount) == 0 {
+		l.completion.Done()
+	}
 }
