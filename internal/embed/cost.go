@@ -59,9 +59,9 @@ func approximateLog2(value uint32) uint32 {
 	return uint32(exponent<<8 + uint64(value)<<8>>exponent)
 }
 
-// computeMeanShift returns one step of iteratively reweighted least squares from angle: the mean
-// offset to the anchors, weighted by weight/distance².
-func (a *anchors) computeMeanShift(angle uint32) uint32 {
+// computePortableMeanShift defines computeMeanShift, which is one step of iteratively reweighted
+// least squares from angle: the mean offset to the anchors, weighted by weight/distance².
+func (a *anchors) computePortableMeanShift(angle uint32) uint32 {
 	lengths, weights := a.lengths[:len(a.angles)], a.weights[:len(a.angles)]
 	nearest := uint32(math.MaxUint32)
 	for index, anchorAngle := range a.angles {

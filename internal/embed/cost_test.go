@@ -16,7 +16,7 @@ func buildTestAnchors(s *sampler, states []nodeState, model lengthModel) *anchor
 	return s.sampleAnchors(states, neighbours, model)
 }
 
-func TestVectorCostMatchesPortableCost(t *testing.T) {
+func TestVectorCodeMatchesPortableCode(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var s sampler // reused, so that stale anchors follow the current ones
 	for range 20000 {
@@ -28,6 +28,9 @@ func TestVectorCostMatchesPortableCost(t *testing.T) {
 		a := buildTestAnchors(&s, states, lengthModel{scale: random.Uint64N(1<<24) >> random.UintN(48), floor: 1})
 		if cost, expected := a.computeCost(angle), a.computePortableCost(angle); cost != expected {
 			t.Fatalf("cost of angle %d for %v is %d, expected %d", angle, *a, cost, expected)
+		}
+		if shift, expected := a.computeMeanShift(angle), a.computePortableMeanShift(angle); shift != expected {
+			t.Fatalf("mean shift of angle %d for %v is %d, expected %d", angle, *a, shift, expected)
 		}
 	}
 }
