@@ -17,7 +17,7 @@ const (
 	// vectorWidth is the number of anchors that the vector code reads at once.
 	vectorWidth = 8
 	// prefetchDistance is the number of sampled states that are requested before they are needed.
-	prefetchDistance = 64
+	prefetchDistance = 256
 )
 
 // anchors are the sampled neighbours of one node, as they attract it. Beyond their common length

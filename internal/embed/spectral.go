@@ -70,7 +70,7 @@ func newSubspace(pool *workerPool, n *network, coreSize int) *subspace {
 // applyRandomWalk multiplies by 1 + 4 A/mass. The identity term keeps the negative eigenvalues of
 // nearly bipartite graphs from leading.
 func (s *subspace) applyRandomWalk(pool *workerPool) {
-	const chunkSize = 256
+	const chunkSize = 16 // the first nodes have most of the edges
 	points, next := s.points, s.next
 	pool.ForEachChunk(len(points), chunkSize, func(_, start, end int) {
 		for node := start; node < end; node++ {
