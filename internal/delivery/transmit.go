@@ -169,16 +169,14 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 	return sendStarted
 }
 
-// sendRequest seals and sends buffers.plaintext. Successive attempts cycle through four kinds of
-// path: greedy; greedy from a random peer; recovery mode; and recovery mode from a random peer.
+// sendRequest seals and sends buffers.plaintext. Every second attempt starts at a random peer.
 // Retries also vary their later hops, to avoid a relay that drops requests or reports false
 // failures: attempts 2 and 3, 4 and 5, and so on, pass over complementary halves of all relays.
 func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, attempt uint32) bool {
 	c.destination.isWatched = false
-	variant := (attempt - 1) % 4
 	return e.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,
-		Scatter: variant&1 != 0, Recovery: variant&2 != 0, VaryPath: attempt > 1, Variation: uint16(2*fixed.Hash(c.token)) + uint16(attempt),
+		Scatter: attempt%2 == 0, VaryPath: attempt > 1, Variation: uint16(2*fixed.Hash(c.token)) + uint16(attempt),
 		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
 	})
 }

@@ -18,9 +18,6 @@ import (
 type Topology interface {
 	// Table returns the route table of a held epoch, hosted accounts included.
 	Table(held *epoch.Epoch) *route.Table
-	// IsReduced reports whether the epoch's tables keep little more than the nearest ring entries.
-	// Greedy mode gains little there, so all attempts start in recovery mode.
-	IsReduced(held *epoch.Epoch) bool
 	// VerifyEntry reports the use of an entry whose hosting claim has not been checked.
 	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry)
 	// ReportDeadEnd reports that a delivery to target found no next hop.

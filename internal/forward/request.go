@@ -22,7 +22,7 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		packet.flags |= flagVaried
 		packet.attempt = packet.attempt&^variationMask | uint64(request.Variation)
 	}
-	if request.Recovery || f.topology.IsReduced(request.Epoch) {
+	if request.Service == ServiceLookup { // must end at the nearest account in angle
 		packet.progress = route.Start(route.Recovery)
 	}
 	for _, tag := range request.Avoid[:min(len(request.Avoid), MaxAvoided)] {

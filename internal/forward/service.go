@@ -38,7 +38,6 @@ type Request struct {
 	Epoch    *epoch.Epoch
 	Target   graph.Index
 	Token    uint64              // returned with the reply or failure; visible to transit relays
-	Recovery bool                // route in recovery mode from the first hop
 	Via      link.Peer           // if not NoPeer, the first hop, whatever its distance
 	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
 	VaryPath bool                // every hop passes over one half of the relays where it can

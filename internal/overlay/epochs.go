@@ -71,12 +71,6 @@ func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
 	return &route.Table{}
 }
 
-// IsReduced implements forward.Topology.
-func (o *Overlay) IsReduced(held *epoch.Epoch) bool {
-	v := o.findView(held.Tag)
-	return v != nil && v.isReduced
-}
-
 func (o *Overlay) findView(tag epoch.Tag) *view {
 	for _, v := range o.views {
 		if v.epoch.Tag == tag {

@@ -246,19 +246,19 @@ func (m *mesh) waitForGroupRing(held *epoch.Epoch, group []*testRelay, timeout t
 }
 
 // sendRequests sends one attempt each between requestCount random pairs of accounts of group.
-func (m *mesh) sendRequests(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) {
+func (m *mesh) sendRequests(held *epoch.Epoch, group []*testRelay, requestCount int) {
 	ring := listRing(held, group)
 	m.arrived = map[uint64]int{}
 	for number := range requestCount {
 		ring[m.Random.IntN(len(ring))].home.forwarder.Send(m.Now(), forward.Request{
 			Service: forward.ServiceDelivery, Epoch: held, Target: ring[m.Random.IntN(len(ring))].account,
-			Recovery: recovery, Payload: []byte{byte(number >> 8), byte(number)},
+			Payload: []byte{byte(number >> 8), byte(number)},
 		})
 	}
 }
 
-func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCount int, recovery bool) (deliveredShare, meanHops float64) {
-	m.sendRequests(held, group, requestCount, recovery)
+func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCount int) (deliveredShare, meanHops float64) {
+	m.sendRequests(held, group, requestCount)
 	m.RunUntil(5*time.Second, func() bool { return len(m.arrived) == requestCount })
 	hopSum := 0
 	for _, hops := range m.arrived {
@@ -267,13 +267,10 @@ func (m *mesh) measureDelivery(held *epoch.Epoch, group []*testRelay, requestCou
 	return float64(len(m.arrived)) / float64(requestCount), float64(hopSum) / float64(len(m.arrived))
 }
 
-// requireDelivery checks that an exact ring delivers every attempt, whichever mode it starts in.
+// requireDelivery checks that an exact ring delivers every attempt.
 func (m *mesh) requireDelivery(held *epoch.Epoch, group []*testRelay) {
 	m.tb.Helper()
-	if share, _ := m.measureDelivery(held, group, 1000, true); share < 1 {
-		m.tb.Fatalf("epoch %d: recovery attempts delivered a share of %v, expected 1", held.Number, share)
-	}
-	if share, _ := m.measureDelivery(held, group, 1000, false); share < 1 {
+	if share, _ := m.measureDelivery(held, group, 2000); share < 1 {
 		m.tb.Fatalf("epoch %d: first attempts delivered a share of %v, expected 1", held.Number, share)
 	}
 }

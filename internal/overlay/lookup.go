@@ -75,10 +75,9 @@ func (t *task) findContact(account graph.Index) (contact, bool) {
 }
 
 // startLookup routes request, of which the caller sets Target and the choice of first hop, in v.
-// Recovery mode ends at the nearest account in angle, which is what a lookup asks for.
 func (o *Overlay) startLookup(running *task, v *view, request forward.Request) bool {
 	running.token, running.lookupView, running.contacts = o.random.Uint64()|1, v, nil
-	request.Service, request.Epoch, request.Token, request.Recovery = forward.ServiceLookup, v.epoch, running.token, true
+	request.Service, request.Epoch, request.Token = forward.ServiceLookup, v.epoch, running.token
 	o.budget -= frameCost
 	if !o.config.Sender.Send(o.now, request) {
 		return false

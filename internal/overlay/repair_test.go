@@ -14,7 +14,7 @@ import (
 var seedCountFlag = flag.Int("seeds", 4, "number of seeds of TestRingConvergesAfterRandomFaults")
 
 // generateTraffic sends a few requests per relay, from which silence is detected before any keepalive.
-func (m *mesh) generateTraffic() { m.sendRequests(m.active, m.listRunning(), 4*len(m.relays), false) }
+func (m *mesh) generateTraffic() { m.sendRequests(m.active, m.listRunning(), 4*len(m.relays)) }
 
 func TestRingIsRepairedAfterMassFailure(t *testing.T) {
 	for _, name := range []string{"small limits", "90% hosted nowhere", "skewed"} {

@@ -88,7 +88,7 @@ func BenchmarkLifecycle(b *testing.B) {
 			elapsed := phase.run(m)
 			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(start), m.formatCosts())
 			fmt.Printf("    %s\n", m.formatTables())
-			share, hops := m.measureDelivery(m.active, m.listRunning(), 10_000, false)
+			share, hops := m.measureDelivery(m.active, m.listRunning(), 10_000)
 			fmt.Printf("    delivered %.4f in %.2f hops\n", share, hops)
 		}
 	}
