@@ -14,14 +14,14 @@ import (
 // sizeClass holds the scaled limits for clusters with at least minRelayCount hosting relays.
 type sizeClass struct {
 	minRelayCount              int
-	accountsPerAdvertisedEntry int   // the default limits give 2,000,000 accounts a ratio of 61
+	accountsPerAdvertisedEntry int   // ring peers alone give 2,000,000 accounts a ratio near 61
 	ringOffsets                []int // nil selects the default
 }
 
 // sizeClasses put strangers 2.5 to 3 hops apart, as at full size. Fewer than 30 relays are too few
 // for that. journal/scaled-limits.md has the measurements.
 var sizeClasses = []sizeClass{
-	{3000, 61, nil}, {1800, 40, nil}, {128, 30, nil}, {88, 61, nil},
+	{1800, 61, nil}, {128, 30, []int{1, 2, 4, 16, 64}}, {88, 61, []int{1, 2, 4, 16, 64}},
 	{56, 30, []int{1, 4, 16}}, {44, 61, []int{1, 4, 16}}, {30, 61, []int{1, 4}}, {0, 61, nil},
 }
 
@@ -35,7 +35,7 @@ func scaleOverlayLimits(placement *workload.Placement) overlay.Limits {
 	class := sizeClasses[slices.IndexFunc(sizeClasses, func(class sizeClass) bool { return relayCount >= class.minRelayCount })]
 	limits := overlay.DefaultLimits()
 	advertised := min(hostedCount/class.accountsPerAdvertisedEntry, limits.AdvertisedEntries)
-	limits.FollowEntries, limits.AdvertisedEntries = limits.FollowEntries*advertised/limits.AdvertisedEntries, advertised
+	limits.FollowEntries, limits.AdvertisedEntries = min(advertised/4, limits.FollowEntries), advertised
 	if class.ringOffsets != nil {
 		limits.RingOffsets, limits.MinRingEntries = class.ringOffsets, 0
 	}

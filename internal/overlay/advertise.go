@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// joinQuota caps a subscription while the number of ring peers, and so the share, is unknown.
+	// joinQuota caps a subscription while the number of held peers, and so the share, is unknown.
 	joinQuota = 64
 	// maxQuota and minResubscribeDelay bound the advertisements that one peer can request.
 	maxQuota            = 1 << 15
@@ -29,7 +29,7 @@ func (o *Overlay) hasUsedQuota(peer *peerState) bool {
 
 // computeQuota is at least 1, because an advertisement can reveal a nearer ring neighbour.
 func (o *Overlay) computeQuota() int32 {
-	share := max(o.limits.ComputeAdvertisedShare(o.peers.ringPeerCount), 1)
+	share := max(o.limits.ComputeAdvertisedShare(o.peers.heldCount), 1)
 	if !o.isJoined {
 		return int32(min(share, joinQuota))
 	}

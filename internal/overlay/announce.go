@@ -140,14 +140,14 @@ func (o *Overlay) makeHello(peer *peerState) helloFrame {
 	return hello
 }
 
-// trimPeer adjusts this relay's keepalive and subscription to the current number of ring peers,
+// trimPeer adjusts this relay's keepalive and subscription to the current number of peers,
 // and queues the removal of the peer's surplus entries.
 func (o *Overlay) trimPeer(peer *peerState) {
 	if peer.hold == holdKeepalive {
 		o.startKeepalive(peer)
 	}
 	switch quota := o.computeQuota(); {
-	case !peer.isRingPeer:
+	case peer.hold == holdNone:
 		peer.requestedQuota = 0
 	case quota > peer.requestedQuota+peer.requestedQuota/2 && o.hasUsedQuota(peer):
 		peer.requestedQuota = 0

@@ -182,7 +182,7 @@ func (o *Overlay) getAdvertisedLimit(v *view) int {
 const minReducedShare = 16
 
 func (o *Overlay) computeViewShare(v *view) int {
-	share := computeShare(o.getAdvertisedLimit(v), o.peers.ringPeerCount)
+	share := computeShare(o.getAdvertisedLimit(v), o.peers.heldCount)
 	if v.isReduced {
 		return max(share, minReducedShare)
 	}

@@ -10,6 +10,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
+// A known entry suits a slot if its gap is within 1/knownGapDivisor of the expected one.
+const knownGapDivisor = 5
+
 // farTask fills one far slot.
 type farTask struct {
 	overlay    *Overlay
@@ -61,7 +64,7 @@ func (f *farTask) startOperation(running *task) bool {
 func (f *farTask) findKnownEntry(v *view) (route.Entry, bool) {
 	own, level, direction := v.members[f.id.getMember()], f.id.getLevel(), f.id.getSide()
 	expected := v.far.estimateGap(v.far.offsets[level])
-	minGap, maxGap := expected-expected/3, expected+expected/2
+	minGap, maxGap := expected-expected/knownGapDivisor, expected+expected/knownGapDivisor
 	if v.far.isCounted(level) {
 		if v.measureSlotGap(f.id.withLevel(level-1)) != v.far.offsets[level-1] {
 			return route.Entry{}, false

@@ -38,7 +38,7 @@ func (o *Overlay) checkInvariants() error {
 			return err
 		}
 	}
-	ringPeerCount := 0
+	ringPeerCount, heldCount := 0, 0
 	for peer := range o.peers.listAll() {
 		if peer.entryCounts != peerCounts[peer.handle] {
 			return fmt.Errorf("peer %d has entry counts %v, expected %v", peer.handle, peer.entryCounts, peerCounts[peer.handle])
@@ -46,6 +46,12 @@ func (o *Overlay) checkInvariants() error {
 		if peer.isAnchor || peer.entryCounts[entryNearest]+peer.entryCounts[entryFar] > 0 {
 			ringPeerCount++
 		}
+		if peer.isRingPeer || peer.entryCounts[entryFollow] > 0 {
+			heldCount++
+		}
+	}
+	if heldCount != o.peers.heldCount {
+		return fmt.Errorf("heldCount is %d, expected %d", o.peers.heldCount, heldCount)
 	}
 	if ringPeerCount != o.peers.ringPeerCount {
 		return fmt.Errorf("ringPeerCount is %d, expected %d", o.peers.ringPeerCount, ringPeerCount)

@@ -8,7 +8,8 @@ import (
 // Limits bound the route table of one epoch and the background work that fills it.
 type Limits struct {
 	// RingOffsets says which live accounts on each side of a hosted account become ring entries.
-	// It is strictly ascending and starts with 1.
+	// It is strictly ascending and starts with 1. A ratio above 2 between successive offsets causes
+	// greedy dead ends at popular accounts (journal/ring-offsets.md).
 	RingOffsets []int `json:"ring_offsets"`
 	// MinRingEntries extends RingOffsets by factors of 4 on a relay with few accounts, whose peers
 	// may advertise too few accounts for a route across the ring.
@@ -17,7 +18,7 @@ type Limits struct {
 	MaxRingEntries int `json:"max_ring_entries"`
 	// FollowEntries bounds the entries for accounts that hosted accounts follow or are followed by.
 	FollowEntries int `json:"follow_entries"`
-	// AdvertisedEntries bounds the entries for other accounts of ring peers and anchors.
+	// AdvertisedEntries bounds the entries for other accounts of ring peers, follow peers and anchors.
 	AdvertisedEntries int `json:"advertised_entries"`
 	// ReducedAdvertisedEntries lowers AdvertisedEntries in a reduced epoch: any but the active
 	// epoch, its predecessor and its successor.
@@ -29,11 +30,11 @@ type Limits struct {
 // DefaultLimits returns the limits for a network of 2,000,000 accounts on 40,000 relays.
 func DefaultLimits() Limits {
 	return Limits{
-		RingOffsets:              []int{1, 2, 4, 16, 64},
-		MinRingEntries:           96,
+		RingOffsets:              []int{1, 2, 4, 8, 16, 32, 64},
+		MinRingEntries:           160,
 		MaxRingEntries:           65536,
 		FollowEntries:            8192,
-		AdvertisedEntries:        32768,
+		AdvertisedEntries:        65536,
 		ReducedAdvertisedEntries: 4096,
 		FollowLookupsPerSecond:   1,
 	}
@@ -81,9 +82,9 @@ func (l Limits) ListRingOffsets(hostedCount int) []int {
 }
 
 // ComputeAdvertisedShare returns the number of advertised entries that a relay takes from each of
-// its ringPeerCount ring peers. The share is rounded up; AdvertisedEntries still bounds the total.
-func (l Limits) ComputeAdvertisedShare(ringPeerCount int) int {
-	return computeShare(l.AdvertisedEntries, ringPeerCount)
+// its peerCount ring and follow peers. The share is rounded up; AdvertisedEntries still bounds the total.
+func (l Limits) ComputeAdvertisedShare(peerCount int) int {
+	return computeShare(l.AdvertisedEntries, peerCount)
 }
 
 func computeShare(total, peerCount int) int {

@@ -13,7 +13,7 @@ import (
 
 func TestListRingOffsets(t *testing.T) {
 	for hostedCount, expected := range map[int][]int{
-		8: {1, 2, 4, 16, 64, 256}, 50: {1, 2, 4, 16, 64}, 10_000: {1, 2, 4}, 200_000: {1},
+		10: {1, 2, 4, 8, 16, 32, 64, 256}, 50: {1, 2, 4, 8, 16, 32, 64}, 10_000: {1, 2, 4}, 200_000: {1},
 	} {
 		if offsets := DefaultLimits().ListRingOffsets(hostedCount); !slices.Equal(offsets, expected) {
 			t.Errorf("offsets for %d accounts are %v, expected %v", hostedCount, offsets, expected)
@@ -66,8 +66,8 @@ func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	for _, relay := range m.relays {
 		v := relay.overlay.active
 		for peer := range relay.overlay.peers.listAll() {
-			share := m.limits.ComputeAdvertisedShare(relay.overlay.Status().RingPeers)
-			if count := v.countPeerEntries(peer.handle, entryAdvertised); count > share || count > 0 && !peer.isRingPeer {
+			share := m.limits.ComputeAdvertisedShare(relay.overlay.peers.heldCount)
+			if count := v.countPeerEntries(peer.handle, entryAdvertised); count > share || count > 0 && peer.hold == holdNone {
 				t.Errorf("relay %d has %d advertised entries of peer %d, expected at most %d", relay.Index, count, peer.handle, share)
 			}
 		}

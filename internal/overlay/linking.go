@@ -76,9 +76,7 @@ func (o *Overlay) sendLinkRequest(running *task, peer *peerState) bool {
 	if !o.sendFrame(peer, linkRequest{running.request}) {
 		return false
 	}
-	if running.request.level != followLevel {
-		o.subscribeTo(peer) // now, so that the advertisement shares a datagram with the reply
-	}
+	o.subscribeTo(peer) // now, so that the advertisement shares a datagram with the reply
 	o.counters.linkRequests.Increment()
 	o.chargePace(running.view, linkDatagrams)
 	o.beginOperation(running, operationLink, linkTimeout, linkRoundTrips)

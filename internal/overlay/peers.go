@@ -26,6 +26,7 @@ type peerSet struct {
 	states        []*peerState // indexed by link.Peer; nil where there is no link
 	count         int
 	ringPeerCount int           // peers with isRingPeer
+	heldCount     int           // peers whose hold is not holdNone; each gets a share of the advertised entries
 	roundTrip     time.Duration // smoothed over recent links
 }
 
@@ -42,7 +43,7 @@ type peerState struct {
 	handle      link.Peer
 	entryCounts entryCounts // in all views
 	hold        holdLevel
-	isRingPeer  bool // has a ring entry or is an anchor, and so gets a share of the advertised entries
+	isRingPeer  bool // has a ring entry or is an anchor
 	isAnchor    bool
 	isSuspected bool // silent for suspicionDelay
 
@@ -234,11 +235,9 @@ func (o *Overlay) updateHold(peer *peerState) {
 	if isRingPeer != peer.isRingPeer {
 		if peer.isRingPeer = isRingPeer; isRingPeer {
 			o.peers.ringPeerCount++
-			o.subscribeTo(peer)
 		} else {
 			o.peers.ringPeerCount--
 		}
-		o.scheduleTrim(false)
 	}
 	hold := holdNone
 	switch {
@@ -250,12 +249,19 @@ func (o *Overlay) updateHold(peer *peerState) {
 	if hold == peer.hold {
 		return
 	}
+	if peer.hold == holdNone {
+		o.peers.heldCount++
+		o.subscribeTo(peer)
+		o.scheduleTrim(false)
+	}
 	switch peer.hold = hold; hold {
 	case holdKeepalive:
 		o.startKeepalive(peer)
 	case holdOpen:
 		o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, 0)
 	case holdNone:
+		o.peers.heldCount--
+		o.scheduleTrim(false)
 		o.links.Release(o.now, peer.handle, link.ProtocolOverlay)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // mesh is a converged overlay. It derives a relay's entries on demand, because the tables of 40,000
-// relays would take 17 GB.
+// relays would take 44 GB.
 type mesh struct {
 	snapshot  *graph.Snapshot
 	addresses *embed.Table
@@ -59,7 +59,7 @@ func (m *mesh) isLive(account graph.Index) bool {
 func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 	entries = append(entries, m.hosted[relay]...)
 	var accounts []graph.Index
-	var ringPeers []int32
+	var peers []int32
 	offsets := slices.DeleteFunc(m.limits.ListRingOffsets(len(m.hosted[relay])), func(offset int) bool { return offset > len(m.ring)/2 })
 	for _, own := range m.hosted[relay] {
 		accounts = append(accounts, own.Account)
@@ -67,25 +67,25 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 			for _, step := range [...]int{offset, len(m.ring) - offset} {
 				neighbour := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
 				if m.homes[neighbour] != relay {
-					entries, ringPeers = append(entries, m.makeEntry(neighbour)), append(ringPeers, m.homes[neighbour])
+					entries, peers = append(entries, m.makeEntry(neighbour)), append(peers, m.homes[neighbour])
 				}
 			}
 		}
 	}
 	for _, account := range overlay.SelectFollows(m.snapshot, m.addresses, accounts, m.limits.FollowEntries) {
-		if m.homes[account] != workload.NoRelay {
-			entries = append(entries, m.makeEntry(account))
+		if home := m.homes[account]; home != workload.NoRelay && home != relay {
+			entries, peers = append(entries, m.makeEntry(account)), append(peers, home)
 		}
 	}
-	slices.Sort(ringPeers)
-	return m.appendAdvertisedEntries(entries, relay, slices.Compact(ringPeers))
+	slices.Sort(peers)
+	return m.appendAdvertisedEntries(entries, relay, slices.Compact(peers))
 }
 
-// appendAdvertisedEntries takes from each ring peer a run of accounts whose start depends on relay.
-func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, ringPeers []int32) []route.Entry {
-	share, remaining := m.limits.ComputeAdvertisedShare(len(ringPeers)), m.limits.AdvertisedEntries
-	for index := range ringPeers {
-		offered := m.hosted[ringPeers[(index+int(relay))%len(ringPeers)]]
+// appendAdvertisedEntries takes from each of peers a run of accounts whose start depends on relay.
+func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, peers []int32) []route.Entry {
+	share, remaining := m.limits.ComputeAdvertisedShare(len(peers)), m.limits.AdvertisedEntries
+	for index := range peers {
+		offered := m.hosted[peers[(index+int(relay))%len(peers)]]
 		count := min(len(offered), share, remaining)
 		entries = append(entries, offered[int(relay)%(len(offered)-count+1):][:count]...)
 		remaining -= count
