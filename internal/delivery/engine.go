@@ -86,6 +86,7 @@ type Engine struct {
 	commits   commitQueues
 	replies   replyQueues
 	compactor compactor
+	replay    replayProgress
 	buffers   buffers
 }
 

@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.generation = e.log.Generation(); e.generation == 0 || e.generation > protocol.MaxGeneration {
 		return fmt.Errorf("log generation is %d, expected 1 to %d", e.generation, uint64(protocol.MaxGeneration))
 	}
-	if err := e.replayLog(now); err != nil {
+	if _, err := e.ReplayRecords(now, math.MaxInt); err != nil {
 		return err
 	}
 	for _, owner := range e.accounts.all {
@@ -46,23 +47,37 @@ func (e *Engine) Recover(now clock.Instant) error {
 	return nil
 }
 
-func (e *Engine) replayLog(now clock.Instant) error {
+// replayProgress is the state of a replay between calls of ReplayRecords.
+type replayProgress struct {
+	next       store.Position
+	replayedAt clock.Instant // 0 before the first call
+}
+
+// ReplayRecords does the work of Recover for at most maxCount records, so that a large log need not
+// block the driver. It reports whether the whole log has been replayed.
+func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool, err error) {
+	if e.isRecovered() {
+		return true, nil
+	}
 	var replayed record.Record
-	replayedAt := now.Add(tickInterval) // the first tick after a record proves no age
 	start, end := e.log.Start(), e.log.End()
-	for position := start; position < end; {
+	if e.replay.replayedAt == 0 {
+		e.replay = replayProgress{start, now.Add(tickInterval)} // the first tick after a record proves no age
+	}
+	for ; e.replay.next < end && maxCount > 0; maxCount-- {
+		position := e.replay.next
 		e.offerMark(start, position)
 		data, next, err := e.log.Read(position, e.buffers.read)
 		if err == nil {
 			err = replayed.Decode(data)
 		}
 		if err != nil {
-			return fmt.Errorf("replay log position %d: %w", position, err)
+			return false, fmt.Errorf("replay log position %d: %w", position, err)
 		}
-		e.applyRecord(replayedAt, &replayed, position, len(data))
-		e.buffers.read, position = data, next
+		e.applyRecord(e.replay.replayedAt, &replayed, position, len(data))
+		e.buffers.read, e.replay.next = data, next
 	}
-	return nil
+	return e.replay.next >= end, nil
 }
 
 // revealStoredEvents makes the events of earlier incarnations visible.

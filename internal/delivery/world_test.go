@@ -262,6 +262,8 @@ func (r *testRelay) startWithoutRecovery() {
 
 func (r *testRelay) start() {
 	r.startWithoutRecovery()
+	_, err := r.engine.ReplayRecords(r.world.now, 3) // Recover must continue after them
+	r.world.check(err)
 	r.world.check(r.engine.Recover(r.world.now))
 }
 

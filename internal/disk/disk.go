@@ -2,8 +2,8 @@
 // reads and asynchronous durable writes. OS is the real implementation; Memory is a seeded one
 // with fault injection for tests and the simulator.
 //
-// Every method must be called under the driver's mutex. Completions run later under that mutex,
-// never inside the call that started the operation.
+// Methods must not be called concurrently, and Create and Write only under the driver's mutex.
+// Completions run later under that mutex, never inside the call that started the operation.
 package disk
 
 import (

@@ -11,6 +11,9 @@ import (
 // backlog cannot keep the driver from its sockets.
 const maxRounds = 4
 
+// replayBatchSize is the number of log records that one round replays at a start.
+const replayBatchSize = 256
+
 type stateMachine interface {
 	Advance(now clock.Instant)
 	Deadline() clock.Instant
@@ -84,8 +87,14 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 }
 
 func (n *Node) recoverDelivery(now clock.Instant) {
-	if err := n.Delivery.Recover(now); err != nil {
+	isReplayed, err := n.Delivery.ReplayRecords(now, replayBatchSize)
+	if isReplayed {
+		err = n.Delivery.Recover(now)
+	}
+	if err != nil {
 		n.err = fmt.Errorf("replay the log: %w", err)
+	}
+	if err != nil || !isReplayed {
 		return
 	}
 	for _, account := range n.initialAccounts {

@@ -6,7 +6,6 @@
 package node
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -83,7 +82,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	n := &Node{refusal: refusalRecovering}
 	n.buildMesh(config)
 	if err := n.buildDelivery(now, config); err != nil {
-		return nil, fmt.Errorf("open the log: %w", err)
+		return nil, err
 	}
 	var err error
 	n.Epochs, err = epoch.NewManager(now, epoch.Config{
@@ -133,8 +132,8 @@ func (n *Node) buildMesh(config Config) {
 }
 
 func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
-	n.Replicator, err = replica.New(now, replica.Config{
-		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica,
+	n.Replicator, err = replica.New(replica.Config{
+		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		HandleLateRecord:  func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },

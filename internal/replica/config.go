@@ -25,6 +25,8 @@ type Config struct {
 	Wall       clock.Wall
 	Logger     *slog.Logger
 	Limits     Limits
+	// Offload runs work on any goroutine, and then done under the driver's mutex.
+	Offload func(work func(), done func(now clock.Instant))
 	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
 	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
 	// until everything that these calls appended is committed.

@@ -35,7 +35,7 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
 	}
-	o.adoptMembership(0, saved)
+	o.membership = saved
 	return nil
 }
 

@@ -38,6 +38,7 @@ type node struct {
 	wrapLinks func(link.Links) link.Links
 	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
 	nonNeighbour *node
+	scanDuration time.Duration // of opening the logs at a start
 
 	isAlive, isRecovered bool
 	writeInterval        time.Duration // zero for no background writes
@@ -201,7 +202,7 @@ func (n *node) buildConfig() Config {
 	previewed := map[uint64]bool{}
 	config := Config{
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
-		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits,
+		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.offloadScan,
 		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
 		HandleLateRecord: func(_ clock.Instant, record []byte) {
 			if n.Advance(0); !previewed[n.decodeRecord(record)] {
@@ -217,9 +218,20 @@ func (n *node) buildConfig() Config {
 	return config
 }
 
+func (n *node) offloadScan(work func(), done func(clock.Instant)) {
+	if work(); n.scanDuration == 0 {
+		done(n.Now())
+	} else {
+		n.After(n.scanDuration, func() { done(n.Now()) })
+	}
+}
+
 func (n *node) boot() {
 	var err error
-	if n.replicator, err = New(n.Now(), n.buildConfig()); err != nil {
+	if n.replicator, err = New(n.buildConfig()); err == nil {
+		err = n.replicator.Err()
+	}
+	if err != nil {
 		n.failTest("New: %v", err)
 	}
 	n.Transport.Register(link.ProtocolReplica, n.replicator)

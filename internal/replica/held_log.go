@@ -81,13 +81,13 @@ func (h *heldLog) loadMetadata() (err error) {
 		h.metadata.completeAt = store.MaxPosition
 		return nil
 	}
-	if h.metadata, err = decodeHeldMetadata(h.log.Metadata()); err != nil {
-		return err
-	}
-	if !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.id == 0 || h.metadata.dataStamp != h.dataStamp.id) {
-		h.markIncomplete()
-	}
-	return nil
+	h.metadata, err = decodeHeldMetadata(h.log.Metadata())
+	return err
+}
+
+// mayLackRecords reports whether a log that has just been opened is damaged, or a file copy.
+func (h *heldLog) mayLackRecords() bool {
+	return !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.id == 0 || h.metadata.dataStamp != h.dataStamp.id)
 }
 
 func (h *heldLog) saveMetadata() {

@@ -11,7 +11,7 @@ import (
 // MaxRecordSize is the size limit of a record passed to Log.Append, in bytes.
 const MaxRecordSize = 60 << 10
 
-// Log is a relay's own replicated log. Until IsReady, only HasRoom, Synced and Committed may be
+// Log is a relay's own replicated log. Until IsReady, only HasRoom and Committed may be
 // called. Positions are not dense: obtain them from Append, Read, Start and End only.
 type Log owner
 

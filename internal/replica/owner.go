@@ -68,41 +68,6 @@ type pendingSave struct {
 	retryAt    clock.Instant // Never while the write is in progress
 }
 
-func openOwner(environment *environment) (*owner, error) {
-	o := &owner{environment: environment, keyring: newKeyring(environment.Key), flushAt: clock.Never, streamAt: clock.Never}
-	register, encodedState, err := store.OpenRegister(o.Keys, stateName)
-	if err != nil {
-		return nil, err
-	}
-	o.register = register
-	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
-	options.MinRecentBytes = min(2*lazyBatchSize, o.Limits.MinSegmentBytes) // followers are served from memory
-	if o.log, err = openIndexedLog(ownLogName, options); err == nil {
-		o.spool.Log, err = store.Open(spoolName, options, func(store.Position, []byte) {})
-	}
-	if err == nil {
-		err = o.commitMark.openFile(o.Keys)
-	}
-	if err == nil {
-		err = o.assessDirectories(encodedState)
-	}
-	if err != nil {
-		o.closeFiles()
-		return nil, err
-	}
-	return o, nil
-}
-
-func (o *owner) closeFiles() {
-	o.register.Close()
-	o.commitMark.closeFile()
-	for _, log := range []*store.Log{o.log.Log, o.spool.Log} {
-		if log != nil {
-			log.Close()
-		}
-	}
-}
-
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 
 func (o *owner) getDeadline() clock.Instant {

@@ -160,7 +160,7 @@ func (o *owner) beginRunning() {
 // AcceptDataLoss lets a recovery that waits for a replica continue with the records that are
 // available. Log.DataLossGeneration reports it from then on.
 func (r *Replicator) AcceptDataLoss(clock.Instant) error {
-	if o := r.owner; o.phase > phaseFencing || !o.isBlocked() {
+	if o := r.owner; r.opening != nil || o.phase > phaseFencing || !o.isBlocked() {
 		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
 	}
 	r.owner.recovery.isLossAccepted = true

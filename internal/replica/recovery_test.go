@@ -376,8 +376,12 @@ func TestDirectoriesOfAnotherRelayAreRefused(t *testing.T) {
 	} {
 		config := c.nodes[0].buildConfig()
 		swap(&config)
-		if _, err := New(c.Now(), config); err == nil || !strings.Contains(err.Error(), "another relay's key") {
-			t.Errorf("New returned %v", err)
+		replicator, err := New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := replicator.Err(); err == nil || !strings.Contains(err.Error(), "another relay's key") {
+			t.Errorf("Err returned %v", err)
 		}
 	}
 }

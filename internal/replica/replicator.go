@@ -16,7 +16,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -38,6 +37,7 @@ type Replicator struct {
 	environment
 	owner   *owner
 	service *service
+	opening *opening // nil once the logs are open
 }
 
 // environment is what the two roles share.
@@ -48,26 +48,6 @@ type environment struct {
 	frame                []byte // scratch space for the frame that is being sent
 	err                  error
 	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
-}
-
-// New opens and verifies the logs in config.Data. Recovery then proceeds as peers appear.
-func New(now clock.Instant, config Config) (*Replicator, error) {
-	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters)}}
-	r.getKeepalive = r.chooseKeepalive
-	var keysErr, dataErr, err error
-	r.keysStamp, keysErr = openStamp(config.Keys)
-	r.dataStamp, dataErr = openStamp(config.Data)
-	if err = cmp.Or(config.Limits.Validate(), keysErr, dataErr); err != nil {
-		return nil, err
-	}
-	if r.owner, err = openOwner(&r.environment); err != nil {
-		return nil, err
-	}
-	if r.service, err = openService(now, &r.environment); err != nil {
-		r.owner.closeFiles()
-		return nil, err
-	}
-	return r, nil
 }
 
 func (r *Replicator) chooseKeepalive(peer link.Peer) time.Duration {
@@ -87,15 +67,9 @@ func (r *Replicator) Log() *Log { return (*Log)(r.owner) }
 // the log from a replica. After ErrSuperseded the relay should stay down.
 func (r *Replicator) Err() error { return r.err }
 
-// Close closes all files without writing anything.
-func (r *Replicator) Close() {
-	r.owner.closeFiles()
-	r.service.closeFiles()
-}
-
 // Advance runs due timers and queued work.
 func (r *Replicator) Advance(now clock.Instant) {
-	if r.err != nil {
+	if r.err != nil || r.opening != nil {
 		return
 	}
 	if now >= min(r.keysStamp.createAt, r.dataStamp.createAt) {
@@ -113,7 +87,7 @@ func (r *Replicator) handleStampCreated(err error) {
 
 // Deadline returns when Advance is next needed.
 func (r *Replicator) Deadline() clock.Instant {
-	if r.err != nil {
+	if r.err != nil || r.opening != nil {
 		return clock.Never
 	}
 	return min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline(), r.service.getDeadline())
@@ -121,6 +95,9 @@ func (r *Replicator) Deadline() clock.Instant {
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	if r.opening != nil {
+		return
+	}
 	r.owner.handlePeerUp(now, peer)
 	r.service.handlePeerUp(peer)
 	if r.getKeepalive(peer) > 0 {
@@ -130,11 +107,17 @@ func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 
 // HandlePeerSilent implements link.Handler.
 func (r *Replicator) HandlePeerSilent(_ clock.Instant, peer link.Peer, silent bool) {
-	r.owner.handlePeerSilent(peer, silent)
+	if r.opening == nil {
+		r.owner.handlePeerSilent(peer, silent)
+	}
 }
 
 // HandlePeerDown implements link.Handler.
 func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
+	if r.opening != nil {
+		r.opening.discardFrames(peer)
+		return
+	}
 	r.owner.handlePeerDown(peer)
 	r.service.handlePeerDown(now, peer)
 }
@@ -142,6 +125,10 @@ func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
 // HandleFrame implements link.Handler.
 func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	if r.err != nil {
+		return
+	}
+	if r.opening != nil {
+		r.deferFrame(now, peer, frame)
 		return
 	}
 	reader := wire.NewReader(frame)

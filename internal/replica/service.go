@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -23,38 +22,13 @@ type service struct {
 	witnessTable *witnessTable
 }
 
-func openService(now clock.Instant, environment *environment) (*service, error) {
-	table, err := openWitnessTable(environment)
-	if err != nil {
-		return nil, err
-	}
-	s := &service{environment: environment, witnessTable: table}
-	names, err := store.ListLogs(s.Data)
-	for _, name := range names {
-		var ownerID identity.RelayID
-		if text, isHeld := strings.CutPrefix(name, heldLogPrefix); isHeld && err == nil && ownerID.UnmarshalText([]byte(text)) == nil {
-			_, err = s.openHeldLog(now, ownerID)
-		}
-	}
-	if err != nil {
-		s.closeFiles()
-		return nil, err
-	}
-	for _, h := range slices.Clone(s.held) {
-		if h.log.Health() == store.Missing {
-			s.deleteHeldLog(h)
-		}
-	}
-	return s, nil
-}
-
-func (s *service) openHeldLog(now clock.Instant, ownerID identity.RelayID) (*heldLog, error) {
+func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 	name := fmt.Sprintf("%s%x", heldLogPrefix, ownerID[:])
 	log, err := openIndexedLog(name, s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs))
 	if err != nil {
 		return nil, err
 	}
-	h := &heldLog{environment: s.environment, ownerID: ownerID, log: log, absentSince: now}
+	h := &heldLog{environment: s.environment, ownerID: ownerID, log: log}
 	if err := h.loadMetadata(); err != nil {
 		log.Close()
 		return nil, fmt.Errorf("open %s: %w", name, err)
@@ -66,13 +40,6 @@ func (s *service) openHeldLog(now clock.Instant, ownerID identity.RelayID) (*hel
 func (s *service) deleteHeldLog(h *heldLog) {
 	s.held = slices.DeleteFunc(s.held, func(other *heldLog) bool { return other == h })
 	s.fail(h.log.Delete())
-}
-
-func (s *service) closeFiles() {
-	s.witnessTable.register.Close()
-	for _, h := range s.held {
-		h.log.Close()
-	}
 }
 
 func (s *service) findHeldLog(peer link.Peer) *heldLog {
@@ -168,7 +135,7 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 }
 
 func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame) {
-	created, err := s.openHeldLog(now, s.Links.Info(peer).Relay)
+	created, err := s.openHeldLog(s.Links.Info(peer).Relay)
 	if s.fail(err); err == nil {
 		created.peer = peer
 		created.configure(now, frame, false)

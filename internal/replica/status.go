@@ -12,7 +12,7 @@ import (
 
 // Status describes replication for the operator.
 type Status struct {
-	// State is "comparing", "blocked", "restoring", "replicating", "ready" or "stopped".
+	// State is "verifying", "comparing", "blocked", "restoring", "replicating", "ready" or "stopped".
 	State   string `json:"state"`
 	Summary string `json:"summary"`
 	// Healthy means ready, with room, and with at least one replica that is caught up.
@@ -45,6 +45,9 @@ type MemberStatus struct {
 
 // Status returns the current state.
 func (r *Replicator) Status() Status {
+	if r.opening != nil {
+		return Status{State: "verifying", Summary: "verifying the logs in the data directory", Replicas: []MemberStatus{}}
+	}
 	o, log := r.owner, r.Log()
 	status := Status{
 		Generation: log.Generation(), DataLossGeneration: log.DataLossGeneration(), Replicas: []MemberStatus{},

@@ -77,8 +77,10 @@ type witnessTable struct {
 func openWitnessTable(environment *environment) (t *witnessTable, err error) {
 	t = &witnessTable{environment: environment, writeAt: clock.Never}
 	var encoded []byte
-	if t.register, encoded, err = store.OpenRegister(t.Data, witnessTableName); encoded == nil {
-		return t, err
+	if t.register, encoded, err = store.OpenRegister(t.Data, witnessTableName); err != nil {
+		return nil, err
+	} else if encoded == nil {
+		return t, nil
 	}
 	if t.synced, err = decodeWitnessEntries(encoded); err != nil {
 		t.register.Close()
