@@ -16,7 +16,7 @@ import (
 // the epoch as soon as they start. They verify the manifest like any other. snapshot must be valid.
 func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epoch.SignedManifest, snapshot *graph.Snapshot) error {
 	err := c.FetchSnapshot(ctx, snapshot.Hash(), func() error {
-		return writeVerified(c.getSnapshotPath(snapshot.Hash()), func(file *os.File) error {
+		return writeVerified(c.getSnapshotPath(snapshot.Hash()), func(file *pacedFile) error {
 			_, err := snapshot.WriteTo(file)
 			return err
 		})

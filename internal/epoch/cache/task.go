@@ -99,7 +99,7 @@ func (t task) applyDelta() error {
 		return err
 	}
 	defer base.Close()
-	return writeVerified(t.Cache.getSnapshotPath(t.Snapshot), func(file *os.File) error { return graph.ApplyDelta(file, base, delta) })
+	return writeVerified(t.Cache.getSnapshotPath(t.Snapshot), func(file *pacedFile) error { return graph.ApplyDelta(file, base, delta) })
 }
 
 func (t task) writeDelta(target *graph.Snapshot) error {
@@ -108,7 +108,7 @@ func (t task) writeDelta(target *graph.Snapshot) error {
 		return err
 	}
 	defer base.Close()
-	return writeVerified(t.Cache.getDeltaPath(t.Base, t.Snapshot), func(file *os.File) error { return graph.WriteDelta(file, base, target) })
+	return writeVerified(t.Cache.getDeltaPath(t.Base, t.Snapshot), func(file *pacedFile) error { return graph.WriteDelta(file, base, target) })
 }
 
 // writeTable computes the address table, unless an intact one exists.
@@ -126,14 +126,14 @@ func (t task) writeTable(ctx context.Context, snapshot *graph.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	return writeVerified(path, func(file *os.File) error {
+	return writeVerified(path, func(file *pacedFile) error {
 		_, err := table.WriteTo(file)
 		return err
 	})
 }
 
-func writeVerified(path string, fill func(*os.File) error) error {
-	err := atomicfile.Write(path, fileMode, fill)
+func writeVerified(path string, fill func(*pacedFile) error) error {
+	err := atomicfile.Write(path, fileMode, func(file *os.File) error { return fill(&pacedFile{file: file}) })
 	if err == nil {
 		markVerified(path)
 	}

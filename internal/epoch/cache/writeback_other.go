@@ -1,0 +1,8 @@
+//go:build !linux
+
+package cache
+
+import "os"
+
+// startWriteback does nothing. Only Linux can write data back without flushing the device's cache.
+func startWriteback(*os.File) error { return nil }
