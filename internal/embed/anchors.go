@@ -38,35 +38,32 @@ type lengthModel struct {
 // sampler is the scratch memory in which one worker collects the anchors of a chunk of nodes. It
 // samples the whole chunk first, so that the states for later nodes load while earlier ones move.
 type sampler struct {
-	states          []nodeState // of all nodes
-	nodes           []uint32    // the samples of the chunk, concatenated
-	prefetchedCount int         // of nodes
-	ends            []int       // of each sample in nodes
-	degrees         []uint64    // of each sampled node, saturated
-	anchors         anchors
-	_               [64]byte // keeps the samplers of two workers off one cache line
+	states  []nodeState // of all nodes
+	nodes   []uint32    // the samples of the chunk, concatenated, then padding for fillAnchors
+	ends    []int       // of each sample in nodes
+	degrees []uint64    // of each sampled node, saturated
+	anchors anchors
+	_       [64]byte // keeps the samplers of two workers off one cache line
 }
 
 // collectSamples samples, for each index below count, the first neighbours that are below placedCount.
-// If that is len(states), all neighbours must be.
 func (s *sampler) collectSamples(states []nodeState, placedCount, count int, getNeighbours func(index int) []uint32) {
 	s.nodes, s.ends, s.degrees = s.nodes[:0], append(s.ends[:0], 0), s.degrees[:0]
 	for index := range count {
 		neighbours := getNeighbours(index)
 		limit := min(len(neighbours), baseAnchorCount+len(neighbours)/degreePerAnchor, maxAnchorCount)
-		if placedCount == len(states) {
-			s.nodes = append(s.nodes, neighbours[:limit]...)
-		} else {
-			s.nodes = appendPlaced(s.nodes, neighbours, uint32(placedCount), limit)
-		}
+		s.nodes = slices.Grow(s.nodes, limit+vectorWidth)
+		s.nodes = s.nodes[:len(s.nodes)+filterPlaced(s.nodes[len(s.nodes):][:limit], neighbours, uint32(placedCount))]
 		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbours), maxDegree)))
 	}
-	s.states, s.prefetchedCount = states, 0
+	mmap.Prefetch(states, s.nodes[:min(len(s.nodes), prefetchDistance)])
+	s.states, s.nodes = states, append(s.nodes, make([]uint32, prefetchDistance+vectorWidth)...)
 }
 
-func appendPlaced(nodes, neighbours []uint32, placedCount uint32, limit int) []uint32 {
-	nodes = slices.Grow(nodes, limit)
-	sample, count := nodes[len(nodes):][:limit], uint(0)
+// filterPlacedPortably defines filterPlaced, which fills sample with the first neighbours that are
+// below placedCount and returns their number. It may overwrite vectorWidth elements beyond sample.
+func filterPlacedPortably(sample, neighbours []uint32, placedCount uint32) int {
+	count := uint(0)
 	for _, neighbour := range neighbours {
 		if count >= uint(len(sample)) {
 			break
@@ -74,33 +71,36 @@ func appendPlaced(nodes, neighbours []uint32, placedCount uint32, limit int) []u
 		sample[count] = neighbour
 		count += uint((neighbour - placedCount) >> 31) // neighbour < placedCount, without a branch
 	}
-	return nodes[:len(nodes)+int(count)]
+	return int(count)
 }
 
-// buildAnchors returns the anchors of the sample at index, which must not decrease. They
-// are valid until the next call.
+// buildAnchors returns the anchors of the sample at index. They are valid until the next call.
 func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
-	prefetchEnd := min(len(s.nodes), s.ends[index+1]+prefetchDistance)
-	mmap.Prefetch(s.states, s.nodes[s.prefetchedCount:prefetchEnd])
-	s.prefetchedCount = prefetchEnd
-	states, sample, scale := s.states, s.nodes[s.ends[index]:s.ends[index+1]], model.scale*s.degrees[index]
-	a, count := &s.anchors, len(sample)
+	a, count := &s.anchors, s.ends[index+1]-s.ends[index]
 	if size := count + vectorWidth; size > cap(a.angles) {
 		*a = anchors{make([]uint32, size), make([]uint32, size), make([]uint32, size)}
 	}
-	angles, lengths, weights := a.angles[:count], a.lengths[:count], a.weights[:count]
-	for position, node := range sample {
-		state := states[node]
-		angles[position], weights[position] = state.angle, uint32(state.weight)
-		lengths[position] = model.floor + uint32(min(maxEdgeLength, scale*uint64(state.degree)>>lengthFractionBits))
-	}
-	*(*[vectorWidth]uint32)(weights[count : count+vectorWidth]) = [vectorWidth]uint32{}
-	*a = anchors{angles, lengths, weights}
+	a.angles, a.lengths, a.weights = a.angles[:count], a.lengths[:count], a.weights[:count]
+	model.scale *= s.degrees[index]
+	fillAnchors(a, s.states, s.nodes[s.ends[index]:], model)
+	*(*[vectorWidth]uint32)(a.weights[count : count+vectorWidth]) = [vectorWidth]uint32{}
 	return a
 }
 
-// sampleAnchors returns the anchors of a single node when all nodes are placed. It skips noNode.
+// fillAnchorsPortably defines fillAnchors, which fills a from the first nodes of sample and prefetches
+// the states of later ones. model.scale includes the degree of the node that the anchors attract.
+func fillAnchorsPortably(a *anchors, states []nodeState, sample []uint32, model lengthModel) {
+	angles, lengths, weights := a.angles, a.lengths[:len(a.angles)], a.weights[:len(a.angles)]
+	mmap.Prefetch(states, sample[prefetchDistance:][:len(angles)])
+	for position, node := range sample[:len(angles)] {
+		state := states[node]
+		angles[position], weights[position] = state.angle, uint32(state.weight)
+		lengths[position] = model.floor + uint32(min(maxEdgeLength, model.scale*uint64(state.degree)>>lengthFractionBits))
+	}
+}
+
+// sampleAnchors returns the anchors of a single node when all nodes are placed.
 func (s *sampler) sampleAnchors(states []nodeState, neighbours []uint32, model lengthModel) *anchors {
-	s.collectSamples(states, noNode, 1, func(int) []uint32 { return neighbours })
+	s.collectSamples(states, len(states), 1, func(int) []uint32 { return neighbours })
 	return s.buildAnchors(0, model)
 }

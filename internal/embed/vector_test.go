@@ -3,6 +3,7 @@ package embed
 import (
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 )
@@ -31,6 +32,31 @@ func TestVectorCodeMatchesPortableCode(t *testing.T) {
 		}
 		if shift, expected := a.computeMeanShift(angle), a.computePortableMeanShift(angle); shift != expected {
 			t.Fatalf("mean shift of angle %d for %v is %d, expected %d", angle, *a, shift, expected)
+		}
+	}
+}
+
+func TestVectorSamplingMatchesPortableSampling(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	var s sampler
+	for range 5000 {
+		states, neighbours := make([]nodeState, 50), make([]uint32, random.IntN(300))
+		for node := range states {
+			states[node] = nodeState{random.Uint32(), max(1, uint16(random.Uint32())>>random.UintN(16)), uint16(8 + random.IntN(120))}
+		}
+		for index := range neighbours {
+			neighbours[index] = random.Uint32N(uint32(len(states)))
+		}
+		model, placedCount := lengthModel{random.Uint64N(1<<36) >> random.UintN(36), 1 + random.Uint32N(fullTurn/16)}, random.IntN(len(states)+1)
+		s.collectSamples(states, placedCount, 1, func(int) []uint32 { return neighbours })
+		actual := *s.buildAnchors(0, model)
+
+		sample := make([]uint32, maxAnchorCount)
+		count := filterPlacedPortably(sample[:baseAnchorCount+len(neighbours)/degreePerAnchor], neighbours, uint32(placedCount))
+		expected := anchors{make([]uint32, count), make([]uint32, count), make([]uint32, count)}
+		fillAnchorsPortably(&expected, states, sample, lengthModel{model.scale * uint64(len(neighbours)), model.floor})
+		if !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("anchors for %+v are %v, expected %v", model, actual, expected)
 		}
 	}
 }
