@@ -43,7 +43,6 @@ type layout struct {
 	*network
 	pool       *workerPool
 	states     []nodeState
-	coreSize   int
 	sweepCount uint64
 	reference  uint32    // the node that marks angle 0 and no longer moves, or noNode
 	samplers   []sampler // by worker
@@ -57,7 +56,6 @@ func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *
 		return l
 	}
 	coreSize := min(nodeCount, maxCoreSize, coreSizeFactor*int(fixed.Sqrt(uint64(nodeCount))))
-	l.coreSize = coreSize
 	l.placeCore(coreSize)
 	for size := coreSize; size < nodeCount && !pool.isCancelled(); {
 		pool.reportProgress(25 + int(60*int64(size)/int64(nodeCount)))
@@ -154,11 +152,6 @@ func (l *layout) chooseAngles(s *sampler, angles []uint32, first, placedCount in
 	s.collectSamples(l.states, placedCount, len(angles), func(index int) []uint32 { return l.getNeighbours(first + index) })
 	for index := range angles {
 		hash := fixed.Hash(l.sweepCount<<32 | uint64(l.seeds[first+index]))
-		anchors, current := s.buildAnchors(index, model), l.states[first+index].angle
-		if first+index < l.coreSize && len(anchors.angles) > 0 {
-			angles[index] = current + anchors.computeMeanShift(current)
-		} else {
-			angles[index] = anchors.chooseAngle(current, hash)
-		}
+		angles[index] = s.buildAnchors(index, model).chooseAngle(l.states[first+index].angle, hash)
 	}
 }
