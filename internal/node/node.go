@@ -123,6 +123,7 @@ func (n *Node) buildMesh(config Config) {
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
 		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
+		GetQueueDelay:     n.Transport.GetQueueDelay,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {
 			config.Logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)

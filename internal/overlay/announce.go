@@ -93,7 +93,7 @@ func (o *Overlay) updatePeer(peer *peerState) {
 	case max(peer.helloVersion, peer.lossyHelloVersion) != pass.helloVersion && o.transmitLossyFrame(peer, o.makeHello(peer)):
 		peer.lossyHelloVersion = pass.helloVersion
 		if v := o.findPacingView(); v != nil {
-			v.pace.Charge(o.now, 1)
+			o.chargePace(v, 1)
 		}
 	}
 }

@@ -100,7 +100,11 @@ func (o *Overlay) sendClaimRequest(timer claimTimer) {
 	if o.isResponsive(timer) && o.sendFrame(timer.peer, claimRequest{timer.tag, timer.account, timer.requestCount > 0}) {
 		timer.requestCount, timer.sentAt = timer.requestCount+1, o.now
 	}
-	timer.deadline = o.startTimer(o.throttle.extendTimeout(o.now, claimTimeout))
+	o.startClaimTimer(timer)
+}
+
+func (o *Overlay) startClaimTimer(timer claimTimer) {
+	timer.deadline = o.startTimer(o.extendTimeout(claimTimeout))
 	o.claims.timeouts.PushBack(timer)
 }
 
@@ -115,6 +119,8 @@ func (o *Overlay) advanceClaims() {
 			return
 		case o.peers.states[timer.peer.handle] != timer.peer:
 			o.claims.finishRequest(timer.claimKey)
+		case o.isOverloaded(): // distrust would remove advertised entries, and longer routes add load
+			o.startClaimTimer(timer)
 		case timer.requestCount < maxClaimRequests || !o.isResponsive(timer):
 			o.sendClaimRequest(timer)
 		default:

@@ -80,7 +80,7 @@ func (o *Overlay) advanceFarPass(v *view) {
 	if !o.resizeFarSlots(v) || !o.waitForStableRing(v) {
 		return
 	}
-	isPaced := pass.hasFinished || o.isUpcoming(v)
+	isPaced := pass.hasFinished || v.builder.relinkCount > 0
 	for pass.level < len(pass.offsets) {
 		for ; 2*pass.member < len(v.slots[pass.level]); pass.member++ {
 			if o.budget -= entryCost; v.repair.queue.Len() > 0 || !o.hasTaskCapacity(false) || isPaced && !o.hasPace(v) {
@@ -109,7 +109,7 @@ func (o *Overlay) advanceFarPass(v *view) {
 // neighbours stop changing, since entries chosen while other relays join would be replaced.
 func (o *Overlay) waitForStableRing(v *view) bool {
 	if pass := &v.far; !pass.isFilling {
-		stableAt := v.builder.changedAt.Add(o.throttle.extendTimeout(o.now, stableRingDelay) + 2*roundPauseRoundTrips*o.peers.roundTrip)
+		stableAt := v.builder.changedAt.Add(o.extendTimeout(stableRingDelay) + 2*roundPauseRoundTrips*o.peers.roundTrip)
 		if pass.isFilling = pass.hasFinished || o.isDue(min(stableAt, pass.startedAt.Add(maxStableRingWait))); pass.isFilling {
 			pass.spacing = v.estimateSpacing()
 		}

@@ -33,12 +33,13 @@ type meshOptions struct {
 // mesh runs overlays with the real transport and forwarder on a simulated network.
 type mesh struct {
 	*simnet.Network
-	tb      testing.TB
-	limits  Limits
-	relays  []*testRelay
-	epochs  []*epoch.Epoch // held by every relay that starts
-	active  *epoch.Epoch
-	arrived map[uint64]int // hops by request number
+	tb         testing.TB
+	limits     Limits
+	relays     []*testRelay
+	epochs     []*epoch.Epoch // held by every relay that starts
+	active     *epoch.Epoch
+	queueDelay time.Duration  // reported to every overlay
+	arrived    map[uint64]int // hops by request number
 }
 
 type testRelay struct {
@@ -112,7 +113,8 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	r.overlay = New(Config{
 		Self: host.ID, Accounts: r.accounts, Advertise: r.advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
-		Random: host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
+		GetQueueDelay: func() time.Duration { return r.mesh.queueDelay },
+		Random:        host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
 		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
 	})
 	r.forwarder.SetTopology(r.overlay)

@@ -82,14 +82,14 @@ func (o *Overlay) advanceFailureDetector() {
 		if o.peers.states[oldest.peer.handle] != oldest.peer || oldest.peer.silentSince != oldest.since {
 			continue
 		}
-		if !o.isDue(oldest.since.Add(o.throttle.extendTimeout(o.now, suspicionDelay))) {
+		if !o.isDue(oldest.since.Add(o.extendTimeout(suspicionDelay))) {
 			break
 		}
 		o.counters.suspicions.Increment()
 		o.setSuspected(oldest.peer, true)
 		o.removeAnchor(oldest.peer)
 		o.resumeTasks(o.links.Info(oldest.peer.handle).Relay)
-		if o.throttle.getLevel(o.now) < maxThrottleLevel/2 {
+		if !o.isOverloaded() {
 			o.pingRingPeers()
 		}
 	}

@@ -19,7 +19,20 @@ const (
 	minRelinkDuration  = 500 * time.Millisecond
 	maxRelinkDuration  = 4 * time.Minute
 	repairPaceDuration = time.Minute // in which a relay may replace all of its far entries
+
+	// Linking all slots takes at least durationPerQueueDelay times the links' queueing delay, so
+	// that it uses only the capacity that messages leave.
+	durationPerQueueDelay = 4000
+	// Announcements and nearest slots are at most about half of the work, so with maxNearestSlowdown
+	// they still end before activation.
+	maxNearestSlowdown = 2
 )
+
+// pacer limits the datagrams that a view's background work causes.
+type pacer struct {
+	bucket   ratelimit.Bucket
+	duration time.Duration // in which the bucket's rate links all slots
+}
 
 // computeRelinkDuration returns four fifths of the time until v is activated.
 func (o *Overlay) computeRelinkDuration(v *view) time.Duration {
@@ -35,14 +48,21 @@ func (o *Overlay) setPace(v *view, duration time.Duration) {
 	scanDatagrams := lookupDatagrams * min(v.far.estimateGap(1), maxScannedRanks)
 	memberDatagrams := scanDatagrams + slotDatagrams*len(o.limits.ListRingOffsets(len(v.members)))
 	rate := max(float64(o.peers.count+len(v.members)*memberDatagrams)/duration.Seconds(), minPace)
-	v.pace = ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds())
+	v.pace = pacer{ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds()), duration}
 }
 
-func (o *Overlay) hasPace(v *view) bool { return o.isDue(v.pace.ReadyAt(1)) }
+func (o *Overlay) hasPace(v *view) bool { return o.isDue(v.pace.bucket.ReadyAt(1)) }
 
 // chargePace counts urgent work too, which so delays the rest, but only by a bounded debt.
 func (o *Overlay) chargePace(v *view, datagramCount float64) {
-	if v.pace.Available(o.now) > -minTaskWindow {
-		v.pace.Charge(o.now, datagramCount)
+	if !v.isAnnounced {
+		return
+	}
+	slowdown := max(o.getQueueDelay().Seconds()*durationPerQueueDelay/v.pace.duration.Seconds(), 1)
+	if !v.isBuilt {
+		slowdown = min(slowdown, maxNearestSlowdown)
+	}
+	if v.pace.bucket.Available(o.now) > -max(minTaskWindow, slotDatagrams*slowdown) {
+		v.pace.bucket.Charge(o.now, datagramCount*slowdown)
 	}
 }

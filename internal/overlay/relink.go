@@ -41,8 +41,9 @@ func (r *repairTask) continueScan(running *task, gap int) bool {
 			return false
 		}
 	}
+	hasFailed := r.scannedCount > 0 && running.contacts == nil // as further lookups probably would
 	for r.scannedCount+1 < gap {
-		if base == nil || r.scannedCount == maxScannedRanks {
+		if base == nil || hasFailed || r.scannedCount == maxScannedRanks {
 			v.getSlot(r.id).flags |= slotNeedsLookup
 			return false
 		}

@@ -49,7 +49,7 @@ type task struct {
 // hasTaskCapacity reports whether a task may start. Background work gets a fraction of the window,
 // so that a repair never waits for it.
 func (o *Overlay) hasTaskCapacity(isUrgent bool) bool {
-	window := min(max(len(o.accounts.ids)/8, minTaskWindow), maxTaskWindow) >> o.throttle.getLevel(o.now)
+	window := min(max(len(o.accounts.ids)/8, minTaskWindow), maxTaskWindow) >> o.getThrottleLevel()
 	if !isUrgent {
 		window /= 4
 	}
@@ -91,7 +91,7 @@ func (o *Overlay) advanceTasks() {
 // beginOperation makes running wait for at most timeout plus a number of typical round trips.
 func (o *Overlay) beginOperation(running *task, started operation, timeout time.Duration, roundTrips int) {
 	running.operation = started
-	running.deadline = o.now.Add(o.throttle.extendTimeout(o.now, timeout) + time.Duration(roundTrips)*o.peers.roundTrip)
+	running.deadline = o.now.Add(o.extendTimeout(timeout) + time.Duration(roundTrips)*o.peers.roundTrip)
 }
 
 func (t *task) endOperation() { t.operation, t.deadline = operationNone, 0 }

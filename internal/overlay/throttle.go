@@ -10,6 +10,7 @@ const (
 	maxThrottleLevel   = 4
 	throttleRiseDelay  = 200 * time.Millisecond // between steps up
 	throttleDecayDelay = 2 * time.Second        // between steps down
+	queueDelayPerLevel = 50 * time.Millisecond
 )
 
 // throttle is the overlay's congestion control. A peer that falls silent and then answers after
@@ -30,7 +31,23 @@ func (t *throttle) raiseLevel(now clock.Instant) {
 	}
 }
 
-// extendTimeout adds timeout once for each level.
-func (t *throttle) extendTimeout(now clock.Instant, timeout time.Duration) time.Duration {
-	return timeout * time.Duration(1+t.getLevel(now))
+func (o *Overlay) getQueueDelay() time.Duration {
+	if o.config.GetQueueDelay == nil {
+		return 0
+	}
+	return o.config.GetQueueDelay()
+}
+
+// getThrottleLevel also follows the queueing delay. The transport extends its timeouts by that
+// delay, so a lasting overload causes few silences.
+func (o *Overlay) getThrottleLevel() int {
+	return max(o.throttle.getLevel(o.now), int(min(o.getQueueDelay()/queueDelayPerLevel, maxThrottleLevel)))
+}
+
+// isOverloaded reports whether optional requests should stop, and missing replies prove nothing.
+func (o *Overlay) isOverloaded() bool { return o.getThrottleLevel() >= maxThrottleLevel/2 }
+
+// extendTimeout adds timeout once for each throttle level.
+func (o *Overlay) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout * time.Duration(1+o.getThrottleLevel())
 }

@@ -10,7 +10,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -51,7 +50,7 @@ type view struct {
 	peerFlags   []peerFlags                // indexed by link.Peer
 	eviction    evictionCursor
 
-	pace    ratelimit.Bucket // datagrams that background work may cause
+	pace    pacer
 	builder ringBuilder
 	repair  repairQueue
 	far     farPass

@@ -85,6 +85,9 @@ func (e *queueDelayEstimator) addSample(delay time.Duration) {
 // getMargin returns the time to add to every link's timeout.
 func (e *queueDelayEstimator) getMargin() time.Duration { return 4 * e.mean }
 
+// GetQueueDelay returns the mean, over all links, of the part of a round trip that is spent in queues.
+func (t *Transport) GetQueueDelay() time.Duration { return t.queueDelay.mean }
+
 // IsCongested reports whether queues delay most links. Protocols then hold back optional traffic.
 func (t *Transport) IsCongested() bool { return t.queueDelay.mean > congestedQueueDelay }
 
