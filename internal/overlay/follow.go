@@ -20,6 +20,9 @@ const (
 // followSelection holds the accounts for which a view keeps follow entries.
 type followSelection struct {
 	selected followSet
+	// edges is the order of lookups. Short edges shorten strangers' routes most, and an order that
+	// all relays share would send all followers of a hub to its relay at the same time.
+	edges    []followEdge
 	selectAt clock.Instant   // when to start the next selection
 	selector *followSelector // while a selection runs
 	member   int             // the selector's position
@@ -51,7 +54,8 @@ func (o *Overlay) advanceFollowSelection(v *view) bool {
 	if o.budget <= 0 {
 		return false
 	}
-	selection.selected, selection.selector = selection.selector.finish(), nil
+	selection.edges, selection.selector = selection.selector.listEdges(), nil
+	selection.selected = newFollowSet(selection.edges)
 	o.budget -= len(selection.selected)
 	o.wakeAt(selection.selectAt)
 	for peer := range o.peers.listAll() {
@@ -87,21 +91,23 @@ func (o *Overlay) restartFollows(delay time.Duration) {
 
 func (o *Overlay) advanceFollows() {
 	v, filler := o.active, &o.follows
-	if v == nil || !v.far.hasFinished || len(v.follows.selected) == 0 || o.limits.FollowLookupsPerSecond == 0 {
+	if v == nil || !v.far.hasFinished || len(v.follows.edges) == 0 || o.limits.FollowLookupsPerSecond == 0 {
 		return
 	}
 	if filler.credits == 0 {
 		if !o.isDue(filler.refillAt) {
 			return
 		}
-		filler.credits, filler.refillAt = o.limits.FollowLookupsPerSecond, (o.now + 1).RoundUp(time.Second)
+		if filler.refillAt = (o.now + 1).RoundUp(time.Second); !o.isOverloaded() {
+			filler.credits = o.limits.FollowLookupsPerSecond
+		}
 	}
-	for ; filler.cursor < len(v.follows.selected); filler.cursor++ {
+	for ; filler.cursor < len(v.follows.edges); filler.cursor++ {
 		if o.budget -= 2; filler.credits == 0 || !o.hasTaskCapacity(false) {
 			o.isDue(filler.refillAt)
 			return
 		}
-		edge := v.follows.selected[filler.cursor]
+		edge := v.follows.edges[filler.cursor]
 		if _, exists := v.getEntry(edge.getRemote()); !exists && !v.epoch.Snapshot.PublicKey(edge.getRemote()).IsZero() {
 			if filler.credits--; filler.credits == 0 {
 				o.wakeAt(filler.refillAt)

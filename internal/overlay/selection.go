@@ -20,7 +20,7 @@ func SelectFollows(snapshot *graph.Snapshot, addresses *embed.Table, hosted []gr
 			_, done = selector.scanEdges(account, math.MaxInt)
 		}
 	}
-	edges := selector.finish()
+	edges := newFollowSet(selector.listEdges())
 	selected := make([]graph.Index, len(edges))
 	for index, edge := range edges {
 		selected[index] = edge.getRemote()
@@ -36,6 +36,12 @@ func (e followEdge) getHosted() graph.Index { return graph.Index(e) }
 
 // followSet is sorted, and has at most one edge per remote account.
 type followSet []followEdge
+
+func newFollowSet(edges []followEdge) followSet {
+	set := slices.Clone(edges)
+	slices.Sort(set)
+	return slices.CompactFunc(set, func(a, b followEdge) bool { return a.getRemote() == b.getRemote() })
+}
 
 func (s followSet) contains(remote graph.Index) bool {
 	index, _ := slices.BinarySearch(s, followEdge(remote)<<32)
@@ -98,24 +104,23 @@ func (s *followSelector) addEdge(hosted, remote graph.Index) int {
 }
 
 func (s *followSelector) dropLongestEdges() {
-	if len(s.candidates) <= s.limit {
-		return
-	}
 	slices.SortFunc(s.candidates, func(a, b followCandidate) int {
 		if a.gap != b.gap {
 			return cmp.Compare(a.gap, b.gap)
 		}
 		return cmp.Compare(a.edge, b.edge)
 	})
-	s.gapLimit, s.candidates = s.candidates[s.limit].gap, s.candidates[:s.limit]
+	if len(s.candidates) > s.limit {
+		s.gapLimit, s.candidates = s.candidates[s.limit].gap, s.candidates[:s.limit]
+	}
 }
 
-func (s *followSelector) finish() followSet {
+// listEdges returns the selected edges, shortest first.
+func (s *followSelector) listEdges() []followEdge {
 	s.dropLongestEdges()
 	edges := make(followSet, len(s.candidates))
 	for index, candidate := range s.candidates {
 		edges[index] = candidate.edge
 	}
-	slices.Sort(edges)
-	return slices.CompactFunc(edges, func(a, b followEdge) bool { return a.getRemote() == b.getRemote() })
+	return edges
 }
