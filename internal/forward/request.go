@@ -54,6 +54,16 @@ func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
 	return found && entry.Peer == link.NoPeer
 }
 
+// canAnswerLookup reports whether packet is an unreliable lookup whose last hop can be saved,
+// because this relay has a link to the target's home.
+func (f *Forwarder) canAnswerLookup(held *epoch.Epoch, packet *requestPacket) bool {
+	if packet.service != ServiceLookup || packet.flags&flagUnreliable == 0 {
+		return false
+	}
+	entry, found := f.topology.Table(held).Get(held.Addresses.Address(packet.target))
+	return found && f.isUsable(entry.Peer, packet)
+}
+
 func (f *Forwarder) transmit(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
 	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0], f.selfTag)
 	if packet.flags&flagUnreliable != 0 && len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
@@ -88,7 +98,7 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 		f.fail(now, packet, FailureUnknownEpoch)
 	case uint64(packet.target) >= uint64(held.Addresses.Len()):
 		f.counters.malformed.Increment()
-	case f.isHosted(held, packet.target):
+	case f.isHosted(held, packet.target) || f.canAnswerLookup(held, packet):
 		f.arrive(now, held, packet)
 	case packet.path.count() == maxHops:
 		f.fail(now, packet, FailureHopLimit)

@@ -49,7 +49,8 @@ type Request struct {
 	Variation uint16
 
 	// Unreliable saves the acknowledgement of each hop of a small request. The attempt is then
-	// lost at a dead relay, instead of detoured.
+	// lost at a dead relay, instead of detoured. Such a lookup ends at the first relay that has an
+	// entry for Target.
 	Unreliable bool
 }
 
