@@ -16,10 +16,6 @@ const (
 	suspicionDelay = 250 * time.Millisecond
 	// maxStallDuration separates the silence of an overloaded peer from that of a paused or cut-off one.
 	maxStallDuration = 3 * time.Second
-	// Failures are correlated, so each suspicion pings pingsPerSuspicion other ring peers. That
-	// dies out after one failure, and reaches every peer if more than an eighth of them have failed.
-	pingsPerSuspicion = 8
-	minPingInterval   = time.Second
 
 	unreachableDuration = 3 * time.Second
 	maxUnreachable      = 4096
@@ -32,7 +28,7 @@ const (
 
 type failureDetector struct {
 	silences          deque.Deque[silence]
-	pingCursor        int
+	sweep             pingSweep
 	unreachableUntil  map[relayAddress]clock.Instant // contacts that others may still recommend
 	unreachableExpiry clock.Instant                  // of the newest of them
 
@@ -89,10 +85,9 @@ func (o *Overlay) advanceFailureDetector() {
 		o.setSuspected(oldest.peer, true)
 		o.removeAnchor(oldest.peer)
 		o.resumeTasks(o.links.Info(oldest.peer.handle).Relay)
-		if !o.isOverloaded() {
-			o.pingRingPeers()
-		}
+		o.addPings(oldest.peer)
 	}
+	o.advancePingSweep()
 	o.redialLostRelay()
 }
 
@@ -103,30 +98,6 @@ func (o *Overlay) setSuspected(peer *peerState, isSuspected bool) {
 			o.scheduleReview(v, peer.handle, peerLivenessChanged)
 		}
 	}
-}
-
-func (o *Overlay) pingRingPeers() {
-	remaining := pingsPerSuspicion
-	for _, minHold := range [...]holdLevel{holdKeepalive, holdOpen} { // nearest neighbours first
-		for peer := range o.peers.listFrom(o.detector.pingCursor) {
-			if peer.isRingPeer && peer.hold >= minHold && o.now >= peer.pingedAt.Add(keepaliveInterval/2) && o.pingPeer(peer) {
-				if remaining--; remaining == 0 {
-					o.detector.pingCursor = int(peer.handle)
-					return
-				}
-			}
-		}
-		o.budget -= len(o.peers.states) / 8
-	}
-}
-
-// pingPeer makes the transport test a link that has been quiet, and reports whether it did.
-func (o *Overlay) pingPeer(peer *peerState) bool {
-	if peer.silentSince != 0 || o.now < max(peer.pingedAt, o.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
-		return false
-	}
-	peer.pingedAt = o.now
-	return o.sendFrame(peer, pingFrame{})
 }
 
 func (o *Overlay) markUnreachable(address relayAddress) {
