@@ -172,3 +172,13 @@ func TestCongestedRelayMakesNoDetour(t *testing.T) {
 	assertEqual(t, "replies", mesh.relays[0].replies, "payload")
 	assertEqual(t, "detours", []uint64{mesh.getCount(0, "forward_detours")}, 0)
 }
+
+func TestUnreliableLookupEndsOneHopEarly(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3})
+	for relay, isUnreliable := range map[int]bool{2: true, 3: false} {
+		mesh.sendRequest(0, Request{Service: ServiceLookup, Target: 3, Unreliable: isUnreliable})
+		if hops := mesh.relays[relay].arrivalHops; len(hops) != 1 || hops[0] != relay {
+			t.Errorf("with Unreliable %t, relay %d saw arrivals after %v hops, expected [%d]", isUnreliable, relay, hops, relay)
+		}
+	}
+}

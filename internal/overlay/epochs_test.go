@@ -31,6 +31,16 @@ func makeShuffledEpoch(tb testing.TB, previous *epoch.Epoch, snapshot *graph.Sna
 	return &epoch.Epoch{Number: previous.Number + 1, Tag: previous.Tag + 1, Snapshot: snapshot, Addresses: table}
 }
 
+// addShuffledEpoch adds a successor of the active epoch that the relays expect to activate after leadTime.
+func (m *mesh) addShuffledEpoch(leadTime time.Duration) *epoch.Epoch {
+	for _, relay := range m.relays {
+		relay.overlay.config.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(leadTime) }
+	}
+	next := makeShuffledEpoch(m.tb, m.active, m.active.Snapshot)
+	m.addEpoch(next)
+	return next
+}
+
 func TestRingIsBuiltBeforeActivation(t *testing.T) {
 	for _, name := range []string{"two relays", "small limits", "90% hosted nowhere", "accountless bootstrap", "nearest only"} {
 		t.Run(name, func(t *testing.T) {
@@ -55,11 +65,7 @@ func TestRelinkingIsSpreadOverTheLeadTime(t *testing.T) {
 	t.Parallel()
 	const leadTime = 16 * time.Second
 	m := newConvergedMesh(t, meshOptions{relayCount: 30, accountCount: 300, limits: getSmallLimits()}) // so that links need lookups
-	for _, relay := range m.relays {
-		relay.overlay.config.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(leadTime) }
-	}
-	next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
-	m.addEpoch(next)
+	next := m.addShuffledEpoch(leadTime)
 	var total, peak uint64
 	for range leadTime / time.Second {
 		before := m.sumCounters()["link_datagrams_sent"]

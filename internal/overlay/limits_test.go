@@ -59,6 +59,18 @@ func TestSelectFollowsKeepsTheShortestEdges(t *testing.T) {
 	}
 }
 
+func TestShortestFollowEdgesAreLookedUpFirst(t *testing.T) {
+	t.Parallel()
+	v := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 50}).relays[0].overlay.active
+	var gaps []geometry.Angle
+	for _, edge := range v.follows.edges {
+		gaps = append(gaps, geometry.AngularGap(v.epoch.Addresses.Address(edge.getHosted()).Angle, v.epoch.Addresses.Address(edge.getRemote()).Angle))
+	}
+	if len(gaps) < 2 || !slices.IsSorted(gaps) {
+		t.Errorf("the edges have the gaps %v, expected several in ascending order", gaps)
+	}
+}
+
 func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, topologies["small limits"])

@@ -215,3 +215,26 @@ func (r *testRelay) removeAccount(id identity.AccountID) {
 	r.accounts = slices.DeleteFunc(r.accounts, func(account identity.Account) bool { return account.ID == id })
 	r.overlay.RemoveAccount(r.Now(), id)
 }
+
+func TestMassFailureIsDetectedOnLinksWithoutKeepalives(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 80, accountCount: 800, limits: getSmallLimits()})
+	killed := m.relays[72:]
+	countUndetected := func() (count int) {
+		for _, relay := range m.relays[:72] {
+			for _, other := range killed {
+				if peer := relay.overlay.findPeer(relay.FindPeer(other.Relay)); peer != nil && peer.hold == holdOpen && !peer.isSuspected {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	linkCount := countUndetected()
+	for _, relay := range killed {
+		relay.Kill()
+	}
+	if m.RunFor(30 * time.Second); countUndetected() > linkCount/10 {
+		t.Errorf("%d of %d links to killed relays look live, expected at most a tenth", countUndetected(), linkCount)
+	}
+}

@@ -1,0 +1,71 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/forward"
+)
+
+func TestFarEntriesYieldToQueueDelay(t *testing.T) {
+	t.Parallel()
+	const leadTime = 8 * time.Second
+	m := newConvergedMesh(t, meshOptions{relayCount: 30, accountCount: 300, limits: getSmallLimits()})
+	m.queueDelay = 200 * time.Millisecond
+	next := m.addShuffledEpoch(leadTime)
+	m.RunFor(leadTime)
+	m.waitForRing(next, 0)
+	m.activateEpoch(next)
+	m.RunFor(10 * time.Second)
+	countFinished := func() (count int) {
+		for _, relay := range m.relays {
+			if relay.overlay.active.far.hasFinished {
+				count++
+			}
+		}
+		return count
+	}
+	if count := countFinished(); count > 0 {
+		t.Errorf("%d relays linked all far entries under overload, expected none", count)
+	}
+	m.queueDelay = 0
+	if m.RunFor(time.Minute); countFinished() < len(m.relays) {
+		t.Errorf("%d relays linked all far entries after the overload, expected %d", countFinished(), len(m.relays))
+	}
+}
+
+// lookupDiscarder is an Overlay that answers no lookup.
+type lookupDiscarder struct{ *Overlay }
+
+func (lookupDiscarder) HandleRequest(clock.Instant, forward.Arrival) {}
+
+func TestLookupTimeoutsDoNotExtendScans(t *testing.T) {
+	t.Parallel()
+	const accountCount, maxLookupsPerSlot = 120, 4
+	m := newConvergedMesh(t, meshOptions{relayCount: 60, accountCount: accountCount, limits: &Limits{RingOffsets: []int{1}}})
+	for _, relay := range m.relays {
+		relay.forwarder.Register(forward.ServiceLookup, lookupDiscarder{relay.overlay})
+	}
+	before := m.sumCounters()["overlay_lookups"]
+	m.addShuffledEpoch(0)
+	m.RunFor(15 * time.Second)
+	if count, limit := m.sumCounters()["overlay_lookups"]-before, uint64(2*accountCount*maxLookupsPerSlot); count > limit {
+		t.Errorf("relinking made %d lookups, expected at most %d", count, limit)
+	}
+}
+
+func TestOverloadDefersDistrust(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	peer.mesh.queueDelay = 200 * time.Millisecond
+	peer.advertiseAccount(peer.neighbour)
+	state := peer.subject.overlay.findPeer(peer.subject.FindPeer(peer.Relay))
+	if peer.mesh.RunFor(40 * time.Second); state.isDistrusted() {
+		t.Error("a claim counted as unanswered under overload")
+	}
+	peer.mesh.queueDelay = 0
+	if peer.mesh.RunFor(15 * time.Second); !state.isDistrusted() {
+		t.Error("the claim did not count as unanswered after the overload")
+	}
+}
