@@ -9,6 +9,7 @@ import (
 // Every relay gets a new epoch, or loses the same peers, at about the same time. Work that is not
 // urgent is therefore spread out, by a token bucket that counts the datagrams it causes.
 const (
+	helloDatagrams  = 2 // one datagram, and about as much work to copy the sender's entries
 	lookupDatagrams = 5
 	dialDatagrams   = 2
 	linkDatagrams   = 3
@@ -23,15 +24,14 @@ const (
 	// Linking all slots takes at least durationPerQueueDelay times the links' queueing delay, so
 	// that it uses only the capacity that messages leave.
 	durationPerQueueDelay = 4000
-	// Announcements and nearest slots are at most about half of the work, so with maxNearestSlowdown
-	// they still end before activation.
-	maxNearestSlowdown = 2
 )
 
 // pacer limits the datagrams that a view's background work causes.
 type pacer struct {
 	bucket   ratelimit.Bucket
 	duration time.Duration // in which the bucket's rate links all slots
+	// maxNearestSlowdown still fits the announcements and the nearest slots into duration.
+	maxNearestSlowdown float64
 }
 
 // computeRelinkDuration returns four fifths of the time until v is activated.
@@ -46,9 +46,13 @@ func (o *Overlay) computeRelinkDuration(v *view) time.Duration {
 // A link fills a slot at each end.
 func (o *Overlay) setPace(v *view, duration time.Duration) {
 	scanDatagrams := lookupDatagrams * min(v.far.estimateGap(1), maxScannedRanks)
-	memberDatagrams := scanDatagrams + slotDatagrams*len(o.limits.ListRingOffsets(len(v.members)))
-	rate := max(float64(o.peers.count+len(v.members)*memberDatagrams)/duration.Seconds(), minPace)
-	v.pace = pacer{ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds()), duration}
+	nearestDatagrams := helloDatagrams*o.peers.count + len(v.members)*(scanDatagrams+slotDatagrams)
+	farDatagrams := len(v.members) * slotDatagrams * (len(o.limits.ListRingOffsets(len(v.members))) - 1)
+	rate := max(float64(nearestDatagrams+farDatagrams)/duration.Seconds(), minPace)
+	v.pace = pacer{
+		bucket: ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds()), duration: duration,
+		maxNearestSlowdown: rate * duration.Seconds() / float64(max(nearestDatagrams, 1)),
+	}
 }
 
 func (o *Overlay) hasPace(v *view) bool { return o.isDue(v.pace.bucket.ReadyAt(1)) }
@@ -60,7 +64,7 @@ func (o *Overlay) chargePace(v *view, datagramCount float64) {
 	}
 	slowdown := max(o.getQueueDelay().Seconds()*durationPerQueueDelay/v.pace.duration.Seconds(), 1)
 	if !v.isBuilt {
-		slowdown = min(slowdown, maxNearestSlowdown)
+		slowdown = min(slowdown, v.pace.maxNearestSlowdown)
 	}
 	if v.pace.bucket.Available(o.now) > -max(minTaskWindow, slotDatagrams*slowdown) {
 		v.pace.bucket.Charge(o.now, datagramCount*slowdown)
