@@ -53,10 +53,19 @@ func (w *world) injectFault(fault workload.Fault) {
 	case workload.Heal, workload.Partition, workload.PartitionOneWay, CutPaths:
 		w.replacePartition(fault)
 	case Degrade, Repair:
-		w.isDegraded = fault.Action == Degrade
+		w.setDegraded(fault.Action == Degrade)
 	default:
 		for _, index := range fault.Relays {
 			w.relays[index].injectFault(fault.Action)
+		}
+	}
+}
+
+func (w *world) setDegraded(isDegraded bool) {
+	w.isDegraded = isDegraded
+	for _, machine := range w.machines {
+		if machine.Capacity = (simnet.Capacity{}); isDegraded {
+			machine.Capacity = w.plan.DegradedCapacity
 		}
 	}
 }

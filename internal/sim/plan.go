@@ -36,6 +36,11 @@ type Plan struct {
 	SiteCount   int
 	SiteLatency time.Duration
 
+	// If RelaysPerMachine is positive, that many consecutive relays share one queue for their
+	// datagrams. It has DegradedCapacity from Degrade to Repair, and is unlimited otherwise.
+	RelaysPerMachine int
+	DegradedCapacity simnet.Capacity
+
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.
 	QuietAt time.Duration

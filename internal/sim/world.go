@@ -41,6 +41,7 @@ type world struct {
 	options   Options
 	network   *simnet.Network
 	relays    []*relay
+	machines  []*simnet.Bottleneck
 	bootstrap []netip.AddrPort
 	clients   []*client // by account; nil if it is hosted nowhere or not in the trace
 	strangers []bool
@@ -92,6 +93,11 @@ func newWorld(plan *Plan, options Options) (*world, error) {
 		w.relays = append(w.relays, newRelay(w))
 		if index < bootstrapCount {
 			w.bootstrap = append(w.bootstrap, w.relays[index].Endpoint)
+		}
+	}
+	if plan.RelaysPerMachine > 0 {
+		for hosts := range slices.Chunk(w.network.Hosts(), plan.RelaysPerMachine) {
+			w.machines = append(w.machines, w.network.AddBottleneck(hosts...))
 		}
 	}
 	groups := load.GroupByRelay()

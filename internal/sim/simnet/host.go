@@ -40,7 +40,8 @@ type Host struct {
 	ClockSkew time.Duration  // added to Wall
 
 	network         *Network
-	timeline        *timeline // the network's, unless that is parallel
+	timeline        *timeline   // the network's, unless that is parallel
+	bottleneck      *Bottleneck // its hosts share one timeline
 	exchange        exchange
 	random          *rand.Rand
 	side            int
@@ -69,6 +70,7 @@ type burst struct {
 func (n *Network) AddHost() *Host {
 	host := &Host{Index: len(n.hosts), network: n, timeline: n.newHostTimeline(), random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)), wakeAt: clock.Never}
 	n.hosts = append(n.hosts, host)
+	n.AddBottleneck(host)
 	host.ChangeEndpoint()
 	return host
 }
@@ -194,14 +196,15 @@ func (h *Host) Commit(to netip.AddrPort, size int) { h.SendDatagram(to, h.reserv
 func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 	n := h.network
 	target := n.byEndpoint[to]
-	if n.Filter != nil && !n.Filter(h, to, datagram) || target == nil || !n.IsReachable(h, target) {
+	queueDelay, isAdmitted := h.bottleneck.admitDatagram(h.Now())
+	if n.Filter != nil && !n.Filter(h, to, datagram) || !isAdmitted || target == nil || !n.IsReachable(h, target) {
 		return
 	}
 	conditions := n.getConditions(h, target)
 	if current := (burst{h.Now(), target}); current != h.burst {
 		h.burst, h.burstJitter = current, h.drawDelay(conditions.Jitter)
 	}
-	delay, maxExtraDelay := conditions.Latency+h.burstJitter, conditions.Latency+10*time.Millisecond
+	delay, maxExtraDelay := queueDelay+conditions.Latency+h.burstJitter, conditions.Latency+10*time.Millisecond
 	if h.random.Float64() < conditions.ReorderRate {
 		delay += h.drawDelay(maxExtraDelay)
 	}
@@ -216,10 +219,18 @@ func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 func (h *Host) scheduleArrival(target *Host, delay time.Duration, datagram []byte) {
 	from, payload := h.Endpoint, slices.Clone(datagram)
 	h.postEvent(target, delay, func() {
-		if target.process != nil && len(target.deferred) < socketBufferSize {
-			target.runOrDefer(func() { target.process.HandleDatagram(target.Now(), from, payload) })
+		if queueDelay, isAdmitted := target.bottleneck.admitDatagram(target.Now()); queueDelay > 0 {
+			target.RunAt(target.Now().Add(queueDelay), func() { target.receiveDatagram(from, payload) })
+		} else if isAdmitted {
+			target.receiveDatagram(from, payload)
 		}
 	})
+}
+
+func (h *Host) receiveDatagram(from netip.AddrPort, datagram []byte) {
+	if h.process != nil && len(h.deferred) < socketBufferSize {
+		h.runOrDefer(func() { h.process.HandleDatagram(h.Now(), from, datagram) })
+	}
 }
 
 func (h *Host) drawDelay(limit time.Duration) time.Duration {

@@ -85,7 +85,9 @@ func (n *Network) runWindow(limit clock.Instant) bool {
 	}
 	parallel.ForEachChunk(n.workerCount, len(n.hosts), hostsPerChunk, func(_, start, end int) {
 		for _, host := range n.hosts[start:end] {
-			host.runThrough(last)
+			if group := host.bottleneck.hosts; host == group[0] {
+				runHostsThrough(group, last)
+			}
 		}
 	})
 	n.now = last
@@ -98,16 +100,20 @@ func (n *Network) runWindow(limit clock.Instant) bool {
 	return last < limit
 }
 
-func (h *Host) runThrough(last clock.Instant) {
-	h.exchange.mutex.Lock()
-	arrivals := h.exchange.arrivals
-	h.exchange.arrivals = nil
-	h.exchange.mutex.Unlock()
-	for _, arrival := range arrivals {
-		h.timeline.events.insert(arrival)
+// runHostsThrough runs hosts that share a timeline.
+func runHostsThrough(hosts []*Host, last clock.Instant) {
+	shared := hosts[0].timeline
+	for _, host := range hosts {
+		host.exchange.mutex.Lock()
+		arrivals := host.exchange.arrivals
+		host.exchange.arrivals = nil
+		host.exchange.mutex.Unlock()
+		for _, arrival := range arrivals {
+			shared.events.insert(arrival)
+		}
 	}
-	for h.timeline.events.getEarliest() <= last {
-		h.timeline.runNextEvent()
+	for shared.events.getEarliest() <= last {
+		shared.runNextEvent()
 	}
-	h.timeline.now = last
+	shared.now = last
 }
