@@ -11,6 +11,7 @@ import (
 var (
 	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
 	errBacklog     = refuseTemporarily(message.CodeOverloaded, "this account's or recipient's share of the relay's send queue is full")
+	errCongestion  = refuseTemporarily(message.CodeOverloaded, "the relay's links are congested")
 	errDestination = refuseTemporarily(message.CodeOverloaded, "too many messages are waiting for this recipient")
 	errOwnEvents   = refuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
 )
@@ -32,6 +33,10 @@ func (e *Engine) admitMessage(now clock.Instant, sender *account, recipient iden
 		e.counters.refusedMailbox.Increment()
 		return errOwnEvents
 	}
+	if e.getCongestion(now).IsSevere() {
+		e.counters.refusedCongestion.Increment()
+		return errCongestion
+	}
 	return e.checkQueues(now, sender, recipient)
 }
 
@@ -50,7 +55,7 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 			e.counters.refusedDestination.Increment()
 			return errDestination
 		}
-		if isStalled && e.isCongested(now) && pendingCount >= 2*box.sustainedCount { // the recipient is probably only slow
+		if isStalled && e.getCongestion(now).IsPresent() && pendingCount >= 2*box.sustainedCount { // the recipient is probably only slow
 			e.counters.refusedBacklog.Increment()
 			return errBacklog
 		} else if isStalled {

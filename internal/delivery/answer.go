@@ -12,10 +12,14 @@ import (
 
 // HandleFailure implements forward.Handler.
 func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	switch c := e.scheduler.findByToken(token); {
-	case c == nil:
-	case failure == forward.FailureRouteChanged:
-		e.handleRouteChange(now, c.destination)
+	c := e.scheduler.findByToken(token)
+	if c == nil {
+		return
+	}
+	if failure != forward.FailureOverloaded {
+		e.refundRequest(now, c)
+	}
+	switch {
 	case c.queue.Len() == 0: // the attempt was a cancel request
 		c.destination.isWatched = failure == forward.FailureTargetAbsent
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
@@ -34,6 +38,7 @@ func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
 			e.counters.lateReplies.Increment()
 		} else {
 			c.reason = record.ReasonRecipientBusy
+			e.refundRequest(now, c)
 		}
 		return
 	}
@@ -64,6 +69,7 @@ func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
 
 // applyAnswer handles an authenticated answer, which may be repeated or late.
 func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
+	e.refundRequest(now, c)
 	index := c.findPending(answer.Sequence)
 	if index < 0 || c.queue.At(index).ID != answer.ID {
 		e.settleMessage(now, c, answer)

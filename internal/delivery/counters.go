@@ -3,19 +3,19 @@ package delivery
 import "mosaiccommons.example/hypermesh/internal/counter"
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned       *counter.Counter
-	deliveredFirstAttempt                                        *counter.Counter
-	firstAttempts, retransmissions, probes, cancels              *counter.Counter
-	retriesOverBudget, probesOverBudget                          *counter.Counter
-	received, held, earlyExpired                                 *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
-	refusedInvalid, refusedNotReady, refusedBacklog              *counter.Counter
-	refusedDestination, refusedMailbox, refusedStorage           *counter.Counter
-	belowFloor, failedAsForgotten                                *counter.Counter
-	commitTimeouts, staleAnswers                                 *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
-	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned             *counter.Counter
+	deliveredFirstAttempt                                              *counter.Counter
+	firstAttempts, retransmissions, probes, cancels                    *counter.Counter
+	retriesOverBudget, probesOverBudget, paced                         *counter.Counter
+	received, held, earlyExpired                                       *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords                *counter.Counter
+	refusedInvalid, refusedNotReady, refusedBacklog, refusedCongestion *counter.Counter
+	refusedDestination, refusedMailbox, refusedStorage                 *counter.Counter
+	belowFloor, failedAsForgotten                                      *counter.Counter
+	commitTimeouts, staleAnswers                                       *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull          *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies                     *counter.Counter
+	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull       *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -46,10 +46,12 @@ func registerCounters(set *counter.Set) counters {
 		retransmissions:   registerAttempt("retransmission"),
 		retriesOverBudget: set.RegisterCause("delivery_attempts_deferred", "retry_budget"),
 		probesOverBudget:  set.RegisterCause("delivery_attempts_deferred", "probe_budget"),
+		paced:             set.RegisterCause("delivery_attempts_deferred", "pacing"),
 
 		refusedInvalid:     registerRefusal("invalid"),
 		refusedNotReady:    registerRefusal("not_ready"),
 		refusedBacklog:     registerRefusal("backlog"),
+		refusedCongestion:  registerRefusal("congestion"),
 		refusedDestination: registerRefusal("destination_queue"),
 		refusedMailbox:     registerRefusal("unacknowledged_events"),
 		refusedStorage:     registerRefusal("storage"),

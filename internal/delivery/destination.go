@@ -6,6 +6,9 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -42,6 +45,7 @@ type destination struct {
 	reason        record.Reason
 	isUnreachable bool
 	isWatched     bool // the latest attempt ended with forward.FailureTargetAbsent
+	isProbeDue    bool // the next probe waits only for its timer or the pacer
 	isExpedited   bool // the next probe stands in for a new message's first attempt
 }
 
@@ -75,6 +79,11 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 // not wait for the backoff.
 func (e *Engine) expediteProbe(now clock.Instant, target *destination) {
 	target.isExpedited = true
+	e.requestProbe(now, target)
+}
+
+func (e *Engine) requestProbe(now clock.Instant, target *destination) {
+	target.isProbeDue = true
 	e.scheduler.timers.SetTimer(&target.timer, timerOwner{destination: target}, max(now, target.probedAt.Add(minProbeInterval)))
 }
 
@@ -88,28 +97,34 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 	if len(target.parked) == 0 {
 		return
 	}
-	if now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration && !target.isWatched && !e.admitBacklog(now) {
-		e.counters.probesOverBudget.Increment()
-		e.scheduleProbe(now, target) // an expedited probe stays expedited
-		return
-	}
-	if !e.isCongested(now) && (target.isExpedited || e.admitProbe(now, target)) {
-		c := target.parked[0]
-		if len(target.parked) > 1 {
-			target.parked = append(target.parked[1:], c)
-		}
-		e.counters.probes.Increment()
-		e.transmitMessage(now, c, 0)
-		target.probedAt, target.reason = now, cmp.Or(c.reason, target.reason)
+	if target.isProbeDue = target.isProbeDue || e.takeScheduledProbe(now, target); target.isProbeDue {
+		e.sendProbe(now, target)
 	} else {
 		e.counters.probesOverBudget.Increment()
 	}
-	target.isExpedited, target.probeCount = false, min(target.probeCount+1, maxFailureCount)
+	target.probeCount = min(target.probeCount+1, maxFailureCount)
 	e.scheduleProbe(now, target)
 }
 
-// admitProbe decides whether a scheduled probe is sent, and charges it.
-func (e *Engine) admitProbe(now clock.Instant, target *destination) bool {
+func (e *Engine) sendProbe(now clock.Instant, target *destination) {
+	c, class := target.parked[0], classBacklog
+	if target.isExpedited || target.probeCount < initialProbeCount {
+		class = classRepair
+	}
+	// A delayed probe joins the backlog. Otherwise all of them would be sent when congestion ends.
+	if target.isExpedited = false; e.transmitPaced(now, c, 0, class) == sendDelayed {
+		return
+	}
+	if len(target.parked) > 1 {
+		target.parked = append(target.parked[1:], c)
+	}
+	e.counters.probes.Increment()
+	target.probedAt, target.reason = now, cmp.Or(c.reason, target.reason)
+	target.isProbeDue = false
+}
+
+// takeScheduledProbe decides whether the backoff calls for a probe now, and charges it.
+func (e *Engine) takeScheduledProbe(now clock.Instant, target *destination) bool {
 	age, waited := target.probedAt.Sub(target.unreachableAt), now.Sub(target.probedAt)
 	if target.isWatched {
 		isEarly := target.probeCount >= initialProbeCount && waited < e.computeWatchedInterval(age)
@@ -127,10 +142,18 @@ func (e *Engine) computeWatchedInterval(age time.Duration) time.Duration {
 	return min(max(watchedBackoffFactor*age, minWatchedInterval), affordable, maxWatchedInterval)
 }
 
-// handleRouteChange probes a destination whose neighbour has reported a route to it.
-func (e *Engine) handleRouteChange(now clock.Instant, target *destination) {
-	if target.isWatched = false; target.isUnreachable {
-		e.expediteProbe(now, target)
+// ParseSender is forward.Config.ParseSender.
+func ParseSender(payload []byte) (graph.Index, error) {
+	sender, _, err := sealing.ParseRequest(payload)
+	return sender, err
+}
+
+// HandleRouteChange probes a destination whose neighbour has reported a route to it.
+func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
+	if target := e.scheduler.destinations[held.Snapshot.ID(recipient)]; target != nil {
+		if target.isWatched = false; target.isUnreachable {
+			e.requestProbe(now, target)
+		}
 	}
 }
 
@@ -141,7 +164,7 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 	for _, c := range target.parked {
 		c.isParked, c.timeoutCount, c.reason = false, 0, record.ReasonNone
 		c.retryAt = now.Add(e.getRoundTrip(c).getTimeout())
-		if wasLost && !e.isCongested(now) {
+		if wasLost && !e.getCongestion(now).IsPresent() {
 			c.rewindWindow()
 		}
 		e.scheduler.markReady(c)

@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -51,8 +52,8 @@ type Dependencies struct {
 	Wall     clock.Wall
 	Logger   *slog.Logger
 	Offload  func(work func(), done func(now clock.Instant))
-	// AreLinksCongested, if set, reports that the backlog of an outage must be released slowly.
-	AreLinksCongested func() bool
+	// GetLinkCongestion, if set, returns the congestion that the transport measures.
+	GetLinkCongestion func() ratelimit.Congestion
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
 	Limits         Limits
@@ -65,7 +66,7 @@ type Engine struct {
 	random            *rand.Rand
 	wall              clock.Wall
 	logger            *slog.Logger
-	areLinksCongested func() bool
+	getLinkCongestion func() ratelimit.Congestion
 	checkAdmission    func() *message.Refusal
 	limits            Limits
 	counters          counters
@@ -82,6 +83,7 @@ type Engine struct {
 	accounts  accountTable
 	outbox    outbox
 	scheduler scheduler
+	pacing    pacing
 	inbox     inbox
 	commits   commitQueues
 	replies   replyQueues
@@ -110,22 +112,23 @@ var (
 func New(dependencies Dependencies) *Engine {
 	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
 	return &Engine{
-		network:        dependencies.Sender,
-		log:            dependencies.Log,
-		random:         rand.New(dependencies.Random),
-		wall:           dependencies.Wall,
-		logger:         dependencies.Logger,
-		checkAdmission: dependencies.CheckAdmission, areLinksCongested: dependencies.AreLinksCongested,
-		limits:    limits,
-		counters:  counters,
-		sealer:    sealing.NewSealer(dependencies.Random),
-		keyring:   sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
-		accounts:  newAccountTable(),
-		outbox:    newOutbox(dependencies.Random.Uint64()),
-		scheduler: newScheduler(&limits),
-		inbox:     newInbox(&limits),
-		commits:   commitQueues{overdueAt: clock.Never},
-		compactor: compactor{stepAt: clock.Never},
+		network:           dependencies.Sender,
+		log:               dependencies.Log,
+		random:            rand.New(dependencies.Random),
+		wall:              dependencies.Wall,
+		logger:            dependencies.Logger,
+		checkAdmission:    dependencies.CheckAdmission,
+		getLinkCongestion: dependencies.GetLinkCongestion,
+		limits:            limits,
+		counters:          counters,
+		sealer:            sealing.NewSealer(dependencies.Random),
+		keyring:           sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
+		accounts:          newAccountTable(),
+		outbox:            newOutbox(dependencies.Random.Uint64()),
+		scheduler:         newScheduler(&limits),
+		inbox:             newInbox(&limits),
+		commits:           commitQueues{overdueAt: clock.Never},
+		compactor:         compactor{stepAt: clock.Never},
 	}
 }
 
@@ -135,6 +138,7 @@ func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
 func (e *Engine) Advance(now clock.Instant) {
 	e.flushAnswers(now)
 	e.runTimers(now)
+	e.servePacedConversations(now)
 	e.serveConversations(now)
 	e.keyring.StartAgreements(now)
 	e.expireCommitWaits(now)
@@ -148,7 +152,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartAgreements() {
 		return 0
 	}
-	return min(e.scheduler.timers.Deadline(), e.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.timers.Deadline(), e.pacing.getDeadline(), e.commits.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.

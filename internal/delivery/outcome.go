@@ -46,6 +46,7 @@ func (e *Engine) completeMessage(now clock.Instant, c *conversation, index int) 
 	e.outbox.currentDeliveries++
 	e.scheduler.retryBudget.Charge(now, -retriesPerDelivery)
 	e.scheduler.probeBudget.creditDelivery(now)
+	e.getPacer(now).RecordSuccess()
 	e.counters.delivered.Increment()
 	e.expireOutbox(now)
 }
@@ -124,29 +125,36 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	if c.destination.isWatched && waited < e.computeWatchedInterval(age-waited) {
 		return
 	}
-	if !e.admitBacklog(now) || !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
+	if !c.isCancelDue && !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
 		e.counters.probesOverBudget.Increment()
 		return
 	}
-	if e.openChannel(now, c, e.epochs.active) != sendStarted {
-		return
+	c.isCancelDue = e.sendPaced(now, c, classBacklog, func() sendResult { return e.transmitCancels(now, c) }) == sendDelayed
+}
+
+func (e *Engine) transmitCancels(now clock.Instant, c *conversation) sendResult {
+	if result := e.openChannel(now, c, e.epochs.active); result != sendStarted {
+		return result
 	}
 	c.cancelledAt = now
 	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
 		if cancels[index] = c.unsettled[index].Descriptor; cancels[index].SavedAt.Epoch > e.epochs.active.Number {
-			return
+			return sendBlocked
 		}
 	}
 	e.counters.cancels.Increment()
 	if c.channel.local != nil {
 		e.receiveCancels(now, &source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}, cancels)
-		return
+		return sendStarted
 	}
 	c.cancelCount++
 	e.buffers.plaintext = protocol.AppendCancels(e.buffers.plaintext[:0], cancels)
-	e.sendRequest(now, c, e.epochs.active, c.cancelCount)
+	if !e.sendRequest(now, c, e.epochs.active, c.cancelCount) {
+		return sendRejected
+	}
+	return sendStarted
 }
 
 // settleMessage handles an answer for a message that is no longer pending.
@@ -160,6 +168,7 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	e.stopSettling(settled)
 	e.markResponsive(now, c, true)
 	e.scheduler.probeBudget.creditSuccess(now, true)
+	e.getPacer(now).RecordSuccess()
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:

@@ -6,10 +6,9 @@ import (
 )
 
 const (
-	probeBurstSeconds        = 2
-	congestedProbesPerSecond = 1
-	extraProbeBurst          = 128
-	extraProbesPerDelivery   = 0.25
+	probeBurstSeconds      = 2
+	extraProbeBurst        = 128
+	extraProbesPerDelivery = 0.25
 	// A success earns many probes, so probing accelerates as soon as one destination in that many
 	// has returned, as happens when a partition heals.
 	probesPerSuccess        = 16
@@ -21,7 +20,6 @@ const (
 // traffic. So a probe that comes sooner than plain exponential backoff counts as extra, and has a
 // much smaller budget.
 type probeBudget struct {
-	congested          ratelimit.Bucket
 	total, extra       ratelimit.Bucket
 	cancelReserve      float64
 	earlyWatchedProbes int // earned only by successes
@@ -32,20 +30,12 @@ func newProbeBudget(limits *Limits) probeBudget {
 	return probeBudget{
 		total:         ratelimit.NewBucket(perSecond, perSecond*probeBurstSeconds),
 		extra:         ratelimit.NewBucket(float64(limits.ExtraProbesPerSecond), extraProbeBurst),
-		congested:     ratelimit.NewBucket(congestedProbesPerSecond, 1),
 		cancelReserve: perSecond * probeBurstSeconds / 2,
 	}
 }
 
 func (b *probeBudget) takeProbe(now clock.Instant, isExtra bool) bool {
 	return (!isExtra || b.extra.Take(now, 1)) && b.total.Take(now, 1)
-}
-
-// admitBacklog paces the probes and cancel requests of old messages while links are congested.
-// When many relays return at once, the messages that waited for them are minutes of the whole
-// network's traffic.
-func (e *Engine) admitBacklog(now clock.Instant) bool {
-	return e.areLinksCongested == nil || !e.areLinksCongested() || e.scheduler.probeBudget.congested.Take(now, 1)
 }
 
 // takeWatchedProbe is takeProbe for a destination whose neighbour will report its return.

@@ -77,7 +77,9 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 				c.queue.At(index).isHeld = false
 			}
 		}
-		timeoutQuota = maxRetransmissionsPerTimeout
+		if !front.isWaiting { // a backlog more probably waits in a queue, so only its front is resent
+			timeoutQuota = maxRetransmissionsPerTimeout
+		}
 	}
 	c.retryAt = now.Add(timeout)
 	for index := range c.sentCount {
@@ -90,7 +92,7 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 			dueAt = now
 		case c.isMissing(sent):
 			dueAt = sent.sentAt.Add(estimator.getMean() * 5 / 4)
-		case index > 0 && (sent.isHeld || timeoutQuota == 0):
+		case index > 0 && (sent.isHeld || timeoutQuota <= 0):
 			continue
 		case dueAt <= now:
 			timeoutQuota--
@@ -109,7 +111,7 @@ func (e *Engine) retransmitMessage(now clock.Instant, c *conversation, index int
 		e.counters.retriesOverBudget.Increment()
 		return false
 	}
-	result := e.transmitMessage(now, c, index)
+	result := e.transmitPaced(now, c, index, classRepair)
 	if result == sendRejected {
 		e.applyFailureHint(now, c, record.ReasonNoRoute)
 	}
@@ -124,9 +126,4 @@ func (e *Engine) chargeSpuriousRetry(now clock.Instant) {
 	if budget, perSecond := &e.scheduler.retryBudget, float64(e.limits.RetriesPerSecond); budget.Available(now) > -perSecond {
 		budget.Charge(now, max(1, perSecond/float64(maxSpuriousPerSecond+e.outbox.measureThroughput(now)/10)))
 	}
-}
-
-// isCongested reports whether spurious retries have exhausted the retry budget.
-func (e *Engine) isCongested(now clock.Instant) bool {
-	return e.scheduler.retryBudget.Available(now) < 0
 }

@@ -36,6 +36,7 @@ const (
 	sendStarted  sendResult = iota
 	sendRejected            // the forwarder has no usable first hop
 	sendAwaited             // the conversation is served again after a key agreement or a commit
+	sendDelayed             // the conversation is served again when the pacer allows
 	sendBlocked             // the epoch, a key or the record is unavailable: see conversation.reason
 )
 
@@ -102,8 +103,8 @@ func (e *Engine) fillWindow(now clock.Instant, c *conversation) {
 			c.sentCount++
 			continue
 		}
-		switch result := e.transmitMessage(now, c, c.sentCount); {
-		case result == sendAwaited:
+		switch result := e.transmitNext(now, c); {
+		case result == sendAwaited || result == sendDelayed:
 			return
 		case result == sendBlocked:
 			e.deferConversation(now, c)
@@ -125,6 +126,18 @@ func (e *Engine) deferConversation(now clock.Instant, c *conversation) {
 	c.pausedUntil = now.Add(e.computeBackoff(initialDeferral, c.deferralCount))
 	c.deferralCount = min(c.deferralCount+1, maxFailureCount)
 	e.markWaiting(c)
+}
+
+// transmitNext sends the first message that is not in the window.
+func (e *Engine) transmitNext(now clock.Instant, c *conversation) sendResult {
+	if c.queue.At(c.sentCount).isWaiting {
+		return e.transmitPaced(now, c, c.sentCount, classBacklog)
+	}
+	return e.transmitMessage(now, c, c.sentCount)
+}
+
+func (e *Engine) transmitPaced(now clock.Instant, c *conversation, index int, class requestClass) sendResult {
+	return e.sendPaced(now, c, class, func() sendResult { return e.transmitMessage(now, c, index) })
 }
 
 // transmitMessage makes one attempt to deliver the pending message at index.

@@ -5,17 +5,19 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-func (s Service) String() string { return [serviceLimit]string{"delivery", "lookup", "trace"}[s] }
+func (s Service) String() string {
+	return [serviceLimit]string{"delivery", "lookup", "trace", "hint"}[s]
+}
 
 func (f Failure) String() string {
-	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "route_changed"}[f]
+	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent"}[f]
 }
 
 type counters struct {
-	originated, transits           [serviceLimit]*counter.Counter
-	arrivals                       [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
-	failures                       [failureLimit]*counter.Counter
-	detours, busyNotices, revisits *counter.Counter
+	originated, transits                          [serviceLimit]*counter.Counter
+	arrivals                                      [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
+	failures                                      [failureLimit]*counter.Counter
+	detours, busyNotices, revisits, watchListFull *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
@@ -25,6 +27,7 @@ func registerCounters(set *counter.Set) counters {
 		detours:            set.Register("forward_detours"),
 		busyNotices:        set.Register("forward_busy_notices"),
 		revisits:           set.Register("forward_revisits"),
+		watchListFull:      set.RegisterCause("forward_dropped", "watch_list_full"),
 		malformed:          set.RegisterCause("forward_dropped", "malformed"),
 		forgedPath:         set.RegisterCause("forward_dropped", "forged_path"),
 		repeatedAttempt:    set.RegisterCause("forward_dropped", "repeated_attempt"),

@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -57,7 +58,8 @@ func TestOriginIsToldOnceWhenAnAbsentTargetReturns(t *testing.T) {
 	mesh.sendRequest(0, Request{Target: 7})
 	table.Put(entry)
 	mesh.RunFor(time.Minute)
-	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent, FailureTargetAbsent, FailureRouteChanged)
+	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent, FailureTargetAbsent)
+	assertEqual(t, "hints", mesh.relays[0].hints, 7)
 }
 
 func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
@@ -164,7 +166,7 @@ func FuzzHandleFrame(f *testing.F) {
 
 func TestCongestedRelayMakesNoDetour(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), diamond...)
-	mesh.relays[0].forwarder.config.IsCongested = func() bool { return true }
+	mesh.relays[0].forwarder.config.GetCongestion = func() ratelimit.Congestion { return 1 }
 	mesh.relays[5].Pause()
 	mesh.sendRequest(0, Request{Target: 7})
 	mesh.relays[5].Resume()

@@ -33,8 +33,13 @@ type Config struct {
 	Limits   Limits
 	Random   *rand.ChaCha8
 	Counters *counter.Set
-	// IsCongested, if set, reports that silence probably means overload, which detours would add to.
-	IsCongested func() bool
+	// GetCongestion, if set, tells whether silence probably means overload, which detours would add to.
+	GetCongestion func() ratelimit.Congestion
+	// ParseSender returns the sender of a ServiceDelivery payload. Without it, no target is watched.
+	ParseSender func(payload []byte) (graph.Index, error)
+	// HandleRouteChange, if set, receives the untrusted hint that follows FailureTargetAbsent when
+	// another attempt may succeed.
+	HandleRouteChange func(now clock.Instant, held *epoch.Epoch, target graph.Index)
 	// ReportEpochMismatch, if set, is called when peer and this relay hold different epochs.
 	ReportEpochMismatch func(now clock.Instant, peer link.Peer)
 }
@@ -56,6 +61,7 @@ type Forwarder struct {
 	seenAttempts  attemptSet
 	transitBudget ratelimit.Bucket
 	watchList     watchList
+	hints         hintSender
 	loopback      loopbackQueue
 	frameBuffer   []byte
 	pathBuffer    []byte
@@ -70,12 +76,18 @@ type peerState struct {
 
 // New returns a Forwarder. SetTopology must be called before any other method.
 func New(config Config) *Forwarder {
+	if config.GetCongestion == nil {
+		config.GetCongestion = func() ratelimit.Congestion { return 0 }
+	}
 	rate := float64(config.Limits.TransitBytesPerSecond)
-	return &Forwarder{
+	f := &Forwarder{
 		config: config, links: config.Links, selfTag: config.Self.Tag(),
 		counters:      registerCounters(config.Counters),
 		transitBudget: ratelimit.NewBucket(rate, computeTransitBurst(config.Limits)),
+		watchList:     watchList{id: config.Random.Uint64() | 1},
 	}
+	f.hints.forwarder, f.handlers[ServiceHint] = f, &f.hints
+	return f
 }
 
 // SetTopology completes construction. The overlay cannot be part of Config, because it sends
@@ -145,6 +157,8 @@ func (f *Forwarder) HandleFrame(now clock.Instant, peer link.Peer, frame []byte)
 		f.receiveRequest(now, peer, body)
 	case kindResponse:
 		f.receiveResponse(now, peer, body)
+	case kindWatch, kindRelease:
+		f.receiveWatch(now, kind, body)
 	case kindBusy:
 		f.getPeerState(peer).busyUntil = now.Add(busyPeriod)
 	default:

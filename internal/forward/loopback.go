@@ -17,7 +17,7 @@ func (f *Forwarder) Deadline() clock.Instant {
 	if len(f.loopback.frames) > 0 {
 		return 0
 	}
-	return f.getWatchDeadline()
+	return min(f.getWatchDeadline(), f.hints.getSendDeadline(), f.hints.getTimeoutDeadline())
 }
 
 // Advance checks the watches, and hands queued local arrivals, replies and failures to their Handlers.
@@ -25,6 +25,7 @@ func (f *Forwarder) Advance(now clock.Instant) {
 	if f.getWatchDeadline() <= now {
 		f.checkWatches(now)
 	}
+	f.hints.sendDueHints(now)
 	frames := f.loopback.frames
 	f.loopback = loopbackQueue{frames: f.loopback.spare[:0], spare: frames}
 	for reader := wire.NewReader(frames); reader.Len() > 0; {

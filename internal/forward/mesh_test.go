@@ -35,6 +35,7 @@ type testRelay struct {
 	arrivalHops  []int
 	replies      []string
 	failures     []Failure
+	hints        []graph.Index
 	deadEndCount int
 }
 
@@ -73,7 +74,12 @@ func newTestMesh(tb testing.TB, limits Limits, edges ...[2]int) *testMesh {
 		relay := &testRelay{}
 		relay.table.Put(route.Entry{Account: graph.Index(index), Address: address})
 		relay.Relay = mesh.AddRelay(func(host *simnet.Relay) {
-			relay.forwarder = New(Config{Self: host.ID, Links: host.Transport, Limits: limits, Random: host.Random, Counters: host.Counters})
+			relay.forwarder = New(Config{
+				Self: host.ID, Links: host.Transport, Limits: limits, Random: host.Random, Counters: host.Counters,
+				GetCongestion:     host.Transport.GetCongestion,
+				ParseSender:       func([]byte) (graph.Index, error) { return 0, nil },
+				HandleRouteChange: func(_ clock.Instant, _ *epoch.Epoch, target graph.Index) { relay.hints = append(relay.hints, target) },
+			})
 			relay.forwarder.SetTopology(relay)
 			relay.forwarder.Register(ServiceDelivery, relay)
 			relay.forwarder.Register(ServiceLookup, relay)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -18,6 +19,8 @@ const (
 	kindRequest frameKind = iota + 1
 	kindResponse
 	kindBusy
+	kindWatch
+	kindRelease
 )
 
 // Protocol limits of one attempt.
@@ -149,4 +152,35 @@ func (p *responsePacket) decode(body []byte) error {
 		reader.Fail()
 	}
 	return reader.Err()
+}
+
+// watchPacket is the backup of one watch, or the release of all backups with its watchKey.
+type watchPacket struct {
+	watchKey
+	sender graph.Index
+	gap    geometry.Angle
+	origin identity.RelayTag
+}
+
+func (p *watchPacket) appendFrame(buffer []byte, kind frameKind) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(link.ProtocolForward), byte(kind)), uint64(p.epochTag))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.target))
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.owner)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(p.sender))
+	return appendTag(binary.LittleEndian.AppendUint32(buffer, uint32(p.gap)), p.origin)
+}
+
+func (p *watchPacket) decode(body []byte) error {
+	reader := wire.NewReader(body)
+	p.watchKey = watchKey{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32()), reader.Uint64()}
+	p.sender, p.gap, p.origin = graph.Index(reader.Uint32()), geometry.Angle(reader.Uint32()), identity.RelayTag(reader.Uint64())
+	if !p.isBackup() {
+		reader.Fail()
+	}
+	return reader.Finish()
+}
+
+// isAccount reports whether an index from the wire names an account of held.
+func isAccount(held *epoch.Epoch, index graph.Index) bool {
+	return uint64(index) < uint64(held.Addresses.Len())
 }

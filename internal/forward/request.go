@@ -96,7 +96,7 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 	case held == nil:
 		f.reportEpochMismatch(now, peer)
 		f.fail(now, packet, FailureUnknownEpoch)
-	case uint64(packet.target) >= uint64(held.Addresses.Len()):
+	case !isAccount(held, packet.target):
 		f.counters.malformed.Increment()
 	case f.isHosted(held, packet.target) || f.canAnswerLookup(held, packet):
 		f.arrive(now, held, packet)

@@ -46,7 +46,7 @@ func (f *Forwarder) sendResponse(now clock.Instant, packet responsePacket) {
 	}
 	packet.path = packet.path.withoutLast()
 	f.frameBuffer = packet.appendFrame(f.frameBuffer[:0])
-	if len(f.frameBuffer) <= link.MaxUnreliableFrameSize && packet.failure != FailureRouteChanged { // nothing would repeat that one
+	if len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
 		f.links.SendUnreliable(now, peer, f.frameBuffer)
 	} else if !f.links.Send(now, peer, f.frameBuffer) {
 		f.counters.brokenReturnPath.Increment()

@@ -23,6 +23,8 @@ const (
 	ServiceLookup
 	// ServiceTrace requests are answered by every relay on the path.
 	ServiceTrace
+	// ServiceHint requests tell an origin that an absent target may have a route again.
+	ServiceHint
 	serviceLimit
 )
 
@@ -77,7 +79,6 @@ const (
 	FailureOverloaded                      // every usable next hop is over its budget
 	FailureHopLimit                        // the attempt used up its hops or detours
 	FailureTargetAbsent                    // the target's ring neighbour has no route to it, and watches for one
-	FailureRouteChanged                    // follows FailureTargetAbsent when another attempt may succeed
 	failureLimit
 )
 
@@ -93,7 +94,7 @@ type Handler interface {
 // local arrivals, replies and failures are queued for the Forwarder's next Advance.
 type Sender interface {
 	// Send starts an attempt. It returns false if the request certainly reached no relay, this
-	// one included; only FailureRouteChanged can follow then.
+	// one included; no failure is reported then.
 	Send(now clock.Instant, request Request) bool
 	// Reply returns payload to the origin of a request, without acknowledgement.
 	Reply(now clock.Instant, path ReturnPath, payload []byte)

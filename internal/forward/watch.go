@@ -1,11 +1,14 @@
 package forward
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -13,92 +16,223 @@ import (
 )
 
 const (
-	maxWatches       = 1 << 16           // every relay may be waiting for one popular account
-	watchLifetime    = 150 * time.Second // above the interval at which an origin probes an absent target
-	minWatchInterval = 100 * time.Millisecond
+	maxWatches    = 1 << 17           // every relay may be waiting for one popular account; backups get half
+	watchLifetime = 150 * time.Second // above the interval at which an origin probes an absent target
+	// A watch that is renewed sooner than minRenewalInterval is not sent to the backup again.
+	minRenewalInterval = 10 * time.Second
+	// backupDelay is how long a backup waits for its release once the target has a route.
+	backupDelay = 3 * time.Second
+
+	// The pause between checks keeps them to a few percent of a core, however many targets there are.
+	minCheckInterval       = 100 * time.Millisecond
+	checkIntervalPerTarget = 10 * time.Microsecond
 )
 
 // watchList remembers the deliveries that ended here because no linked account is nearer to their
 // target. This relay is then the target's ring neighbour, and so the first to learn of its return.
-// It tells the origins, which need not poll meanwhile (journal/offline-recipients.md).
+// It tells the origins, which need not poll meanwhile (journal/offline-recipients.md). In case it
+// stops before then, the neighbour on the target's other side keeps a backup of each watch.
 type watchList struct {
-	keys      []watchKey // in order of insertion
-	watches   map[watchKey]watch
-	checkedAt clock.Instant
-	revision  uint64 // Topology.GetRingRevision at checkedAt
-	isStale   bool   // a silent peer has answered since checkedAt
+	id         uint64           // random and not 0, so that a restarted relay does not release its earlier backups
+	targets    []*watchedTarget // in order of insertion
+	byKey      map[watchKey]*watchedTarget
+	watchCount int
+	checkedAt  clock.Instant
+	expiredAt  clock.Instant
+	backupAt   clock.Instant // the earliest watchedTarget.notifyAt, or 0
+	revision   uint64        // Topology.GetRingRevision at checkedAt
+	isStale    bool          // a silent peer has answered since checkedAt
 }
 
 type watchKey struct {
-	origin   identity.RelayTag
 	epochTag epoch.Tag
 	target   graph.Index
+	owner    uint64 // of a backup, the watchList.id of the original; otherwise 0
+}
+
+func (k watchKey) isBackup() bool { return k.owner != 0 }
+
+type watchedTarget struct {
+	watchKey
+	gap      geometry.Angle              // from the target to the account at which deliveries end
+	backup   identity.RelayTag           // the relay that was last sent a backup
+	notifyAt clock.Instant               // of a backup whose target has a route; otherwise 0
+	watches  map[identity.RelayTag]watch // by origin
 }
 
 type watch struct {
-	path      ReturnPath
+	sender    graph.Index // an account that the origin hosts
 	expiresAt clock.Instant
 }
 
-// hasRoute reports whether a responsive peer hosts an account nearer in angle to target than any hosted here.
-func (f *Forwarder) hasRoute(held *epoch.Epoch, target graph.Index) bool {
-	_, _, found := f.topology.Table(held).NextHop(held.Addresses.Address(target), route.Start(route.Recovery), func(peer link.Peer) bool {
-		return f.isUsable(peer, &requestPacket{})
-	})
-	return found
+// findNeighbours returns the first hosted or responsive entry on each side of angle, nearer first.
+func (f *Forwarder) findNeighbours(held *epoch.Epoch, angle geometry.Angle) (near, far route.Entry, found bool) {
+	table := f.topology.Table(held)
+	for near = range table.Clockwise(angle) {
+		if found = f.isUsable(near.Peer, &requestPacket{}); found {
+			break
+		}
+	}
+	for far = range table.Counterclockwise(angle) {
+		if !found || f.isUsable(far.Peer, &requestPacket{}) {
+			break
+		}
+	}
+	nearGap, farGap := geometry.AngularGap(angle, near.Address.Angle), geometry.AngularGap(angle, far.Address.Angle)
+	if farGap < nearGap || farGap == nearGap && far.Peer == link.NoPeer {
+		return far, near, found
+	}
+	return near, far, found
 }
 
 // watchTarget registers a delivery that found no next hop. It returns false if only the request's
 // own path was in the way, or if the list is full.
 func (f *Forwarder) watchTarget(now clock.Instant, held *epoch.Epoch, packet *requestPacket) bool {
-	if packet.service != ServiceDelivery || f.hasRoute(held, packet.target) {
+	if packet.service != ServiceDelivery || f.config.ParseSender == nil {
 		return false
 	}
-	list, key := &f.watchList, watchKey{f.selfTag, packet.epochTag, packet.target}
-	if len(packet.path) > 0 {
-		key.origin = packet.path[:tagSize].last()
+	angle := held.Addresses.Address(packet.target).Angle
+	near, far, found := f.findNeighbours(held, angle)
+	sender, err := f.config.ParseSender(packet.payload)
+	if !found || near.Peer != link.NoPeer || err != nil || !isAccount(held, sender) {
+		return false
 	}
-	if now.Sub(list.checkedAt) > watchLifetime/8 {
+	added := watchPacket{watchKey{packet.epochTag, packet.target, 0}, sender, geometry.AngularGap(angle, near.Address.Angle), f.selfTag}
+	if len(packet.path) > 0 {
+		added.origin = packet.path[:tagSize].last()
+	}
+	watched, isRenewed := f.addWatch(now, &added)
+	if isRenewed && far.Peer != link.NoPeer {
+		watched.backup, added.owner = f.links.Info(far.Peer).Relay.Tag(), f.watchList.id
+		f.frameBuffer = added.appendFrame(f.frameBuffer[:0], kindWatch)
+		f.links.SendUnreliable(now, far.Peer, f.frameBuffer)
+	}
+	return watched != nil
+}
+
+// receiveWatch handles a frame of kindWatch or kindRelease.
+func (f *Forwarder) receiveWatch(now clock.Instant, kind frameKind, body []byte) {
+	var packet watchPacket
+	err := packet.decode(body)
+	switch held := f.findEpoch(packet.epochTag); {
+	case err == nil && held == nil: // the sender's own watch remains
+	case err != nil || !isAccount(held, packet.target) || !isAccount(held, packet.sender):
+		f.counters.malformed.Increment()
+	case kind == kindWatch:
+		f.addWatch(now, &packet)
+	default:
+		if released := f.watchList.byKey[packet.watchKey]; released != nil {
+			f.watchList.clearWatches(released)
+		}
+	}
+}
+
+// addWatch returns nil if the list is full.
+func (f *Forwarder) addWatch(now clock.Instant, added *watchPacket) (watched *watchedTarget, isRenewed bool) {
+	list, key := &f.watchList, added.watchKey
+	if now.Sub(list.expiredAt) > watchLifetime/8 {
 		f.checkWatches(now)
 	}
-	if _, exists := list.watches[key]; !exists {
-		if len(list.keys) == maxWatches {
-			return false
+	var previous watch
+	if watched = list.byKey[key]; watched != nil {
+		previous = watched.watches[added.origin]
+	}
+	if previous.expiresAt == 0 {
+		if list.watchCount+f.hints.getCount() >= maxWatches || key.isBackup() && list.watchCount >= maxWatches/2 {
+			f.counters.watchListFull.Increment()
+			return nil, false
 		}
-		list.keys = append(list.keys, key)
+		list.watchCount++
 	}
-	if list.watches == nil {
-		list.watches = map[watchKey]watch{}
+	if watched == nil {
+		watched = list.addTarget(key)
 	}
-	list.watches[key] = watch{f.makeReturnPath(packet), now.Add(watchLifetime)}
-	return true
+	watched.gap = added.gap
+	if isRenewed = previous.expiresAt.Sub(now) <= watchLifetime-minRenewalInterval; isRenewed {
+		watched.watches[added.origin] = watch{added.sender, now.Add(watchLifetime)}
+	}
+	return watched, isRenewed
+}
+
+func (l *watchList) addTarget(key watchKey) *watchedTarget {
+	if l.byKey == nil {
+		l.byKey = map[watchKey]*watchedTarget{}
+	}
+	added := &watchedTarget{watchKey: key, watches: map[identity.RelayTag]watch{}}
+	l.byKey[key], l.targets = added, append(l.targets, added)
+	return added
+}
+
+func (l *watchList) clearWatches(watched *watchedTarget) {
+	l.watchCount -= len(watched.watches)
+	watched.notifyAt = 0
+	clear(watched.watches)
+}
+
+func (l *watchList) expireWatches(now clock.Instant) {
+	l.expiredAt, l.watchCount = now, 0
+	for _, watched := range l.targets {
+		maps.DeleteFunc(watched.watches, func(_ identity.RelayTag, current watch) bool { return current.expiresAt <= now })
+		l.watchCount += len(watched.watches)
+	}
 }
 
 func (f *Forwarder) getWatchDeadline() clock.Instant {
-	if list := &f.watchList; len(list.keys) > 0 && (list.isStale || list.revision != f.topology.GetRingRevision()) {
-		return list.checkedAt.Add(minWatchInterval)
+	list := &f.watchList
+	earliest := list.checkedAt.Add(max(minCheckInterval, time.Duration(len(list.targets))*checkIntervalPerTarget))
+	switch {
+	case len(list.targets) == 0:
+	case list.isStale || list.revision != f.topology.GetRingRevision():
+		return earliest
+	case list.backupAt != 0:
+		return max(earliest, list.backupAt)
 	}
 	return clock.Never
 }
 
-// checkWatches notifies the origins whose target has a route again, and drops expired watches.
+// checkWatches notifies the origins whose target has a route again, and drops unwatched targets.
 func (f *Forwarder) checkWatches(now clock.Instant) {
 	list := &f.watchList
-	list.checkedAt, list.revision, list.isStale = now, f.topology.GetRingRevision(), false
-	var absent watchKey // the last target found to have no route
-	list.keys = slices.DeleteFunc(list.keys, func(key watchKey) bool {
-		if current, held := list.watches[key], f.findEpoch(key.epochTag); held != nil && now < current.expiresAt {
-			if key.epochTag == absent.epochTag && key.target == absent.target || !f.hasRoute(held, key.target) {
-				absent = key
-				return false
-			}
-			f.counters.failures[FailureRouteChanged].Increment()
-			f.respond(now, current.path, FailureRouteChanged, nil)
+	list.checkedAt, list.revision, list.isStale, list.backupAt = now, f.topology.GetRingRevision(), false, 0
+	if now.Sub(list.expiredAt) > watchLifetime/8 {
+		list.expireWatches(now)
+	}
+	list.targets = slices.DeleteFunc(list.targets, func(watched *watchedTarget) bool {
+		if f.checkTarget(now, watched); len(watched.watches) > 0 {
+			return false
 		}
-		delete(list.watches, key)
+		delete(list.byKey, watched.watchKey)
 		return true
 	})
-	if len(list.keys) == 0 {
-		list.keys, list.watches = nil, nil
+	if len(list.targets) == 0 {
+		list.targets, list.byKey = nil, nil
+	}
+}
+
+func (f *Forwarder) checkTarget(now clock.Instant, watched *watchedTarget) {
+	list, held := &f.watchList, f.findEpoch(watched.epochTag)
+	if held == nil {
+		list.clearWatches(watched)
+		return
+	}
+	angle := held.Addresses.Address(watched.target).Angle
+	if near, _, found := f.findNeighbours(held, angle); !found || geometry.AngularGap(angle, near.Address.Angle) >= watched.gap {
+		watched.notifyAt = 0
+		return
+	}
+	if watched.isBackup() && watched.notifyAt == 0 {
+		watched.notifyAt = now.Add(backupDelay)
+	}
+	if now < watched.notifyAt {
+		list.backupAt = min(cmp.Or(list.backupAt, clock.Never), watched.notifyAt)
+		return
+	}
+	for _, origin := range slices.Sorted(maps.Keys(watched.watches)) {
+		f.hints.unsent.PushBack(hint{epochTag: watched.epochTag, target: watched.target, sender: watched.watches[origin].sender})
+	}
+	list.clearWatches(watched)
+	if peer := f.links.FindByTag(watched.backup); peer != link.NoPeer {
+		release := watchPacket{watchKey: watchKey{watched.epochTag, watched.target, list.id}}
+		f.links.Send(now, peer, release.appendFrame(nil, kindRelease))
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -111,7 +112,11 @@ func (n *Node) buildMesh(config Config) {
 	})
 	n.Forwarder = forward.New(forward.Config{
 		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
-		IsCongested:         n.Transport.IsCongested,
+		GetCongestion: n.Transport.GetCongestion,
+		ParseSender:   delivery.ParseSender,
+		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
+			n.Delivery.HandleRouteChange(now, held, target)
+		},
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { n.Epochs.ReportMismatch(now, peer) },
 	})
 	n.Tracer = forward.NewTracer(n.Forwarder)
@@ -145,7 +150,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		AreLinksCongested: n.Transport.IsCongested,
+		GetLinkCongestion: n.Transport.GetCongestion,
 		CheckAdmission:    func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {

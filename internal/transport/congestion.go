@@ -67,30 +67,6 @@ func (e *roundTripEstimator) getUpperBound() time.Duration {
 	return e.smoothed + max(4*e.deviation, minTimerMargin)
 }
 
-// queueDelayEstimator averages, over all links, the part of a round trip that exceeds the link's
-// minimum. Most links are used too rarely to learn that this relay or its peers have become
-// overloaded, and every false timeout adds a retransmission, a detour and a repair to that load.
-type queueDelayEstimator struct{ mean time.Duration }
-
-const (
-	maxQueueDelay       = 600 * time.Millisecond
-	congestedQueueDelay = 100 * time.Millisecond
-	maxQueueDelayStep   = 200 * time.Millisecond // so that one paused peer moves the mean little
-)
-
-func (e *queueDelayEstimator) addSample(delay time.Duration) {
-	e.mean += (min(max(delay, 0), e.mean+maxQueueDelayStep, maxQueueDelay) - e.mean) / 32
-}
-
-// getMargin returns the time to add to every link's timeout.
-func (e *queueDelayEstimator) getMargin() time.Duration { return 4 * e.mean }
-
-// GetQueueDelay returns the mean, over all links, of the part of a round trip that is spent in queues.
-func (t *Transport) GetQueueDelay() time.Duration { return t.queueDelay.mean }
-
-// IsCongested reports whether queues delay most links. Protocols then hold back optional traffic.
-func (t *Transport) IsCongested() bool { return t.queueDelay.mean > congestedQueueDelay }
-
 // congestionWindow limits the bytes in flight. It doubles each round trip until congestion,
 // shrinks to 70% once per round trip with congestion, and otherwise grows by one datagram or 1/32 a
 // round trip, whichever is more.

@@ -13,6 +13,9 @@ const (
 	downTimeout      = 10 * time.Second
 	minProbeCount    = 4
 	maxProbeInterval = 1500 * time.Millisecond
+	// These apply during congestion. Replacing a link costs far more packets than keeping it.
+	congestedDownTimeout   = time.Minute
+	congestedProbeInterval = 4 * time.Second
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
 	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
@@ -62,7 +65,11 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // probeLink handles a retransmission timeout. It resends one segment only: the acknowledgement
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
-	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= downTimeout {
+	maxWait, maxInterval := downTimeout, maxProbeInterval
+	if t.GetCongestion().IsPresent() {
+		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
+	}
+	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
 		t.closeLink(s, t.counters.closedTimeout)
 		return
 	}
@@ -70,9 +77,10 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
+		t.loss.addTimeout()
 	}
 	s.probeCount++
-	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxProbeInterval)))
+	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
 	s.pendingFlags |= flagPing
 	if s.sender != nil {
 		s.sender.queueProbe()
@@ -93,8 +101,9 @@ func (t *Transport) getProbeTimeout(s *session) time.Duration {
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.
+// During heavy loss, two are not either.
 func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
-	if s.isSilent || s.probeCount == 0 {
+	if s.isSilent || s.probeCount == 0 || s.probeCount <= maxLossProbeCount && t.loss.getCongestion().IsPresent() {
 		return clock.Never
 	}
 	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.smoothed+minTimerMargin, t.limits.MinSilence.Duration))

@@ -131,11 +131,7 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	}
 	if ack.packetNumber > s.ackedNumber {
 		s.ackedNumber = ack.packetNumber
-		if outcome.sentAt != 0 && now.Sub(outcome.sentAt) >= ack.delay {
-			sample := now.Sub(outcome.sentAt) - ack.delay
-			t.queueDelay.addSample(sample - s.roundTrip.minimum)
-			s.roundTrip.addSample(sample)
-		}
+		t.sampleDelay(now, s, outcome.sentAt, ack.delay)
 	} else if outcome.ackedBytes == 0 {
 		return
 	}

@@ -17,6 +17,7 @@ import (
 // Transport holds all links of one relay. It is not safe for concurrent use.
 type Transport struct {
 	queueDelay queueDelayEstimator
+	loss       lossEstimator
 	self       identity.RelayID
 	limits     Limits
 	random     *rand.ChaCha8

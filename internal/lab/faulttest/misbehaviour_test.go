@@ -170,7 +170,7 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 
 func dropMessagesAndReportNoRoute(p *testPeer) { p.failMessages(forward.FailureNoRoute) }
 
-// dropMessagesAndReportAbsence never follows its reports with forward.FailureRouteChanged.
+// dropMessagesAndReportAbsence never follows its reports with a hint.
 func dropMessagesAndReportAbsence(p *testPeer) { p.failMessages(forward.FailureTargetAbsent) }
 
 func (p *testPeer) failMessages(failure forward.Failure) {
