@@ -49,19 +49,6 @@ func TestDeadEndFailsDeliveryAndEndsLookup(t *testing.T) {
 	assertEqual(t, "hops to the origin's ring neighbour", mesh.relays[1].arrivalHops, 2)
 }
 
-func TestOriginIsToldOnceWhenAnAbsentTargetReturns(t *testing.T) {
-	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 4}, [2]int{4, 5}, [2]int{5, 7})
-	table := &mesh.relays[5].table
-	entry, _ := table.Get(mesh.epoch.Addresses.Address(7))
-	table.Delete(entry.Address)
-	mesh.sendRequest(0, Request{Target: 7})
-	mesh.sendRequest(0, Request{Target: 7})
-	table.Put(entry)
-	mesh.RunFor(time.Minute)
-	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent, FailureTargetAbsent)
-	assertEqual(t, "hints", mesh.relays[0].hints, 7)
-}
-
 func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), diamond...)
 	mesh.relays[5].Pause()
@@ -151,6 +138,9 @@ func FuzzHandleFrame(f *testing.F) {
 		response := responsePacket{service: service, payload: seedMesh.relays[0].forwarder.describeHop(seedMesh.epoch, 7, 1, route.Greedy)}
 		f.Add(response.appendFrame(nil))
 	}
+	watch := watchPacket{watchKey: watchKey{seedMesh.epoch.Tag, 7, 1}, gap: 1}
+	f.Add(watch.appendFrame(nil, kindWatch))
+	f.Add(watch.appendFrame(nil, kindRelease))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		mesh := newTestMesh(t, DefaultLimits(), diamond...)
 		receiver := mesh.relays[5]

@@ -1,0 +1,34 @@
+package transport_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+func TestCongestionIsDetectedAndEnds(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		conditions  simnet.Conditions
+		isCongested bool
+	}{
+		"delay beyond every timeout": {simnet.Conditions{Latency: 2 * time.Second}, true},
+		"heavy loss":                 {simnet.Conditions{Latency: latency, LossRate: 0.2}, true},
+		"light loss":                 {simnet.Conditions{Latency: latency, LossRate: 0.01}, false},
+	} {
+		network, a, b := newLinkedPair(t, 1, 2*latency)
+		var observed []bool
+		for _, network.Conditions = range []simnet.Conditions{test.conditions, {Latency: latency}} {
+			for range 64 {
+				a.sendTo(b, makeFrame(0, 100))
+				network.RunFor(time.Second / 2)
+			}
+			observed = append(observed, a.Transport.GetCongestion().IsPresent())
+		}
+		if expected := []bool{test.isCongested, false}; !slices.Equal(observed, expected) {
+			t.Errorf("%s: congestion during and after it = %v, expected %v", name, observed, expected)
+		}
+	}
+}
