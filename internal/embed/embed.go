@@ -22,7 +22,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/mmap"
 )
 
 // Version identifies the function from snapshots to addresses. An epoch manifest names it.
@@ -45,7 +44,7 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 	const minFollowsPerWorker = 1 << 14
 	pool := newWorkerPool(min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), 1+snapshot.FollowCount()/minFollowsPerWorker))
 	pool.done, pool.progress = ctx.Done(), options.ReportProgress
-	addresses := mmap.MakeHugeSlice[geometry.Address](snapshot.AccountCount())
+	addresses := makeArray[geometry.Address](pool, snapshot.AccountCount())
 	weights := computeStakeWeights(pool, snapshot)
 	followCounts := assignRadii(pool, snapshot, weights, addresses)
 	network := buildNetwork(pool, snapshot, weights, followCounts)

@@ -70,7 +70,7 @@ func computeLayout(pool *workerPool, n *network, addresses []geometry.Address) *
 func newLayout(pool *workerPool, n *network) *layout {
 	nodeCount := len(n.accounts)
 	l := &layout{
-		network: n, pool: pool, reference: noNode, states: mmap.MakeHugeSlice[nodeState](nodeCount),
+		network: n, pool: pool, reference: noNode, states: makeArray[nodeState](pool, nodeCount),
 		samplers: make([]sampler, pool.workerCount),
 	}
 	pool.forEachBlock(nodeCount, func(start, end int) {

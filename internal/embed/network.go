@@ -39,8 +39,8 @@ func (n *network) getNode(account graph.Index) uint32 { return n.nodes[account] 
 func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, followCounts []uint32) *network {
 	n := numberNodes(pool, weights, followCounts)
 	nodeCount := len(n.accounts)
-	n.seeds, n.degrees = mmap.MakeHugeSlice[uint32](nodeCount), mmap.MakeHugeSlice[uint32](nodeCount)
-	n.neighbours = mmap.MakeHugeSlice[uint32](int(n.offsets[nodeCount]))
+	n.seeds, n.degrees = makeArray[uint32](pool, nodeCount), makeArray[uint32](pool, nodeCount)
+	n.neighbours = makeArray[uint32](pool, int(n.offsets[nodeCount]))
 	buffers := make([][]uint32, pool.workerCount)
 	pool.forEachAccountChunk(snapshot, func(worker int, start, end graph.Index) {
 		list := buffers[worker]
@@ -75,8 +75,8 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) *network {
 	firstKeys, nodeCount := countNonzero(pool, followCounts)
 	n := &network{
-		nodes: mmap.MakeHugeSlice[uint32](len(followCounts)), sorter: newSorter(pool, len(followCounts)),
-		accounts: mmap.MakeHugeSlice[graph.Index](int(nodeCount)), offsets: mmap.MakeHugeSlice[uint32](int(nodeCount) + 1),
+		nodes: makeArray[uint32](pool, len(followCounts)), sorter: newSorter(pool, len(followCounts)),
+		accounts: makeArray[graph.Index](pool, int(nodeCount)), offsets: makeArray[uint32](pool, int(nodeCount) + 1),
 	}
 	pool.forEachBlock(len(followCounts), func(start, end int) {
 		keys := n.sorter.keys[firstKeys[start/blockSize]:]

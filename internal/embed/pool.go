@@ -2,6 +2,7 @@ package embed
 
 import (
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
@@ -66,13 +67,25 @@ func (p *workerPool) sumBlocks(count int, body func(start, end int) uint64) (pre
 // snapshot's pages as it advances, because the follows and the network's copy of them would double
 // the peak memory if both were resident.
 func (p *workerPool) forEachAccountChunk(snapshot *graph.Snapshot, body func(worker int, start, end graph.Index)) {
-	const batchSize, chunkSize = 1 << 17, 512
-	for first := 0; first < snapshot.AccountCount() && !p.isCancelled(); first += batchSize {
-		p.ForEachChunk(min(batchSize, snapshot.AccountCount()-first), chunkSize, func(worker, start, end int) {
-			body(worker, graph.Index(first+start), graph.Index(first+end))
-		})
-		snapshot.ReleasePages()
-	}
+	const releaseInterval, chunkSize = 1 << 17, 512
+	p.ForEachChunk(snapshot.AccountCount(), chunkSize, func(worker, start, end int) {
+		if p.isCancelled() {
+			return
+		}
+		body(worker, graph.Index(start), graph.Index(end))
+		if end%releaseInterval == 0 || end == snapshot.AccountCount() {
+			snapshot.ReleasePages()
+		}
+	})
+}
+
+// makeArray is mmap.MakeHugeSlice with the page faults divided among the workers. In a loop over
+// blocks they would all fault on the same huge page, and the kernel would clear one for each.
+func makeArray[T any](pool *workerPool, count int) []T {
+	values := mmap.MakeHugeSlice[T](count)
+	data := mmap.CastSlice[byte](values)
+	pool.ForEachChunk(len(data), mmap.HugePageSize, func(_, start, _ int) { data[start] = 0 })
+	return values
 }
 
 // countNonzero is sumBlocks for the number of values that are not 0.

@@ -26,7 +26,7 @@ type stakeWeights struct {
 
 // computeStakeWeights treats a snapshot in which no account has a stake as one with equal stakes.
 func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeights {
-	weights := mmap.MakeHugeSlice[uint32](snapshot.AccountCount())
+	weights := makeArray[uint32](pool, snapshot.AccountCount())
 	maxStakes := mapBlocks(pool, len(weights), func(start, end int) (maxStake uint64) {
 		for account := start; account < end; account++ {
 			maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))

@@ -1,10 +1,6 @@
 package embed
 
-import (
-	"slices"
-
-	"mosaiccommons.example/hypermesh/internal/mmap"
-)
+import "slices"
 
 // sortKey packs a value above a unique payload, so that keys are distinct and every sorting
 // algorithm puts them in the same order.
@@ -34,7 +30,7 @@ type sorter struct {
 }
 
 func newSorter(pool *workerPool, capacity int) *sorter {
-	return &sorter{pool: pool, keys: mmap.MakeHugeSlice[sortKey](capacity), scratch: mmap.MakeHugeSlice[sortKey](capacity)}
+	return &sorter{pool: pool, keys: makeArray[sortKey](pool, capacity), scratch: makeArray[sortKey](pool, capacity)}
 }
 
 // sortKeys returns the first count of s.keys in order. Their payloads must be increasing. The result

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// HugePageSize is the size of the pages that MakeHugeSlice requests.
+const HugePageSize = 2 << 20
+
 // Region is the content of a mapped file. The file must not be modified while it is mapped;
 // it may be renamed over or removed.
 type Region []byte
