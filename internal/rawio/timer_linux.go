@@ -18,6 +18,9 @@ const (
 type Timer struct {
 	file       *os.File
 	descriptor int
+	expire     func() (suspend bool)
+
+	isSuspending, wasInterrupted bool // owned by the goroutine that calls expire
 }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
@@ -30,41 +33,42 @@ func NewTimer(expire func() (suspend bool)) (*Timer, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	timer := &Timer{os.NewFile(uintptr(descriptor), "timerfd"), descriptor}
+	timer := &Timer{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor, expire: expire}
 	raw, err := timer.file.SyscallConn()
 	if err != nil {
 		timer.Close()
 		return nil, err
 	}
-	go func() {
-		// The callback always waits for the poller again, so other descriptors get their turn even
-		// if expire keeps setting a delay of zero. Read returns when the timer is closed.
-		suspended := false
-		_ = raw.Read(func(descriptor uintptr) bool {
-			var expirationCount uint64
-			if _, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expirationCount)), 8); errno != 0 {
-				return false
-			}
-			if suspended {
-				runtime.Gosched() // to the goroutines whose input arrived meanwhile
-			}
-			if suspended = expire(); suspended {
-				runtime.Gosched()
-				awaitReadable(descriptor)
-			}
-			return false
-		})
-	}()
+	go func() { _ = raw.Read(timer.handleReadiness) }() // returns when the timer is closed
 	return timer, nil
 }
 
-// awaitReadable blocks the thread and its processor. It defers SIGURG, with which the runtime would
-// preempt it after 10 ms. Any other signal ends the wait early.
-func awaitReadable(descriptor uintptr) {
-	signalMask := uint64(1) << (unix.SIGURG - 1)
+// handleReadiness always waits for the poller again, so other descriptors get their turn even if
+// expire keeps setting a delay of zero.
+//
+// The runtime's monitor thread polls every 10 ms until it sees the processor idle, which it never is
+// during a suspension. It reveals itself by interrupting a long suspension with SIGURG. The rest of
+// that delay and the next one are then spent in the poller, which lets the monitor go back to sleep.
+func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
+	var expirationCount uint64
+	if _, _, errno := unix.RawSyscall(unix.SYS_READ, descriptor, uintptr(unsafe.Pointer(&expirationCount)), 8); errno != 0 {
+		return false
+	}
+	if t.isSuspending {
+		runtime.Gosched() // to the goroutines whose input arrived meanwhile
+	}
+	if t.isSuspending = t.expire(); t.isSuspending {
+		runtime.Gosched()
+		t.wasInterrupted = !t.wasInterrupted && awaitReadable(descriptor) == unix.EINTR
+	}
+	return false
+}
+
+// awaitReadable blocks the thread and its processor.
+func awaitReadable(descriptor uintptr) unix.Errno {
 	request, timeout := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, unix.NsecToTimespec(int64(maxSuspension))
-	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)),
-		uintptr(unsafe.Pointer(&signalMask)), unsafe.Sizeof(signalMask), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return errno
 }
 
 // Reset replaces the running delay. It must not be called after Close.
