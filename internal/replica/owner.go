@@ -71,7 +71,7 @@ type pendingSave struct {
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.flushAt, o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
+	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
 }
 
 func (o *owner) requestReview() { o.reviewAt = 0 }

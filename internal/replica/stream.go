@@ -67,10 +67,13 @@ func (o *owner) isRecordBoundary(position store.Position) bool {
 	return err == nil || position == o.log.End()
 }
 
+// getFlushDeadline paces whole commits, so that the primary syncs when the owner does, and no more often.
+func (o *owner) getFlushDeadline() clock.Instant { return max(o.flushAt, o.log.NextSyncTime()) }
+
 // advanceStreams is the data path.
 func (o *owner) advanceStreams(now clock.Instant) {
 	o.streamAt = clock.Never
-	if now >= o.flushAt {
+	if now >= o.getFlushDeadline() {
 		o.flushed, o.flushAt = o.log.End(), clock.Never
 		o.log.ScheduleSync(now)
 	}

@@ -177,7 +177,7 @@ func (l *Log) Deadline() clock.Instant {
 	case l.err != nil:
 		return clock.Never
 	case l.canWriteRecords():
-		return min(l.retryAt, l.writer.shrinkAt, l.writer.getSyncDeadline())
+		return min(l.retryAt, l.writer.shrinkAt, l.writer.syncAt)
 	}
 	return min(l.retryAt, l.writer.shrinkAt)
 }

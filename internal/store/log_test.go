@@ -189,20 +189,6 @@ func TestRecordsShareOneSync(t *testing.T) {
 	}
 }
 
-func TestWritesArePacedOnlyWhileTheDiskHasAQueue(t *testing.T) {
-	f := newFixture(t, 1)
-	for _, latency := range []time.Duration{time.Millisecond, 60 * time.Millisecond, time.Millisecond} {
-		f.disk.Latency = latency
-		f.appendAndSync(30, 10)
-		f.network.RunFor(time.Microsecond)
-		f.appendRandom(10)
-		f.ScheduleSync(0)
-		if isPaced := f.Deadline() > f.network.Now(); isPaced != (latency > time.Millisecond) {
-			t.Fatalf("latency %v: paced is %t", latency, isPaced)
-		}
-	}
-}
-
 func TestWriteErrorStopsTheLog(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 10)

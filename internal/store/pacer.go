@@ -7,35 +7,51 @@ import (
 )
 
 const (
-	minPacingDelay = 5 * time.Millisecond // a shorter one is not worth a timer's wake-up
-	maxPacingDelay = 100 * time.Millisecond
+	// The pause after a small write is pauseFactor times the part of the mean latency that exceeds
+	// unpacedLatency. The write and its pause take at most maxSyncPeriod.
+	unpacedLatency = 8 * time.Millisecond
+	pauseFactor    = 4
+	maxSyncPeriod  = 130 * time.Millisecond
+
+	latencySampleCount = 4
 )
 
-// pacer spaces small writes while the disk has a queue. When many logs saturate one disk, each gets
-// the same number of syncs whether it waits in that queue or here; but a record that arrives while
-// the write waits here still joins it (journal/durable-writes.md).
+// pacer spaces small writes while they wait for the disk or for a CPU. When many logs saturate a
+// machine, each gets the same number of syncs whether it waits in those queues or here; but a record
+// that arrives while the write waits here still joins it (journal/commit-pacing.md).
 type pacer struct {
-	startedAt           clock.Instant // of the write in progress; zero unless that is small
-	minLatency, latency time.Duration // of small writes; the latter is smoothed
-	nextWriteAt         clock.Instant
+	startedAt   clock.Instant // of the write in progress; zero unless there is a small one
+	latency     time.Duration // of small writes; a moving average
+	lastSample  time.Duration
+	nextWriteAt clock.Instant
 }
 
 func (p *pacer) beginWrite(now clock.Instant, size int) {
-	if p.startedAt = 0; size <= smallWriteSize {
+	if size <= smallWriteSize {
 		p.startedAt = now
 	}
 }
 
+// completeWrite caps each sample by the previous one, so that one stall causes no pause.
 func (p *pacer) completeWrite(now clock.Instant) {
 	if p.startedAt == 0 {
 		return
 	}
 	sample := now.Sub(p.startedAt)
-	if p.minLatency == 0 || sample < p.minLatency {
-		p.minLatency = sample
-	}
-	p.latency += (sample - p.latency) / 8
-	if queueDelay := min(sample, p.latency) - 2*p.minLatency; queueDelay >= minPacingDelay {
-		p.nextWriteAt = now.Add(min(queueDelay, maxPacingDelay))
+	p.latency += (min(sample, 2*p.lastSample+unpacedLatency) - p.latency) / latencySampleCount
+	p.startedAt, p.lastSample = 0, sample
+	p.nextWriteAt = now.Add(min(pauseFactor*(p.latency-unpacedLatency), maxSyncPeriod-sample))
+}
+
+// NextSyncTime returns the earliest time at which ScheduleSync is advisable. It is in the past
+// unless the machine is saturated, and Never until the paced write in progress completes.
+func (l *Log) NextSyncTime() clock.Instant {
+	switch p := &l.writer.pacer; {
+	case p.latency <= unpacedLatency || l.end-l.writer.issued > smallWriteSize:
+		return 0
+	case p.startedAt != 0:
+		return clock.Never
+	default:
+		return p.nextWriteAt
 	}
 }

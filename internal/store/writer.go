@@ -43,8 +43,6 @@ func (w *writer) resetPositions(end Position) {
 	w.syncAt = clock.Never
 }
 
-func (w *writer) getSyncDeadline() clock.Instant { return max(w.syncAt, w.pacer.nextWriteAt) }
-
 func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
 	if now >= w.shrinkAt {
@@ -55,7 +53,7 @@ func (l *Log) advanceWriter(now clock.Instant) {
 	case w.isBusy || w.isBlocked:
 	case l.manifest.truncation != noTruncation:
 		l.advanceErasure(now)
-	case now >= w.getSyncDeadline() && l.canWriteRecords():
+	case now >= w.syncAt && l.canWriteRecords():
 		l.writeRecords(now)
 	}
 }
@@ -88,7 +86,7 @@ func (l *Log) writeRecords(now clock.Instant) {
 	if to > w.zeroEnd && to-from <= smallWriteSize {
 		to = min(to+zeroFillSize, segment.getEnd())
 	}
-	w.pacer.beginWrite(now, int(to-from))
+	w.pacer.beginWrite(now, int(w.issued-w.written))
 	w.dirtyEnd, w.zeroEnd = max(w.dirtyEnd, w.issued), max(w.zeroEnd, to)
 	l.writeBlocks(now, from, to, l.tail.getBytesFrom(from)[:w.issued-from], w.complete)
 }
@@ -114,12 +112,12 @@ func (l *Log) writeBlocks(now clock.Instant, from, to Position, data []byte, don
 func (l *Log) completeWrite(now clock.Instant, err error) {
 	w := &l.writer
 	w.isBusy = false
+	w.pacer.completeWrite(now)
 	if !l.checkResult(now, err, &w.isBlocked) || l.err != nil {
 		w.issued, w.syncAt = w.written, now
 		return
 	}
 	l.options.Syncs.Increment()
-	w.pacer.completeWrite(now)
 	w.written = w.issued
 	for l.synced < w.written {
 		next := l.synced + Position(getEntrySize(l.tail.getBytesFrom(l.synced), l.synced))

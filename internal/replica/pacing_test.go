@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestCommitsArePacedOnlyWhileTheDiskIsSlow(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MinSegmentBytes = 1 << 20 // a write that crosses segments takes two syncs
+	c.addNodes(2)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	owner.maxRecordSize, owner.writeInterval = 100, 5*time.Millisecond
+	heldSyncs := c.nodes[1].replicator.counters.heldSyncs
+	for _, step := range []struct {
+		diskLatency, maxCommitLatency time.Duration
+		maxSyncsPerSecond             uint64
+	}{
+		{20 * time.Millisecond, 160 * time.Millisecond, 20},
+		{time.Millisecond, 10 * time.Millisecond, 250},
+	} {
+		owner.data.Latency = step.diskLatency
+		c.RunFor(time.Second)
+		owner.latencies, heldSyncs.Value = nil, 0
+		c.RunFor(time.Second)
+		if latency := slices.Max(owner.latencies); latency > step.maxCommitLatency || heldSyncs.Value > step.maxSyncsPerSecond {
+			t.Errorf("the slowest commit took %v and the primary synced %d times, expected at most %+v", latency, heldSyncs.Value, step)
+		}
+	}
+}

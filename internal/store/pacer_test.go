@@ -1,0 +1,37 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWritesArePacedOnlyWhileTheDiskHasAQueue(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, latency := range []time.Duration{time.Millisecond, 60 * time.Millisecond, time.Millisecond} {
+		f.disk.Latency = latency
+		f.appendAndSync(30, 10)
+		if isPaced := f.NextSyncTime() > f.network.Now(); isPaced != (latency > time.Millisecond) {
+			t.Fatalf("latency %v: paced is %t", latency, isPaced)
+		}
+	}
+}
+
+func TestOneStallCausesNoPause(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendAndSync(8, 100)
+	f.disk.Latency = 50 * time.Millisecond
+	if f.appendAndSync(1, 100); f.NextSyncTime() != 0 {
+		t.Fatalf("NextSyncTime() = %v, expected 0", f.NextSyncTime())
+	}
+}
+
+func TestLargeBacklogEndsThePause(t *testing.T) {
+	f := newFixture(t, 1)
+	f.disk.Latency = 50 * time.Millisecond
+	if f.appendAndSync(8, 100); f.NextSyncTime() == 0 {
+		t.Fatal("NextSyncTime() = 0 after slow writes, expected a pause")
+	}
+	if f.appendRandom(smallWriteSize); f.NextSyncTime() != 0 {
+		t.Fatalf("NextSyncTime() = %v with a large backlog, expected 0", f.NextSyncTime())
+	}
+}
