@@ -42,6 +42,7 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 	if err := json.NewDecoder(input).Decode(&received); err != nil {
 		return fmt.Errorf("read task: %w", err)
 	}
+	disableHugePages()
 	result := make(chan error, 2)
 	go func() { result <- received.execute(ctx) }()
 	go func() {
