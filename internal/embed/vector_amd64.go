@@ -23,6 +23,8 @@ func (a *anchors) computeMeanShift(angle uint32) uint32 {
 }
 
 // selectedElements lists the indexes of the set bits of each mask.
+//
+//nolint:unused // filterPlacedAVX2 reads it
 var selectedElements = func() (table [1 << vectorWidth][vectorWidth]uint8) {
 	for mask := range table {
 		for position, rest := 0, uint8(mask); rest != 0; position, rest = position+1, rest&(rest-1) {
