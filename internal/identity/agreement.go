@@ -7,8 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity/ladder"
 )
 
-// AgreementGroupSize is the number of agreements that cost as much as one if the processor has
-// AVX-512 IFMA.
+// AgreementGroupSize is the number of agreements that a processor with AVX2 computes together.
 const AgreementGroupSize = ladder.LaneCount
 
 // Agreement holds the arguments and results of Local.AgreeSecret(Remote).

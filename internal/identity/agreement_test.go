@@ -38,12 +38,12 @@ func TestAgreeSecretsMatchesSingleAgreements(t *testing.T) {
 
 func TestAgreeSecretsRejectsOnlyTheLowOrderKey(t *testing.T) {
 	zeros, ones := strings.Repeat("00", 30), strings.Repeat("ff", 30)
-	for lane, encoded := range []string{
+	for index, encoded := range []string{
 		"00" + zeros + "00", "01" + zeros + "00", "01" + zeros + "80", "ec" + ones + "7f", "ed" + ones + "7f", "ee" + ones + "ff",
 		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
 		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
 	} {
-		agreements := generateAgreements(rand.NewChaCha8([32]byte{}), AgreementGroupSize)
+		agreements, lane := generateAgreements(rand.NewChaCha8([32]byte{}), AgreementGroupSize), index%AgreementGroupSize
 		if err := agreements[lane].Remote.UnmarshalText([]byte(encoded)); err != nil {
 			t.Fatal(err)
 		}

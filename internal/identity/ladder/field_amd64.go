@@ -9,20 +9,27 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-const (
-	limbCount = 5
-	limbBits  = 51
-)
+const limbCount = 10
 
-// element holds one number modulo p = 2^255 - 19 for each lane, in radix 2^51, lowest limb first.
-// Every limb is below 2^51 + 2^15, so it fits the 52-bit multiplier. The result of an operation may
-// alias its operands.
-type element [limbCount][LaneCount]uint64
+type vector [LaneCount]uint64
+
+// element holds one number modulo p = 2^255 - 19 for each lane, in limbs of alternately 26 and 25 bits.
+//
+// It is reduced if every limb is below 2^bits + 2^17. add and subtract take reduced operands, and
+// give limbs below 3 * 2^bits + 2^17. The other operations take those too, and give a reduced result:
+// 19 times such a limb fits the 32-bit multiplier, and each sum of terms is below 2^63.
+// The result of an operation may alias its operands.
+type element [limbCount]vector
+
+// getLimbPosition returns the position of a limb's lowest bit.
+func getLimbPosition(limb int) int { return (51*limb + 1) / 2 }
+
+func getLimbRadix(limb int) uint64 { return 1 << (26 - limb%2) }
 
 // workspace provides elements that start on a cache line, which Go does not offer for a variable.
 // Alignment affects only speed.
 type workspace struct {
-	elements  [14]element // the last one is padding
+	elements  [13]element // the last one is padding
 	usedCount int
 }
 
@@ -42,51 +49,54 @@ func subtract(result, a, b *element)
 //go:noescape
 func multiply(result, a, b *element)
 
-// swapLanes exchanges lane i of a and b if bit i of mask is set.
+//go:noescape
+func square(result, a *element)
+
+//go:noescape
+func scale(result, a *element, factor uint32)
+
+// swapLanes exchanges the lanes of a and b whose mask is all ones. The other masks must be zero.
 //
 //go:noescape
-func swapLanes(a, b *element, mask uint8)
+func swapLanes(a, b *element, masks *vector)
 
 // divide sets result to a * b^(p - 2), which is a / b, or zero if b is zero.
 func divide(result, a, b *element) {
 	var storage workspace
-	power, ones2, ones5 := storage.allocate(), storage.allocate(), storage.allocate()
+	power, cube, block := storage.allocate(), storage.allocate(), storage.allocate()
 	// appendBits shifts the exponent of power left by count bits, and adds that of factor.
 	appendBits := func(count int, factor *element) {
 		for range count {
-			multiply(power, power, power)
+			square(power, power)
 		}
 		multiply(power, power, factor)
 	}
-	// The exponent of onesN is N one bits. In binary, p - 2 is 250 one bits followed by 01011.
+	// In binary, p - 2 is 250 ones followed by 01011. The run of ones grows to 2, 4, 5, 25 and 250.
 	*power = *b
 	appendBits(1, b)
-	*ones2 = *power
-	appendBits(2, ones2)
+	*cube = *power
+	appendBits(2, cube)
 	appendBits(1, b)
-	*ones5 = *power
-	for range 49 {
-		appendBits(5, ones5)
+	*block = *power
+	for range 4 {
+		appendBits(5, block)
+	}
+	*block = *power
+	for range 9 {
+		appendBits(25, block)
 	}
 	appendBits(2, b)
-	appendBits(3, ones2)
+	appendBits(3, cube)
 	multiply(result, a, power)
-}
-
-func newConstant(value uint64) (constant element) {
-	for lane := range LaneCount {
-		constant[0][lane] = value
-	}
-	return constant
 }
 
 // decodeElement ignores bit 255 of each number.
 func decodeElement(numbers *Lanes) (decoded element) {
 	for limb := range limbCount {
-		offset := min(limb*limbBits/8, 24)
+		offset := min(getLimbPosition(limb)/8, 24)
 		for lane := range LaneCount {
 			word := binary.LittleEndian.Uint64(numbers[lane][offset:])
-			decoded[limb][lane] = word >> (limb*limbBits - 8*offset) & (1<<limbBits - 1)
+			decoded[limb][lane] = word >> (getLimbPosition(limb) - 8*offset) & (getLimbRadix(limb) - 1)
 		}
 	}
 	return decoded
@@ -94,11 +104,10 @@ func decodeElement(numbers *Lanes) (decoded element) {
 
 // encode returns the canonical form of each lane.
 func (e *element) encode() (numbers Lanes) {
-	radix := convertWord(1 << limbBits)
 	for lane := range LaneCount {
 		var sum field.Element
 		for limb := limbCount - 1; limb >= 0; limb-- {
-			term := convertWord(e[limb][lane])
+			radix, term := convertWord(getLimbRadix(limb)), convertWord(e[limb][lane])
 			sum.Add(sum.Multiply(&sum, &radix), &term)
 		}
 		numbers[lane] = [32]byte(sum.Bytes())
