@@ -17,7 +17,7 @@ const (
 	// aioMinWriteCount spares a directory that is seldom written its own queue.
 	aioMinWriteCount = 32
 	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
-	aioMaxWriteSize = 256 << 10
+	aioMaxWriteSize = 2 << 20
 
 	aioCommandWrite = 1
 	aioFlagEventFD  = 1

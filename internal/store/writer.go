@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	maxWriteSize = 4 << 20
-	// A write of at most smallWriteSize that reaches unwritten blocks is padded with zeroFillSize
-	// zeros. The next writes then overwrite blocks in place and sync no file system metadata.
+	maxWriteSize   = 4 << 20
 	smallWriteSize = 32 << 10
-	zeroFillSize   = 64 << 10
+	// A write of at most maxFilledWriteSize that reaches unwritten blocks is padded with zeroFillSize
+	// zeros. The next writes then overwrite blocks in place and sync no file system metadata. Every
+	// block is then written twice, which a busy log cannot afford.
+	maxFilledWriteSize = 2 * disk.BlockSize
+	zeroFillSize       = 64 << 10
 
 	// Buffers that exceed idleBufferSize are released after shrinkDelay without a write that needs them.
 	idleBufferSize = 512 << 10
@@ -27,15 +29,16 @@ type writer struct {
 	dirtyEnd Position // the segments hold only zeros from here on
 	zeroEnd  Position // the blocks before it have been written at least once
 
-	buffer    []byte
-	segment   *segment        // the target of the write in progress
-	complete  disk.Completion // Log.completeWrite, bound once
-	isBusy    bool
-	isBlocked bool // by a full disk
-	syncAt    clock.Instant
-	shrinkAt  clock.Instant
-	filledAt  clock.Instant // when a write last used over an eighth of buffer
-	pacer     pacer
+	buffer       []byte
+	segment      *segment        // the target of the write in progress
+	complete     disk.Completion // Log.completeWrite, bound once
+	endsAtRecord bool            // issued is a record boundary
+	isBusy       bool
+	isBlocked    bool // by a full disk
+	syncAt       clock.Instant
+	shrinkAt     clock.Instant
+	filledAt     clock.Instant // when a write last used over an eighth of buffer
+	pacer        pacer
 }
 
 func (w *writer) resetPositions(end Position) {
@@ -76,14 +79,14 @@ func (l *Log) writeRecords(now clock.Instant) {
 	}
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
 	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
-	if w.issued == l.end {
+	if w.endsAtRecord = w.issued == l.end; w.endsAtRecord {
 		w.syncAt = clock.Never
 	}
 	if w.written == l.synced {
 		l.tail.data[l.synced-l.tail.start] = kindAfterSync
 	}
 	to := disk.AlignUp(w.issued)
-	if to > w.zeroEnd && to-from <= smallWriteSize {
+	if to > w.zeroEnd && to-from <= maxFilledWriteSize {
 		to = min(to+zeroFillSize, segment.getEnd())
 	}
 	w.pacer.beginWrite(now, int(w.issued-w.written))
@@ -119,6 +122,9 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 	}
 	l.options.Syncs.Increment()
 	w.written = w.issued
+	if w.endsAtRecord {
+		l.synced = w.written
+	}
 	for l.synced < w.written {
 		next := l.synced + Position(getEntrySize(l.tail.getBytesFrom(l.synced), l.synced))
 		if next > w.written {
