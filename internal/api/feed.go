@@ -86,7 +86,7 @@ type feed struct {
 func newFeed(backend Backend, types string) (*feed, error) {
 	filter, err := parseTypeFilter(types)
 	f := &feed{backend: backend, filter: filter, ready: newSignal(), subscriptions: map[string]*subscription{}}
-	f.fillBatch = f.fillBatchLocked
+	f.fillBatch, f.page.OmitsSentDetails = f.fillBatchLocked, !filter.acceptsType(message.EventSent)
 	return f, err
 }
 

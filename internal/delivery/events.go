@@ -38,10 +38,16 @@ func (e *Engine) Watch(session message.Session, notify func()) (cancel func(), e
 }
 
 func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {
-	return mailbox.Entry{
-		Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size),
-		IsNotice: event.Type == record.TypeFailed || event.Type == record.TypeDelivered, IsDataLoss: event.Type == record.TypeDataLoss,
+	entry := mailbox.Entry{Stamp: event.Stamp, Position: position, Pair: pair, Size: uint16(size)}
+	switch event.Type {
+	case record.TypeSent:
+		entry.Class = mailbox.ClassSent
+	case record.TypeDelivered, record.TypeFailed:
+		entry.Class = mailbox.ClassNotice
+	case record.TypeDataLoss:
+		entry.Class = mailbox.ClassDataLoss
 	}
+	return entry
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
@@ -108,6 +114,10 @@ func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit
 }
 
 func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
+	if page.OmitsSentDetails && item.Class == mailbox.ClassSent {
+		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
+		return nil
+	}
 	stored, err := e.readEvent(item.Position)
 	if err != nil {
 		return err

@@ -145,3 +145,16 @@ func TestValidateNamesTheLimit(t *testing.T) {
 	limits.CommitTimeout.Duration = 0
 	expectEqual(t, "error", fmt.Sprint(limits.Validate()), "delivery limit commit_timeout is 0s, expected a positive value")
 }
+
+func TestOmittingSentDetailsKeepsEveryCursor(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.send(recipient, "a")
+	w.runFor(2 * time.Second)
+	page := message.Page{OmitsSentDetails: true}
+	_, err := sender.home.engine.ReadEvents(sender.session, "", 10, &page)
+	w.check(err)
+	expected := sender.readNewEvents()
+	expectEqual(t, "sent and delivered events", len(expected), 2)
+	expected[0] = message.Event{Cursor: expected[0].Cursor, Type: message.EventSent}
+	expectEqual(t, "events", fmt.Sprint(page.Events), fmt.Sprint(expected))
+}

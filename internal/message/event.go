@@ -37,6 +37,8 @@ type Event struct {
 type Page struct {
 	Events []Event
 	Buffer []byte // backs the bodies of Events
+	// OmitsSentDetails lets ReadEvents fill only Cursor and Type of an EventSent, which saves reading it.
+	OmitsSentDetails bool
 }
 
 // Reset empties the page and invalidates the bodies of its events.

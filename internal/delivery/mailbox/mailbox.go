@@ -17,13 +17,23 @@ const retainedCapacity = 16
 
 // Entry locates one event. It holds no pointer and takes 32 bytes.
 type Entry struct {
-	Stamp      protocol.Sequence
-	Position   store.Position
-	Pair       uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
-	Size       uint16 // of the log record, in bytes
-	IsNotice   bool   // a delivered or failed event, which may be shown before it is committed
-	IsDataLoss bool
+	Stamp    protocol.Sequence
+	Position store.Position
+	Pair     uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
+	Size     uint16 // of the log record, in bytes
+	Class    Class
 }
+
+// Class is what the index knows of an event's type.
+type Class uint8
+
+// The classes of an Entry.
+const (
+	ClassPlain Class = iota
+	ClassSent
+	ClassNotice // a delivered or failed event, which may be shown before it is committed
+	ClassDataLoss
+)
 
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
 type Mailbox struct {
@@ -100,11 +110,11 @@ func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
 				m.yieldProvisional(cursor, yield)
 				return
 			}
-			if entry.IsDataLoss {
+			if entry.Class == ClassDataLoss {
 				cursor.BeforeLoss = cursor.Events
 			}
 			cursor.Events = entry.Stamp
-			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.IsNotice && !cursor.Notices.Less(entry.Stamp)}) {
+			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.Class == ClassNotice && !cursor.Notices.Less(entry.Stamp)}) {
 				return
 			}
 		}
@@ -119,7 +129,7 @@ func (m *Mailbox) yieldProvisional(cursor Cursor, yield func(Item) bool) {
 			return
 		}
 		cursor.Notices = entry.Stamp
-		if entry.IsNotice && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
+		if entry.Class == ClassNotice && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
 			return
 		}
 	}
