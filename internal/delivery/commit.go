@@ -16,6 +16,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
+// hotCommitDelay is how long a message for a hot recipient waits for others to share its commit.
+const hotCommitDelay = 20 * time.Millisecond
+
 // commitQueues holds, in log order, what waits for records to be committed.
 type commitQueues struct {
 	urgentEnd    store.Position // every urgent record is committed once Log.Committed reaches it
@@ -119,7 +122,12 @@ func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *recor
 func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
 	e.appendTickIfDue(now)
 	e.buffers.write = event.Append(e.buffers.write[:0], owner.id)
-	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered)
+	isHot := e.isForHotRecipient(now, owner, event)
+	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered && !isHot)
+	if isHot {
+		e.commits.urgentEnd = position + 1
+		e.log.ScheduleCommit(now.Add(hotCommitDelay))
+	}
 	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)
 	if event.Roles&record.RoleMailbox == 0 {
 		return entry
@@ -128,6 +136,14 @@ func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Ev
 	e.chargeEntry(owner, entry, 1)
 	e.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
 	return entry
+}
+
+func (e *Engine) isForHotRecipient(now clock.Instant, owner *account, event *record.Event) bool {
+	if e.findHotRecipient == nil {
+		return false
+	}
+	hot, found := e.findHotRecipient(now)
+	return found && (event.Type == record.TypeMessage && owner.id == hot || event.Type == record.TypeSent && event.Peer == hot)
 }
 
 // readEvent reads the event at position. The result is valid until the next read.

@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -22,6 +23,8 @@ type Log interface {
 	// Append copies record to the end of the log and returns its position. An urgent record is
 	// committed at once; any other shares a later commit.
 	Append(now clock.Instant, record []byte, urgent bool) store.Position
+	// ScheduleCommit starts to commit the records appended so far at deadline, or earlier.
+	ScheduleCommit(deadline clock.Instant)
 	// Read appends the record at position to buffer[:0].
 	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
 	// Trim discards the records that precede before.
@@ -54,6 +57,8 @@ type Dependencies struct {
 	Offload  func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion, if set, returns the congestion that the transport measures.
 	GetLinkCongestion func() ratelimit.Congestion
+	// FindHotRecipient, if set, returns the account whose messages wait for a shared commit.
+	FindHotRecipient func(now clock.Instant) (identity.AccountID, bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
 	Limits         Limits
@@ -67,6 +72,7 @@ type Engine struct {
 	wall              clock.Wall
 	logger            *slog.Logger
 	getLinkCongestion func() ratelimit.Congestion
+	findHotRecipient  func(now clock.Instant) (identity.AccountID, bool)
 	checkAdmission    func() *message.Refusal
 	limits            Limits
 	counters          counters
@@ -119,6 +125,7 @@ func New(dependencies Dependencies) *Engine {
 		logger:            dependencies.Logger,
 		checkAdmission:    dependencies.CheckAdmission,
 		getLinkCongestion: dependencies.GetLinkCongestion,
+		findHotRecipient:  dependencies.FindHotRecipient,
 		limits:            limits,
 		counters:          counters,
 		sealer:            sealing.NewSealer(dependencies.Random),

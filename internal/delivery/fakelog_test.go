@@ -42,6 +42,10 @@ func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Positi
 	return position
 }
 
+func (l *fakeLog) ScheduleCommit(deadline clock.Instant) {
+	l.scheduleFlush(deadline.Sub(l.relay.world.now))
+}
+
 func (l *fakeLog) scheduleFlush(delay time.Duration) {
 	w := l.relay.world
 	if l.flushAt > w.now && l.flushAt <= w.now.Add(delay) {

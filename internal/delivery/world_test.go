@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -51,16 +52,17 @@ type capturedRequest struct {
 }
 
 type testRelay struct {
-	world     *world
-	index     int
-	engine    *delivery.Engine // nil while the relay is down
-	log       fakeLog
-	counters  *counter.Set
-	clockSkew time.Duration
-	startedAt clock.Instant
-	startSkew time.Duration
-	isCutOff  bool
-	refusal   *message.Refusal
+	world        *world
+	index        int
+	engine       *delivery.Engine // nil while the relay is down
+	log          fakeLog
+	counters     *counter.Set
+	clockSkew    time.Duration
+	startedAt    clock.Instant
+	startSkew    time.Duration
+	isCutOff     bool
+	refusal      *message.Refusal
+	hotRecipient identity.AccountID
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -244,7 +246,8 @@ func (r *testRelay) startWithoutRecovery() {
 	r.engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
-		CheckAdmission: func() *message.Refusal { return r.refusal },
+		CheckAdmission:   func() *message.Refusal { return r.refusal },
+		FindHotRecipient: func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(time.Millisecond, func() { work(); done(w.now) })
 		},

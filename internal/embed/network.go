@@ -76,7 +76,7 @@ func numberNodes(pool *workerPool, weights stakeWeights, followCounts []uint32) 
 	firstKeys, nodeCount := countNonzero(pool, followCounts)
 	n := &network{
 		nodes: makeArray[uint32](pool, len(followCounts)), sorter: newSorter(pool, len(followCounts)),
-		accounts: makeArray[graph.Index](pool, int(nodeCount)), offsets: makeArray[uint32](pool, int(nodeCount) + 1),
+		accounts: makeArray[graph.Index](pool, int(nodeCount)), offsets: makeArray[uint32](pool, int(nodeCount)+1),
 	}
 	pool.forEachBlock(len(followCounts), func(start, end int) {
 		keys := n.sorter.keys[firstKeys[start/blockSize]:]

@@ -53,7 +53,7 @@ func newTable(s *sorter, snapshotHash graph.Hash, addresses []geometry.Address) 
 	t := &Table{snapshotHash: snapshotHash}
 	var hashing sync.WaitGroup
 	hashing.Go(func() { t.digest = computeDigest(addresses) })
-	t.mapSections(mmap.CastSlice[byte](makeArray[uint64](s.pool, tableHeaderSize/8 + bytesPerAccount/8*len(addresses))))
+	t.mapSections(mmap.CastSlice[byte](makeArray[uint64](s.pool, tableHeaderSize/8+bytesPerAccount/8*len(addresses))))
 	t.fillSections(s, addresses)
 	err := t.verifyRing(s.pool)
 	if hashing.Wait(); err != nil {

@@ -14,6 +14,10 @@ const (
 	// The interval is intervalPerLateness times the mean lateness of the driver's timer.
 	intervalPerLateness = 16
 	latenessSampleCount = 32
+
+	// hotIntervalDivisor shortens the interval of a relay that is busy only with one recipient. The
+	// delivery engine batches that account's commits, so the other accounts need not wait.
+	hotIntervalDivisor = 16
 )
 
 // batcher decides whether the driver advances the node after every input, or once an interval.
@@ -24,12 +28,13 @@ const (
 //
 // A late timer means that the relay waits for a CPU, so the interval grows with that lateness.
 type batcher struct {
-	limits      ProcessLimits
-	lateness    time.Duration // moving average
-	expiry      clock.Instant // of the driver's timer; clock.Never once lateness includes it
-	windowStart clock.Instant
-	inputCount  int
-	active      bool
+	limits          ProcessLimits
+	lateness        time.Duration // moving average
+	expiry          clock.Instant // of the driver's timer; clock.Never once lateness includes it
+	windowStart     clock.Instant
+	inputCount      int
+	active          bool
+	hasHotRecipient bool
 }
 
 // getInterval returns 0 if batching is turned off.
@@ -38,7 +43,11 @@ func (b *batcher) getInterval() time.Duration {
 	if shortest == 0 {
 		return 0
 	}
-	return max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
+	interval := max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
+	if b.hasHotRecipient {
+		return interval / hotIntervalDivisor
+	}
+	return interval
 }
 
 // recordLateness samples each expiry once, when the relay first runs after it. Samples are

@@ -8,7 +8,7 @@ import (
 )
 
 func TestBatchingFollowsTheInputRate(t *testing.T) {
-	for _, interval := range []time.Duration{0, defaultBatchInterval} {
+	for _, interval := range []time.Duration{0, 5 * time.Millisecond} {
 		state, now := batcher{limits: ProcessLimits{BatchInterval: clock.Duration{Duration: interval}}}, startInstant
 		for _, inputsPerSecond := range []int{100, 5000, 700, 500, 5000, 50} {
 			for range inputsPerSecond {

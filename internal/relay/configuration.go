@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultBatchInterval    = 5 * time.Millisecond
+	defaultBatchInterval    = 7 * time.Millisecond
 	defaultMaxBatchInterval = 20 * time.Millisecond
 	// batchIntervalLimit keeps the delay of two batching relays below a link's first probe timeout.
 	batchIntervalLimit = 32 * time.Millisecond

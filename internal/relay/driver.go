@@ -87,6 +87,7 @@ func (d *driver) advance(now clock.Instant) {
 		return
 	}
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
+	_, d.batcher.hasHotRecipient = d.node.Forwarder.FindHotRecipient(now)
 	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
 	}

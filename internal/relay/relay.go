@@ -72,8 +72,10 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 
 func (r *Relay) handleDatagrams(batch []udp.Datagram) {
 	r.post(func(now clock.Instant) {
-		r.batcher.inputCount += len(batch) - 1
-		for _, datagram := range batch {
+		for index, datagram := range batch {
+			if index > 0 && datagram.Endpoint != batch[index-1].Endpoint {
+				r.batcher.inputCount++ // a burst from one peer is one input, since that peer has batched it already
+			}
 			if !r.distribution.HandleDatagram(datagram.Payload) {
 				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
 			}

@@ -64,6 +64,9 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 	return position
 }
 
+// ScheduleCommit has the records appended so far committed from deadline on, or earlier.
+func (l *Log) ScheduleCommit(deadline clock.Instant) { l.flushAt = min(l.flushAt, deadline) }
+
 // Read returns the record at position in buffer's memory, and the position of the next record.
 // An error that matches store.ErrDamaged also stops the relay: see Replicator.Err.
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
