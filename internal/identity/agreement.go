@@ -21,7 +21,7 @@ type Agreement struct {
 // AgreeSecrets sets Secret and Err of each agreement.
 func AgreeSecrets(agreements []Agreement) {
 	for group := range slices.Chunk(agreements, AgreementGroupSize) {
-		if ladder.IsSupported && len(group) > 1 {
+		if ladder.IsSupported && len(group) > AgreementGroupSize/2 { // a group costs about as much as two single ones
 			agreeInLanes(group)
 			continue
 		}

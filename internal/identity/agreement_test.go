@@ -67,7 +67,7 @@ func FuzzAgreeSecrets(f *testing.F) {
 }
 
 func BenchmarkAgreeSecrets(b *testing.B) {
-	for _, count := range []int{1, 2, AgreementGroupSize} {
+	for _, count := range []int{1, AgreementGroupSize} {
 		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
 			agreements := generateAgreements(rand.NewChaCha8([32]byte{}), count)
 			for b.Loop() {

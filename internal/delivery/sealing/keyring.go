@@ -13,7 +13,7 @@ import (
 
 const (
 	// Below this rate, waking a worker would cost more than it saves. A full group of agreements
-	// takes about 60 µs with AVX-512 IFMA, and 300 µs without.
+	// takes about 90 µs with AVX2, and twice that without.
 	inlineGroupsPerSecond = 1000
 	inlineGroupBurst      = 8
 	batchSize             = 4 * identity.AgreementGroupSize

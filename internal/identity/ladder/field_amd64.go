@@ -29,7 +29,7 @@ func getLimbRadix(limb int) uint64 { return 1 << (26 - limb%2) }
 // workspace provides elements that start on a cache line, which Go does not offer for a variable.
 // Alignment affects only speed.
 type workspace struct {
-	elements  [13]element // the last one is padding
+	elements  [15]element // the last one is padding
 	usedCount int
 }
 
@@ -55,62 +55,34 @@ func square(result, a *element)
 //go:noescape
 func scale(result, a *element, factor uint32)
 
-// swapLanes exchanges the lanes of a and b whose mask is all ones. The other masks must be zero.
+// selectLanes copies the lanes of a whose mask is all ones. The other masks must be zero.
 //
 //go:noescape
-func swapLanes(a, b *element, masks *vector)
+func selectLanes(result, a *element, masks *vector)
 
-// divide sets result to a * b^(p - 2), which is a / b, or zero if b is zero.
-func divide(result, a, b *element) {
-	var storage workspace
-	power, cube, block := storage.allocate(), storage.allocate(), storage.allocate()
-	// appendBits shifts the exponent of power left by count bits, and adds that of factor.
-	appendBits := func(count int, factor *element) {
-		for range count {
-			square(power, power)
+// unpacked is an element in the representation of the scalar library.
+type unpacked [LaneCount]field.Element
+
+func (u *unpacked) pack() (packed element) {
+	for lane := range u {
+		number := u[lane].Bytes()
+		for limb := range packed {
+			offset := min(getLimbPosition(limb)/8, len(number)-8)
+			word := binary.LittleEndian.Uint64(number[offset:])
+			packed[limb][lane] = word >> (getLimbPosition(limb) - 8*offset) & (getLimbRadix(limb) - 1)
 		}
-		multiply(power, power, factor)
 	}
-	// In binary, p - 2 is 250 ones followed by 01011. The run of ones grows to 2, 4, 5, 25 and 250.
-	*power = *b
-	appendBits(1, b)
-	*cube = *power
-	appendBits(2, cube)
-	appendBits(1, b)
-	*block = *power
-	for range 4 {
-		appendBits(5, block)
-	}
-	*block = *power
-	for range 9 {
-		appendBits(25, block)
-	}
-	appendBits(2, b)
-	appendBits(3, cube)
-	multiply(result, a, power)
+	return packed
 }
 
-// decodeElement ignores bit 255 of each number.
-func decodeElement(numbers *Lanes) (decoded element) {
-	for limb := range limbCount {
-		offset := min(getLimbPosition(limb)/8, 24)
-		for lane := range LaneCount {
-			word := binary.LittleEndian.Uint64(numbers[lane][offset:])
-			decoded[limb][lane] = word >> (getLimbPosition(limb) - 8*offset) & (getLimbRadix(limb) - 1)
+func (e *element) unpack() (numbers unpacked) {
+	pairRadix := convertWord(1 << 51)
+	for lane := range numbers {
+		sum := &numbers[lane]
+		for limb := limbCount - 2; limb >= 0; limb -= 2 {
+			pair := convertWord(e[limb][lane] + e[limb+1][lane]*getLimbRadix(limb))
+			sum.Add(sum.Multiply(sum, &pairRadix), &pair)
 		}
-	}
-	return decoded
-}
-
-// encode returns the canonical form of each lane.
-func (e *element) encode() (numbers Lanes) {
-	for lane := range LaneCount {
-		var sum field.Element
-		for limb := limbCount - 1; limb >= 0; limb-- {
-			radix, term := convertWord(getLimbRadix(limb)), convertWord(e[limb][lane])
-			sum.Add(sum.Multiply(&sum, &radix), &term)
-		}
-		numbers[lane] = [32]byte(sum.Bytes())
 	}
 	return numbers
 }
@@ -120,4 +92,23 @@ func convertWord(word uint64) (converted field.Element) {
 	binary.LittleEndian.PutUint64(number[:], word)
 	_, _ = converted.SetBytes(number[:]) // fails only for a length other than 32
 	return converted
+}
+
+// divide returns the quotient of each lane, or zero where the denominator is zero. It inverts only
+// the product of the denominators (Montgomery's trick).
+func divide(numerators, denominators unpacked) unpacked {
+	var zero, one, product field.Element
+	product.Set(one.One())
+	for lane := range LaneCount {
+		numerator, denominator := &numerators[lane], &denominators[lane]
+		isZero := denominator.Equal(&zero)
+		numerator.Multiply(numerator.Select(&zero, numerator, isZero), &product)
+		product.Multiply(&product, denominator.Select(&one, denominator, isZero))
+	}
+	inverse := product.Invert(&product)
+	for lane := LaneCount - 1; lane >= 0; lane-- {
+		numerators[lane].Multiply(&numerators[lane], inverse)
+		inverse.Multiply(inverse, &denominators[lane])
+	}
+	return numerators
 }

@@ -49,46 +49,71 @@ CONSTANT(oddMask, (1<<25)-1)
 	CARRY(25, ODD, Y5, Y6); CARRY(26, EVEN, Y0, Y1);  \
 	EACH_LIMB(STORE)
 
-#define STORE_FACTORS(index, limb, parity) \
-	VMOVDQU  (32*index)(DX), limb;  \
-	VMOVDQU  limb, (32*index)(BX);  \
-	VPMULUDQ TEMPORARY, limb, limb; \
-	VMOVDQU  limb, (32*(index-10))(BX)
-
-// BEGIN_PRODUCT points BX to an aligned table on the stack. Entry j is limb j of b, and entry j - 10
-// is 19 times that, for the terms that wrap around.
+// BEGIN_PRODUCT points BX to an aligned table on the stack, for 19 times each limb of b.
 #define BEGIN_PRODUCT \
-	LEAQ         (10*32+31)(SP), BX;        \
-	ANDQ         $-32, BX;                  \
-	VPBROADCASTQ nineteen<>(SB), TEMPORARY; \
-	EACH_LIMB(STORE_FACTORS);               \
+	LEAQ         31(SP), BX;           \
+	ANDQ         $-32, BX;             \
+	VPBROADCASTQ nineteen<>(SB), ONCE; \
 	EACH_LIMB(CLEAR)
 
-#define LOAD_MULTIPLES(index) \
-	VMOVDQU (32*(index))(SI), ONCE; \
+#define FILL_TABLE(j) \
+	VPMULUDQ (32*j)(DX), ONCE, TEMPORARY; \
+	VMOVDQU  TEMPORARY, (32*j)(BX)
+
+#define LOAD_MULTIPLES(i) \
+	VMOVDQU (32*i)(SI), ONCE; \
 	VPADDQ  ONCE, ONCE, TWICE
 
-#define TERM(multiple, entry, limb) \
-	VPMULUDQ (32*(entry))(BX), multiple, TEMPORARY; \
+// TERM adds a multiple of limb i of a, times limb j of b, to limb i + j of the result.
+#define TERM(multiple, j, limb) \
+	VPMULUDQ (32*j)(DX), multiple, TEMPORARY; \
 	VPADDQ   TEMPORARY, limb, limb
 
-// ROW adds limb i of a times b. The product of two odd limbs counts twice.
-#define ROW(i, multiple) \
-	LOAD_MULTIPLES(i);                            \
-	TERM(multiple, 0-i, Y0); TERM(ONCE, 1-i, Y1); \
-	TERM(multiple, 2-i, Y2); TERM(ONCE, 3-i, Y3); \
-	TERM(multiple, 4-i, Y4); TERM(ONCE, 5-i, Y5); \
-	TERM(multiple, 6-i, Y6); TERM(ONCE, 7-i, Y7); \
-	TERM(multiple, 8-i, Y8); TERM(ONCE, 9-i, Y9)
+// WRAP adds 19 times that to limb i + j - 10.
+#define WRAP(multiple, j, limb) \
+	VPMULUDQ (32*j)(BX), multiple, TEMPORARY; \
+	VPADDQ   TEMPORARY, limb, limb
 
 // func multiply(result, a, b *element)
-TEXT ·multiply(SB), 0, $672-24
+//
+// The product of two odd limbs counts twice.
+TEXT ·multiply(SB), 0, $352-24
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
 	BEGIN_PRODUCT
-	ROW(0, ONCE); ROW(1, TWICE); ROW(2, ONCE); ROW(3, TWICE); ROW(4, ONCE)
-	ROW(5, TWICE); ROW(6, ONCE); ROW(7, TWICE); ROW(8, ONCE); ROW(9, TWICE)
+	FILL_TABLE(9); FILL_TABLE(8); FILL_TABLE(7); FILL_TABLE(6); FILL_TABLE(5)
+	FILL_TABLE(4); FILL_TABLE(3); FILL_TABLE(2); FILL_TABLE(1)
+	LOAD_MULTIPLES(0)
+	TERM(ONCE, 0, Y0); TERM(ONCE, 1, Y1); TERM(ONCE, 2, Y2); TERM(ONCE, 3, Y3); TERM(ONCE, 4, Y4)
+	TERM(ONCE, 5, Y5); TERM(ONCE, 6, Y6); TERM(ONCE, 7, Y7); TERM(ONCE, 8, Y8); TERM(ONCE, 9, Y9)
+	LOAD_MULTIPLES(1)
+	TERM(ONCE, 0, Y1); TERM(TWICE, 1, Y2); TERM(ONCE, 2, Y3); TERM(TWICE, 3, Y4); TERM(ONCE, 4, Y5)
+	TERM(TWICE, 5, Y6); TERM(ONCE, 6, Y7); TERM(TWICE, 7, Y8); TERM(ONCE, 8, Y9); WRAP(TWICE, 9, Y0)
+	LOAD_MULTIPLES(2)
+	TERM(ONCE, 0, Y2); TERM(ONCE, 1, Y3); TERM(ONCE, 2, Y4); TERM(ONCE, 3, Y5); TERM(ONCE, 4, Y6)
+	TERM(ONCE, 5, Y7); TERM(ONCE, 6, Y8); TERM(ONCE, 7, Y9); WRAP(ONCE, 8, Y0); WRAP(ONCE, 9, Y1)
+	LOAD_MULTIPLES(3)
+	TERM(ONCE, 0, Y3); TERM(TWICE, 1, Y4); TERM(ONCE, 2, Y5); TERM(TWICE, 3, Y6); TERM(ONCE, 4, Y7)
+	TERM(TWICE, 5, Y8); TERM(ONCE, 6, Y9); WRAP(TWICE, 7, Y0); WRAP(ONCE, 8, Y1); WRAP(TWICE, 9, Y2)
+	LOAD_MULTIPLES(4)
+	TERM(ONCE, 0, Y4); TERM(ONCE, 1, Y5); TERM(ONCE, 2, Y6); TERM(ONCE, 3, Y7); TERM(ONCE, 4, Y8)
+	TERM(ONCE, 5, Y9); WRAP(ONCE, 6, Y0); WRAP(ONCE, 7, Y1); WRAP(ONCE, 8, Y2); WRAP(ONCE, 9, Y3)
+	LOAD_MULTIPLES(5)
+	TERM(ONCE, 0, Y5); TERM(TWICE, 1, Y6); TERM(ONCE, 2, Y7); TERM(TWICE, 3, Y8); TERM(ONCE, 4, Y9)
+	WRAP(TWICE, 5, Y0); WRAP(ONCE, 6, Y1); WRAP(TWICE, 7, Y2); WRAP(ONCE, 8, Y3); WRAP(TWICE, 9, Y4)
+	LOAD_MULTIPLES(6)
+	TERM(ONCE, 0, Y6); TERM(ONCE, 1, Y7); TERM(ONCE, 2, Y8); TERM(ONCE, 3, Y9); WRAP(ONCE, 4, Y0)
+	WRAP(ONCE, 5, Y1); WRAP(ONCE, 6, Y2); WRAP(ONCE, 7, Y3); WRAP(ONCE, 8, Y4); WRAP(ONCE, 9, Y5)
+	LOAD_MULTIPLES(7)
+	TERM(ONCE, 0, Y7); TERM(TWICE, 1, Y8); TERM(ONCE, 2, Y9); WRAP(TWICE, 3, Y0); WRAP(ONCE, 4, Y1)
+	WRAP(TWICE, 5, Y2); WRAP(ONCE, 6, Y3); WRAP(TWICE, 7, Y4); WRAP(ONCE, 8, Y5); WRAP(TWICE, 9, Y6)
+	LOAD_MULTIPLES(8)
+	TERM(ONCE, 0, Y8); TERM(ONCE, 1, Y9); WRAP(ONCE, 2, Y0); WRAP(ONCE, 3, Y1); WRAP(ONCE, 4, Y2)
+	WRAP(ONCE, 5, Y3); WRAP(ONCE, 6, Y4); WRAP(ONCE, 7, Y5); WRAP(ONCE, 8, Y6); WRAP(ONCE, 9, Y7)
+	LOAD_MULTIPLES(9)
+	TERM(ONCE, 0, Y9); WRAP(TWICE, 1, Y0); WRAP(ONCE, 2, Y1); WRAP(TWICE, 3, Y2); WRAP(ONCE, 4, Y3)
+	WRAP(TWICE, 5, Y4); WRAP(ONCE, 6, Y5); WRAP(TWICE, 7, Y6); WRAP(ONCE, 8, Y7); WRAP(TWICE, 9, Y8)
 	REDUCE_AND_STORE
 	VZEROUPPER
 	RET
@@ -96,40 +121,41 @@ TEXT ·multiply(SB), 0, $672-24
 // func square(result, a *element)
 //
 // It has the terms of multiply with j >= i. Those with j > i count twice.
-TEXT ·square(SB), 0, $672-16
+TEXT ·square(SB), 0, $352-16
 	MOVQ result+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ SI, DX
 	BEGIN_PRODUCT
+	FILL_TABLE(9); FILL_TABLE(8); FILL_TABLE(7); FILL_TABLE(6); FILL_TABLE(5)
 	LOAD_MULTIPLES(0)
 	TERM(ONCE, 0, Y0); TERM(TWICE, 1, Y1); TERM(TWICE, 2, Y2); TERM(TWICE, 3, Y3); TERM(TWICE, 4, Y4)
 	TERM(TWICE, 5, Y5); TERM(TWICE, 6, Y6); TERM(TWICE, 7, Y7); TERM(TWICE, 8, Y8); TERM(TWICE, 9, Y9)
 	LOAD_MULTIPLES(1)
 	VPADDQ TWICE, TWICE, FOURFOLD
 	TERM(TWICE, 1, Y2); TERM(TWICE, 2, Y3); TERM(FOURFOLD, 3, Y4); TERM(TWICE, 4, Y5); TERM(FOURFOLD, 5, Y6)
-	TERM(TWICE, 6, Y7); TERM(FOURFOLD, 7, Y8); TERM(TWICE, 8, Y9); TERM(FOURFOLD, -1, Y0)
+	TERM(TWICE, 6, Y7); TERM(FOURFOLD, 7, Y8); TERM(TWICE, 8, Y9); WRAP(FOURFOLD, 9, Y0)
 	LOAD_MULTIPLES(2)
 	TERM(ONCE, 2, Y4); TERM(TWICE, 3, Y5); TERM(TWICE, 4, Y6); TERM(TWICE, 5, Y7); TERM(TWICE, 6, Y8)
-	TERM(TWICE, 7, Y9); TERM(TWICE, -2, Y0); TERM(TWICE, -1, Y1)
+	TERM(TWICE, 7, Y9); WRAP(TWICE, 8, Y0); WRAP(TWICE, 9, Y1)
 	LOAD_MULTIPLES(3)
 	VPADDQ TWICE, TWICE, FOURFOLD
-	TERM(TWICE, 3, Y6); TERM(TWICE, 4, Y7); TERM(FOURFOLD, 5, Y8); TERM(TWICE, 6, Y9); TERM(FOURFOLD, -3, Y0)
-	TERM(TWICE, -2, Y1); TERM(FOURFOLD, -1, Y2)
+	TERM(TWICE, 3, Y6); TERM(TWICE, 4, Y7); TERM(FOURFOLD, 5, Y8); TERM(TWICE, 6, Y9); WRAP(FOURFOLD, 7, Y0)
+	WRAP(TWICE, 8, Y1); WRAP(FOURFOLD, 9, Y2)
 	LOAD_MULTIPLES(4)
-	TERM(ONCE, 4, Y8); TERM(TWICE, 5, Y9); TERM(TWICE, -4, Y0); TERM(TWICE, -3, Y1); TERM(TWICE, -2, Y2)
-	TERM(TWICE, -1, Y3)
+	TERM(ONCE, 4, Y8); TERM(TWICE, 5, Y9); WRAP(TWICE, 6, Y0); WRAP(TWICE, 7, Y1); WRAP(TWICE, 8, Y2)
+	WRAP(TWICE, 9, Y3)
 	LOAD_MULTIPLES(5)
 	VPADDQ TWICE, TWICE, FOURFOLD
-	TERM(TWICE, -5, Y0); TERM(TWICE, -4, Y1); TERM(FOURFOLD, -3, Y2); TERM(TWICE, -2, Y3); TERM(FOURFOLD, -1, Y4)
+	WRAP(TWICE, 5, Y0); WRAP(TWICE, 6, Y1); WRAP(FOURFOLD, 7, Y2); WRAP(TWICE, 8, Y3); WRAP(FOURFOLD, 9, Y4)
 	LOAD_MULTIPLES(6)
-	TERM(ONCE, -4, Y2); TERM(TWICE, -3, Y3); TERM(TWICE, -2, Y4); TERM(TWICE, -1, Y5)
+	WRAP(ONCE, 6, Y2); WRAP(TWICE, 7, Y3); WRAP(TWICE, 8, Y4); WRAP(TWICE, 9, Y5)
 	LOAD_MULTIPLES(7)
 	VPADDQ TWICE, TWICE, FOURFOLD
-	TERM(TWICE, -3, Y4); TERM(TWICE, -2, Y5); TERM(FOURFOLD, -1, Y6)
+	WRAP(TWICE, 7, Y4); WRAP(TWICE, 8, Y5); WRAP(FOURFOLD, 9, Y6)
 	LOAD_MULTIPLES(8)
-	TERM(ONCE, -2, Y6); TERM(TWICE, -1, Y7)
+	WRAP(ONCE, 8, Y6); WRAP(TWICE, 9, Y7)
 	LOAD_MULTIPLES(9)
-	TERM(TWICE, -1, Y8)
+	WRAP(TWICE, 9, Y8)
 	REDUCE_AND_STORE
 	VZEROUPPER
 	RET
@@ -183,20 +209,17 @@ TEXT ·subtract(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-#define SWAP(index, limb, parity) \
-	VMOVDQU (32*index)(SI), limb;                 \
-	VPXOR   (32*index)(DX), limb, TEMPORARY;      \
-	VPAND   (AX), TEMPORARY, TEMPORARY;           \
-	VPXOR   TEMPORARY, limb, limb;                \
-	VPXOR   (32*index)(DX), TEMPORARY, TEMPORARY; \
-	VMOVDQU limb, (32*index)(SI);                 \
-	VMOVDQU TEMPORARY, (32*index)(DX)
+#define SELECT(index, limb, parity) \
+	VMOVDQU   (32*index)(DI), limb; \
+	VPBLENDVB TEMPORARY, (32*index)(SI), limb, limb
 
-// func swapLanes(a, b *element, masks *vector)
-TEXT ·swapLanes(SB), NOSPLIT, $0-24
-	MOVQ a+0(FP), SI
-	MOVQ b+8(FP), DX
-	MOVQ masks+16(FP), AX
-	EACH_LIMB(SWAP)
+// func selectLanes(result, a *element, masks *vector)
+TEXT ·selectLanes(SB), NOSPLIT, $0-24
+	MOVQ    result+0(FP), DI
+	MOVQ    a+8(FP), SI
+	MOVQ    masks+16(FP), AX
+	VMOVDQU (AX), TEMPORARY
+	EACH_LIMB(SELECT)
+	EACH_LIMB(STORE)
 	VZEROUPPER
 	RET

@@ -47,38 +47,34 @@ func TestOperationsMatchBigIntegersAndKeepLimbsBounded(t *testing.T) {
 	if !IsSupported {
 		t.Skip("the processor has no AVX2")
 	}
-	divideIntegers := func(result, a, b *big.Int) *big.Int {
-		return result.Mul(a, result.Exp(b, new(big.Int).Sub(modulus, big.NewInt(2)), modulus))
-	}
 	for _, operation := range []struct {
 		name                            string
 		apply                           func(result, a, b *element)
 		reference                       func(result, a, b *big.Int) *big.Int
 		operandMultiple, resultMultiple uint64
-		roundCount                      int
 	}{
-		{"add", add, (*big.Int).Add, 1, 3, 10000},
-		{"subtract", subtract, (*big.Int).Sub, 1, 3, 10000},
-		{"multiply", multiply, (*big.Int).Mul, 3, 1, 10000},
-		{"divide", divide, divideIntegers, 3, 1, 200},
+		{"add", add, (*big.Int).Add, 1, 3},
+		{"subtract", subtract, (*big.Int).Sub, 1, 3},
+		{"multiply", multiply, (*big.Int).Mul, 3, 1},
 		{
 			"square", func(result, a, _ *element) { square(result, a) },
-			func(result, a, _ *big.Int) *big.Int { return result.Mul(a, a) }, 3, 1, 10000,
+			func(result, a, _ *big.Int) *big.Int { return result.Mul(a, a) }, 3, 1,
 		},
 		{
 			"scale", func(result, a, _ *element) { scale(result, a, math.MaxUint32) },
-			func(result, a, _ *big.Int) *big.Int { return result.Mul(a, big.NewInt(math.MaxUint32)) }, 3, 1, 10000,
+			func(result, a, _ *big.Int) *big.Int { return result.Mul(a, big.NewInt(math.MaxUint32)) }, 3, 1,
 		},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
-		for range operation.roundCount {
+		for range 10000 {
 			a, b := generateElement(random, operation.operandMultiple), generateElement(random, operation.operandMultiple)
 			result := a
 			operation.apply(&result, &result, &b)
-			for lane, encoded := range result.encode() {
+			for lane, number := range result.unpack() {
+				encoded := number.Bytes()
 				expected := operation.reference(new(big.Int), evaluateLane(&a, lane), evaluateLane(&b, lane))
-				slices.Reverse(encoded[:])
-				if !isWithinLimits(&result, operation.resultMultiple) || new(big.Int).SetBytes(encoded[:]).Cmp(expected.Mod(expected, modulus)) != 0 {
+				slices.Reverse(encoded)
+				if !isWithinLimits(&result, operation.resultMultiple) || new(big.Int).SetBytes(encoded).Cmp(expected.Mod(expected, modulus)) != 0 {
 					t.Fatalf("%s(%x, %x) = %x, expected %x in lane %d", operation.name, a, b, result, expected, lane)
 				}
 			}

@@ -2,62 +2,76 @@
 
 package ladder
 
-import "golang.org/x/sys/cpu"
+import (
+	"filippo.io/edwards25519/field"
+	"golang.org/x/sys/cpu"
+)
 
 // IsSupported is true if the processor can run Multiply.
 var IsSupported = cpu.X86.HasAVX2
 
 // Multiply returns X25519(scalar, (1 + y) / (1 - y)) for each lane, where y is the coordinate in an
-// Ed25519 public key. The result is zero for a point of low order. Names follow RFC 7748, section 5.
-func Multiply(scalars, publicKeys *Lanes) Lanes {
+// Ed25519 public key. The result is zero for a point of low order.
+func Multiply(scalars, publicKeys *Lanes) (products Lanes) {
+	var y, one field.Element
+	var numerators, denominators unpacked
+	for lane := range publicKeys {
+		_, _ = y.SetBytes(publicKeys[lane][:]) // fails only for a length other than 32
+		numerators[lane].Add(one.One(), &y)
+		denominators[lane].Subtract(&one, &y)
+	}
+	for lane, product := range divide(runLadder(scalars, divide(numerators, denominators))) {
+		products[lane] = [32]byte(product.Bytes())
+	}
+	return products
+}
+
+// runLadder follows RFC 7748, section 5, and uses its names. The sum of the two points does not
+// depend on their order, so each conditional swap only has to select the point to double.
+func runLadder(scalars *Lanes, u unpacked) (x, z unpacked) {
 	const a24 = 121665
 	var storage workspace
 	x1, x2, z2, x3, z3 := storage.allocate(), storage.allocate(), storage.allocate(), storage.allocate(), storage.allocate()
 	a, aa, b, bb := storage.allocate(), storage.allocate(), storage.allocate(), storage.allocate()
-	c, d, e := storage.allocate(), storage.allocate(), storage.allocate()
-	one, y := element{{1, 1, 1, 1}}, decodeElement(publicKeys)
-	add(a, &one, &y)
-	subtract(b, &one, &y)
-	divide(x1, a, b)
-
-	*x2, *x3, *z3 = one, *x1, one
-	for position := 254; position >= 0; position-- {
-		var swapped vector
-		for lane := range swapped {
-			swapped[lane] = -(getClampedBit(&scalars[lane], position) ^ getClampedBit(&scalars[lane], position+1))
-		}
-		swapLanes(x2, x3, &swapped)
-		swapLanes(z2, z3, &swapped)
-
+	c, d, da, cb, e := storage.allocate(), storage.allocate(), storage.allocate(), storage.allocate(), storage.allocate()
+	*x1, *x2 = u.pack(), element{{1, 1, 1, 1}}
+	*x3, *z3 = *x1, *x2
+	swaps := listSwaps(scalars)
+	for position := len(swaps) - 1; position >= 0; position-- {
 		add(a, x2, z2)
 		subtract(b, x2, z2)
 		add(c, x3, z3)
 		subtract(d, x3, z3)
-		multiply(d, d, a)
-		multiply(c, c, b)
+		multiply(da, d, a)
+		multiply(cb, c, b)
+		selectLanes(a, c, &swaps[position])
+		selectLanes(b, d, &swaps[position])
 		square(aa, a)
 		square(bb, b)
-		add(x3, d, c)
-		subtract(z3, d, c)
-		subtract(e, aa, bb)
+		subtract(z3, da, cb)
+		add(x3, da, cb)
 		square(z3, z3)
+		subtract(e, aa, bb)
 		scale(z2, e, a24)
-		square(x3, x3)
-		add(z2, z2, aa)
 		multiply(x2, aa, bb)
-		multiply(z3, z3, x1)
+		add(z2, z2, aa)
 		multiply(z2, z2, e)
+		multiply(z3, z3, x1)
+		square(x3, x3)
 	}
-	divide(x2, x2, z2) // bit 0 of a clamped scalar is clear, so no lane is left swapped
-	return x2.encode()
+	return x2.unpack(), z2.unpack() // bit 0 of a clamped scalar is clear, so no lane is left swapped
 }
 
-func getClampedBit(scalar *[32]byte, position int) uint64 {
-	switch {
-	case position == 254:
-		return 1
-	case position < 3 || position == 255:
-		return 0
+// listSwaps returns masks for the lanes in which a bit of the clamped scalar differs from the next higher one.
+func listSwaps(scalars *Lanes) (swaps [255]vector) {
+	for lane, scalar := range scalars {
+		scalar[0] &= 248
+		scalar[31] |= 64
+		var higher uint64
+		for position := len(swaps) - 1; position >= 0; position-- {
+			bit := uint64(scalar[position/8] >> (position % 8) & 1)
+			swaps[position][lane], higher = -(bit ^ higher), bit
+		}
 	}
-	return uint64(scalar[position/8] >> (position % 8) & 1)
+	return swaps
 }
