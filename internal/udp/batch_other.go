@@ -8,28 +8,29 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-type batchSender struct{ connection *net.UDPConn }
+// connection never leaves datagrams for Poll.
+type connection struct{ socket *net.UDPConn }
 
-func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
-	return &batchSender{connection}, nil
-}
+func adoptConnection(original *net.UDPConn) (*connection, error) { return &connection{original}, nil }
+
+func (c *connection) setPolled(bool) error { return nil }
+func (c *connection) poll() error          { return nil }
+func (c *connection) close() error         { return c.socket.Close() }
 
 // send returns the number of datagrams that were refused.
-func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
+func (c *connection) send(datagrams []Datagram) (refusedCount int) {
 	for _, datagram := range datagrams {
-		if _, err := s.connection.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
+		if _, err := c.socket.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
 			refusedCount++
 		}
 	}
 	return refusedCount
 }
 
-// Receive passes batches of datagrams to handle until the socket is closed.
-// A batch is valid only during the call.
-func (s *Socket) Receive(handle func([]Datagram)) error {
+func (c *connection) receive(handle func([]Datagram)) error {
 	buffer, batch := make([]byte, MaxDatagramSize), make([]Datagram, 1)
 	for {
-		size, source, err := s.connection.ReadFromUDPAddrPort(buffer)
+		size, source, err := c.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return err
 		}
