@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -19,8 +18,6 @@ import (
 type driver struct {
 	started time.Time
 	fail    context.CancelCauseFunc // stops the relay
-
-	isSuspending atomic.Bool // the process sleeps between batches, and polls its socket; written under mutex
 
 	mutex      sync.Mutex
 	node       *node.Node
@@ -94,10 +91,6 @@ func (d *driver) advance(now clock.Instant) {
 	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
 	}
-	d.isSuspending.Store(d.batcher.active && runtime.GOMAXPROCS(0) == 1)
-	if err := d.output.SetPolled(d.isSuspending.Load()); err != nil {
-		d.fail(err)
-	}
 	if deadline != d.deadline {
 		now = d.readClock()
 		d.deadline, d.batcher.expiry = deadline, max(deadline, now)
@@ -108,16 +101,11 @@ func (d *driver) advance(now clock.Instant) {
 // handleTimer advances the node. It returns true if the process should sleep until the next batch:
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
-	if d.isSuspending.Load() {
-		if err := d.output.Poll(); err != nil {
-			d.fail(err)
-		}
-	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
 	now := d.readClock()
 	d.batcher.recordLateness(now)
 	d.advance(now)
-	return d.isSuspending.Load() && !d.stopped
+	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
 }

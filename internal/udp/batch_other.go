@@ -8,29 +8,28 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// connection never leaves datagrams for Poll.
-type connection struct{ socket *net.UDPConn }
+type batchSender struct{ connection *net.UDPConn }
 
-func adoptConnection(original *net.UDPConn) (*connection, error) { return &connection{original}, nil }
-
-func (c *connection) setPolled(bool) error { return nil }
-func (c *connection) poll() error          { return nil }
-func (c *connection) close() error         { return c.socket.Close() }
+func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
+	return &batchSender{connection}, nil
+}
 
 // send returns the number of datagrams that were refused.
-func (c *connection) send(datagrams []Datagram) (refusedCount int) {
+func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
 	for _, datagram := range datagrams {
-		if _, err := c.socket.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
+		if _, err := s.connection.WriteToUDPAddrPort(datagram.Payload, datagram.Endpoint); err != nil {
 			refusedCount++
 		}
 	}
 	return refusedCount
 }
 
-func (c *connection) receive(handle func([]Datagram)) error {
+// Receive passes batches of datagrams to handle until the socket is closed.
+// A batch is valid only during the call.
+func (s *Socket) Receive(handle func([]Datagram)) error {
 	buffer, batch := make([]byte, MaxDatagramSize), make([]Datagram, 1)
 	for {
-		size, source, err := c.socket.ReadFromUDPAddrPort(buffer)
+		size, source, err := s.connection.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return err
 		}

@@ -34,12 +34,12 @@ func (s *messageSlot) makeHeader(payload []byte) messageHeader {
 	}}
 }
 
-// transferMessages calls sendmmsg or recvmmsg without blocking. The call is raw because
+// transferMessages calls sendmmsg or recvmmsg on a non-blocking socket. The call is raw because
 // an ordinary one wakes the runtime's monitor thread, which costs an idle process more than the
 // packet does (journal/relay-runtime.md).
 func transferMessages(trap, descriptor uintptr, headers []messageHeader) (int, unix.Errno) {
 	for {
-		count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+		count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return max(int(count), 0), errno
 		}

@@ -5,92 +5,55 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	receiveBatchSize = 32
-	maxPolledBatches = 256 // more than the socket buffer holds, yet a flood cannot keep Poll from returning
 	// maxCoalescedSize holds the datagrams that the kernel merges into one message (GRO).
 	maxCoalescedSize = 64 << 10
 )
 
 type batchReceiver struct {
-	socket syscall.RawConn
-
-	mutex     sync.Mutex       // guards the other fields
-	handle    func([]Datagram) // nil unless receive is running
+	headers   [receiveBatchSize]messageHeader
+	slots     [receiveBatchSize]messageSlot
 	memory    []byte
 	datagrams []Datagram
-
-	// The results of readMessages are fields, so that receiveBatch allocates no closure.
-	readFunc  func(descriptor uintptr)
-	readCount int
-	errno     unix.Errno
-
-	headers [receiveBatchSize]messageHeader
-	slots   [receiveBatchSize]messageSlot
 }
 
-func (c *connection) receive(handle func([]Datagram)) error {
+// Receive passes batches of datagrams to handle until the socket is closed.
+// A batch is valid only during the call.
+func (s *Socket) Receive(handle func([]Datagram)) error {
 	// Mapped outside the heap, the buffers cost only the pages that datagrams touch.
 	memory, err := unix.Mmap(-1, 0, receiveBatchSize*maxCoalescedSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return os.NewSyscallError("mmap", err)
 	}
 	defer func() { _ = unix.Munmap(memory) }()
-	c.setHandler(handle, memory)
-	defer c.setHandler(nil, memory)
+	receiver := &batchReceiver{memory: memory}
+	receiver.prepareHeaders(receiveBatchSize)
+	err = s.sender.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // absent before Linux 5.0
+	})
+	var errno unix.Errno
 	// Returning false waits for the poller. A short batch emptied the socket, so no further call
 	// is spent on learning that.
-	receiveBatch := func(uintptr) (hasMore bool) {
-		hasMore, err = c.receiveBatch()
-		return hasMore || err != nil
+	receiveBatch := func(descriptor uintptr) (more bool) {
+		var count int
+		if count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, receiver.headers[:]); errno != 0 {
+			return errno != unix.EAGAIN
+		}
+		handle(receiver.splitMessages(count))
+		receiver.prepareHeaders(count)
+		return count == receiveBatchSize
 	}
-	epoll, _ := c.epollFile.SyscallConn() // fails only for a nil file
 	for err == nil {
-		if epoll.Read(receiveBatch) != nil {
-			return net.ErrClosed
+		if err = s.sender.raw.Read(receiveBatch); err == nil && errno != 0 {
+			err = &net.OpError{Op: "recvmmsg", Net: "udp", Err: errno}
 		}
 	}
 	return err
-}
-
-func (r *batchReceiver) setHandler(handle func([]Datagram), memory []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.handle, r.memory, r.readFunc = handle, memory, r.readMessages
-	r.prepareHeaders(receiveBatchSize)
-}
-
-func (r *batchReceiver) poll() error {
-	for range maxPolledBatches {
-		if hasMore, err := r.receiveBatch(); !hasMore {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *batchReceiver) receiveBatch() (hasMore bool, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	switch {
-	case r.handle == nil || r.socket.Control(r.readFunc) != nil || r.errno == unix.EAGAIN:
-		return false, nil
-	case r.errno != 0:
-		return false, &net.OpError{Op: "recvmmsg", Net: "udp", Err: r.errno}
-	}
-	r.handle(r.splitMessages(r.readCount))
-	r.prepareHeaders(r.readCount)
-	return r.readCount == receiveBatchSize, nil
-}
-
-func (r *batchReceiver) readMessages(descriptor uintptr) {
-	r.readCount, r.errno = transferMessages(unix.SYS_RECVMMSG, descriptor, r.headers[:])
 }
 
 func (r *batchReceiver) getBuffer(index int) []byte {

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -25,11 +26,16 @@ type batchSender struct {
 	refusedCount int
 }
 
-func (s *batchSender) configureSender(raw syscall.RawConn) error {
-	s.raw, s.segmentLimit, s.transmitFunc = raw, 1, s.transmit
-	return raw.Control(func(descriptor uintptr) {
+func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	sender := &batchSender{raw: raw, segmentLimit: 1}
+	sender.transmitFunc = sender.transmit
+	return sender, raw.Control(func(descriptor uintptr) {
 		if _, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT); err == nil {
-			s.segmentLimit = maxSegments
+			sender.segmentLimit = maxSegments
 		}
 	})
 }

@@ -25,15 +25,13 @@ type Datagram struct {
 	Payload  []byte
 }
 
-// Socket is a UDP socket. Receive runs on one goroutine; the caller serialises SetPolled and the
-// sending methods.
+// Socket is a UDP socket. Receive runs on one goroutine; the caller serialises the sending methods.
 type Socket struct {
-	connection    *connection
-	localEndpoint netip.AddrPort
-	isPolled      bool
-	buffer        []byte     // payloads of queued, back to back
-	queued        []Datagram // committed and not yet flushed
-	sendErrors    *counter.Counter
+	connection *net.UDPConn
+	sender     *batchSender
+	buffer     []byte     // payloads of queued, back to back
+	queued     []Datagram // committed and not yet flushed
+	sendErrors *counter.Counter
 }
 
 // Listen opens a socket on address, a host and port.
@@ -42,42 +40,28 @@ func Listen(address string, counters *counter.Set) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	original := packetConnection.(*net.UDPConn)
+	connection := packetConnection.(*net.UDPConn)
 	// Smaller buffers cost retransmissions, not correctness.
-	_, _ = original.SetReadBuffer(socketBufferSize), original.SetWriteBuffer(socketBufferSize)
-	adopted, err := adoptConnection(original)
+	_, _ = connection.SetReadBuffer(socketBufferSize), connection.SetWriteBuffer(socketBufferSize)
+	sender, err := newBatchSender(connection)
 	if err != nil {
+		connection.Close()
 		return nil, fmt.Errorf("configure UDP socket %s: %w", address, err)
 	}
 	return &Socket{
-		connection: adopted, localEndpoint: wire.UnmapEndpoint(original.LocalAddr().(*net.UDPAddr).AddrPort()),
+		connection: connection, sender: sender,
 		buffer:     make([]byte, 0, sendBatchSize*MaxDatagramSize),
 		sendErrors: counters.Register("udp_send_errors"),
 	}, nil
 }
 
 // LocalEndpoint returns the address that the socket is bound to.
-func (s *Socket) LocalEndpoint() netip.AddrPort { return s.localEndpoint }
-
-// Receive passes batches of datagrams to handle, one at a time, until the socket is closed.
-// A batch is valid only during the call.
-func (s *Socket) Receive(handle func([]Datagram)) error { return s.connection.receive(handle) }
-
-// SetPolled chooses whether datagrams may wait for Poll instead of waking the process.
-// It must not be called after Close.
-func (s *Socket) SetPolled(isPolled bool) error {
-	if isPolled == s.isPolled {
-		return nil
-	}
-	s.isPolled = isPolled
-	return s.connection.setPolled(isPolled)
+func (s *Socket) LocalEndpoint() netip.AddrPort {
+	return wire.UnmapEndpoint(s.connection.LocalAddr().(*net.UDPAddr).AddrPort())
 }
 
-// Poll passes the waiting datagrams to the handler of Receive. Any goroutine may call it.
-func (s *Socket) Poll() error { return s.connection.poll() }
-
 // Close closes the socket, which makes Receive return net.ErrClosed.
-func (s *Socket) Close() error { return s.connection.close() }
+func (s *Socket) Close() error { return s.connection.Close() }
 
 // Reserve returns the buffer in which to build the next datagram.
 func (s *Socket) Reserve() []byte {
@@ -99,7 +83,7 @@ func (s *Socket) Commit(destination netip.AddrPort, size int) {
 // as the network might drop them.
 func (s *Socket) Flush() {
 	if len(s.queued) > 0 {
-		s.sendErrors.Add(s.connection.send(s.queued))
+		s.sendErrors.Add(s.sender.send(s.queued))
 		s.queued, s.buffer = s.queued[:0], s.buffer[:0]
 	}
 }

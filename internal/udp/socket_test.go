@@ -75,23 +75,6 @@ func TestRefusedDatagramDoesNotBlockItsBatch(t *testing.T) {
 	}
 }
 
-func TestNoDatagramIsLeftBehindAroundPolling(t *testing.T) {
-	socket, endpoint, received := startSocket(t, "127.0.0.1:0")
-	for name, collect := range map[string]func() error{"poll": socket.Poll, "stop polling": func() error { return socket.SetPolled(false) }} {
-		for _, isPolled := range []bool{false, true} {
-			err := socket.SetPolled(isPolled)
-			socket.Commit(endpoint, copy(socket.Reserve(), name))
-			socket.Flush()
-			for deadline := time.Now().Add(time.Minute); len(received) == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-				err = errors.Join(err, collect())
-			}
-			if datagram := awaitDatagram(t, received); err != nil || string(datagram.Payload) != name {
-				t.Fatalf("received %q with error %v, expected %q", datagram.Payload, err, name)
-			}
-		}
-	}
-}
-
 func awaitDatagram(t *testing.T, received <-chan Datagram) Datagram {
 	t.Helper()
 	select {
