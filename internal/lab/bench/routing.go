@@ -4,12 +4,19 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 )
 
-const routingInterval = 10 * time.Second
+const (
+	routingInterval = 10 * time.Second
+	// routingSampleDuration spreads the status requests of one sample. Together they take over a
+	// CPU-second per 1,000 relays, which would delay the messages of a nearly saturated machine.
+	routingSampleDuration = 4 * time.Second
+)
 
 // Routing is derived from the relays' counters in some period.
 type Routing struct {
@@ -35,7 +42,16 @@ type RoutingPoint struct {
 // sumCounters returns each counter's total over all relays, earlier processes included.
 func (m *monitor) sumCounters(ctx context.Context) map[string]uint64 {
 	totals := map[string]uint64{}
-	m.scrape(ctx, m.run.listResponsiveRelays())
+	processes := m.run.listResponsiveRelays()
+	var requests sync.WaitGroup
+	for index := range processes {
+		requests.Go(func() {
+			if clock.Sleep(ctx, routingSampleDuration*time.Duration(index)/time.Duration(len(processes))) {
+				m.scrape(ctx, processes[index:index+1])
+			}
+		})
+	}
+	requests.Wait()
 	m.update(func(*ShardSummary) {
 		for _, record := range m.records {
 			history.AddCounts(totals, record.totals)
@@ -50,8 +66,11 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 	for _, counters := range m.baseline.counters {
 		history.AddCounts(previous, counters)
 	}
-	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset); offset += routingInterval {
+	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset-routingSampleDuration/2); offset += routingInterval {
 		current, changes := m.sumCounters(ctx), map[string]uint64{}
+		if ctx.Err() != nil {
+			return // the sample is incomplete
+		}
 		for name, value := range current {
 			if value > previous[name] {
 				changes[name] = value - previous[name]
