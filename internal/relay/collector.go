@@ -30,12 +30,13 @@ func newCollectorTuner() collectorTuner {
 	return collectorTuner{percent: busyGCPercent, busyAt: startInstant}
 }
 
-// updatePercent takes the number of cores used since the last call, and reports whether percent changed.
-func (t *collectorTuner) updatePercent(now clock.Instant, cores float64) bool {
+// updatePercent takes the number of cores used since the last call, and reports whether percent
+// changed. A relay that batches is busy however little CPU it gets.
+func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatching bool) bool {
 	previous := t.percent
 	switch {
 	case previous == 0:
-	case cores >= busyCores:
+	case cores >= busyCores || isBatching:
 		t.percent, t.busyAt = busyGCPercent, now
 	case now.Sub(t.busyAt) >= quietDelay:
 		t.percent = quietGCPercent

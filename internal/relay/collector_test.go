@@ -14,12 +14,15 @@ func TestCollectorBecomesBusyAtOnceAndQuietAfterADelay(t *testing.T) {
 		expected int
 	}{{quietDelay, 0, quietGCPercent}, {time.Second, 1, busyGCPercent}, {quietDelay / 2, 0, busyGCPercent}, {quietDelay / 2, 0, quietGCPercent}} {
 		now = now.Add(step.elapsed)
-		if tuner.updatePercent(now, step.cores); tuner.percent != step.expected {
+		if tuner.updatePercent(now, step.cores, false); tuner.percent != step.expected {
 			t.Fatalf("percent after step %d is %d, expected %d", index, tuner.percent, step.expected)
 		}
 	}
+	if tuner.updatePercent(now, 0, true); tuner.percent != busyGCPercent {
+		t.Fatalf("percent while batching is %d, expected %d", tuner.percent, busyGCPercent)
+	}
 	t.Setenv("GOGC", "200")
-	if tuner = newCollectorTuner(); tuner.updatePercent(now, 1) {
+	if tuner = newCollectorTuner(); tuner.updatePercent(now, 1, true) {
 		t.Fatal("the tuner overrode GOGC=200")
 	}
 }

@@ -80,7 +80,7 @@ func (d *driver) advance(now clock.Instant) {
 	d.output.now = now
 	d.node.Advance(now)
 	d.output.flush()
-	d.processors.adjustCount(now)
+	d.processors.adjustCount(now, d.batcher.active)
 	if err := d.node.Err(); err != nil {
 		d.stopped = true
 		d.fail(err)

@@ -40,7 +40,7 @@ func newProcessorScaler() processorScaler {
 }
 
 // adjustCount is called whenever the relay is awake anyway, and so needs no timer.
-func (s *processorScaler) adjustCount(now clock.Instant) {
+func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	elapsed := now.Sub(s.sampledAt)
 	var usage syscall.Rusage
 	if elapsed < usageSampleInterval || syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
@@ -48,7 +48,7 @@ func (s *processorScaler) adjustCount(now clock.Instant) {
 	}
 	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	cores := (cpuTime - s.cpuTime).Seconds() / elapsed.Seconds()
-	if s.sampledAt, s.cpuTime = now, cpuTime; s.collector.updatePercent(now, cores) {
+	if s.sampledAt, s.cpuTime = now, cpuTime; s.collector.updatePercent(now, cores, isBatching) {
 		s.collector.applyPercent()
 	}
 	if s.limit <= 1 {
