@@ -56,7 +56,8 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 	if urgent || l.log.End()-l.flushed >= lazySyncSize {
 		l.flushAt = 0
 	} else if l.flushAt == clock.Never {
-		l.flushAt = now.RoundUp(lazyFlushInterval)
+		// An urgent record usually follows within half an interval, and its commit includes this one.
+		l.flushAt = now.Add(lazyFlushInterval / 2).RoundUp(lazyFlushInterval / 2)
 	}
 	if backlog := int64(position - l.log.Synced()); backlog/8 > max(l.Limits.MaxUncommittedBytes, streamWindow) {
 		l.fail(fmt.Errorf("the disk has not accepted the last %d bytes of the log", backlog))

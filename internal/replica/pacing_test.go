@@ -22,7 +22,7 @@ func TestCommitsArePacedOnlyWhileTheDiskIsSlow(t *testing.T) {
 		{time.Millisecond, 10 * time.Millisecond, 250},
 	} {
 		owner.data.Latency = step.diskLatency
-		c.RunFor(time.Second)
+		c.RunFor(2 * time.Second) // the first write takes up to a second to start
 		owner.latencies, heldSyncs.Value = nil, 0
 		c.RunFor(time.Second)
 		if latency := slices.Max(owner.latencies); latency > step.maxCommitLatency || heldSyncs.Value > step.maxSyncsPerSecond {

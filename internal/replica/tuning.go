@@ -8,8 +8,8 @@ const (
 	maxMembers   = 5  // while replicas are being replaced
 	maxRemotes   = 16 // members, and former members that still hold a copy
 
-	// A record that is not urgent is synced, and sent to the other members, on the next multiple
-	// of lazyFlushInterval. Those sync it within lazySyncDelay.
+	// A record that is not urgent is synced within lazyFlushInterval. Records are sent to the other
+	// members on the next multiple of that. Those sync them within lazySyncDelay.
 	lazyFlushInterval = time.Second
 	lazySyncDelay     = 4 * time.Second
 	// Either happens earlier once this many bytes have accumulated.

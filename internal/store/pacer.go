@@ -9,7 +9,7 @@ import (
 const (
 	// The pause after a small write is pauseFactor times the part of the mean latency that exceeds
 	// unpacedLatency. The write and its pause take at most maxSyncPeriod.
-	unpacedLatency = 8 * time.Millisecond
+	unpacedLatency = 10 * time.Millisecond
 	pauseFactor    = 4
 	maxSyncPeriod  = 130 * time.Millisecond
 

@@ -110,10 +110,13 @@ func (w *congestionWindow) shrink(sentNumber uint64) {
 // does however long the link is.
 type replyPredictor struct {
 	expectedBy clock.Instant // 0 unless a frame is unanswered
-	score      int8          // saturating, from 0 to 3
+	score      int8          // saturating, from -2 to 3
 }
 
-func (p *replyPredictor) isReplyLikely() bool { return p.score >= 2 }
+// isReplyLikely presumes a reply on a short link, where a receipt returns in time, and none on a long one.
+func (p *replyPredictor) isReplyLikely(roundTrip time.Duration) bool {
+	return p.score >= 2 || roundTrip < shortRoundTrip && p.score > -2
+}
 
 func (p *replyPredictor) recordArrival(now clock.Instant) {
 	if now > p.expectedBy {
@@ -126,7 +129,7 @@ func (p *replyPredictor) recordSend(now clock.Instant) {
 	if now <= p.expectedBy {
 		p.score = min(p.score+1, 3)
 	} else if p.expectedBy != 0 {
-		p.score = max(p.score-1, 0)
+		p.score = max(p.score-1, -2)
 	}
 	p.expectedBy = 0
 }

@@ -104,7 +104,7 @@ func (s *session) scheduleAck(stamp packetStamp, isUrgent bool) {
 	if stamp.number > s.receivedEliciter.number {
 		s.receivedEliciter = stamp
 	}
-	if isUrgent || s.roundTrip.minimum >= shortRoundTrip && !s.replies.isReplyLikely() {
+	if isUrgent || !s.replies.isReplyLikely(s.roundTrip.minimum) {
 		s.ackAt = stamp.at
 	} else if s.ackAt == 0 {
 		s.ackAt = stamp.at.Add(maxAckDelay)
