@@ -43,8 +43,9 @@ type Log struct {
 	err     error
 
 	start, synced, end Position
-	tail               window // ends at end; starts at a block boundary at or before synced
-	cache              window // the last range that was read from the disk
+	tail               window       // ends at end; starts at a block boundary at or before synced
+	recent             []formerTail // in ascending order; each reaches the start of the next
+	cache              window       // the last range that was read from the disk
 
 	writer    writer
 	allocator allocator
@@ -136,7 +137,7 @@ func (l *Log) Truncate(end Position) error {
 		l.tail = tail
 	}
 	l.tail.data = l.tail.data[:end-l.tail.start]
-	l.cache = window{}
+	l.cache, l.recent = window{}, nil
 	l.end, l.synced = end, min(l.synced, end)
 	l.writer.written, l.writer.issued = min(l.writer.written, end), min(l.writer.issued, end)
 	l.scheduleErasure()
@@ -148,7 +149,7 @@ func (l *Log) Truncate(end Position) error {
 func (l *Log) Reset(start Position) {
 	l.discardSegments(0, len(l.segments))
 	l.start, l.synced, l.end = start, start, start
-	l.tail, l.cache = window{disk.AlignDown(start), make([]byte, start%disk.BlockSize)}, window{}
+	l.tail, l.cache, l.recent = window{disk.AlignDown(start), make([]byte, start%disk.BlockSize)}, window{}, nil
 	l.writer.resetPositions(start)
 	l.manifest.truncation = noTruncation
 	l.allocator.isEnabled, l.allocator.isLow = false, false

@@ -23,6 +23,8 @@ func TestRandomOperationsAndCrashes(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, seed)
+			f.options.MinRecentBytes = int64(seed%2) * 32 << 10
+			f.Log.options = f.options
 			for range 300 {
 				f.applyRandomOperation()
 				f.network.RunFor(time.Duration(f.random.Int64N(int64(3 * time.Millisecond))))

@@ -88,8 +88,8 @@ func (l *Log) describeDamage(position Position) error {
 
 // loadBytes returns the bytes from position on: at least size of them, if that many are readable.
 func (l *Log) loadBytes(position Position, size int) []byte {
-	if position >= l.tail.start {
-		return l.tail.getBytesFrom(position)
+	if data := l.getBufferedBytes(position); data != nil {
+		return data
 	}
 	if data := l.cache.getBytesFrom(position); len(data) >= size {
 		return data
@@ -104,13 +104,21 @@ func (l *Log) loadBytes(position Position, size int) []byte {
 	return l.cache.data
 }
 
-// copyBytes fills destination from the disk and the tail, and returns how many bytes were readable.
+// copyBytes fills destination from the disk and from memory, and returns how many bytes were readable.
 func (l *Log) copyBytes(destination []byte, position Position) int {
-	size := 0
-	if position < l.tail.start {
-		size = l.readSegments(destination[:min(Position(len(destination)), l.tail.start-position)], position)
+	size, bufferedStart := 0, l.tail.start
+	if len(l.recent) > 0 {
+		bufferedStart = l.recent[0].start
 	}
-	return size + copy(destination[size:], l.tail.getBytesFrom(position+Position(size)))
+	if position < bufferedStart {
+		size = l.readSegments(destination[:min(Position(len(destination)), bufferedStart-position)], position)
+	}
+	for {
+		count := copy(destination[size:], l.getBufferedBytes(position+Position(size)))
+		if size += count; count == 0 {
+			return size
+		}
+	}
 }
 
 // readSegments fills destination from the disk, and returns how many bytes were readable.

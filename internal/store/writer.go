@@ -34,7 +34,8 @@ type writer struct {
 	complete     disk.Completion // Log.completeWrite, bound once
 	endsAtRecord bool            // issued is a record boundary
 	isBusy       bool
-	isBlocked    bool // by a full disk
+	isBlocked    bool          // by a full disk
+	startedAt    clock.Instant // of the latest write of records
 	syncAt       clock.Instant
 	shrinkAt     clock.Instant
 	filledAt     clock.Instant // when a write last used over an eighth of buffer
@@ -50,7 +51,7 @@ func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
 	if now >= w.shrinkAt {
 		w.buffer, w.shrinkAt = nil, clock.Never
-		l.tail = window{disk.AlignDown(l.synced), slices.Clone(l.tail.getBytesFrom(disk.AlignDown(l.synced)))}
+		l.releaseTail()
 	}
 	switch {
 	case w.isBusy || w.isBlocked:
@@ -75,7 +76,10 @@ func (l *Log) writeRecords(now clock.Instant) {
 	w := &l.writer
 	if len(w.buffer) > idleBufferSize && now.Sub(w.filledAt) >= shrinkDelay {
 		w.buffer = nil
-		l.compactTail(0)
+		l.rotateTail(0)
+	}
+	if w.startedAt = now; l.hasOversizedTail(now) {
+		l.releaseTail()
 	}
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
 	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
@@ -103,7 +107,7 @@ func (l *Log) writeBlocks(now clock.Instant, from, to Position, data []byte, don
 	if size > len(w.buffer)/8 {
 		w.filledAt = now
 	}
-	if max(len(w.buffer), cap(l.tail.data)) > idleBufferSize {
+	if max(len(w.buffer), l.getBufferedCapacity()) > idleBufferSize {
 		w.shrinkAt = now.Add(shrinkDelay)
 	}
 	clear(w.buffer[copy(w.buffer, data):size])
@@ -169,31 +173,4 @@ func (l *Log) advanceErasure(now clock.Instant) {
 			w.dirtyEnd = min(w.dirtyEnd, max(from, truncation))
 		}
 	})
-}
-
-// extendTail moves the log's end by size bytes, which the caller then appends to the tail.
-func (l *Log) extendTail(size int) {
-	if len(l.tail.data)+size > cap(l.tail.data) {
-		l.compactTail(size)
-	}
-	l.end += Position(size)
-	if !l.allocator.isEnabled || l.needsSegment() {
-		l.allocator.isEnabled = true
-		l.requestAdvance()
-	}
-}
-
-// compactTail makes room for size more bytes. It keeps the records that are not synced, and recent
-// ones in proportion to the write rate.
-func (l *Log) compactTail(size int) {
-	recentSize := l.options.MinRecentBytes
-	if recentSize > 0 {
-		recentSize = max(recentSize, l.allocator.segmentSize/8)
-	}
-	from := disk.AlignDown(l.synced - min(l.synced-l.tail.start, Position(recentSize)))
-	kept, buffer := l.tail.getBytesFrom(from), l.tail.data[:0]
-	if needed := len(kept) + size; cap(buffer) < 2*needed || cap(buffer)/8 > needed {
-		buffer = make([]byte, 0, 3*needed)
-	}
-	l.tail = window{from, append(buffer, kept...)}
 }

@@ -16,7 +16,7 @@ func TestBuffersOfABurstAreReleasedWhileSmallWritesContinue(t *testing.T) {
 		f.appendAndSync(1, 100)
 		f.network.RunFor(time.Second)
 	}
-	if size := len(f.writer.buffer) + cap(f.tail.data); size > idleBufferSize {
+	if size := len(f.writer.buffer) + f.getBufferedCapacity(); size > idleBufferSize {
 		t.Fatalf("the buffers have %d bytes, expected at most %d", size, idleBufferSize)
 	}
 	f.checkReads()

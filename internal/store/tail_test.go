@@ -1,0 +1,50 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRecentRecordsAreReadFromBoundedMemory(t *testing.T) {
+	const recentSize = 256 << 10
+	f := newFixture(t, 1)
+	f.options.MinRecentBytes = recentSize
+	f.reopen()
+	for range 500 {
+		f.appendRandom(f.random.IntN(3000))
+		f.appendAndSync(1, 1000)
+		f.network.RunFor(20 * time.Millisecond)
+	}
+	if capacity := f.getBufferedCapacity(); capacity > 2*recentSize {
+		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, 2*recentSize)
+	}
+	for _, record := range f.records {
+		if record.position >= f.End()-recentSize {
+			f.flipBit(record.position, 0) // a read from the disk would fail
+		}
+	}
+	f.checkReads()
+	for position := f.Start(); position < f.End(); {
+		entries, next, err := f.ReadBatch(nil, position, f.End())
+		if _, isValid := ParseBatch(position, entries); err != nil || !isValid {
+			t.Fatalf("ReadBatch(%d) returned error %v; valid = %t", position, err, isValid)
+		}
+		position = next
+	}
+}
+
+func TestRecentRecordsFollowTheWriteRate(t *testing.T) {
+	f := newFixture(t, 1)
+	f.options.MinRecentBytes, f.options.MinSegmentBytes, f.options.MaxSegmentBytes = 1, 8<<20, 8<<20
+	f.reopen()
+	f.appendAndSync(100, 20<<10)
+	f.flipBit(f.Start(), 0) // a read from the disk would fail
+	f.checkReads()
+	for range shrinkDelay/time.Second + 2 {
+		f.appendAndSync(1, 100)
+		f.network.RunFor(time.Second)
+	}
+	if capacity := f.getBufferedCapacity(); capacity > idleBufferSize {
+		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, idleBufferSize)
+	}
+}
