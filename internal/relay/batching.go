@@ -15,9 +15,9 @@ const (
 	intervalPerLateness = 16
 	latenessSampleCount = 32
 
-	// hotIntervalDivisor shortens the interval of a relay that is busy only with one recipient. The
-	// delivery engine batches that account's commits, so the other accounts need not wait.
-	hotIntervalDivisor = 16
+	// A relay that is busy only with one recipient batches from this lateness on. Below it, the
+	// delivery engine batches that account's commits, and the other accounts do not wait.
+	minHotLateness = 2500 * time.Microsecond
 )
 
 // batcher decides whether the driver advances the node after every input, or once an interval.
@@ -40,14 +40,10 @@ type batcher struct {
 // getInterval returns 0 if batching is turned off.
 func (b *batcher) getInterval() time.Duration {
 	shortest := b.limits.BatchInterval.Duration
-	if shortest == 0 {
+	if shortest == 0 || b.hasHotRecipient && b.lateness < minHotLateness {
 		return 0
 	}
-	interval := max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
-	if b.hasHotRecipient {
-		return interval / hotIntervalDivisor
-	}
-	return interval
+	return max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
 }
 
 // recordLateness samples each expiry once, when the relay first runs after it. Samples are
@@ -62,8 +58,8 @@ func (b *batcher) recordLateness(now clock.Instant) {
 // updateMode ends the current window if it is over, or if it already has enough inputs.
 func (b *batcher) updateMode(now clock.Instant) {
 	interval, elapsed := b.getInterval(), now.Sub(b.windowStart)
-	if interval > 0 && (elapsed >= batchesPerWindow*interval || b.inputCount >= batchesPerWindow*minInputsPerBatch) {
-		b.active = time.Duration(b.inputCount) >= minInputsPerBatch*elapsed/interval
+	if elapsed >= batchesPerWindow*interval || b.inputCount >= batchesPerWindow*minInputsPerBatch {
+		b.active = interval > 0 && time.Duration(b.inputCount) >= minInputsPerBatch*elapsed/interval
 		b.windowStart, b.inputCount = now, 0
 	}
 }

@@ -49,3 +49,15 @@ func TestBatchIntervalFollowsTimerLateness(t *testing.T) {
 		}
 	}
 }
+
+func TestHotRecipientEndsBatchingUnlessTheRelayWaitsForACPU(t *testing.T) {
+	for lateness, expected := range map[time.Duration]bool{0: false, minHotLateness: true} {
+		state := batcher{
+			limits:   ProcessLimits{BatchInterval: clock.Duration{Duration: defaultBatchInterval}},
+			lateness: lateness, windowStart: startInstant, active: true, hasHotRecipient: true,
+		}
+		if state.updateMode(startInstant); state.active != expected {
+			t.Errorf("lateness %v: active = %t, expected %t", lateness, state.active, expected)
+		}
+	}
+}
