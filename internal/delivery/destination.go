@@ -47,6 +47,9 @@ type destination struct {
 	isWatched     bool // the latest attempt ended with forward.FailureTargetAbsent
 	isProbeDue    bool // the next probe waits only for its timer or the pacer
 	isExpedited   bool // the next probe stands in for a new message's first attempt
+	// The first route change of an outage explains the failures, so one attempt need not vary its path.
+	// Later ones do not, or a relay could attract every attempt with false reports.
+	hasRouteChanged, usesShortestPath bool
 }
 
 func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
@@ -59,6 +62,7 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 	e.markWaiting(c)
 	if !target.isUnreachable {
 		target.isUnreachable, target.probeCount, target.unreachableAt, target.probedAt = true, 0, now, now
+		target.hasRouteChanged = false
 	}
 	if !target.timer.IsRunning() {
 		e.scheduleProbe(now, target)
@@ -152,6 +156,7 @@ func ParseSender(payload []byte) (graph.Index, error) {
 func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
 	if target := e.scheduler.destinations[held.Snapshot.ID(recipient)]; target != nil {
 		if target.isWatched = false; target.isUnreachable {
+			target.usesShortestPath, target.hasRouteChanged = target.usesShortestPath || !target.hasRouteChanged, true
 			e.requestProbe(now, target)
 		}
 	}
