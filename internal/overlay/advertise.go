@@ -29,7 +29,7 @@ func (o *Overlay) hasUsedQuota(peer *peerState) bool {
 
 // computeQuota is at least 1, because an advertisement can reveal a nearer ring neighbour.
 func (o *Overlay) computeQuota() int32 {
-	share := max(o.limits.ComputeAdvertisedShare(o.peers.heldCount), 1)
+	share := max(o.computeFullShare(), 1)
 	if !o.isJoined {
 		return int32(min(share, joinQuota))
 	}

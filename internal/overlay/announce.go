@@ -61,6 +61,7 @@ func (o *Overlay) scheduleTrim(isUrgent bool) {
 func (o *Overlay) advanceAnnouncer() {
 	pass := &o.announcer
 	if o.isDue(pass.trimAt) {
+		o.countSmallPeers()
 		o.startPeerPass()
 		pass.trimAt, pass.trimCount = clock.Never, pass.remainingCount
 	}

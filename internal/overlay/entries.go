@@ -160,8 +160,11 @@ func (o *Overlay) classifyEntry(v *view, entry route.Entry, flags route.Flags) r
 // admitEntry inserts an entry that peer offered, if the limits have room for it.
 func (o *Overlay) admitEntry(v *view, peer *peerState, account graph.Index, verified route.Flags) {
 	entry := v.makeEntry(account, peer.handle)
-	if !o.fitsAdvertisedLimit(v, entry) && o.fitsAdvertisedShare(v, entry) {
+	switch fitsShare := o.fitsAdvertisedShare(v, entry); {
+	case fitsShare && !o.fitsAdvertisedLimit(v, entry):
 		o.evictAdvertisedEntry(v, o.computeViewShare(v))
+	case !fitsShare: // so that hasUsedQuota holds
+		peer.requestedQuota = min(peer.requestedQuota, o.computeQuota())
 	}
 	entry.Flags = o.classifyEntry(v, entry, verified)
 	// An anchor gets one entry whatever the limits, or a relay without accounts could not route.
@@ -182,11 +185,10 @@ func (o *Overlay) getAdvertisedLimit(v *view) int {
 const minReducedShare = 16
 
 func (o *Overlay) computeViewShare(v *view) int {
-	share := computeShare(o.getAdvertisedLimit(v), o.peers.heldCount)
 	if v.isReduced {
-		return max(share, minReducedShare)
+		return max(smallPeers{}.computeShare(o.getAdvertisedLimit(v), o.peers.heldCount), minReducedShare)
 	}
-	return share
+	return o.computeFullShare()
 }
 
 func (o *Overlay) getAdvertisedShare(v *view, peer link.Peer) int {

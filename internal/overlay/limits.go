@@ -80,14 +80,3 @@ func (l Limits) ListRingOffsets(hostedCount int) []int {
 	}
 	return offsets
 }
-
-// ComputeAdvertisedShare returns the number of advertised entries that a relay takes from each of
-// its peerCount ring and follow peers. The share is rounded up; AdvertisedEntries still bounds the total.
-func (l Limits) ComputeAdvertisedShare(peerCount int) int {
-	return computeShare(l.AdvertisedEntries, peerCount)
-}
-
-func computeShare(total, peerCount int) int {
-	peerCount = max(peerCount, 1)
-	return (total + peerCount - 1) / peerCount
-}

@@ -78,7 +78,7 @@ func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	for _, relay := range m.relays {
 		v := relay.overlay.active
 		for peer := range relay.overlay.peers.listAll() {
-			share := m.limits.ComputeAdvertisedShare(relay.overlay.peers.heldCount)
+			share := relay.overlay.computeFullShare()
 			if count := v.countPeerEntries(peer.handle, entryAdvertised); count > share || count > 0 && peer.hold == holdNone {
 				t.Errorf("relay %d has %d advertised entries of peer %d, expected at most %d", relay.Index, count, peer.handle, share)
 			}
@@ -92,6 +92,33 @@ func TestConvergedTablesMatchTheLimits(t *testing.T) {
 		}
 		if count := v.entryCounts[entryTransient]; count > anchorCount {
 			t.Errorf("relay %d keeps %d transient entries", relay.Index, count)
+		}
+	}
+}
+
+func TestComputeAdvertisedShare(t *testing.T) {
+	for expected, offeredCounts := range map[int][]int{100: nil, 34: {90, 90, 90}, 45: {90, 10, 90}, 50: {90, 10, 40}, 97: {3, 1, 2}} {
+		if share := (Limits{AdvertisedEntries: 100}).ComputeAdvertisedShare(offeredCounts); share != expected {
+			t.Errorf("the share for peers with %v accounts is %d, expected %d", offeredCounts, share, expected)
+		}
+	}
+}
+
+func TestLargePeersGetTheSharesOfSmallOnes(t *testing.T) {
+	t.Parallel()
+	const relayCount, largeRelayCount = 30, 2
+	limits, accountCount := DefaultLimits(), 0
+	limits.AdvertisedEntries, limits.FollowEntries = 120, 0
+	m := newConvergedMesh(t, meshOptions{relayCount: relayCount, accountCount: 600, limits: &limits, chooseHome: func(*mesh) int {
+		if accountCount++; accountCount < relayCount {
+			return accountCount
+		}
+		return accountCount % largeRelayCount
+	}})
+	m.RunFor(3 * trimDelay)
+	for _, relay := range m.relays[largeRelayCount:] {
+		if count, expected := int(relay.overlay.active.entryCounts[entryAdvertised]), limits.AdvertisedEntries/2; count < expected {
+			t.Errorf("relay %d has %d advertised entries, expected at least %d", relay.Index, count, expected)
 		}
 	}
 }

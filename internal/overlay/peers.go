@@ -27,6 +27,7 @@ type peerSet struct {
 	count         int
 	ringPeerCount int           // peers with isRingPeer
 	heldCount     int           // peers whose hold is not holdNone; each gets a share of the advertised entries
+	small         smallPeers    // among the held peers, at the last trim
 	roundTrip     time.Duration // smoothed over recent links
 }
 

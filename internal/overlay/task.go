@@ -88,10 +88,11 @@ func (o *Overlay) advanceTasks() {
 	})
 }
 
-// beginOperation makes running wait for at most timeout plus a number of typical round trips.
+// beginOperation makes running wait for at most timeout plus a number of typical round trips,
+// queueing included.
 func (o *Overlay) beginOperation(running *task, started operation, timeout time.Duration, roundTrips int) {
 	running.operation = started
-	running.deadline = o.now.Add(o.extendTimeout(timeout) + time.Duration(roundTrips)*o.peers.roundTrip)
+	running.deadline = o.now.Add(o.extendTimeout(timeout) + time.Duration(roundTrips)*(o.peers.roundTrip+o.getQueueDelay()))
 }
 
 func (t *task) endOperation() { t.operation, t.deadline = operationNone, 0 }

@@ -83,7 +83,11 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 
 // appendAdvertisedEntries takes from each of peers a run of accounts whose start depends on relay.
 func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, peers []int32) []route.Entry {
-	share, remaining := m.limits.ComputeAdvertisedShare(len(peers)), m.limits.AdvertisedEntries
+	offeredCounts := make([]int, len(peers))
+	for index, peer := range peers {
+		offeredCounts[index] = len(m.hosted[peer])
+	}
+	share, remaining := m.limits.ComputeAdvertisedShare(offeredCounts), m.limits.AdvertisedEntries
 	for index := range peers {
 		offered := m.hosted[peers[(index+int(relay))%len(peers)]]
 		count := min(len(offered), share, remaining)
