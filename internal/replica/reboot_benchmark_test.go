@@ -88,3 +88,46 @@ func BenchmarkImageRollbackWithRelaysOffline(b *testing.B) {
 		})
 	}
 }
+
+// countInformedRelays returns how many of the relays that former names have synced a later membership of n.
+func (n *node) countInformedRelays(former membership) (count int) {
+	for _, other := range n.cluster.nodes {
+		stored := other.replicator.service.witnessTable.synced.findEntry(n.ID).version
+		if h := other.findCopy(n); h != nil {
+			stored = h.metadata.version
+		}
+		if former.hasRelay(other.ID) && former.isBefore(stored) {
+			count++
+		}
+	}
+	return count
+}
+
+// Counts the changes of primary that, 10 s after a fault, too few relays store to intersect every read quorum.
+func BenchmarkWriteQuorumAfterFailover(b *testing.B) {
+	for _, percent := range []int{10, 30, 50} {
+		b.Run(fmt.Sprint("offline=", percent), func(b *testing.B) {
+			var failoverCount, belowQuorumCount float64
+			for seed := 0; b.Loop(); seed++ {
+				c, nodes := startSparseCluster(b, seed, 200)
+				former := map[*node]membership{}
+				for _, n := range nodes[2*percent:] {
+					former[n] = n.replicator.owner.membership
+				}
+				applyToNodes((*node).stop, nodes[:2*percent])
+				c.RunFor(10 * time.Second)
+				for n, m := range former {
+					if n.replicator.owner.membership.primary == m.primary {
+						continue
+					}
+					namedCount := int(countNodes(nodes, func(other *node) bool { return m.hasRelay(other.ID) }))
+					if failoverCount++; namedCount-n.countInformedRelays(m) >= readQuorum {
+						belowQuorumCount++
+					}
+				}
+			}
+			b.ReportMetric(failoverCount, "failovers")
+			b.ReportMetric(belowQuorumCount, "below-quorum")
+		})
+	}
+}
