@@ -72,7 +72,8 @@ such a relay cannot tell itself from an old image, and no promise limits that ti
 
 The price is real: with 10% of relays offline, 19% of reboots wait for a replica, and an override then reports a loss that did not happen.
 
-A start that may be stale now also waits for [witnesses](restore-witnesses.md), which raises that price.
+A start that may be stale now also waits for [witnesses](restore-witnesses.md), which raised that price until
+[a read quorum](reboot-quorum.md) replaced the wait after a reboot.
 
 ## Not built
 

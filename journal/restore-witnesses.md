@@ -1,6 +1,6 @@
 # Old keys: wait for witnesses, not for a timeout
 
-Every count here is from simulation.
+Every count here is from simulation. [A read quorum](reboot-quorum.md) later removed the price that reboots paid.
 
 ## Problem
 

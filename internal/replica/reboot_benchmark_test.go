@@ -42,19 +42,23 @@ func BenchmarkRebootWithRelaysOffline(b *testing.B) {
 	for _, rebootCount := range []int{160, 360} {
 		b.Run(fmt.Sprint("rebooted=", rebootCount), func(b *testing.B) {
 			var slowCount, blockedCount float64
+			var slowest time.Duration
 			for seed := 0; b.Loop(); seed++ {
 				c, nodes := startSparseCluster(b, seed, 400)
 				offline, rebooted := nodes[:40], nodes[40:][:rebootCount]
 				applyToNodes((*node).losePower, offline, rebooted)
 				applyToNodes((*node).start, rebooted)
+				startedAt := c.Now()
 				c.RunFor(5 * time.Second)
 				slowCount += countNodes(rebooted, isWaiting)
 				c.RunUntil(30*time.Second, func() bool { return !slices.ContainsFunc(rebooted, isWaiting) })
 				blockedCount += countNodes(rebooted, isWaiting)
+				slowest = max(slowest, c.Now().Sub(startedAt))
 			}
 			b.ReportMetric(float64(b.N*rebootCount), "reboots")
 			b.ReportMetric(slowCount, "over-5s")
 			b.ReportMetric(blockedCount, "blocked")
+			b.ReportMetric(slowest.Seconds(), "slowest-s")
 		})
 	}
 }

@@ -1,0 +1,71 @@
+# Reboots: a read quorum, and the full wait only on evidence
+
+Counts are from simulation (`reboot_benchmark_test.go`: real transport and log, 80 ms round trip, 4 writes/s a relay) unless
+they say otherwise. Offline relays leave at the instant of the fault and never return, which is the worst case.
+
+## Problem
+
+With [witnesses](restore-witnesses.md), a start after a reboot waited 20 s and for all ten named relays. With a tenth of the
+relays offline, 652 of 1,040 reboots (63%) never finished at 720b947. Of 144 real processes, 97 did not. A reboot between
+`init` and the first start needed `accept-data-loss`.
+
+## What cannot be had
+
+Take an image of a running relay, let it commit one record, stop its primary and restore the image. Every disk and every answer
+is as after a power loss at the time of the image. So a start either waits for the primary, which blocks 10% of reboots, or
+misses some rollbacks. The only way out is more copies of every commit: four remote ones to get clearly below 0.1%. The goal
+became to make the missed case narrow, and to leave file copies, which are recognisable, exactly as safe as before.
+
+## Options
+
+| Design | Reboots that block | What it gives up |
+|---|---|---|
+| Write to one, read all ten (720b947) | 63% | Nothing: 0 of 91 images undetected. |
+| Read the primary only | 10% (calculated) | An image from before a failover. |
+| Skip the wait after a clean shutdown | 63% of power losses | Nothing, if each start is announced. It does not help after a power loss, so it would be a second mechanism. Not built. |
+| Write to six before a new primary commits, read five | 0.015% (calculated) | Commits stop wherever five named relays are unreachable: 0 of 192 failovers with 10% offline, 118 of 430 with 30%, 401 of 530 with half. It still misses an image with no failover after it. Not built; the counts are of the relays that the chosen design had reached after 10 s. |
+| **Send to all ten without waiting, read five** | 0 of 14,000 | Those same failovers commit, but are unprotected against an image restore until more witnesses return. |
+
+Five of ten is the largest read quorum under 0.1%: six would block 0.16%. It is a constant and not a majority. In a network of
+three or four relays a majority would excuse the primary, and gain little, so small networks keep the earlier rule.
+Only a relay that stores a membership counts. After an upgrade from 720b947 no witness has one, so a reboot at that very point
+takes the full wait (160 real processes: all ready in 23 s).
+
+## Evidence
+
+A quorum over memberships says nothing of an image with the same membership, which in a stable network can be hours old.
+Three sources close that, and each has a case in `TestRolledBackImageIsDetectedWithoutThePrimary`:
+
+| Source | Detects | Cost |
+|---|---|---|
+| The other replica's copy shows a later commit | an image over about a second old | none |
+| A new membership version a minute after a commit | an image over 65 s old, with both replicas offline | about 22 syncs a minute, beside 960 on a typical relay (calculated); none when idle |
+| The committed position in the keys directory | any rollback of the data directory alone, also without a reboot | one store into a mapped page for each commit |
+
+Undetected rollbacks of both directories: 26 of 544 at an age of 1 s, where only the primary is sure to know; 3 of 544 at 10 s,
+where both replicas know; 0 of 363 at 70 s. The earlier design missed none, so this is the price. An operator removes it by deleting the stamps.
+
+[The first design](replication.md) rejected a position in the keys directory for its sync. It needs none: a stale value is still
+a lower bound. A replica that is merely ahead is not evidence, because that is normal after a power loss.
+
+Witnesses used to store a membership as a retired log. With eight per relay, that would be 16 more open files and eight more
+entries in a loop that runs on every wake-up, and a large relay would evict at 32. They now share one register.
+
+## Real processes
+
+160 relays on 4 cores were killed, the boot ID in their saved state was changed, and 144 were started again. In 17 such runs
+2,447 of 2,448 became ready, the slowest of each run after 5.8 to 11.0 s. A plain restart of all 160 took 3.8 to 11.4 s.
+One was not ready after 40 s. That run kept no status, so the cause is unknown; one blocked start in that many has a probability
+near 30% at the calculated rate.
+
+## Tests that changed
+
+- The disk image case of `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows` informed one witness and demanded a wait for it,
+  while the nine other relays answered. That forbids tolerating even one absent relay. It now informs six. The file copy case still informs one.
+- The test that a first start after a reboot needs the operator now demands the opposite. After a file copy it still does: a
+  backup made right after `init` is the most common one, and cannot be told from new keys.
+
+## Not done
+
+A restore of the keys directory still waits for all ten relays of the newest membership. A quorum there would rest on the
+six writes, which 27% of failovers miss when 30% of relays die.
