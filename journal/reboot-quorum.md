@@ -40,12 +40,12 @@ Three sources close that, and each has a case in `TestRolledBackImageIsDetectedW
 |---|---|---|
 | The other replica's copy shows a later commit | an image over about a second old | none |
 | A new membership version a minute after a commit | an image over 65 s old, with both replicas offline | about 22 syncs a minute, beside 960 on a typical relay (calculated); none when idle |
-| The committed position in the keys directory | any rollback of the data directory alone, also without a reboot | one store into a mapped page for each commit |
+| The committed position in the keys directory | any rollback of the data directory alone, also without a reboot | one store into a mapped page for each commit; a sync a second if the directories are on different file systems |
 
 Undetected rollbacks of both directories: 26 of 544 at an age of 1 s, where only the primary is sure to know; 3 of 544 at 10 s,
 where both replicas know; 0 of 363 at 70 s. The earlier design missed none, so this is the price. An operator removes it by deleting the stamps.
 
-[The first design](replication.md) rejected a position in the keys directory for its sync. It needs none: a stale value is still
+[The first design](replication.md) rejected a position in the keys directory for its sync. No commit need wait for one: a stale value is still
 a lower bound. A replica that is merely ahead is not evidence, because that is normal after a power loss.
 
 Witnesses used to store a membership as a retired log. With eight per relay, that would be 16 more open files and eight more
@@ -57,6 +57,18 @@ entries in a loop that runs on every wake-up, and a large relay would evict at 3
 2,447 of 2,448 became ready, the slowest of each run after 5.8 to 11.0 s. A plain restart of all 160 took 3.8 to 11.4 s.
 One was not ready after 40 s. That run kept no status, so the cause is unknown; one blocked start in that many has a probability
 near 30% at the calculated rate.
+
+## What 3,000 whole-relay seeds found (8ab35a6)
+
+- **Seed 1479, 7 duplicates.** Wrong guess: that the committed position needed no sync at all. A power loss undid it, a 26 s old image
+  of the data directory was restored, and a quorum returned 3.3 s before both replicas. The position is now synced once a second, but only
+  if the keys are on another file system: otherwise no image can separate the two. That shrinks this window from a minute to a second.
+  Closing it would take a third sync in every commit.
+- **Seed 58, a start that waited for ever.** A replica moved and lost its disk, so it no longer called its owner, which had too few
+  peers for a quorum. Only witnesses were looked up through other peers; now replicas are too.
+
+The linter found a third: the check of a replica's committed position was never called. Its test passed because the later comparison
+of logs reaches the same verdict, unless that replica stops in between. That case now has a test.
 
 ## Tests that changed
 

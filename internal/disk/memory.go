@@ -25,6 +25,8 @@ type Memory struct {
 	WriteError error
 	// WriteCount is the number of completed durable writes.
 	WriteCount uint64
+	// DeviceID is Info.DeviceID of new files. It is initially the seed.
+	DeviceID uint64
 
 	random   *rand.Rand
 	schedule Schedule
@@ -40,6 +42,7 @@ func NewMemory(seed uint64, schedule Schedule) *Memory {
 	return &Memory{
 		Latency:  time.Millisecond,
 		Capacity: math.MaxInt64,
+		DeviceID: seed,
 		random:   rand.New(rand.NewPCG(seed, 0)),
 		schedule: schedule,
 		files:    map[string]*memoryFile{},
@@ -106,7 +109,7 @@ func (m *Memory) UsedBytes() int64 {
 func (m *Memory) countFreeBytes() int64 { return max(0, m.Capacity-m.UsedBytes()) }
 
 func (m *Memory) generateInfo(size int64) Info {
-	return Info{Size: size, CreationID: m.random.Uint64(), ChangeID: m.random.Uint64()}
+	return Info{Size: size, CreationID: m.random.Uint64(), ChangeID: m.random.Uint64(), DeviceID: m.DeviceID}
 }
 
 func (m *Memory) scheduleCompletion(completion func(now clock.Instant)) {

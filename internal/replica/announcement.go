@@ -18,6 +18,8 @@ type announcer struct {
 
 // recordCommit leaves evidence outside the data directory that o.committed has advanced.
 func (o *owner) recordCommit() {
+	// On one file system, an image that rolls the log back rolls the mark back too.
+	o.commitMark.isSyncNeeded = o.keysStamp.deviceID != o.dataStamp.deviceID
 	if o.commitMark.setPosition(o.header.term, o.committed); !o.hasNewCommits {
 		o.hasNewCommits = true
 		o.scheduleReview(o.getCheckpointDeadline())

@@ -71,7 +71,7 @@ type pendingSave struct {
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
+	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline(), o.commitMark.getDeadline())
 }
 
 func (o *owner) requestReview() { o.reviewAt = 0 }
@@ -100,6 +100,9 @@ func (o *owner) advance(now clock.Instant) {
 	}
 	o.log.Advance(now)
 	o.spool.Advance(now)
+	if now >= o.commitMark.getDeadline() {
+		o.commitMark.startSync(now)
+	}
 	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
 }
 

@@ -149,3 +149,41 @@ func FuzzCommitMark(f *testing.F) {
 		}
 	})
 }
+
+func TestRebootedRelayLocatesAReplicaThatMovedAndLostItsCopy(t *testing.T) {
+	owner := startCluster(t, 4).nodes[0]
+	owner.commitRecords(5)
+	moved := owner.listMembers()[1]
+	owner.losePower()
+	owner.nonNeighbour, moved.nonNeighbour = moved, owner
+	moved.data.Erase()
+	moved.ChangeEndpoint()
+	moved.start()
+	owner.start()
+	owner.expectRecoveryWithoutLoss(5)
+}
+
+func TestCommitMarkOnAnotherDeviceSurvivesAPowerLoss(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 14)
+	data, members := owner.data.TakeBackup(), owner.listMembers()
+	owner.commitRecords(1)
+	c.RunFor(commitMarkSyncInterval + 100*time.Millisecond)
+	applyToNodes((*node).losePower, members, []*node{owner})
+	owner.data.RestoreImage(data)
+	owner.start()
+	owner.expectBlocked(problemOutdated)
+}
+
+func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 14)
+	keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
+	owner.commitRecords(2)
+	c.RunFor(10 * time.Second)
+	members[0].stop()
+	owner.keys.RestoreImage(keys)
+	owner.data.RestoreImage(data)
+	owner.start()
+	c.RunFor(rebootTimeout / 2)
+	members[1].stop()
+	owner.expectBlocked(problemOutdated)
+}

@@ -27,12 +27,6 @@ type remote struct {
 	retryAt     clock.Instant // no request is sent earlier
 }
 
-// connector is the backoff of the attempts to link to a relay.
-type connector struct {
-	connectAt       clock.Instant
-	connectInterval time.Duration
-}
-
 // session is the part of a remote that a lost link or an unexpected report invalidates.
 type session struct {
 	report  *report // nil until one arrives
@@ -151,6 +145,9 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case !r.isMember && (!r.isLinked() || r.report != nil && r.report.state < copyIncomplete):
 		o.removeRemote(now, r)
 	case !r.isLinked():
+		if o.phase <= phaseFencing {
+			o.locateMember(now, r.member, &r.connector)
+		}
 		o.connectMember(now, r.member, &r.connector)
 	case r.request.id != 0 || o.phase == phaseSuperseded || !o.hasPassed(now, r.retryAt):
 	case r.report == nil:
@@ -170,15 +167,6 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	default:
 		o.scheduleReview(now.Add(retryInterval).RoundUp(time.Second))
 	}
-}
-
-func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
-	if now >= c.connectAt {
-		o.Links.Connect(now, m.endpoint, m.id)
-		c.connectInterval = min(c.connectInterval+time.Second, maxContactInterval)
-		c.connectAt = now.Add(c.connectInterval).RoundUp(time.Second)
-	}
-	o.scheduleReview(c.connectAt)
 }
 
 func (o *owner) buildConfigureFrame() configureFrame {
@@ -204,6 +192,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 	received.sealedMembership = nil // it aliases the frame
 	if isAuthentic {
 		o.learnMembership(now, held)
+		o.learnCommitted(received.extent)
 		if info := o.Links.Info(peer); r == nil && received.state >= copyIncomplete && len(o.remotes) < maxRemotes {
 			r = o.ensureRemote(now, member{info.Relay, info.Endpoint})
 		}

@@ -52,7 +52,8 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 // which may be out of date although its contents are valid.
 type stamp struct {
 	directory disk.Directory
-	id        uint64        // zero until the file exists
+	id        uint64 // zero until the file exists
+	deviceID  uint64
 	createAt  clock.Instant // Never unless the file has yet to be created
 }
 
@@ -64,7 +65,7 @@ func openStamp(directory disk.Directory) (stamp, error) {
 		return stamp{}, err
 	}
 	defer file.Close()
-	return stamp{directory, file.Info().ChangeID, clock.Never}, nil
+	return stamp{directory, file.Info().ChangeID, file.Info().DeviceID, clock.Never}, nil
 }
 
 // create creates the file if that is due. A full disk postpones it, and does not call done.
@@ -79,7 +80,7 @@ func (s *stamp) create(now clock.Instant, done func(err error)) {
 			return
 		}
 		if err == nil {
-			s.id = file.Info().ChangeID
+			s.id, s.deviceID = file.Info().ChangeID, file.Info().DeviceID
 			file.Close()
 		}
 		done(err)

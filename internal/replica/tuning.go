@@ -45,7 +45,7 @@ const (
 	maxTrimDelay = 256 << 20
 
 	maxRetiredLogs = 32
-	// locatePeerCount is how many peers are asked for an awaited witness at each connection attempt.
+	// locatePeerCount is how many peers are asked for an awaited relay at each connection attempt.
 	locatePeerCount = 32
 )
 
@@ -60,6 +60,8 @@ const (
 	// witness syncs within witnessSyncDelay and a second.
 	checkpointInterval = time.Minute
 	witnessSyncDelay   = 3 * time.Second
+	// commitMarkSyncInterval applies only if the two directories are on different file systems.
+	commitMarkSyncInterval = time.Second
 	// announcementTimeout is how long commits wait for an established relay to confirm a new primary.
 	announcementTimeout      = 3 * time.Second
 	witnessSelectionInterval = 3 * time.Second

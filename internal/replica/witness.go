@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ type witness struct {
 	isQueried        bool          // on this link
 	sentVersion      version       // on this link
 	sentKind         frameKind
-	// reportedEndpoint is where a peer has a link to it, if that is not its known endpoint.
-	reportedEndpoint netip.AddrPort
 }
 
 // witnessSet is the state of choosing witnesses.
@@ -80,33 +77,10 @@ func (o *owner) queryWitnesses(now clock.Instant) {
 		switch {
 		case !o.needsQuery(w):
 		case w.peer == link.NoPeer:
-			o.locateWitness(now, w)
+			o.locateMember(now, w.member, &w.connector)
 			o.connectMember(now, w.member, &w.connector)
 		case !w.isQueried && o.findRemote(w.peer) == nil:
 			w.isQueried = o.sendToWitness(now, w, beginFrame(o.frame, kindQuery, 0))
-		}
-	}
-}
-
-// locateWitness precedes each repeated attempt to connect to w, whose endpoint may have changed.
-// Unlike a member, a witness does not contact the owner.
-func (o *owner) locateWitness(now clock.Instant, w *witness) {
-	if now < w.connectAt || w.connectInterval == 0 {
-		return
-	}
-	if w.reportedEndpoint.IsValid() {
-		o.Links.Connect(now, w.reportedEndpoint, w.id)
-		w.reportedEndpoint = netip.AddrPort{}
-	}
-	for _, peer := range o.samplePeers(locatePeerCount, func(link.Info) bool { return true }) {
-		o.sendFrame(now, peer, append(beginFrame(o.frame, kindLocate, 0), w.id[:]...))
-	}
-}
-
-func (o *owner) handleLocation(located member) {
-	for _, w := range o.witnesses {
-		if w.id == located.id && w.endpoint != located.endpoint {
-			w.reportedEndpoint = located.endpoint
 		}
 	}
 }

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// connector is the backoff of the attempts to link to a relay.
+type connector struct {
+	connectAt       clock.Instant
+	connectInterval time.Duration
+	// reportedEndpoint is where a peer has a link to it, if that is not its known endpoint.
+	reportedEndpoint netip.AddrPort
+}
+
+func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
+	if now >= c.connectAt {
+		o.Links.Connect(now, m.endpoint, m.id)
+		c.connectInterval = min(c.connectInterval+time.Second, maxContactInterval)
+		c.connectAt = now.Add(c.connectInterval).RoundUp(time.Second)
+	}
+	o.scheduleReview(c.connectAt)
+}
+
+// locateMember precedes each repeated attempt of a start to connect to m, whose endpoint may have
+// changed. Neither a witness nor a replica that has lost its copy contacts the owner.
+func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
+	if now < c.connectAt || c.connectInterval == 0 {
+		return
+	}
+	if c.reportedEndpoint.IsValid() {
+		o.Links.Connect(now, c.reportedEndpoint, m.id)
+		c.reportedEndpoint = netip.AddrPort{}
+	}
+	for _, peer := range o.samplePeers(locatePeerCount, func(link.Info) bool { return true }) {
+		o.sendFrame(now, peer, append(beginFrame(o.frame, kindLocate, 0), m.id[:]...))
+	}
+}
+
+func (o *owner) handleLocation(located member) {
+	if r := o.findRemoteByID(located.id); r != nil && r.endpoint != located.endpoint {
+		r.reportedEndpoint = located.endpoint
+	}
+	for _, w := range o.witnesses {
+		if w.id == located.id && w.endpoint != located.endpoint {
+			w.reportedEndpoint = located.endpoint
+		}
+	}
+}
