@@ -81,6 +81,27 @@ convergence and then fixing it brought the ten seeds to 0.004-0.29 degrees.
 Real graphs are not stable: they have many layouts of about equal cost, and a small change selects another. Starting from
 the previous epoch would fix that, but a new relay could then not compute the addresses from one snapshot.
 
+### Looking for a cheap cure
+
+Each variant embedded each graph and four copies in which 0.1% of the follows got another followee, drawn by popularity.
+A cell is the range of the share of accounts that moved over 1°, the range of their median movement, and success over 5,000 pairs.
+
+| Variant | Nostr | Slashdot | wiki-Vote | s1-20k |
+|---|---|---|---|---|
+| As specified | 90-99%, 14-87°, 79.9 | 91-96%, 10-18°, 61.4 | 83-88%, 4-5°, 88.3 | 24-41%, 0.4-0.9°, 94.5 |
+| 1,000 spectral iterations | 97-100%, 18-115°, 81.7 | 93-94%, 12-13°, 59.9 | unchanged | 27-40%, 0.4-0.8°, 94.1 |
+| 56 core sweeps | 97-100%, 17-127°, 79.7 | 96-97%, 16-26°, 60.2 | 83-91%, 4-6°, 87.8 | 25-36%, 0.4-0.6°, 94.1 |
+| Core nodes move by mean shift alone (068bc02) | 82-100%, 4-175°, 77.4 | 76-81%, 3-4°, 58.1 | 78-99%, 3-28°, 87.0 | 9-15%, 0.1-0.2°, 93.6 |
+| The core keeps its spectral order | 69-97%, 2-5°, 77.8 | 64-67%, 2°, 54.7 | 66-94%, 2-6°, 87.7 | 18-31%, 0.2-0.5°, 84.1 |
+| Only 64 hubs keep it | 98-99%, 91-103°, 81.3 | 89-95%, 9-12°, 59.4 | 72-77%, 2-3°, 89.3 | 19-29%, 0.2-0.4°, 90.7 |
+| The core keeps an order drawn from its IDs | 92-97%, 5-13°, 71.9 | 61-86%, 2-3°, 45.3 | 81-96%, 5-36°, 70.0 | 70-99%, 1-8°, 48.0 |
+
+I first suspected the orientation, then unconverged eigenvectors. Neither is the cause: after the best rotation and reflection
+of the specified embedding, 82 to 96% of a real graph's accounts still move. The large movements come from core nodes that jump
+to a neighbour's angle. Without the jumps the median mostly falls to a few degrees, but no lower: spacing is by rank, so when
+0.3% of the total width crosses an account, that alone moves it by a degree. Even a core whose order cannot change leaves over
+60% moving. A relay relinks in either case, so no variant is worth its loss of success, and the embedding is unchanged.
+
 ## Accounts without a stake
 
 Leaving their follows out of the graph is not enough. With spacing by rank over all accounts, 100,000 of them beside one
