@@ -52,8 +52,9 @@ func (o *owner) announceMembership(now clock.Instant) {
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindCheckpoint):
+		case kind == kindCheckpoint && !o.hasPassed(now, w.sendAt):
 		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kind, 0))):
-			w.sentVersion, w.sentKind = o.membership.version, kind
+			w.sentVersion, w.sentKind, w.sendAt = o.membership.version, kind, now.Add(witnessSyncDelay).RoundUp(time.Second)
 		}
 	}
 }

@@ -155,10 +155,8 @@ func TestRebootedRelayLocatesAReplicaThatMovedAndLostItsCopy(t *testing.T) {
 	owner.commitRecords(5)
 	moved := owner.listMembers()[1]
 	owner.losePower()
-	owner.nonNeighbour, moved.nonNeighbour = moved, owner
 	moved.data.Erase()
-	moved.ChangeEndpoint()
-	moved.start()
+	moved.restartAtUnknownEndpoint(owner)
 	owner.start()
 	owner.expectRecoveryWithoutLoss(5)
 }

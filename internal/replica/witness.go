@@ -20,6 +20,7 @@ type witness struct {
 	isQueried        bool          // on this link
 	sentVersion      version       // on this link
 	sentKind         frameKind
+	sendAt           clock.Instant // versions before then are combined, unless they need a confirmation
 }
 
 // witnessSet is the state of choosing witnesses.

@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // startClusterWithWitnesses returns the first node once it has all of its witnesses.
@@ -155,12 +158,23 @@ func TestMovedRelayDoesNotWaitForAWitnessThatLeftEarlier(t *testing.T) {
 	owner.expectRecoveryWithoutLoss(5)
 }
 
+// passiveLinks starts no handshake.
+type passiveLinks struct{ link.Links }
+
+func (passiveLinks) Connect(clock.Instant, netip.AddrPort, identity.RelayID) {}
+
+// restartAtUnknownEndpoint leaves owner no way to find n but to ask its peers.
+func (n *node) restartAtUnknownEndpoint(owner *node) {
+	owner.nonNeighbour, n.nonNeighbour = n, owner
+	n.wrapLinks = func(links link.Links) link.Links { return passiveLinks{links} }
+	n.ChangeEndpoint()
+	n.start()
+}
+
 func TestRebootedRelayLocatesAWitnessAtANewEndpoint(t *testing.T) {
 	_, owner, witnesses := startClusterWithWitnesses(t, 6)
 	owner.losePower()
-	owner.nonNeighbour, witnesses[0].nonNeighbour = witnesses[0], owner
-	witnesses[0].ChangeEndpoint()
-	witnesses[0].start()
+	witnesses[0].restartAtUnknownEndpoint(owner)
 	owner.start()
 	owner.expectRecoveryWithoutLoss(5)
 }
