@@ -27,8 +27,6 @@ type Config struct {
 	Limits     Limits
 	// Offload runs work on any goroutine, and then done under the driver's mutex.
 	Offload func(work func(), done func(now clock.Instant))
-	// AreLinksCongested reports whether queues or loss delay most links.
-	AreLinksCongested func() bool
 	// HandleLateRecord receives, in order and only while the log is ready, the records of a lost
 	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
 	// until everything that these calls appended is committed.

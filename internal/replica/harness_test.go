@@ -38,7 +38,6 @@ type node struct {
 	wrapLinks func(link.Links) link.Links
 	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
 	nonNeighbour *node
-	isCongested  bool
 	scanDuration time.Duration // of opening the logs at a start
 
 	isAlive, isRecovered bool
@@ -204,7 +203,6 @@ func (n *node) buildConfig() Config {
 	config := Config{
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
 		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.offloadScan,
-		AreLinksCongested: func() bool { return n.isCongested },
 		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
 		HandleLateRecord: func(_ clock.Instant, record []byte) {
 			if n.Advance(0); !previewed[n.decodeRecord(record)] {

@@ -20,7 +20,6 @@ type placement struct {
 	refusalCount       int // since the membership was last settled
 	recruitCount       int // likewise
 	recruitAt          clock.Instant
-	recruitedAt        clock.Instant
 	upgradeAt          clock.Instant
 	upgradeInterval    time.Duration
 	worstPenalty       int // of a member, at the last search for an upgrade

@@ -72,7 +72,7 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 		}
 	}
 	if p.isSearching = expectedCount < replicaCount; p.isSearching {
-		if !o.hasPassed(now, p.recruitAt) || o.areMembersCongested(c.failed) && !o.hasPassed(now, p.recruitedAt.Add(replacementDelay)) {
+		if !o.hasPassed(now, p.recruitAt) {
 			return member{}, false
 		}
 		recruit, found = o.chooseCandidate(now, cost{penalty: math.MaxInt})
@@ -82,20 +82,10 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 	if found {
 		p.recruitCount++
 		p.recruitAt = now.Add(min(time.Duration(p.recruitCount/8)*minAckTimeout, maxRecruitStep))
-		p.recruitedAt = now
 		p.exclusions = append(p.exclusions[max(0, len(p.exclusions)+1-maxExclusions):], recruit.id)
 		p.exclusionsExpireAt = now.Add(retryInterval)
 	}
 	return recruit, found
-}
-
-// areMembersCongested reports whether congestion explains the failure of a member that is still
-// heard from. Each further copy of the log would add to it.
-func (o *owner) areMembersCongested(failed []*remote) bool {
-	isHeard := func(r *remote) bool {
-		return r.isLinked() && !r.hasFailed && o.Links.Info(r.peer).LastHeard > r.failedSince
-	}
-	return o.AreLinksCongested() && slices.ContainsFunc(failed, isHeard)
 }
 
 // chooseUpgrade looks for a much better peer at growing intervals.

@@ -250,18 +250,3 @@ func TestAbandonedLogExpiresOnlyWhenItsRoomIsNeeded(t *testing.T) {
 		}
 	}
 }
-
-func TestCongestionDelaysRecruitmentOnlyIfMembersAreAlive(t *testing.T) {
-	countRecruitments := func(impair func(*node)) uint64 {
-		c := startCluster(t, 12)
-		owner := c.nodes[0]
-		owner.isCongested, owner.writeInterval, owner.replicator.counters.recruitments.Value = true, 100*time.Millisecond, 0
-		applyToNodes(impair, c.nodes[1:])
-		c.RunFor(2 * replacementDelay)
-		return owner.replicator.counters.recruitments.Value
-	}
-	slowCount, deadCount := countRecruitments(func(n *node) { n.data.Latency = time.Minute }), countRecruitments((*node).stop)
-	if slowCount > 2 || deadCount <= 2 {
-		t.Errorf("%d recruitments with slow peers and %d with dead ones, expected at most 2 and more than 2", slowCount, deadCount)
-	}
-}
