@@ -147,7 +147,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.runTimers(now)
 	e.servePacedConversations(now)
 	e.serveConversations(now)
-	e.keyring.StartAgreements(now)
+	e.keyring.StartBatches()
 	e.expireCommitWaits(now)
 	if now >= e.compactor.stepAt {
 		e.stepCompaction(now)
@@ -156,7 +156,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartAgreements() {
+	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
 	return min(e.scheduler.timers.Deadline(), e.pacing.getDeadline(), e.commits.getDeadline(), e.compactor.stepAt)

@@ -1,9 +1,12 @@
 package sealing
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"time"
 
 	"github.com/gammazero/deque"
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -12,11 +15,11 @@ import (
 )
 
 const (
-	// Below this rate, waking a worker would cost more than it saves. A full group of agreements
-	// takes about 90 µs with AVX2, and twice that without.
-	inlineGroupsPerSecond = 1000
-	inlineGroupBurst      = 8
-	batchSize             = 4 * identity.AgreementGroupSize
+	// An agreement takes about 30 µs, so inline ones occupy the state machine for 3% of the time
+	// at most. Below this rate, waking a worker would cost more than it saves.
+	inlinePerSecond = 1000
+	inlineBurst     = 8
+	batchSize       = 32
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -24,9 +27,33 @@ const (
 // Offload runs work on any goroutine, and afterwards done inside the state machine.
 type Offload func(work func(), done func(now clock.Instant))
 
-// Keyring caches pair keys and schedules key agreements. They wait for StartAgreements, so that
-// those of one batch of inputs are computed together. There is one queue per local key, served in
-// round-robin order, so a hot account delays another account's agreement by one batch at most.
+// Pair names the key that a hosted account shares with another account.
+type Pair struct {
+	Local  *identity.PrivateKey
+	Remote identity.PublicKey
+}
+
+// DeriveKey computes the pair's key, or returns nil if Remote is a point of low order. The key
+// derivation is the one-step function of NIST SP 800-56C over the X25519 secret and both public keys.
+func (p Pair) DeriveKey() Key {
+	secret, err := p.Local.AgreeSecret(p.Remote)
+	if err != nil {
+		return nil
+	}
+	lower, higher := p.Local.Public(), p.Remote
+	if bytes.Compare(lower[:], higher[:]) > 0 {
+		lower, higher = higher, lower
+	}
+	input := append(append(make([]byte, 0, 128), 0, 0, 0, 1), secret[:]...)
+	input = append(append(append(input, "hypermesh pair key v1\x00"...), lower[:]...), higher[:]...)
+	digest := sha256.Sum256(input)
+	key, _ := chacha20poly1305.NewX(digest[:]) // nil only in FIPS 140-only mode
+	return key
+}
+
+// Keyring caches pair keys and schedules key agreements. The agreements that it cannot afford
+// inline wait in one queue per local key, and the queues are served in round-robin order, so a
+// hot account delays another account's agreement by one batch at most.
 type Keyring struct {
 	offload           Offload
 	capacity          int
@@ -43,6 +70,7 @@ type Keyring struct {
 
 type job struct {
 	pair    Pair
+	key     Key
 	waiters []func(clock.Instant, Key)
 	next    *job
 }
@@ -56,7 +84,7 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 		offload:      offload,
 		capacity:     capacity,
 		current:      map[Pair]Key{},
-		inlineBudget: ratelimit.NewBucket(inlineGroupsPerSecond, inlineGroupBurst),
+		inlineBudget: ratelimit.NewBucket(inlinePerSecond, inlineBurst),
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
 		queues:       map[*identity.PrivateKey]*jobQueue{},
@@ -67,19 +95,26 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 // Len returns the number of cache entries.
 func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
 
-// GetKey returns the pair's key if it is cached. Otherwise ready is false, and the caller can use AwaitKey.
+// GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
+// and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	if key, ready = k.current[pair]; ready {
 		return key, true
 	}
-	if key, ready = k.previous[pair]; ready {
-		k.storeKey(now, pair, key)
+	if key, ready = k.previous[pair]; !ready {
+		// An inline agreement must not overtake earlier requests that await the same key.
+		if k.jobs[pair] != nil || !k.inlineBudget.Take(now, 1) {
+			return nil, false
+		}
+		key = pair.DeriveKey()
+		k.agreements.Increment()
 	}
-	return key, ready
+	k.storeKey(now, pair, key)
+	return key, true
 }
 
-// AwaitKey calls done with the pair's key during or after a later StartAgreements. Callbacks for one
-// pair run in call order. The caller bounds the number of outstanding calls.
+// AwaitKey calls done with pair.DeriveKey() after a later StartBatches. Callbacks for one pair run
+// in call order. The caller bounds the number of outstanding calls.
 func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending := k.jobs[pair]
 	if pending == nil {
@@ -96,49 +131,45 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending.waiters = append(pending.waiters, done)
 }
 
-// CanStartAgreements reports whether StartAgreements has work to do.
-func (k *Keyring) CanStartAgreements() bool { return k.schedule.Len() > 0 && k.idleWorkers > 0 }
+// CanStartBatch reports whether StartBatches has work to do.
+func (k *Keyring) CanStartBatch() bool { return k.schedule.Len() > 0 && k.idleWorkers > 0 }
 
-// StartAgreements computes queued agreements within the inline budget, and hands the rest to idle workers.
-func (k *Keyring) StartAgreements(now clock.Instant) {
-	for k.CanStartAgreements() && k.inlineBudget.Take(now, 1) {
-		pairs := k.takePairs(identity.AgreementGroupSize)
-		k.finishAgreements(now, pairs, DeriveKeys(pairs...))
-	}
-	for k.CanStartAgreements() {
-		var keys []Key
-		pairs := k.takePairs(batchSize)
+// StartBatches hands queued agreements to idle workers.
+func (k *Keyring) StartBatches() {
+	for k.CanStartBatch() {
+		batch := k.takeBatch()
 		k.idleWorkers--
-		k.offload(func() { keys = DeriveKeys(pairs...) }, func(now clock.Instant) {
-			k.idleWorkers++
-			k.finishAgreements(now, pairs, keys)
-		})
+		k.offload(func() {
+			for _, pending := range batch {
+				pending.key = pending.pair.DeriveKey()
+			}
+		}, func(now clock.Instant) { k.finishBatch(now, batch) })
 	}
 }
 
-func (k *Keyring) takePairs(limit int) []Pair {
-	pairs := make([]Pair, 0, min(limit, len(k.jobs)))
-	for len(pairs) < limit && k.schedule.Len() > 0 {
+func (k *Keyring) takeBatch() []*job {
+	batch := make([]*job, 0, min(batchSize, len(k.jobs)))
+	for len(batch) < batchSize && k.schedule.Len() > 0 {
 		queue := k.schedule.PopFront()
 		taken := queue.first
-		pairs = append(pairs, taken.pair)
+		batch = append(batch, taken)
 		if queue.first = taken.next; queue.first != nil {
 			k.schedule.PushBack(queue)
 		} else {
 			delete(k.queues, taken.pair.Local)
 		}
 	}
-	return pairs
+	return batch
 }
 
-func (k *Keyring) finishAgreements(now clock.Instant, pairs []Pair, keys []Key) {
-	k.agreements.Add(len(pairs))
-	for index, pair := range pairs {
-		finished := k.jobs[pair]
-		delete(k.jobs, pair)
-		k.storeKey(now, pair, keys[index])
+func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
+	k.idleWorkers++
+	k.agreements.Add(len(batch))
+	for _, finished := range batch {
+		delete(k.jobs, finished.pair)
+		k.storeKey(now, finished.pair, finished.key)
 		for _, done := range finished.waiters {
-			done(now, keys[index])
+			done(now, finished.key)
 		}
 	}
 }

@@ -21,8 +21,8 @@ func newTestPair(local, remote byte) Pair {
 func newTestSealer() *Sealer { return NewSealer(rand.NewChaCha8([32]byte{})) }
 
 func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
-	sealer, recipientKey := newTestSealer(), DeriveKeys(newTestPair(2, 1))[0]
-	_, sealed, _ := ParseRequest(sealer.SealRequest(DeriveKeys(newTestPair(1, 2))[0], testBinding, []byte("text")))
+	sealer, recipientKey := newTestSealer(), newTestPair(2, 1).DeriveKey()
+	_, sealed, _ := ParseRequest(sealer.SealRequest(newTestPair(1, 2).DeriveKey(), testBinding, []byte("text")))
 	for _, binding := range []Binding{{9, 2, 3}, {1, 3, 2}, {1, 2, 9}, {1, 9, 3}} {
 		if _, err := sealer.OpenRequest(recipientKey, binding, sealed); err == nil {
 			t.Errorf("the request opened with binding %v", binding)
@@ -31,7 +31,7 @@ func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
 	if _, err := sealer.OpenReply(recipientKey, testBinding, sealed); err == nil {
 		t.Error("the request opened as a reply")
 	}
-	if _, err := sealer.OpenRequest(DeriveKeys(newTestPair(3, 1))[0], testBinding, sealed); err == nil {
+	if _, err := sealer.OpenRequest(newTestPair(3, 1).DeriveKey(), testBinding, sealed); err == nil {
 		t.Error("the request opened with a third account's key")
 	}
 	if plaintext, err := sealer.OpenRequest(recipientKey, testBinding, sealed); err != nil || string(plaintext) != "text" {
@@ -40,7 +40,7 @@ func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
 }
 
 func TestLowOrderKeyGivesNoPairKey(t *testing.T) {
-	if key := DeriveKeys(Pair{identity.NewPrivateKey(identity.Seed{}), identity.PublicKey{1}})[0]; key != nil {
+	if key := (Pair{identity.NewPrivateKey(identity.Seed{}), identity.PublicKey{1}}).DeriveKey(); key != nil {
 		t.Fatal("the neutral element gave a key")
 	}
 }
@@ -51,12 +51,8 @@ func TestKeyringKeepsUsedKeysWithinItsCapacity(t *testing.T) {
 	keyring, hot := NewKeyring(capacity, 1, nil, &agreements), newTestPair(0, 255)
 	for remote := range byte(otherCount) {
 		now := clock.Instant(remote) * clock.Instant(time.Second)
-		for _, pair := range []Pair{hot, newTestPair(0, remote)} {
-			if _, ready := keyring.GetKey(now, pair); !ready {
-				keyring.AwaitKey(pair, func(clock.Instant, Key) {})
-			}
-		}
-		keyring.StartAgreements(now)
+		keyring.GetKey(now, hot)
+		keyring.GetKey(now, newTestPair(0, remote))
 	}
 	if keyring.Len() > capacity || agreements.Value != otherCount+1 {
 		t.Fatalf("the keyring holds %d keys after %d agreements, expected at most %d after %d", keyring.Len(), agreements.Value, capacity, otherCount+1)
@@ -64,7 +60,7 @@ func TestKeyringKeepsUsedKeysWithinItsCapacity(t *testing.T) {
 }
 
 func FuzzOpenPacket(f *testing.F) {
-	sealer, key := newTestSealer(), DeriveKeys(newTestPair(1, 2))[0]
+	sealer, key := newTestSealer(), newTestPair(1, 2).DeriveKey()
 	request := slices.Clone(sealer.SealRequest(key, testBinding, []byte("request")))
 	reply := slices.Clone(sealer.SealReply(key, testBinding, []byte("reply")))
 	f.Add(request)
