@@ -38,9 +38,11 @@ type conversation struct {
 	retryAt, pausedUntil, cancelAt clock.Instant
 	cancelledAt                    clock.Instant // of the last cancel request, if it is unanswered
 	cancelCount                    uint32        // since the last settlement
-	pacedCount                     uint32        // unanswered requests that the pacer has charged
-	timeoutCount                   uint8         // since the last answer
-	deferralCount                  uint8         // since the last delivery
+	expeditedUntil                 clock.Instant // see expeditedPerMessage
+	expeditedCount                 uint8
+	pacedCount                     uint32 // unanswered requests that the pacer has charged
+	timeoutCount                   uint8  // since the last answer
+	deferralCount                  uint8  // since the last delivery
 	reason                         record.Reason
 	hasFailureHint                 bool // a transit relay reported a failure since the last answer
 

@@ -1,10 +1,22 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+const (
+	turnOverdraft   = 4  // lets the messages of one turn share datagrams
+	repairOverdraft = 16 // lets repairs precede the backlog
+
+	// A new message cannot overtake its pair's backlog. So for expeditedDuration, the pair may send
+	// expeditedPerMessage messages as repairs.
+	expeditedPerMessage = 4
+	expeditedDuration   = 2 * time.Second
 )
 
 // pacing is the congestion control of every request except the first attempt of a new message,
@@ -44,13 +56,17 @@ func (e *Engine) getPacer(now clock.Instant) *ratelimit.Pacer {
 }
 
 // sendPaced calls send if the pacer admits one more request of c. Otherwise c waits for its turn.
-// A turn may overdraw the pacer, so that several messages share datagrams.
 func (e *Engine) sendPaced(now clock.Instant, c *conversation, class requestClass, send func() sendResult) sendResult {
 	if class == classRepair && !e.getCongestion(now).IsPresent() {
 		return send()
 	}
-	hasPriority := class == classRepair || c == e.pacing.current
-	if !hasPriority && e.pacing.queue.Len() > 0 || !e.getPacer(now).Take(hasPriority) {
+	overdraft := 0
+	if class == classRepair {
+		overdraft = repairOverdraft
+	} else if c == e.pacing.current {
+		overdraft = turnOverdraft
+	}
+	if overdraft == 0 && e.pacing.queue.Len() > 0 || !e.getPacer(now).Take(overdraft) {
 		if !c.awaitsTurn {
 			c.awaitsTurn = true
 			e.pacing.queue.PushBack(c.token)

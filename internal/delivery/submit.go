@@ -180,9 +180,7 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 	saved.mayHaveArrived = mayHaveArrived
 	saved.expiresAt = now.Add(e.limits.MessageTimeout.Duration - e.limits.getNoticeMargin())
 	e.enqueueMessage(now, conversation, saved)
-	if conversation.queue.Front().isWaiting { // a backlog must drain at least as fast as it grows
-		e.getPacer(now).Refund()
-	}
+	conversation.expeditedCount, conversation.expeditedUntil = expeditedPerMessage, now.Add(expeditedDuration)
 	e.retainMessage(saved)
 	e.counters.saved.Increment()
 	return saved

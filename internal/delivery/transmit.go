@@ -130,10 +130,17 @@ func (e *Engine) deferConversation(now clock.Instant, c *conversation) {
 
 // transmitNext sends the first message that is not in the window.
 func (e *Engine) transmitNext(now clock.Instant, c *conversation) sendResult {
-	if c.queue.At(c.sentCount).isWaiting {
+	if !c.queue.At(c.sentCount).isWaiting {
+		return e.transmitMessage(now, c, c.sentCount)
+	}
+	if c.expeditedCount == 0 || now >= c.expeditedUntil {
 		return e.transmitPaced(now, c, c.sentCount, classBacklog)
 	}
-	return e.transmitMessage(now, c, c.sentCount)
+	result := e.transmitPaced(now, c, c.sentCount, classRepair)
+	if result == sendStarted {
+		c.expeditedCount--
+	}
+	return result
 }
 
 func (e *Engine) transmitPaced(now clock.Instant, c *conversation, index int, class requestClass) sendResult {

@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 // world runs Engines in virtual time over a seeded lossy network. Account uN starts on relay
@@ -62,6 +63,7 @@ type testRelay struct {
 	startSkew    time.Duration
 	isCutOff     bool
 	refusal      *message.Refusal
+	congestion   ratelimit.Congestion
 	hotRecipient identity.AccountID
 }
 
@@ -246,8 +248,9 @@ func (r *testRelay) startWithoutRecovery() {
 	r.engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
-		CheckAdmission:   func() *message.Refusal { return r.refusal },
-		FindHotRecipient: func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
+		CheckAdmission:    func() *message.Refusal { return r.refusal },
+		GetLinkCongestion: func() ratelimit.Congestion { return r.congestion },
+		FindHotRecipient:  func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(time.Millisecond, func() { work(); done(w.now) })
 		},

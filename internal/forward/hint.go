@@ -65,7 +65,7 @@ func (s *hintSender) sendDueHints(now clock.Instant) {
 			s.unsent.PushBack(expired)
 		}
 	}
-	for s.getSendDeadline() <= now && s.getPacer(now).Take(false) {
+	for s.getSendDeadline() <= now && s.getPacer(now).Take(0) {
 		s.sendHint(now, s.unsent.PopFront())
 	}
 }

@@ -21,7 +21,6 @@ const (
 	congestedUnansweredPerSecond = 2
 
 	pacerBurst      = 8
-	pacerOverdraft  = 4
 	surplusLifetime = time.Second // time constant of the decay of tokens above pacerBurst
 
 	growthPerSuccess = 0.5
@@ -55,10 +54,10 @@ func (p *Pacer) Update(now clock.Instant, congestion Congestion) *Pacer {
 	return p
 }
 
-// Take removes a token for one request, and reports whether it did. A request with priority may
-// overdraw the bucket a little, and so does not wait for the others.
-func (p *Pacer) Take(hasPriority bool) bool {
-	if p.tokens < 1 && (!hasPriority || p.tokens < 1-pacerOverdraft) {
+// Take removes a token for one request, and reports whether it did. The balance may fall to
+// -overdraft, so requests with a larger overdraft have priority.
+func (p *Pacer) Take(overdraft int) bool {
+	if p.tokens+float64(overdraft) < 1 {
 		return false
 	}
 	p.tokens--

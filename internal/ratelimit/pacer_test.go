@@ -7,8 +7,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-func takeAll(pacer *Pacer, hasPriority bool) (count int) {
-	for pacer.Take(hasPriority) {
+func takeAll(pacer *Pacer, overdraft int) (count int) {
+	for pacer.Take(overdraft) {
 		count++
 	}
 	return count
@@ -25,7 +25,7 @@ func TestPacerWindowGrowsWithSuccessesAndShrinksWithCongestion(t *testing.T) {
 				pacer.Refund()
 				pacer.RecordSuccess()
 			}
-			window = takeAll(&pacer, false)
+			window = takeAll(&pacer, 0)
 		}
 	}
 	if runRoundTrips(12, 0); window < 500 || window > 1500 {
@@ -40,12 +40,12 @@ func TestPacerRateWithoutAnswersFallsWithCongestion(t *testing.T) {
 	for congestion, expected := range map[Congestion]time.Duration{0: 125 * time.Millisecond, 1: 500 * time.Millisecond, 10: 5 * time.Second} {
 		now := clock.Instant(time.Second)
 		pacer := new(Pacer).Update(now, congestion)
-		takeAll(pacer, false)
+		takeAll(pacer, 0)
 		if wait := pacer.ReadyAt().Sub(now).Round(time.Millisecond); wait != expected {
 			t.Errorf("congestion %v: wait = %v, expected %v", congestion, wait, expected)
 		}
-		if count := takeAll(pacer.Update(pacer.ReadyAt(), congestion), true); count != 1+pacerOverdraft {
-			t.Errorf("congestion %v: %d requests with priority, expected %d", congestion, count, 1+pacerOverdraft)
+		if count := takeAll(pacer.Update(pacer.ReadyAt(), congestion), 4); count != 5 {
+			t.Errorf("congestion %v: %d requests with an overdraft of 4, expected 5", congestion, count)
 		}
 	}
 }
