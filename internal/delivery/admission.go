@@ -76,13 +76,19 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 // over one second of work for longer than a burst. On a slow relay Limits.ActiveMessages is far more
 // than that: its messages would time out in queues, and their retries would displace first attempts.
 func (e *Engine) hasStandingQueue(now clock.Instant) bool {
-	const burstDuration, minSustainedCount = time.Second, 128
-	box := &e.outbox
+	const burstDuration, minSustainedCount, toleratedCongestion = time.Second, 128, 2
+	box, congestion := &e.outbox, e.getCongestion(now)
 	sustainedCount := minSustainedCount + 2*box.measureThroughput(now)
 	if box.activeCount < sustainedCount/2 {
-		box.shortQueueAt, box.sustainedCount = now, sustainedCount*3/2
+		box.shortQueueAt, box.sustainedCount, box.wasCongested = now, sustainedCount*3/2, false
 	}
-	// Behind a long queue, receipts pause and then come in bursts. Neither is the capacity, so the
-	// limit is the one from when the queue was last short.
+	// Behind a long queue, receipts pause and then come in bursts. Neither is the capacity, so after
+	// congestion the limit does not grow until the queue has been short. On a long path it must grow.
+	if box.wasCongested = box.wasCongested || congestion.IsPresent(); !box.wasCongested {
+		box.sustainedCount = max(box.sustainedCount, sustainedCount)
+	}
+	if excess := float64(congestion / toleratedCongestion); excess > 1 { // a burst would only add to the links' queues
+		return float64(box.activeCount)*excess >= float64(box.sustainedCount)
+	}
 	return box.activeCount >= box.sustainedCount && now.Sub(box.shortQueueAt) > burstDuration
 }

@@ -78,7 +78,8 @@ type outbox struct {
 	// Deliveries in the current and the previous whole second.
 	throughputSecond                      int64
 	shortQueueAt                          clock.Instant // see hasStandingQueue
-	sustainedCount                        int           // as of shortQueueAt
+	sustainedCount                        int           // the limit on activeCount beyond a burst
+	wasCongested                          bool          // since shortQueueAt
 	currentDeliveries, previousDeliveries int
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that

@@ -132,6 +132,29 @@ func TestReceiptWaitsUntilTheRecipientCanReadTheMessage(t *testing.T) {
 	recipient.expectBodies("a")
 }
 
+func TestUnsavedSendThatArrivedIsNeverReportedAsUndeliveredInALaterEpoch(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.log.isReplicaStalled = true
+	unsaved := sender.send(recipient, "a")
+	w.runFor(time.Second)
+	sender.expectEvents()
+	sender.home.restart()
+	w.changeEpoch(epochtest.Change{})
+	w.removeOldestEpoch()
+	w.captureRequests, recipient.home.isCutOff = true, true
+	saved := sender.send(recipient, "a")
+	w.runFor(defaultTimeout)
+	recipient.home.isCutOff = false
+	w.runFor(10 * time.Second)
+	expectEqual(t, "completion of the unsaved send", unsaved.isDone, false)
+	for _, request := range w.requests {
+		expectEqual(t, "epoch of an attempt of the saved send", request.Epoch.Number, saved.Epoch)
+	}
+	sender.expectEvents("sent a", "failed no_route unknown", "settled yes")
+	recipient.expectBodies("a")
+	expectEqual(t, "epochs of arrival and saving", [2]uint64{recipient.events[0].Epoch, saved.Epoch}, [2]uint64{1, 2})
+}
+
 func TestCancelWaitsUntilTheEpochOfItsMessageIsActiveAgain(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	newest := w.changeEpoch(epochtest.Change{})

@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -35,4 +36,15 @@ func TestSevereCongestionRefusesSends(t *testing.T) {
 	expectCode(t, sender.send(recipient, "a").err, message.CodeOverloaded)
 	sender.home.congestion = 10
 	w.check(sender.send(recipient, "a").err)
+}
+
+func TestLongPathWithoutQueuesDoesNotLimitThroughput(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.latency = 750 * time.Millisecond
+	for sendsPerSecond := 50; sendsPerSecond < 1000; sendsPerSecond += sendsPerSecond / 20 {
+		for number := range sendsPerSecond {
+			w.check(sender.send(recipient, fmt.Sprint(sendsPerSecond, number)).err)
+			w.runFor(time.Second / time.Duration(sendsPerSecond))
+		}
+	}
 }
