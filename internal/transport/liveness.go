@@ -16,6 +16,8 @@ const (
 	// These apply during congestion. Replacing a link costs far more packets than keeping it.
 	congestedDownTimeout   = time.Minute
 	congestedProbeInterval = 4 * time.Second
+	silentProbesPerSecond  = 8 // for all silent links together, which can be thousands
+	silentProbeBurst       = 32
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
 	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
@@ -66,11 +68,16 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
 	maxWait, maxInterval := downTimeout, maxProbeInterval
-	if t.GetCongestion().IsPresent() {
+	isCongested := t.GetCongestion().IsPresent()
+	if isCongested {
 		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
 	}
 	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
 		t.closeLink(s, t.counters.closedTimeout)
+		return
+	}
+	if isCongested && s.isSilent && !t.silentProbeBudget.Take(now, 1) {
+		s.probeAt = now.Add(maxInterval)
 		return
 	}
 	t.counters.probesSent.Increment()

@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -37,8 +38,9 @@ type Transport struct {
 	dialer   dialer
 	listener listener
 
-	timers     clock.TimerHeap[*session]
-	flushQueue []*session // sessions with something to send in the next Advance
+	timers            clock.TimerHeap[*session]
+	silentProbeBudget ratelimit.Bucket
+	flushQueue        []*session // sessions with something to send in the next Advance
 
 	ciphers      cipherCache
 	buffers      bufferPool
@@ -66,6 +68,8 @@ func New(config Config) *Transport {
 		noise:      newNoiseParameters(config),
 		dialer:     dialer{targets: map[dialTarget]struct{}{}, rate: config.Limits.newHandshakeBucket()},
 		listener:   newListener(config.Random, config.Limits.newHandshakeBucket()),
+
+		silentProbeBudget: ratelimit.NewBucket(silentProbesPerSecond, silentProbeBurst),
 	}
 }
 
