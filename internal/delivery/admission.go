@@ -55,7 +55,7 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 			e.counters.refusedDestination.Increment()
 			return errDestination
 		}
-		if isStalled && e.getCongestion(now).IsPresent() && pendingCount >= 2*box.sustainedCount { // the recipient is probably only slow
+		if isStalled && e.getCongestion(now).IsPresent() && pendingCount >= 2*box.sustainedCount && !e.isOffline(now, target) {
 			e.counters.refusedBacklog.Increment()
 			return errBacklog
 		} else if isStalled {
@@ -70,6 +70,11 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 		return errBacklog
 	}
 	return nil
+}
+
+// isOffline reports whether a stalled destination is probably down, and not only slow.
+func (e *Engine) isOffline(now clock.Instant, target *destination) bool {
+	return target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
 }
 
 // hasStandingQueue reports whether the active messages are over two seconds of work, and have been

@@ -21,7 +21,7 @@ func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
 	w.relays[0].congestion, w.relays[1].isCutOff, w.requestCount = 2, false, 0
 	w.runFor(20 * time.Second)
 	expectBetween(t, "requests in 20 s", w.requestCount, 40, 150)
-	sender.send(last, "new")
+	w.check(sender.send(last, "new").err)
 	w.runFor(500 * time.Millisecond)
 	last.expectBodies("399-0", "399-1", "399-2", "new")
 
