@@ -92,8 +92,8 @@ func (e *Engine) hasStandingQueue(now clock.Instant) bool {
 	if box.wasCongested = box.wasCongested || congestion.IsPresent(); !box.wasCongested {
 		box.sustainedCount = max(box.sustainedCount, sustainedCount)
 	}
-	if excess := float64(congestion / toleratedCongestion); excess > 1 { // a burst would only add to the links' queues
-		return float64(box.activeCount)*excess >= float64(box.sustainedCount)
+	if congestion > toleratedCongestion { // a burst would only add to the links' queues
+		return box.activeCount >= box.sustainedCount*2/3
 	}
 	return box.activeCount >= box.sustainedCount && now.Sub(box.shortQueueAt) > burstDuration
 }
