@@ -75,6 +75,14 @@ The price is real: with 10% of relays offline, 19% of reboots wait for a replica
 A start that may be stale now also waits for [witnesses](restore-witnesses.md), which raised that price until
 [a read quorum](reboot-quorum.md) replaced the wait after a reboot.
 
+## Rejected: slower recruitment under congestion
+
+In overload all members look failed, and an owner recruits 0.6 replicas a second. In simulation (240 relays, one run each), with
+30 s at a tenth of the datagram capacity, one recruit per 10 s under congestion cut that to 0.1, and a backlog drained some 5 s sooner.
+But a small partition looks congested too, and there each dead candidate would stop commits for 10 s. Commit 0b075b5 therefore slowed
+down only while a failed member was still heard from. In two milder overloads, in which members are heard, recruitments were already
+under 0.05 a second, and the backlog after a minute was 13,674 against 14,549, and 14,213 against 13,170. It was reverted.
+
 ## Not built
 
 A replica that starts at the tail and fills in backwards. It would remove the pause when both replicas of a large log fail
