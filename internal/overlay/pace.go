@@ -15,8 +15,8 @@ const (
 	linkDatagrams   = 3
 	slotDatagrams   = lookupDatagrams + dialDatagrams + linkDatagrams
 
-	minPace            = 16 // datagrams a second
-	paceBurstDuration  = 100 * time.Millisecond
+	minPace            = 16                     // datagrams a second
+	paceInterval       = 200 * time.Millisecond // between batches; a wake-up costs more than a datagram
 	minRelinkDuration  = 500 * time.Millisecond
 	maxRelinkDuration  = 4 * time.Minute
 	repairPaceDuration = time.Minute // in which a relay may replace all of its far entries
@@ -24,6 +24,9 @@ const (
 	// Linking all slots takes at least durationPerQueueDelay times the links' queueing delay, so
 	// that it uses only the capacity that messages leave.
 	durationPerQueueDelay = 4000
+	// All relays start together, before any queue shows. With under shortRelinkDuration available,
+	// far slots are therefore left until after activation.
+	shortRelinkDuration = 30 * time.Second
 )
 
 // pacer limits the datagrams that a view's background work causes.
@@ -50,22 +53,31 @@ func (o *Overlay) setPace(v *view, duration time.Duration) {
 	farDatagrams := len(v.members) * slotDatagrams * (len(o.limits.ListRingOffsets(len(v.members))) - 1)
 	rate := max(float64(nearestDatagrams+farDatagrams)/duration.Seconds(), minPace)
 	v.pace = pacer{
-		bucket: ratelimit.NewBucket(rate, rate*paceBurstDuration.Seconds()), duration: duration,
+		bucket: ratelimit.NewBucket(rate, rate*paceInterval.Seconds()), duration: duration,
 		maxNearestSlowdown: rate * duration.Seconds() / float64(max(nearestDatagrams, 1)),
 	}
 }
 
-func (o *Overlay) hasPace(v *view) bool { return o.isDue(v.pace.bucket.ReadyAt(1)) }
+func (o *Overlay) hasPace(v *view) bool {
+	readyAt := v.pace.bucket.ReadyAt(1)
+	return readyAt <= o.now || o.isDue(readyAt.RoundUp(paceInterval))
+}
+
+// computeSlowdown returns the factor, at least 1, by which v's work is slower than planned.
+func (o *Overlay) computeSlowdown(v *view) float64 {
+	duration := max(o.getQueueDelay()*durationPerQueueDelay, v.pace.duration)
+	if v.isBuilt {
+		return duration.Seconds() / v.pace.duration.Seconds()
+	}
+	return min(max(duration, shortRelinkDuration).Seconds()/v.pace.duration.Seconds(), v.pace.maxNearestSlowdown)
+}
 
 // chargePace counts urgent work too, which so delays the rest, but only by a bounded debt.
 func (o *Overlay) chargePace(v *view, datagramCount float64) {
 	if !v.isAnnounced {
 		return
 	}
-	slowdown := max(o.getQueueDelay().Seconds()*durationPerQueueDelay/v.pace.duration.Seconds(), 1)
-	if !v.isBuilt {
-		slowdown = min(slowdown, v.pace.maxNearestSlowdown)
-	}
+	slowdown := o.computeSlowdown(v)
 	if v.pace.bucket.Available(o.now) > -max(minTaskWindow, slotDatagrams*slowdown) {
 		v.pace.bucket.Charge(o.now, datagramCount*slowdown)
 	}
