@@ -34,7 +34,7 @@ func DefaultLimits() Limits {
 		MinRingEntries:           160,
 		MaxRingEntries:           65536,
 		FollowEntries:            8192,
-		AdvertisedEntries:        65536,
+		AdvertisedEntries:        49152,
 		ReducedAdvertisedEntries: 4096,
 		FollowLookupsPerSecond:   1,
 	}

@@ -166,7 +166,7 @@ func TestNextHopDoesNotAllocate(t *testing.T) {
 
 func BenchmarkNextHopInFullTable(b *testing.B) {
 	random := rand.New(rand.NewPCG(4, 4))
-	table := buildTable(random, 700+8192+65536, 2300)
+	table := buildTable(random, 700+8192+49152, 2300)
 	targets := make([]geometry.Address, 1<<16)
 	for index := range targets {
 		targets[index] = drawAddress(random)

@@ -15,7 +15,7 @@ import (
 
 const (
 	peersPerHostedAccount = 46  // 2,300 peers for a typical relay's 50 accounts
-	accountsPerPeer       = 40  // the mean
+	accountsPerPeer       = 34  // the mean
 	hostedDegree          = 170 // 50 accounts with this many follow edges exceed the limit of follow entries
 	peersPerLargePeer     = 8
 	ringSpan              = 72 // ranks on each side of a hosted account that can become ring entries
