@@ -175,6 +175,14 @@ func TestCheckerCountsEachViolation(t *testing.T) {
 		"no after delivered": {func(s *script) { s.deliver(1); s.notify(1, message.EventFailed, message.OutcomeNo) }, Violations{FalseNo: 1}},
 		"missing notice":     {func(s *script) { s.save(1); s.receive(1) }, Violations{MissingNotices: 1}},
 		"late notice":        {failLate, Violations{LateNotices: 1}},
+		"late notice of a timely delivery": {
+			func(s *script) {
+				s.save(1)
+				s.receive(1)
+				s.latency = NoticeDeadline + time.Second
+				s.notify(1, message.EventDelivered, "")
+			}, Violations{LateNotices: 1},
+		},
 		"late notice after an early outage": {
 			func(s *script) { s.RecordRelayDown(time.Minute, 0); s.RecordRelayUp(2*time.Minute, 0); failLate(s) }, Violations{LateNotices: 1},
 		},

@@ -114,8 +114,8 @@ func (l *ledger) checkSenderView(number Number, e *entry) {
 	if !e.has(flagSaved) || e.notices == 0 || e.noticeDelay.getDuration() <= limit {
 		return
 	}
-	deadline, isReceivedInTime := e.getScheduledOffset()+limit, e.has(flagReceived) && e.receiveDelay.getDuration() <= limit
-	if !isReceivedInTime && l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
+	deadline := e.getScheduledOffset() + limit
+	if l.availability.isUp(l.header.Homes[e.sender], deadline-noticeWindow, deadline) {
 		v.add(&v.LateNotices, "%s got its first notice after %v", l.describe(number), e.noticeDelay.getDuration())
 	}
 }
