@@ -8,6 +8,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
+// minSustainedCount is the number of active messages that even an idle relay admits.
+const minSustainedCount = 128
+
 var (
 	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
 	errBacklog     = refuseTemporarily(message.CodeOverloaded, "this account's or recipient's share of the relay's send queue is full")
@@ -55,7 +58,7 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 			e.counters.refusedDestination.Increment()
 			return errDestination
 		}
-		if isStalled && e.getCongestion(now).IsPresent() && pendingCount >= 2*box.sustainedCount && !e.isOffline(now, target) {
+		if isStalled && !e.isOffline(now, target) && e.hasStalledQueue(now) {
 			e.counters.refusedBacklog.Increment()
 			return errBacklog
 		} else if isStalled {
@@ -77,11 +80,26 @@ func (e *Engine) isOffline(now clock.Instant, target *destination) bool {
 	return target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
 }
 
+// hasStalledQueue reports whether the present congestion has stalled too many messages. Those that
+// waited before it began, as for offline recipients, do not count.
+func (e *Engine) hasStalledQueue(now clock.Instant) bool {
+	const maxCongestionGap = 30 * time.Second
+	box := &e.outbox
+	if !e.getCongestion(now).IsPresent() {
+		return false
+	}
+	if now >= box.congestedUntil || box.waitingCount < box.earlierWaitingCount {
+		box.earlierWaitingCount = box.waitingCount
+	}
+	box.congestedUntil = now.Add(maxCongestionGap)
+	return box.activeCount+box.waitingCount-box.earlierWaitingCount >= 2*max(box.sustainedCount, minSustainedCount)
+}
+
 // hasStandingQueue reports whether the active messages are over two seconds of work, and have been
 // over one second of work for longer than a burst. On a slow relay Limits.ActiveMessages is far more
 // than that: its messages would time out in queues, and their retries would displace first attempts.
 func (e *Engine) hasStandingQueue(now clock.Instant) bool {
-	const burstDuration, minSustainedCount, toleratedCongestion = time.Second, 128, 2
+	const burstDuration, toleratedCongestion = time.Second, 2
 	box, congestion := &e.outbox, e.getCongestion(now)
 	sustainedCount := minSustainedCount + 2*box.measureThroughput(now)
 	if box.activeCount < sustainedCount/2 {

@@ -82,6 +82,9 @@ type outbox struct {
 	wasCongested                          bool          // since shortQueueAt
 	currentDeliveries, previousDeliveries int
 
+	congestedUntil      clock.Instant // see hasStalledQueue
+	earlierWaitingCount int
+
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded but did not commit.
 	uncommittedSendsUntil clock.Instant
