@@ -81,6 +81,10 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		return
 	}
 	c.peerWatermark.RaiseTo(watermark)
+	roundTrip := now.Sub(answered.sentAt)
+	if answer.Attempt != answered.attempts { // an upper bound
+		roundTrip = now.Sub(answered.firstSentAt)
+	}
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:
 		e.sampleRoundTrip(now, c, answered, answer.Attempt)
@@ -116,16 +120,17 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		// Allow for reordering before the gap counts as a loss.
 		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.getRoundTrip(c).getMean()/8)))
 	}
-	e.markResponsive(now, c, answer.Attempt != 1)
+	e.markResponsive(now, c, answer.Attempt != 1, roundTrip)
 }
 
 // markResponsive records that the recipient has answered. See resumeDestination for wasLost.
-func (e *Engine) markResponsive(now clock.Instant, c *conversation, wasLost bool) {
+func (e *Engine) markResponsive(now clock.Instant, c *conversation, wasLost bool, roundTrip time.Duration) {
 	c.timeoutCount, c.hasFailureHint = 0, false
 	c.cancelAt, c.cancelledAt = min(c.cancelAt, now.Add(minCancelInterval)), 0
 	if c.destination.isUnreachable {
 		e.resumeDestination(now, c.destination, wasLost)
 	}
+	e.creditAnswer(now, c, roundTrip)
 	e.scheduler.markReady(c)
 }
 

@@ -48,7 +48,8 @@ type conversation struct {
 
 	isReady, isParked, awaitsKey, isClosed bool
 	awaitsTurn                             bool // it is in pacing.queue
-	isCancelDue                            bool // a cancel request waits for that turn
+	awaitsCredit                           bool // it is in drain.queue
+	isCancelDue                            bool // a cancel request waits for that turn or credit
 }
 
 // floorTracker computes protocol.Message.Floor. The floor may pass a message only after its outcome

@@ -37,6 +37,8 @@ type destination struct {
 	roundTrip                 roundTripEstimator
 	sampledAt                 clock.Instant // when it last contributed to scheduler.roundTrip
 
+	drain *drain // from the end of a long outage until its backlog is delivered
+
 	parked        []*conversation // in the order in which they probe; some have ended
 	timer         clock.Timer
 	unreachableAt clock.Instant
@@ -69,8 +71,22 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 	}
 }
 
+// isOverloaded reports whether the destination is reachable, but has more requests than it can answer.
+func (d *destination) isOverloaded() bool {
+	isRefused := d.reason == record.ReasonNetworkOverloaded || d.reason == record.ReasonRecipientBusy
+	if d.drain != nil {
+		return isRefused || d.drain.isOverloaded
+	}
+	return d.reason == record.ReasonNetworkOverloaded && d.probeCount > initialProbeCount
+}
+
 func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 	interval := e.computeBackoff(minProbeInterval, target.probeCount)
+	if target.isOverloaded() {
+		interval = e.addJitter(overloadedBackoffFactor * e.limits.ProbeInterval.Duration)
+	} else if target.drain != nil {
+		interval = e.addJitter(e.limits.ProbeInterval.Duration)
+	}
 	probeAt := now.Add(interval)
 	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.
 	if interval > 2*time.Second && e.scheduler.timers.Len() < maxAlignedTimers {
@@ -99,6 +115,9 @@ func (e *Engine) probeDestination(now clock.Instant, target *destination) {
 		target.parked = target.parked[1:]
 	}
 	if len(target.parked) == 0 {
+		if target.drain != nil {
+			e.setCredit(now, target, max(1, target.drain.credit))
+		}
 		return
 	}
 	if target.isProbeDue = target.isProbeDue || e.takeScheduledProbe(now, target); target.isProbeDue {
@@ -176,5 +195,9 @@ func (e *Engine) resumeDestination(now clock.Instant, target *destination, wasLo
 	}
 	target.parked, target.isUnreachable, target.reason = nil, false, record.ReasonNone
 	e.scheduler.timers.StopTimer(&target.timer)
-	e.scheduler.probeBudget.creditSuccess(now, now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration)
+	wasLongOutage := now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration
+	if wasLongOutage && target.drain == nil {
+		target.drain = new(drain)
+	}
+	e.scheduler.probeBudget.creditSuccess(now, wasLongOutage)
 }

@@ -129,7 +129,7 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 		e.counters.probesOverBudget.Increment()
 		return
 	}
-	c.isCancelDue = e.sendPaced(now, c, classBacklog, func() sendResult { return e.transmitCancels(now, c) }) == sendDelayed
+	c.isCancelDue = e.sendBacklog(now, c, func() sendResult { return e.transmitCancels(now, c) }) == sendDelayed
 }
 
 func (e *Engine) transmitCancels(now clock.Instant, c *conversation) sendResult {
@@ -166,7 +166,7 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	}
 	settled := c.unsettled[index]
 	e.stopSettling(settled)
-	e.markResponsive(now, c, true)
+	e.markResponsive(now, c, true, now.Sub(cmp.Or(c.cancelledAt, now)))
 	e.scheduler.probeBudget.creditSuccess(now, true)
 	e.getPacer(now).RecordSuccess()
 	c.cancelAt, c.cancelCount = now, 0

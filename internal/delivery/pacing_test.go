@@ -30,6 +30,39 @@ func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
 	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
 }
 
+func TestBacklogForOfflineRecipientCausesNoRefusalInBriefCongestion(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, nil)
+	sender, offline, stalled := w.users[0], w.users[1], w.users[2]
+	offline.home.isCutOff = true
+	sender.sendNumbered(offline, "a", 1000)
+	w.runFor(time.Minute)
+	stalled.home.isCutOff = true
+	sender.sendNumbered(stalled, "b", 1)
+	w.runFor(3 * time.Second)
+	sender.home.congestion = 5
+	sender.sendNumbered(stalled, "c", 200)
+
+	var err error
+	for number := 0; number < 300 && err == nil; number++ {
+		err = sender.send(stalled, strconv.Itoa(number)).err
+	}
+	expectCode(t, err, message.CodeOverloaded)
+}
+
+func TestLateAnswersLimitTheBacklogOfOneDestination(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.isCutOff = true
+	bodies := sender.sendNumbered(recipient, "a", 500)
+	w.runFor(time.Minute)
+	recipient.home.isCutOff, w.latency, w.requestCount = false, 1250*time.Millisecond, 0
+	w.runFor(30 * time.Second)
+	expectBetween(t, "requests in 30 s", w.requestCount, 5, 30)
+
+	w.latency = 10 * time.Millisecond
+	w.runFor(5 * time.Second)
+	recipient.expectBodies(bodies...)
+}
+
 func TestSevereCongestionRefusesSends(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	sender.home.congestion = 20

@@ -66,6 +66,9 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 	if c.timeoutCount == maxTimeouts-1 {
 		timeout = max(timeout, min(2*timeout, maxRetryTimeout))
 	}
+	if front.isWaiting && c.destination.drain != nil {
+		timeout = max(timeout, minDrainTimeout)
+	}
 	timeoutQuota := 0
 	if isHinted || front.sentAt.Add(timeout) <= now {
 		if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && c.destination.isWatched {
@@ -107,11 +110,18 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 
 // retransmitMessage reports whether the budget and the first hop allowed another attempt.
 func (e *Engine) retransmitMessage(now clock.Instant, c *conversation, index int) bool {
+	var backlog *drain
+	if sent := c.queue.At(index); sent.isWaiting {
+		if backlog = c.destination.drain; backlog.isInDebt() && !c.isMissing(sent) {
+			return false
+		}
+	}
 	if !e.scheduler.retryBudget.Take(now, 1) {
 		e.counters.retriesOverBudget.Increment()
 		return false
 	}
 	result := e.transmitPaced(now, c, index, classRepair)
+	backlog.chargeRequest(result)
 	if result == sendRejected {
 		e.applyFailureHint(now, c, record.ReasonNoRoute)
 	}

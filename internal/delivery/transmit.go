@@ -134,7 +134,7 @@ func (e *Engine) transmitNext(now clock.Instant, c *conversation) sendResult {
 		return e.transmitMessage(now, c, c.sentCount)
 	}
 	if c.expeditedCount == 0 || now >= c.expeditedUntil {
-		return e.transmitPaced(now, c, c.sentCount, classBacklog)
+		return e.sendBacklog(now, c, func() sendResult { return e.transmitMessage(now, c, c.sentCount) })
 	}
 	result := e.transmitPaced(now, c, c.sentCount, classRepair)
 	if result == sendStarted {

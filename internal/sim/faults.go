@@ -53,7 +53,7 @@ func (w *world) injectFault(fault workload.Fault) {
 	case workload.Heal, workload.Partition, workload.PartitionOneWay, CutPaths:
 		w.replacePartition(fault)
 	case Degrade, Repair:
-		w.setDegraded(fault.Action == Degrade)
+		w.setDegraded(fault.Action == Degrade, fault.Relays)
 	default:
 		for _, index := range fault.Relays {
 			w.relays[index].injectFault(fault.Action)
@@ -61,10 +61,12 @@ func (w *world) injectFault(fault workload.Fault) {
 	}
 }
 
-func (w *world) setDegraded(isDegraded bool) {
+// setDegraded limits the capacity of the machines of relays, or of all machines if relays is empty.
+func (w *world) setDegraded(isDegraded bool, relays []int) {
 	w.isDegraded = isDegraded
-	for _, machine := range w.machines {
-		if machine.Capacity = (simnet.Capacity{}); isDegraded {
+	for index, machine := range w.machines {
+		isSelected := len(relays) == 0 || slices.ContainsFunc(relays, func(relay int) bool { return relay/w.plan.RelaysPerMachine == index })
+		if machine.Capacity = (simnet.Capacity{}); isDegraded && isSelected {
 			machine.Capacity = w.plan.DegradedCapacity
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
@@ -40,9 +41,13 @@ func newBacklogPlan(t *testing.T, capacity simnet.Capacity) *Plan {
 		{Offset: returnOffset, Action: Degrade},
 		{Offset: returnOffset, Action: workload.Restart, Relays: offline},
 	}
+	return newDegradedPlan(load, content, capacity, relaysPerMachine)
+}
+
+func newDegradedPlan(load *workload.Workload, content *epoch.Epoch, capacity simnet.Capacity, machineSize int) *Plan {
 	plan := NewPlan(1, load, content)
 	plan.Limits.Overlay.AdvertisedEntries, plan.Limits.Overlay.FollowEntries = 20, 5
-	plan.Degraded, plan.DegradedCapacity, plan.RelaysPerMachine = plan.Conditions, capacity, relaysPerMachine
+	plan.Degraded, plan.DegradedCapacity, plan.RelaysPerMachine = plan.Conditions, capacity, machineSize
 	plan.QuietAt = returnOffset
 	return plan
 }
@@ -74,5 +79,31 @@ func TestSaturatedMachinesDeliverABacklogWithinAMinute(t *testing.T) {
 				t.Error("expected at most one detour for four attempts")
 			}
 		})
+	}
+}
+
+// Every relay has about 30 messages for one account, and only that account's machine is saturated.
+func TestHotRecipientReturnsToABacklogFromEveryRelay(t *testing.T) {
+	t.Parallel()
+	content := epochtest.New(20*backlogRelayCount, 1)
+	scenario := workload.NewScenario(1, backlogRelayCount, workload.Phase{Rate: backlogRelayCount, Duration: 30 * time.Second})
+	scenario.HotShare, scenario.BodySize = 1, 900
+	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	hotRelays := []int{int(load.Homes[load.Trace[0].Recipient])}
+	load.Faults = []workload.Fault{
+		{Action: workload.Pause, Relays: hotRelays},
+		{Offset: returnOffset, Action: Degrade, Relays: hotRelays},
+		{Offset: returnOffset, Action: workload.Resume, Relays: hotRelays},
+	}
+	plan := newDegradedPlan(load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: time.Second}, 1)
+	plan.QuietAt += 75*time.Second - recoveryTimeout
+	result := runPlan(t, plan, Options{})
+	duplicateCount := int(result.Counters["delivery_packets_rejected.duplicate"])
+	t.Logf("%d redundant copies of %d messages", duplicateCount, result.Saved)
+	if err := result.Err(); err != nil || duplicateCount > result.Saved/2 {
+		t.Errorf("Err() = %v; expected nil and at most one redundant copy for two messages", err)
 	}
 }

@@ -38,6 +38,7 @@ type Plan struct {
 
 	// If RelaysPerMachine is positive, that many consecutive relays share one queue for their
 	// datagrams. It has DegradedCapacity from Degrade to Repair, and is unlimited otherwise.
+	// A Degrade that lists relays limits only their machines.
 	RelaysPerMachine int
 	DegradedCapacity simnet.Capacity
 
