@@ -14,15 +14,20 @@ import (
 
 // These digests are also in docs/addresses.md. A change to one of them needs a new Version.
 func TestGoldenDigestsForAnyWorkerCountAndRowOrder(t *testing.T) {
-	for accountCount, expected := range map[int]string{
-		8:     "df74dcf712de7de389c790343fade1246119e8ed24d6de628a5b277befcf2a08",
-		1000:  "6ef2d2a544372ecef529c622433e21abdcf8e7dc25e80ecb6008f7d926e7f3a9",
-		40000: "94bb7d042f6e9bcc9eca7f1f2cb219c79ec8d9e0db9ee5c98e86b6da4e5ff91f",
+	type graphSize struct{ accountCount, extraCount int }
+	for size, expected := range map[graphSize]string{
+		{8, 0}:        "df74dcf712de7de389c790343fade1246119e8ed24d6de628a5b277befcf2a08",
+		{1000, 0}:     "6ef2d2a544372ecef529c622433e21abdcf8e7dc25e80ecb6008f7d926e7f3a9",
+		{40000, 0}:    "94bb7d042f6e9bcc9eca7f1f2cb219c79ec8d9e0db9ee5c98e86b6da4e5ff91f",
+		{1000, 80000}: "a28c33516b563a68b6868f5b5e64301c526ff46aa123465dd2987bec69ec7577",
 	} {
-		g := newCircleGraph(accountCount, getMixedStake)
+		g := newCircleGraph(size.accountCount, getMixedStake)
+		for number := size.accountCount; number < size.accountCount+size.extraCount; number++ {
+			g.stakes, g.follows = append(g.stakes, getMixedStake(number)), append(g.follows, [2]int{number, 0})
+		}
 		for _, workerCount := range []int{1, 2, 7} {
 			if digest := embedSnapshot(t, g.buildSnapshot(t), workerCount).Digest(); digest.String() != expected {
-				t.Errorf("%d accounts, %d workers: digest %s, expected %s", accountCount, workerCount, digest, expected)
+				t.Errorf("%+v, %d workers: digest %s, expected %s", size, workerCount, digest, expected)
 			}
 			slices.Reverse(g.follows)
 		}
