@@ -192,6 +192,33 @@ func TestValidateDetectsSwappedWords(t *testing.T) {
 	}
 }
 
+func TestValidateChecksRowsAtChunkBoundaries(t *testing.T) {
+	const accountCount = 2*rowsPerCheck + 1
+	m, _ := newRandomModel(6, accountCount, 20*accountCount)
+	original := m.buildSnapshot(t).Bytes()
+	incrementTarget := func(a adjacency, row Index) {
+		a.targets[min(int(a.offsets[row]), len(a.targets)-1)]++
+	}
+	for name, corruptRow := range map[string]func(s *Snapshot, row Index){
+		"ID":           func(s *Snapshot, row Index) { s.ids[row] = s.ids[row-1] },
+		"ID bucket":    func(s *Snapshot, row Index) { s.idBuckets[row]-- },
+		"handle":       func(s *Snapshot, row Index) { s.handles[s.handleOffsets[row]] = 0 },
+		"handle order": func(s *Snapshot, row Index) { incrementTarget(s.handleBuckets, row) },
+		"follow":       func(s *Snapshot, row Index) { incrementTarget(s.follows, row) },
+		"follower":     func(s *Snapshot, row Index) { incrementTarget(s.followers, row) },
+	} {
+		for _, row := range []Index{rowsPerCheck - 1, rowsPerCheck, accountCount - 2, accountCount - 1} {
+			snapshot, err := FromBytes(slices.Clone(original))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if corruptRow(snapshot, row); snapshot.checkStructure() == nil {
+				t.Errorf("a corrupt %s in row %d passed validation", name, row)
+			}
+		}
+	}
+}
+
 func FuzzValidate(f *testing.F) {
 	m, _ := newRandomModel(3, 4, 8)
 	f.Add(m.buildSnapshot(f).Bytes())

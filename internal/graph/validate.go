@@ -44,6 +44,7 @@ func (s *Snapshot) VerifyHash() error {
 
 // Validate checks that the bytes, hash included, are exactly those that a Builder writes for some
 // graph. After it succeeds, no method panics for an Index below AccountCount.
+// One check is probabilistic: see fingerprintPrime.
 func (s *Snapshot) Validate() error { return s.ValidateAndRead(func() {}) }
 
 // ValidateAndRead is Validate, and calls read as soon as only the hash remains to be checked, which
