@@ -62,7 +62,9 @@ func (e *Engine) saveSubmission(now clock.Instant, session message.Session, subm
 	}
 	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
 	mayHaveArrived := submission.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
-	return e.saveMessage(now, sender, &event, submission.To, mayHaveArrived).summarize(), nil
+	saved := e.saveMessage(now, sender, &event, submission.To, mayHaveArrived)
+	saved.awaitsCommit = submission.IdempotencyKey != "" && e.limits.CommitBeforeForwarding
+	return saved.summarize(), nil
 }
 
 func (e *Engine) validateSubmission(sender *account, submission *message.Submission) (identity.AccountID, error) {
