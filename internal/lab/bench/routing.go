@@ -39,14 +39,15 @@ type RoutingPoint struct {
 	Counters         map[string]uint64 `json:"counters"` // the increase of each that changed
 }
 
-// sumCounters returns each counter's total over all relays, earlier processes included.
-func (m *monitor) sumCounters(ctx context.Context) map[string]uint64 {
+// sumCounters returns each counter's total over all relays, earlier processes included. It spreads
+// its requests over duration.
+func (m *monitor) sumCounters(ctx context.Context, duration time.Duration) map[string]uint64 {
 	totals := map[string]uint64{}
 	processes := m.run.listResponsiveRelays()
 	var requests sync.WaitGroup
 	for index := range processes {
 		requests.Go(func() {
-			if clock.Sleep(ctx, routingSampleDuration*time.Duration(index)/time.Duration(len(processes))) {
+			if clock.Sleep(ctx, duration*time.Duration(index)/time.Duration(len(processes))) {
 				m.scrape(ctx, processes[index:index+1])
 			}
 		})
@@ -67,7 +68,7 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 		history.AddCounts(previous, counters)
 	}
 	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset-routingSampleDuration/2); offset += routingInterval {
-		current, changes := m.sumCounters(ctx), map[string]uint64{}
+		current, changes := m.sumCounters(ctx, routingSampleDuration), map[string]uint64{}
 		if ctx.Err() != nil {
 			return // the sample is incomplete
 		}

@@ -70,7 +70,7 @@ func (c *Controller) ListResponsiveRelays() []*cluster.Process { return c.run.li
 
 // SumCounters returns each counter's total over all relays, earlier processes included.
 func (c *Controller) SumCounters() map[string]uint64 {
-	return c.run.monitor.sumCounters(c.ctx)
+	return c.run.monitor.sumCounters(c.ctx, 0)
 }
 
 // SetReading stops or resumes the reading of a relay's event stream, which stays open.
