@@ -65,7 +65,9 @@ type Keyring struct {
 	jobs        map[Pair]*job
 	queues      map[*identity.PrivateKey]*jobQueue
 	schedule    deque.Deque[*jobQueue]
-	idleWorkers int
+	queuedCount int // jobs that no worker has taken
+
+	workerCount, busyWorkers int
 }
 
 type job struct {
@@ -88,7 +90,7 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
 		queues:       map[*identity.PrivateKey]*jobQueue{},
-		idleWorkers:  workerCount,
+		workerCount:  workerCount,
 	}
 }
 
@@ -120,6 +122,7 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	if pending == nil {
 		pending = &job{pair: pair}
 		k.jobs[pair] = pending
+		k.queuedCount++
 		if queue := k.queues[pair.Local]; queue != nil {
 			queue.last.next, queue.last = pending, pending
 		} else {
@@ -131,14 +134,17 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending.waiters = append(pending.waiters, done)
 }
 
-// CanStartBatch reports whether StartBatches has work to do.
-func (k *Keyring) CanStartBatch() bool { return k.schedule.Len() > 0 && k.idleWorkers > 0 }
+// CanStartBatch reports whether StartBatches has work to do. A further worker starts only for a
+// full batch: while one keeps up, more would only take processors from the state machine.
+func (k *Keyring) CanStartBatch() bool {
+	return k.queuedCount > 0 && k.busyWorkers == 0 || k.queuedCount >= batchSize && k.busyWorkers < k.workerCount
+}
 
 // StartBatches hands queued agreements to idle workers.
 func (k *Keyring) StartBatches() {
 	for k.CanStartBatch() {
 		batch := k.takeBatch()
-		k.idleWorkers--
+		k.busyWorkers, k.queuedCount = k.busyWorkers+1, k.queuedCount-len(batch)
 		k.offload(func() {
 			for _, pending := range batch {
 				pending.key = pending.pair.DeriveKey()
@@ -163,7 +169,7 @@ func (k *Keyring) takeBatch() []*job {
 }
 
 func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
-	k.idleWorkers++
+	k.busyWorkers--
 	k.agreements.Add(len(batch))
 	for _, finished := range batch {
 		delete(k.jobs, finished.pair)
