@@ -178,6 +178,7 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
 			done(now, finished.key)
 		}
 	}
+	k.StartBatches() // a driver that batches would otherwise allow each worker one batch an interval
 }
 
 func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {

@@ -82,3 +82,24 @@ func FuzzOpenPacket(f *testing.F) {
 		}
 	})
 }
+
+func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
+	const pairCount, workerCount = 5*batchSize + 1, 2
+	var agreements counter.Counter
+	var batches []func()
+	keyring := NewKeyring(2*pairCount, workerCount, func(work func(), done func(clock.Instant)) {
+		batches = append(batches, func() { work(); done(0) })
+	}, &agreements)
+	for remote := range byte(pairCount) {
+		keyring.AwaitKey(newTestPair(0, remote), func(clock.Instant, Key) {})
+	}
+	for keyring.StartBatches(); len(batches) > 0; batches = batches[1:] {
+		if len(batches) > workerCount {
+			t.Fatalf("%d batches are in progress, expected at most %d", len(batches), workerCount)
+		}
+		batches[0]()
+	}
+	if agreements.Value != pairCount {
+		t.Fatalf("%d agreements finished, expected %d", agreements.Value, pairCount)
+	}
+}
