@@ -181,10 +181,12 @@ func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
 	return e.outbox.history.ExpireChunk(now.Add(-retention))
 }
 
-// measureThroughput returns the recent number of deliveries per second.
+// measureThroughput returns the recent number of deliveries per second. A short pause does not lower
+// it, because the relay then gets the sends of that pause at once.
 func (o *outbox) measureThroughput(now clock.Instant) int {
+	const maxPauseSeconds = 3
 	if second := int64(now) / int64(time.Second); second != o.throughputSecond {
-		o.previousDeliveries = max(o.previousDeliveries/2, o.currentDeliveries) >> min(31, max(0, second-o.throughputSecond-1))
+		o.previousDeliveries = max(o.previousDeliveries*7/8, o.currentDeliveries) >> min(31, max(0, second-o.throughputSecond-maxPauseSeconds))
 		o.throughputSecond, o.currentDeliveries = second, 0
 	}
 	return max(o.currentDeliveries, o.previousDeliveries)

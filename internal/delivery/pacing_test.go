@@ -63,6 +63,18 @@ func TestLateAnswersLimitTheBacklogOfOneDestination(t *testing.T) {
 	recipient.expectBodies(bodies...)
 }
 
+func TestSendsOfATwoSecondPauseAreAdmitted(t *testing.T) {
+	const sendsPerSecond = 300
+	w, sender, recipient := newPair(t, nil)
+	for number := range 3*sendsPerSecond + 10 {
+		w.check(sender.send(recipient, strconv.Itoa(number)).err)
+		w.runFor(time.Second / sendsPerSecond)
+	}
+	w.runFor(2 * time.Second)
+	sender.home.congestion = 5
+	sender.sendNumbered(recipient, "a", 2*sendsPerSecond)
+}
+
 func TestSevereCongestionRefusesSends(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	sender.home.congestion = 20
