@@ -49,3 +49,14 @@ func TestAbsentDestinationsAreProbedSlowly(t *testing.T) {
 	w.runFor(4 * time.Minute)
 	expectBetween(t, "attempts in 4 minutes", w.requestCount, 6*absentDestinationCount, 8*absentDestinationCount)
 }
+
+func TestNewMessagesRarelyProbeAnAbsentDestination(t *testing.T) {
+	w := sendToReportedDestinations(t, func(forward.Request) bool { return true })
+	w.runFor(30 * time.Second)
+	w.requestCount = 0
+	for number := range 60 {
+		w.check(w.users[0].send(w.users[1], "new"+strconv.Itoa(number)).err)
+		w.runFor(time.Second)
+	}
+	expectBetween(t, "attempts in a minute", w.requestCount, 5, 7)
+}

@@ -119,7 +119,9 @@ func (c *conversation) rewindWindow() {
 func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing) {
 	if c.destination.isUnreachable {
 		e.parkConversation(now, c)
-		e.expediteProbe(now, c.destination)
+		if !e.isKnownAbsent(now, c.destination) {
+			e.expediteProbe(now, c.destination)
+		}
 	}
 	added.conversation, added.isWaiting = c, added.isWaiting || c.isStalled()
 	c.queue.PushBack(added)

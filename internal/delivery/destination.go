@@ -24,6 +24,7 @@ const (
 	minWatchedInterval            = 1500 * time.Millisecond
 	maxWatchedInterval            = 2 * time.Minute
 	watchedIntervalPerDestination = time.Second
+	absenceReportLifetime         = 10 * time.Second
 	watchedBackoffFactor          = 7
 )
 
@@ -93,6 +94,12 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 		probeAt = probeAt.Add(-time.Second).RoundUp(time.Second)
 	}
 	e.scheduler.timers.SetTimer(&target.timer, timerOwner{destination: target}, probeAt)
+}
+
+// isKnownAbsent reports whether a recent probe has found target absent for more than a pause. Without
+// it, the whole traffic of an offline popular account would go to its ring neighbour, as probes.
+func (e *Engine) isKnownAbsent(now clock.Instant, target *destination) bool {
+	return target.isWatched && now.Sub(target.probedAt) < absenceReportLifetime && now.Sub(target.unreachableAt) > e.limits.ProbeInterval.Duration
 }
 
 // expediteProbe probes soon, so that a new message to a destination that has just returned does
