@@ -17,6 +17,10 @@ const (
 	maxRetryDelay = time.Minute
 	// failuresPerSecondOfDelay slows fetch retries gently: sources are often just busy for a while.
 	failuresPerSecondOfDelay = 30
+
+	// An epoch that is due within minRelinkTime is added as soon as it is loaded.
+	minRelinkTime = 30 * time.Second
+	maxAddDelay   = time.Minute
 )
 
 // selectRecord returns the record in the given stage to work on next, or nil. The epoch that should
@@ -25,7 +29,7 @@ func (m *Manager) selectRecord(now clock.Instant, current stage) *record {
 	candidates := slices.Clone(m.records)
 	slices.Reverse(candidates[:m.findNewestDue(now)+1])
 	for _, r := range candidates {
-		if r.stage == current && r.supported && m.isDue(now, r.retryAt) {
+		if r.stage == current && r.supported && !r.busy && m.isDue(now, r.retryAt) {
 			return r
 		}
 	}
@@ -98,7 +102,7 @@ func (m *Manager) addSource(now clock.Instant, r *record, peer link.Peer) {
 }
 
 func (m *Manager) startLoad(now clock.Instant) {
-	if m.loading || m.countHeld() >= m.config.Limits.MaxEpochs {
+	if m.loading || m.countLoaded() >= m.config.Limits.MaxEpochs {
 		return
 	}
 	r := m.selectRecord(now, stageSnapshot)
@@ -109,7 +113,8 @@ func (m *Manager) startLoad(now clock.Instant) {
 	m.config.Loader.LoadEpoch(&r.manifest.Manifest, func(now clock.Instant, loaded *Epoch, err error) {
 		m.loading, r.busy, m.scheduleAt, r.lastError = false, false, now, err
 		if err == nil {
-			m.addEpoch(now, r, loaded)
+			m.scheduleAdd(now, r, loaded)
+			m.addDueEpochs(now)
 			return
 		}
 		m.counters.loadFailures.Increment()
@@ -121,18 +126,34 @@ func (m *Manager) startLoad(now clock.Instant) {
 	})
 }
 
-func (m *Manager) addEpoch(now clock.Instant, r *record, loaded *Epoch) {
-	r.stage, r.epoch, r.graceEndsAt = stageHeld, loaded, now.Add(m.config.Limits.ActivationGrace.Duration)
-	m.gossip.restartRounds(now, pushRoundCount-1) // one round compares the new digest
-	for _, observer := range m.config.Observers {
-		observer.AddEpoch(now, loaded)
+// scheduleAdd spreads the start of relinking over a fifth of the time until the epoch is due. Relays
+// that share a cache load an epoch in the same instant, and would saturate their machine together.
+// The grace covers the whole spread, so a relay with a fast clock does not activate before its peers add.
+func (m *Manager) scheduleAdd(now clock.Instant, r *record, loaded *Epoch) {
+	r.epoch, r.busy = loaded, true
+	r.addsAt, r.graceEndsAt = now, now.Add(m.config.Limits.ActivationGrace.Duration)
+	if spread := min((r.dueAt.Sub(now)-minRelinkTime)/5, maxAddDelay); m.active != nil && spread > 0 {
+		r.addsAt, r.graceEndsAt = now.Add(time.Duration(m.random.Int64N(int64(spread)))), r.graceEndsAt.Add(spread)
 	}
 }
 
-func (m *Manager) countHeld() int {
+func (m *Manager) addDueEpochs(now clock.Instant) {
+	for _, r := range m.records {
+		if r.epoch == nil || r.stage == stageHeld || !m.isDue(now, r.addsAt) {
+			continue
+		}
+		r.stage, r.busy = stageHeld, false
+		m.gossip.restartRounds(now, pushRoundCount-1) // one round compares the new digest
+		for _, observer := range m.config.Observers {
+			observer.AddEpoch(now, r.epoch)
+		}
+	}
+}
+
+func (m *Manager) countLoaded() int {
 	count := 0
 	for _, r := range m.records {
-		if r.stage == stageHeld {
+		if r.epoch != nil {
 			count++
 		}
 	}

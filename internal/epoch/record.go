@@ -32,11 +32,12 @@ type record struct {
 	activatesAt clock.Instant // when this relay activates it; never after dueAt, grace aside
 	expiresAt   clock.Instant // when peers may drop it; clock.Never while it has no successor
 	pinnedUntil clock.Instant // when this relay's last message in it expires
+	addsAt      clock.Instant // when observers get the loaded epoch
 	graceEndsAt clock.Instant
 
 	stage        stage
-	epoch        *Epoch // set in stageHeld
-	busy         bool   // the Loader is working on it
+	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
+	busy         bool   // the Loader is working on it, or it awaits addsAt
 	supported    bool
 	sources      []Source // not tried yet
 	awaitsSource bool     // the last fetch failed for lack of sources, so a new source ends the retry delay

@@ -9,9 +9,10 @@ import (
 // reloadFailureLimit is the number of failures after which IsReloaded stops waiting for an epoch.
 const reloadFailureLimit = 5
 
-// runSchedule activates, removes and starts to load whichever epochs are due for it.
+// runSchedule adds, activates, removes and starts to load whichever epochs are due for it.
 func (m *Manager) runSchedule(now clock.Instant) {
 	m.scheduleAt = clock.Never
+	m.addDueEpochs(now)
 	m.activateNewestDue(now)
 	m.removeExpired(now)
 	m.startFetch(now)

@@ -157,3 +157,21 @@ func TestReloadDoesNotWaitForFutureEpoch(t *testing.T) {
 	m.waitForAll(time.Second, "reloaded", func(r *testRelay) bool { return r.manager.IsReloaded() })
 	m.relays[0].expectHeld(1, 2)
 }
+
+func TestRelaysAddAnEarlyEpochAtDifferentTimes(t *testing.T) {
+	m := newMesh(t, 40, 8)
+	m.publishNext(0)
+	m.waitForActive(time.Minute, 1)
+	m.publishNext(5 * time.Minute)
+	m.RunFor(35 * time.Second)
+	heldCount := 0
+	for _, r := range m.relays {
+		if r.held[2] {
+			heldCount++
+		}
+	}
+	if heldCount < 10 || heldCount > 30 {
+		t.Errorf("%d of 40 relays hold epoch 2 after 35s, expected about half", heldCount)
+	}
+	m.waitForAll(35*time.Second, "holding epoch 2", func(r *testRelay) bool { return r.held[2] && r.active == 1 })
+}

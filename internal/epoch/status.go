@@ -108,7 +108,7 @@ func (m *Manager) describeRecord(r *record) Info {
 	default:
 		info.State = StateReady
 	}
-	if r.epoch != nil {
+	if r.stage == stageHeld {
 		info.Digest, info.Accounts = r.epoch.Addresses.Digest(), r.epoch.Addresses.Len()
 	}
 	if r.lastError != nil {
