@@ -105,9 +105,9 @@ func (r *run) findHotRelay() *cluster.Process {
 func (r *run) pinRelays() {
 	hot := r.findHotRelay()
 	for _, process := range r.cluster.Processes {
-		process.Niceness = r.options.RelayNiceness
-		if process.CPUs = r.options.RelayCPUs; process == hot && r.options.HotRelayCPUs != "" {
-			process.CPUs = r.options.HotRelayCPUs
+		process.CPUs, process.Niceness = r.options.RelayCPUs, r.options.RelayNiceness
+		if process == hot && r.options.HotRelayCPUs != "" {
+			process.CPUs, process.Niceness = r.options.HotRelayCPUs, 0
 		}
 	}
 	if isolated := r.getIsolatedRelay(); isolated != nil {
