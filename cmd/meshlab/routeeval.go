@@ -45,6 +45,7 @@ Only first attempts count, and nothing is repaired after a crash.`,
 	flags.StringVar(&options.tablePath, "table", "", "address table `file` from \"hypermesh embed --out\" (default: compute it)")
 	flags.IntVar(&config.PairCount, "pairs", config.PairCount, "number of pairs to route")
 	flags.BoolVar(&config.FriendsOfFriends, "friends-of-friends", false, "route to accounts two follows away, not to uniform ones")
+	flags.IntVar(&config.TargetHubRank, "to-hub", 0, "route every pair to the account of this `rank` in followers; 1 is the most followed")
 	flags.IntVar(&config.CrashedHubCount, "crash-hubs", 0, "crash the relays of this many most followed accounts")
 	flags.Float64Var(&config.CrashedShare, "crash-share", 0, "crash this share of all relays")
 	flags.BoolVar(&config.RandomAngles, "random-angles", false, "permute the angles at random, as a control")
@@ -56,6 +57,7 @@ Only first attempts count, and nothing is repaired after a crash.`,
 	flags.IntVar(&limits.FollowEntries, "follow-entries", limits.FollowEntries, "limit of follow entries per relay")
 	flags.IntVar(&limits.AdvertisedEntries, "advertised-entries", limits.AdvertisedEntries, "limit of advertised entries per relay")
 	command.MarkFlagsOneRequired("relays", "placement")
+	command.MarkFlagsMutuallyExclusive("to-hub", "friends-of-friends")
 	return command
 }
 

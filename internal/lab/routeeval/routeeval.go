@@ -32,6 +32,8 @@ type Config struct {
 	PairCount int
 	// FriendsOfFriends selects targets two follow edges from the source, in place of uniform ones.
 	FriendsOfFriends bool
+	// TargetHubRank, unless 0, makes one account the target of every pair; 1 is the most followed.
+	TargetHubRank int
 	// CrashedHubCount is the number of most followed accounts whose relays have crashed.
 	CrashedHubCount int
 	// CrashedShare is the share of all relays that have crashed, chosen at random.
@@ -57,6 +59,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("placement names relay %d, but the relay count is %d", c.Placement.RelayCount-1, c.RelayCount)
 	case c.PairCount < 1 || c.PairCount > maxPairCount:
 		return fmt.Errorf("pair count %d is outside 1 to %d", c.PairCount, maxPairCount)
+	case c.TargetHubRank < 0:
+		return fmt.Errorf("target hub rank %d is negative", c.TargetHubRank)
 	case c.CrashedHubCount < 0:
 		return fmt.Errorf("crashed hub count %d is negative", c.CrashedHubCount)
 	case !workload.IsShare(c.CrashedShare):
@@ -85,6 +89,15 @@ func Evaluate(ctx context.Context, snapshot *graph.Snapshot, addresses *embed.Ta
 	pairs := samplePairs(snapshot, config.PairCount, config.FriendsOfFriends, m.isLive, random)
 	if len(pairs) == 0 {
 		return Result{}, errors.New("found no pair of accounts whose relays are both live")
+	}
+	if rank := config.TargetHubRank; rank > 0 {
+		ranked := findHubs(snapshot, rank)
+		if len(ranked) < rank || !m.isLive(ranked[rank-1]) {
+			return Result{}, fmt.Errorf("no live relay hosts the hub of rank %d", rank)
+		}
+		for index := range pairs {
+			pairs[index].target = ranked[rank-1]
+		}
 	}
 	attempts, err := m.routePairs(ctx, pairs, maxWindowCount)
 	if err != nil {

@@ -57,6 +57,13 @@ func TestEmbeddingDeliversAndBeatsRandomAngles(t *testing.T) {
 	}
 }
 
+func TestRoutesToOneHubConvergeOnSeveralRingNeighbours(t *testing.T) {
+	result := must(newFixture(t).evaluateWith(t, func(c *Config) { c.TargetHubRank, c.Limits.FollowEntries = 1, 0 }))
+	if result.Delivered != 1 || result.BusiestTransitShare < 0.1 || result.BusiestTransitShare > 0.6 {
+		t.Errorf("result %+v, expected every pair delivered and 10%% to 60%% through the busiest relay", result)
+	}
+}
+
 func TestWindowsGiveSamePathsAsFullTablesAndAvoidCrashedRelays(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 1))
 	m := newMesh(f.snapshot, f.addresses, f.config.Limits, assignHomes(f.snapshot, f.config, random), f.config.RelayCount)
@@ -128,6 +135,8 @@ func TestUnusableConfigIsRejected(t *testing.T) {
 		"no pairs":        func(c *Config) { c.PairCount = 0 },
 		"NaN share":       func(c *Config) { c.CrashedShare = math.NaN() },
 		"no live relay":   func(c *Config) { c.CrashedShare = 1 },
+		"absent hub":      func(c *Config) { c.TargetHubRank = f.snapshot.AccountCount() + 1 },
+		"crashed hub":     func(c *Config) { c.TargetHubRank, c.CrashedHubCount = 1, 1 },
 		"no ring offsets": func(c *Config) { c.Limits.RingOffsets = nil },
 	} {
 		if _, err := f.evaluateWith(t, change); err == nil {
