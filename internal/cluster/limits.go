@@ -21,7 +21,8 @@ type sizeClass struct {
 // sizeClasses put strangers 2.5 to 3 hops apart, as at full size. Fewer than 30 relays are too few
 // for that. journal/scaled-limits.md has the measurements.
 var sizeClasses = []sizeClass{
-	{1800, 61, nil}, {128, 30, []int{1, 2, 4, 16, 64}}, {88, 61, []int{1, 2, 4, 16, 64}},
+	{1800, 61, nil}, {800, 30, []int{1, 2, 4, 16, 64}}, {200, 61, nil},
+	{128, 30, []int{1, 2, 4, 16, 64}}, {88, 61, []int{1, 2, 4, 16, 64}},
 	{56, 30, []int{1, 4, 16}}, {44, 61, []int{1, 4, 16}}, {30, 61, []int{1, 4}}, {0, 61, nil},
 }
 
