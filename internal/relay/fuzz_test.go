@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzParseLimits(f *testing.F) {
-	f.Add([]byte(`{"delivery": {"message_timeout": "20s", "commit_before_forwarding": true}, "process": {"batch_interval": "0s"}}`))
+	f.Add([]byte(`{"delivery": {"message_timeout": "20s"}, "process": {"batch_interval": "0s"}}`))
 	f.Fuzz(func(t *testing.T, overrides []byte) {
 		limits, err := ParseLimits(overrides)
 		if err != nil {
