@@ -26,7 +26,6 @@ type commitQueues struct {
 	publications deque.Deque[publication]
 	overdueAt    clock.Instant // no later than that of any publication
 	unnotified   []*account
-	senders      []uint64 // tokens of the conversations whose next message is not committed; some have closed
 }
 
 // completion is a client's callback. It has either done, or doneSaving and saved.
@@ -174,12 +173,6 @@ func (e *Engine) awaitCommit(now clock.Instant, waiter completion) {
 	e.commits.completions.PushBack(waiter)
 }
 
-func (q *commitQueues) addSender(c *conversation) {
-	if !c.awaitsCommit {
-		c.awaitsCommit, q.senders = true, append(q.senders, c.token)
-	}
-}
-
 // HandleLogProgress must be called whenever Log.Synced or Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
 	if !e.isRecovered() {
@@ -200,13 +193,6 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		waiter := queues.completions.PopFront()
 		waiter.finish(nil)
 	}
-	for _, token := range queues.senders {
-		if c := e.scheduler.findByToken(token); c != nil {
-			c.awaitsCommit = false
-			e.resumeSending(now, c)
-		}
-	}
-	queues.senders = queues.senders[:0]
 	queues.notifyAccounts()
 	e.replies.committed = committed
 	e.checkCompaction(now)

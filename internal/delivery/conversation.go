@@ -49,7 +49,6 @@ type conversation struct {
 	isReady, isParked, awaitsKey, isClosed bool
 	awaitsTurn                             bool // it is in pacing.queue
 	awaitsCredit                           bool // it is in drain.queue
-	awaitsCommit                           bool // it is in commitQueues.senders
 	isCancelDue                            bool // a cancel request waits for that turn or credit
 }
 

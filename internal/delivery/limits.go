@@ -33,12 +33,6 @@ type Limits struct {
 	MaxProbeInterval clock.Duration `json:"max_probe_interval"`
 	// Retention is how long statuses, idempotency keys, failed messages and idle pairs are kept.
 	Retention clock.Duration `json:"retention"`
-	// CommitBeforeForwarding forwards a message with an idempotency key only once it is saved. A send
-	// that a crash left unsaved then never arrives, so the reply to its repetition always names the
-	// epoch in which the recipient gets it. It is off because it adds a sync and a round trip to the
-	// replica to every such message (journal/commit-before-forwarding.md). Turn it on if a client
-	// compares those epochs.
-	CommitBeforeForwarding bool `json:"commit_before_forwarding"`
 
 	// ActiveMessages limits the pending messages whose destinations answer. The limit grows by
 	// the number of messages delivered in the last two seconds, which bounds the queueing delay.
@@ -125,7 +119,7 @@ func (l Limits) Validate() error {
 		if value.Kind() == reflect.Struct {
 			value = value.Field(0)
 		}
-		if value.CanInt() && value.Int() <= 0 {
+		if value.Int() <= 0 {
 			return fmt.Errorf("delivery limit %s is %v, expected a positive value", field.Tag.Get("json"), value)
 		}
 	}

@@ -361,17 +361,3 @@ func TestRecoveringRelayDefersClientsAndArrivals(t *testing.T) {
 	w.runFor(5 * time.Second)
 	recipient.expectBodies("b")
 }
-
-func TestCommitBeforeForwardingGivesARepeatedSendOneEpoch(t *testing.T) {
-	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CommitBeforeForwarding = true })
-	sender.home.log.isReplicaStalled = true
-	sender.send(recipient, "a")
-	w.runFor(time.Second)
-	sender.home.restart()
-	next := w.changeEpoch(epochtest.Change{})
-	repeated := sender.send(recipient, "a")
-	w.runFor(30 * time.Millisecond)
-	recipient.expectBodies("a")
-	expectEqual(t, "epoch of the reply", repeated.Epoch, next.Number)
-	expectEqual(t, "epoch of the event", recipient.events[0].Epoch, next.Number)
-}

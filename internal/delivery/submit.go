@@ -62,9 +62,7 @@ func (e *Engine) saveSubmission(now clock.Instant, session message.Session, subm
 	}
 	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
 	mayHaveArrived := submission.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
-	saved := e.saveMessage(now, sender, &event, submission.To, mayHaveArrived)
-	saved.awaitsCommit = submission.IdempotencyKey != "" && e.limits.CommitBeforeForwarding
-	return saved.summarize(), nil
+	return e.saveMessage(now, sender, &event, submission.To, mayHaveArrived).summarize(), nil
 }
 
 func (e *Engine) validateSubmission(sender *account, submission *message.Submission) (identity.AccountID, error) {

@@ -17,8 +17,9 @@ const (
 	// sendQuantum is how many messages a conversation sends before the next one has its turn.
 	sendQuantum = 64
 	// backpressurePause is the wait after the first hop's send buffer was full.
-	backpressurePause = 5 * time.Millisecond
-	initialDeferral   = 50 * time.Millisecond
+	backpressurePause  = 5 * time.Millisecond
+	commitPollInterval = 50 * time.Millisecond
+	initialDeferral    = 50 * time.Millisecond
 )
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -80,16 +81,11 @@ func (e *Engine) awaitChannel(c *conversation, binding sealing.Binding, pair sea
 	c.awaitsKey = true
 	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		c.awaitsKey, c.channel, c.cancelAt = false, channel{binding: binding, key: key}, now
-		e.resumeSending(now, c)
+		e.scheduler.markReady(c)
+		if c.isParked && !c.isClosed {
+			e.expediteProbe(now, c.destination)
+		}
 	})
-}
-
-// resumeSending follows sendAwaited.
-func (e *Engine) resumeSending(now clock.Instant, c *conversation) {
-	e.scheduler.markReady(c)
-	if c.isParked && !c.isClosed {
-		e.expediteProbe(now, c.destination)
-	}
 }
 
 // fillWindow sends the messages that have not been sent, as far as the window allows. After a
@@ -155,7 +151,7 @@ func (e *Engine) transmitPaced(now clock.Instant, c *conversation, index int, cl
 func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
 	sent := c.queue.At(index)
 	if sent.awaitsCommit && sent.position >= e.log.Committed() {
-		e.commits.addSender(c)
+		c.pausedUntil = now.Add(commitPollInterval)
 		return sendAwaited
 	}
 	pinned := e.epochs.findByNumber(sent.epoch)

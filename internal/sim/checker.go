@@ -80,8 +80,8 @@ func (c *checker) recordSubmission(number history.Number, state submissionState)
 }
 
 // reconcileEpoch returns the epoch to record for a reply or event, which the history requires to
-// be the same for all of one message. There is one exception. By default a relay forwards a submission
-// before it is saved, and can then crash; the client's repetition is saved in the epoch of its own time.
+// be the same for all of one message. There is one exception. A relay forwards a submission before
+// it is saved, and can then crash; the client's repetition is saved in the epoch of its own time.
 // So a message may be received in the epoch of an earlier submission than the one that was saved.
 func (c *checker) reconcileEpoch(number history.Number, observed uint64, isReception bool) uint64 {
 	s := c.keyedSends[number]

@@ -113,7 +113,7 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildContent(nil, uint32(s.number), int(row.BodySize))}
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
-		if active := c.relay.node.Epochs.Active(); active != nil && !c.relay.world.plan.Limits.Delivery.CommitBeforeForwarding {
+		if active := c.relay.node.Epochs.Active(); active != nil {
 			state := submissionState{active.Number, c.relay.node.Replicator.Log().Generation()}
 			c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, state) })
 		}

@@ -109,7 +109,6 @@ func (g *generator) drawEnvironment() {
 // scaleLimits makes routes take several hops, and logs compact and buffers overflow within a scenario.
 func (g *generator) scaleLimits() {
 	limits := &g.plan.Limits
-	limits.Delivery.CommitBeforeForwarding = g.plan.Seed%4 == 0
 	if g.IntN(8) > 0 {
 		limits.Overlay.RingOffsets, limits.Overlay.MinRingEntries = choose(g, []int{1, 2}, []int{1, 2, 4}), 0
 		limits.Overlay.FollowEntries, limits.Overlay.AdvertisedEntries = choose(g, 0, 2), choose(g, 0, 4)
