@@ -20,6 +20,11 @@ const (
 	inlinePerSecond = 1000
 	inlineBurst     = 8
 	batchSize       = 32
+	// A local key that finds the inline budget empty leaves it to the others for inlineExclusionTime.
+	inlineExclusionTime = time.Second
+	// A further worker starts when backlogPerWorker agreements wait for each busy one. While one keeps
+	// up, more would only take processors from the state machine.
+	backlogPerWorker = 4 * batchSize
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -60,6 +65,8 @@ type Keyring struct {
 	current, previous map[Pair]Key // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
 	inlineBudget      ratelimit.Bucket
+	excludedKey       *identity.PrivateKey // gets no inline agreement before excludedUntil
+	excludedUntil     clock.Instant
 	agreements        *counter.Counter
 
 	jobs        map[Pair]*job
@@ -105,7 +112,7 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	}
 	if key, ready = k.previous[pair]; !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
-		if k.jobs[pair] != nil || !k.inlineBudget.Take(now, 1) {
+		if k.jobs[pair] != nil || !k.admitInline(now, pair.Local) {
 			return nil, false
 		}
 		key = pair.DeriveKey()
@@ -113,6 +120,17 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	}
 	k.storeKey(now, pair, key)
 	return key, true
+}
+
+func (k *Keyring) admitInline(now clock.Instant, local *identity.PrivateKey) bool {
+	if local == k.excludedKey && now < k.excludedUntil {
+		return false
+	}
+	if k.inlineBudget.Take(now, 1) {
+		return true
+	}
+	k.excludedKey, k.excludedUntil = local, now.Add(inlineExclusionTime)
+	return false
 }
 
 // AwaitKey calls done with pair.DeriveKey() after a later StartBatches. Callbacks for one pair run
@@ -134,10 +152,9 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending.waiters = append(pending.waiters, done)
 }
 
-// CanStartBatch reports whether StartBatches has work to do. A further worker starts only for a
-// full batch: while one keeps up, more would only take processors from the state machine.
+// CanStartBatch reports whether StartBatches has work to do.
 func (k *Keyring) CanStartBatch() bool {
-	return k.queuedCount > 0 && k.busyWorkers == 0 || k.queuedCount >= batchSize && k.busyWorkers < k.workerCount
+	return k.queuedCount > k.busyWorkers*backlogPerWorker && k.busyWorkers < k.workerCount
 }
 
 // StartBatches hands queued agreements to idle workers.

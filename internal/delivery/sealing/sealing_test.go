@@ -103,3 +103,15 @@ func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
 		t.Fatalf("%d agreements finished, expected %d", agreements.Value, pairCount)
 	}
 }
+
+func TestHotAccountLeavesTheInlineBudgetToOthers(t *testing.T) {
+	keyring, hotKey := NewKeyring(1000, 1, nil, &counter.Counter{}), newTestPair(0, 0).Local
+	var now clock.Instant
+	for remote := range byte(100) {
+		now = now.Add(time.Second / inlinePerSecond / 10)
+		keyring.GetKey(now, Pair{hotKey, newTestPair(0, remote).Remote})
+	}
+	if _, ready := keyring.GetKey(now, newTestPair(1, 2)); !ready {
+		t.Fatal("another account's agreement was not computed inline")
+	}
+}
