@@ -67,8 +67,8 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 	go func() {
 		work()
 		d.post(func(now clock.Instant) {
-			d.processors.jobCount--
 			done(now)
+			d.processors.jobCount-- // after done, so that a job and its successor overlap
 		})
 	}()
 }

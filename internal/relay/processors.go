@@ -15,8 +15,9 @@ const (
 	// The same load uses less CPU on fewer processors, so the count does not oscillate.
 	highUsageShare = 0.85
 	lowUsageShare  = 0.42
-	// It also doubles, without waiting for a sample, above this many offloaded jobs per processor.
-	maxJobsPerProcessor = 2
+	// Once offloaded jobs have overlapped for backlogDelay, each gets a processor for backlogHoldTime.
+	backlogDelay    = 10 * time.Millisecond
+	backlogHoldTime = time.Second
 )
 
 // processorScaler sets GOMAXPROCS to what the load needs. With a spare processor, the Go scheduler
@@ -28,6 +29,7 @@ type processorScaler struct {
 	sampledAt    clock.Instant
 	cpuTime      time.Duration
 	jobCount     int           // offloaded and not yet finished
+	jobsSince    clock.Instant // when jobCount last rose from 0
 	heldUntil    clock.Instant // count does not fall before it
 }
 
@@ -61,11 +63,14 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	}
 }
 
-// addJob reacts to a burst of key agreements before its backlog has grown for a whole sample.
+// addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated
+// machine, where each thread gets a small share of a core.
 func (s *processorScaler) addJob(now clock.Instant) {
-	if s.jobCount++; s.limit > 1 && s.jobCount > maxJobsPerProcessor*s.count {
-		s.setCount(2 * s.count)
-		s.heldUntil = now.Add(usageSampleInterval)
+	if s.jobCount++; s.jobCount == 1 {
+		s.jobsSince = now
+	} else if s.limit > 1 && now.Sub(s.jobsSince) >= backlogDelay {
+		s.setCount(max(s.count, s.jobCount))
+		s.heldUntil = now.Add(backlogHoldTime)
 	}
 }
 

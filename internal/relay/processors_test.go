@@ -3,13 +3,14 @@ package relay
 import (
 	"runtime"
 	"testing"
+	"time"
 )
 
-func TestQueuedJobsAddProcessorsUpToTheLimit(t *testing.T) {
+func TestBacklogOfJobsAddsProcessorsUpToTheLimit(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	scaler := processorScaler{count: 1, limit: 3}
-	for index, expected := range []int{1, 1, 2, 2, 3, 3, 3} {
-		if scaler.addJob(startInstant); runtime.GOMAXPROCS(0) != expected {
+	scaler := processorScaler{count: 1, limit: 4}
+	for index, expected := range []int{1, 1, 3, 4, 4} {
+		if scaler.addJob(startInstant.Add(time.Duration(index) * backlogDelay / 2)); runtime.GOMAXPROCS(0) != expected {
 			t.Errorf("with %d jobs GOMAXPROCS = %d, expected %d", index+1, runtime.GOMAXPROCS(0), expected)
 		}
 	}
