@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
 const (
@@ -25,9 +27,13 @@ const (
 )
 
 // maintainEndpoints does the slow work that keeps the relay findable: it follows the DNS names of
-// bootstrap relays, saves some peers' endpoints for the next start, and has a peer dial back.
+// bootstrap relays, saves some peers' endpoints for the next start, checks the receive buffer and has
+// a peer dial back.
 func (r *Relay) maintainEndpoints(ctx context.Context) {
 	var saved []netip.AddrPort
+	warnOfOverflow := sync.OnceFunc(func() {
+		r.logger.Warn("the UDP receive buffer has overflowed; raise net.core.rmem_max and restart the relay", "required_bytes", udp.BufferSize)
+	})
 	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
 		bootstrap, remembered := r.resolveBootstrap(ctx), saved
 		r.post(func(now clock.Instant) {
@@ -39,6 +45,9 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
 			r.writeRememberedEndpoints(remembered)
 			saved = remembered
+		}
+		if r.output.HasCappedBufferOverflowed() {
+			warnOfOverflow()
 		}
 		r.checkReachability(ctx)
 	}

@@ -37,3 +37,6 @@ func (s *Socket) Receive(handle func([]Datagram)) error {
 		handle(batch)
 	}
 }
+
+// HasCappedBufferOverflowed returns false, because only Linux counts a socket's dropped datagrams.
+func (s *Socket) HasCappedBufferOverflowed() bool { return false }

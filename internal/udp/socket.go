@@ -14,9 +14,10 @@ import (
 const (
 	// MaxDatagramSize is the capacity of the buffer that Reserve returns.
 	MaxDatagramSize = 1200
+	// BufferSize is requested for each direction. The kernel caps it, and allocates only what is queued.
+	BufferSize = 4 << 20
 
-	sendBatchSize    = 128
-	socketBufferSize = 4 << 20 // a request: the kernel caps it, and allocates only what is queued
+	sendBatchSize = 128
 )
 
 // Datagram is a payload and the endpoint that it came from or goes to.
@@ -42,7 +43,7 @@ func Listen(address string, counters *counter.Set) (*Socket, error) {
 	}
 	connection := packetConnection.(*net.UDPConn)
 	// Smaller buffers cost retransmissions, not correctness.
-	_, _ = connection.SetReadBuffer(socketBufferSize), connection.SetWriteBuffer(socketBufferSize)
+	_, _ = connection.SetReadBuffer(BufferSize), connection.SetWriteBuffer(BufferSize)
 	sender, err := newBatchSender(connection)
 	if err != nil {
 		connection.Close()
