@@ -55,3 +55,19 @@ Rereading the file four times looked wasteful, but is 1.45 s of a 5.6 s applicat
 The plan had been to send newcomers the compressed file, which turned out to be 1.8 times the uncompressed delta. Compressing
 deltas gains 7%, and would add decoder memory and decompression bombs to the threat model, so it is not used. Generated handles
 are short; long real handles would compress better.
+
+## Prefetching in the counting sorts
+
+Once the embedding took half its former time, applying a delta was 40% of an epoch's CPU time. Its profile was led by the
+transposition, the index mapping and the follower counts, each of which misses the cache once or twice per follow. `graph import`
+spent its last 21 s of 55 mostly in the same sorts. They now share one implementation, which takes 1,024 edges at a time and prefetches
+their cursors and then their destinations. Old and new ran alternately on a busy machine, with equal output:
+
+| Task | Before | After |
+|---|---|---|
+| Apply the 29.8 MB delta, 1 core | 11.9, 11.0, 11.2 s | 9.2, 8.1, 9.1 s |
+| The same, an earlier pair | 9.5 s | 9.1 s |
+| `graph import`, 4 cores | 45.5, 48.8, 45.6 s | 38.7, 41.2, 38.8 s |
+
+I expected a factor of two. The prefetch loop is now itself the top of the profile, at 16%, so the misses overlap less than I
+assumed. Next come the account lookups of the writer, at 15%.

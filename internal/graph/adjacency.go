@@ -1,7 +1,6 @@
 package graph
 
 import (
-	"iter"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/parallel"
@@ -26,35 +25,9 @@ func (a adjacency) getRows(startRow, endRow Index) []Index {
 	return a.targets[start:end:end]
 }
 
-// groupPairs is a stable counting sort of (row, target) pairs by row. It iterates pairs twice.
-func groupPairs(rowCount int, pairs iter.Seq2[Index, Index]) adjacency {
-	// cursors[row+1] is the next free position of the row, and so ends as the row's end offset.
-	cursors := make([]uint32, rowCount+2)
-	for row := range pairs {
-		cursors[row+2]++
-	}
-	for row := 1; row < len(cursors); row++ {
-		cursors[row] += cursors[row-1]
-	}
-	targets := make([]Index, cursors[rowCount+1])
-	for row, target := range pairs {
-		targets[cursors[row+1]] = target
-		cursors[row+1]++
-	}
-	return adjacency{cursors[:rowCount+1], targets}
-}
-
 // transpose reverses every edge. The rows of the result are sorted.
 func (a adjacency) transpose() adjacency {
-	return groupPairs(int(a.countRows()), func(yield func(Index, Index) bool) {
-		for row := range a.countRows() {
-			for _, target := range a.getRow(row) {
-				if !yield(target, row) {
-					return
-				}
-			}
-		}
-	})
+	return groupEdges(int(a.countRows()), reverseEdges(a.countRows(), a.getRow, 0, a.countRows()))
 }
 
 // normalizeRows sorts each row and removes its duplicates, in place.

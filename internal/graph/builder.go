@@ -44,8 +44,6 @@ func ValidateHandle(handle string) error {
 // followChunkLength bounds one allocation of a Builder, which so never copies its follows.
 const followChunkLength = 1 << 16
 
-type follow struct{ follower, followee uint32 }
-
 // Builder collects accounts and follows in any order. The zero value is an empty graph.
 // It refers to an account by ordinal: the number of accounts added before it. An ordinal is not
 // an Index; use Snapshot.FindID or FindHandle on the result.
@@ -55,7 +53,7 @@ type Builder struct {
 	TestKeys bool
 
 	accounts []Account
-	chunks   [][]follow
+	chunks   [][]edge // from the ordinal of a follower to that of a followee
 }
 
 // AddAccount adds an account and returns its ordinal. A zero ID is derived from the handle.
@@ -78,10 +76,10 @@ func (b *Builder) AddFollow(follower, followee int) {
 	if len(b.chunks) == 0 {
 		b.chunks = append(b.chunks, nil)
 	} else if len(b.chunks[len(b.chunks)-1]) == followChunkLength {
-		b.chunks = append(b.chunks, make([]follow, 0, followChunkLength))
+		b.chunks = append(b.chunks, make([]edge, 0, followChunkLength))
 	}
 	last := &b.chunks[len(b.chunks)-1]
-	*last = append(*last, follow{uint32(follower), uint32(followee)})
+	*last = append(*last, newEdge(Index(follower), Index(followee)))
 }
 
 // Build returns the snapshot in memory and resets the Builder.
@@ -124,15 +122,12 @@ func (b *Builder) takeContent() (content, error) {
 		header.flags |= flagTestKeys
 		deriveTestKeys(accounts)
 	}
-	follows := groupPairs(len(accounts), func(yield func(Index, Index) bool) {
-		for _, chunk := range b.chunks {
-			for _, edge := range chunk {
-				if !yield(indexes[edge.follower], indexes[edge.followee]) {
-					return
-				}
-			}
+	parallel.ForEachChunk(0, len(b.chunks), 1, func(_, chunk, _ int) {
+		for position, follow := range b.chunks[chunk] {
+			b.chunks[chunk][position] = newEdge(indexes[follow.getRow()], indexes[follow.getTarget()])
 		}
 	})
+	follows := groupEdges(len(accounts), slices.Values(b.chunks))
 	*b = Builder{}
 	follows.normalizeRows()
 	header.followCount = uint32(len(follows.targets))
@@ -147,8 +142,8 @@ func (b *Builder) checkLimits() (header, error) {
 	}
 	for _, chunk := range b.chunks {
 		followCount += int64(len(chunk))
-		for _, edge := range chunk {
-			if ordinal := max(edge.follower, edge.followee); ordinal >= uint32(len(b.accounts)) {
+		for _, follow := range chunk {
+			if ordinal := max(follow.getRow(), follow.getTarget()); ordinal >= Index(len(b.accounts)) {
 				return header{}, fmt.Errorf("a follow names ordinal %d, but there are %d accounts", ordinal, len(b.accounts))
 			}
 		}

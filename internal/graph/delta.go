@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 
+	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -190,6 +191,10 @@ func (m *indexMapping) recordMatch() {
 func (m *indexMapping) inheritFollows(account Index) []Index {
 	if m.toBase[account] == noIndex {
 		return nil
+	}
+	const prefetchRowDistance = 4
+	if next := m.toBase[account] + prefetchRowDistance; next < Index(m.base.AccountCount()) {
+		mmap.Prefetch(m.toTarget, m.base.Follows(next))
 	}
 	m.inherited = m.inherited[:0]
 	for _, followee := range m.base.Follows(m.toBase[account]) {

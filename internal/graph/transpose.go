@@ -2,6 +2,7 @@ package graph
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"slices"
 
@@ -17,6 +18,7 @@ type fileTransposer struct {
 	section        *io.SectionReader
 	followCounts   []uint32
 	followerCounts []uint32
+	uncounted      []Index // followees that followerCounts does not include yet
 	windowLength   uint32
 
 	windowStart Index
@@ -37,8 +39,9 @@ func newFileTransposer(file io.ReaderAt, h header, windowLength uint32) *fileTra
 // recordRow counts the follows of the next account and returns them.
 func (t *fileTransposer) recordRow(follows []Index) []Index {
 	t.followCounts = append(t.followCounts, uint32(len(follows)))
-	for _, followee := range follows {
-		t.followerCounts[followee]++
+	if t.uncounted = append(t.uncounted, follows...); len(t.uncounted) >= edgeBatchLength || len(t.followCounts) == len(t.followerCounts) {
+		incrementCounts(t.followerCounts, t.uncounted)
+		t.uncounted = t.uncounted[:0]
 	}
 	return follows
 }
@@ -68,18 +71,17 @@ func (t *fileTransposer) fillWindow() {
 	cursors := slices.Clone(t.window.offsets[:t.window.countRows()])
 	input := bufio.NewReaderSize(io.NewSectionReader(t.section, 0, t.section.Size()), 256<<10)
 	var follows []Index
-	for follower, count := range t.followCounts {
-		follows = slices.Grow(follows[:0], int(count))[:count]
+	readFollows := func(follower Index) []Index {
+		follows = slices.Grow(follows[:0], int(t.followCounts[follower]))[:t.followCounts[follower]]
 		if _, err := io.ReadFull(input, mmap.CastSlice[byte](follows)); err != nil {
-			t.err = err
-			return
+			t.err = cmp.Or(t.err, err)
 		}
-		for _, followee := range follows {
-			// A followee below the window wraps around to a row beyond it.
-			if row := followee - t.windowStart; row < Index(len(cursors)) {
-				t.window.targets[cursors[row]] = Index(follower)
-				cursors[row]++
-			}
+		if t.err != nil {
+			return nil
 		}
+		return follows
+	}
+	for edges := range reverseEdges(Index(len(t.followCounts)), readFollows, t.windowStart, t.window.countRows()) {
+		scatterEdges(t.window.targets, cursors, edges)
 	}
 }

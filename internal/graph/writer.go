@@ -83,17 +83,11 @@ func (c content) checkAccounts(start, end Index) error {
 
 func (c content) groupAccounts(locate func(bucketing, Account) Index) adjacency {
 	bucketing := newBucketing(int(c.countAccounts()))
-	buckets := make([]Index, c.countAccounts())
+	edges := make([]edge, c.countAccounts())
 	for index := range c.countAccounts() {
-		buckets[index] = locate(bucketing, c.account(index))
+		edges[index] = newEdge(locate(bucketing, c.account(index)), index)
 	}
-	return groupPairs(bucketing.countBuckets(), func(yield func(Index, Index) bool) {
-		for index, bucket := range buckets {
-			if !yield(bucket, Index(index)) {
-				return
-			}
-		}
-	})
+	return groupEdges(bucketing.countBuckets(), slices.Values([][]edge{edges}))
 }
 
 func (c content) indexHandles() (adjacency, error) {
