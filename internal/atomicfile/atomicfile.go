@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"mosaiccommons.example/hypermesh/internal/aio"
 )
 
 // TemporarySuffix ends the name of a file that is being written, or whose writer crashed.
@@ -32,7 +34,7 @@ func Write(path string, mode fs.FileMode, fill func(*os.File) error) error {
 	if err := fill(file); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Chmod(mode), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(file.Chmod(mode), aio.SyncFile(file), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
@@ -48,7 +50,7 @@ func SyncDirectory(directory string) error {
 		return err
 	}
 	defer handle.Close()
-	return handle.Sync()
+	return aio.SyncFile(handle)
 }
 
 // WriteJSON is Write for an indented JSON value.

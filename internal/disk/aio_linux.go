@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mosaiccommons.example/hypermesh/internal/aio"
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
@@ -18,27 +19,7 @@ const (
 	aioMinWriteCount = 32
 	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
 	aioMaxWriteSize = 2 << 20
-
-	aioCommandWrite = 1
-	aioFlagEventFD  = 1
 )
-
-// aioRequest is the kernel's struct iocb on a little-endian machine.
-type aioRequest struct {
-	slotIndex              uint64
-	_, writeFlags          uint32
-	command, _             uint16
-	descriptor             uint32
-	address, size          uint64
-	offset, _              int64
-	flags, eventDescriptor uint32
-}
-
-// aioEvent is the kernel's struct io_event.
-type aioEvent struct {
-	slotIndex, _ uint64
-	result, _    int64
-}
 
 // writeQueue submits direct, synchronized writes through Linux AIO, and learns of their completion
 // from an eventfd in Go's poller. It makes only raw system calls that do not block, so a write
@@ -46,16 +27,16 @@ type aioEvent struct {
 // most of the cost of a sync on a quiet relay (journal/durable-writes.md).
 type writeQueue struct {
 	writeCount int
-	context    uintptr // zero if there is none
+	context    aio.Context
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
-	request    aioRequest
+	request    aio.Request
 }
 
-// openDirect returns a descriptor for durable writes that bypass the page cache, or nil if the file
+// openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
 // system has none.
 func openDirect(path string) *os.File {
-	file, _ := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
+	file, _ := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
 	return file
 }
 
@@ -66,11 +47,13 @@ func (q *writeQueue) start(post Post) {
 		return
 	}
 	q.eventFile = os.NewFile(uintptr(descriptor), "eventfd")
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, aioSlotCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+	if q.context, err = aio.NewContext(aioSlotCount); err != nil {
 		q.eventFile.Close()
 		return
 	}
-	q.request = aioRequest{command: aioCommandWrite, writeFlags: unix.RWF_NOWAIT, flags: aioFlagEventFD, eventDescriptor: uint32(descriptor)}
+	q.request = aio.Request{
+		Command: aio.CommandWrite, WriteFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor),
+	}
 	go q.collectEvents(q.context, post)
 }
 
@@ -89,9 +72,9 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 		return false
 	}
 	request := &q.request
-	request.slotIndex, request.descriptor, request.offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
-	request.address, request.size = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.data)))), uint64(len(write.data))
-	if count, _, _ := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&request))); count != 1 {
+	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
+	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.data)))), uint64(len(write.data))
+	if !q.context.Submit(request) {
 		return false
 	}
 	q.slots[index] = write
@@ -99,38 +82,31 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 }
 
 // collectEvents never reads the eventfd: the poller is edge-triggered, and every completion is an edge.
-func (q *writeQueue) collectEvents(context uintptr, post Post) {
-	var events [aioSlotCount]aioEvent
-	var count uintptr
+func (q *writeQueue) collectEvents(context aio.Context, post Post) {
+	events := make([]aio.Event, aioSlotCount)
 	complete := func(now clock.Instant) {
-		for _, event := range events[:count] {
+		for _, event := range events {
 			q.completeWrite(now, event)
 		}
 	}
 	connection, _ := q.eventFile.SyscallConn() // fails only for a nil file
 	_ = connection.Read(func(uintptr) bool {   // returns when close sets the deadline
-		var timeout unix.Timespec
-		errno := unix.EINTR
-		for errno == unix.EINTR {
-			count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, context, 0, aioSlotCount,
-				uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(&timeout)), 0)
-		}
-		if errno == 0 && count > 0 {
+		if events = context.PollEvents(events[:aioSlotCount]); len(events) > 0 {
 			post(complete)
 		}
 		return false
 	})
-	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) // waits for the writes in progress
+	context.Close()
 	q.eventFile.Close()
 }
 
-func (q *writeQueue) completeWrite(now clock.Instant, event aioEvent) {
-	write := q.slots[event.slotIndex]
-	q.slots[event.slotIndex] = pendingWrite{}
-	switch errno := unix.Errno(-event.result); {
-	case event.result == int64(len(write.data)):
+func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
+	write := q.slots[event.Tag]
+	q.slots[event.Tag] = pendingWrite{}
+	switch errno := unix.Errno(-event.Result); {
+	case event.Result == int64(len(write.data)):
 		write.done(now, nil)
-	case event.result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
+	case event.Result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
 		go write.run() // it was short, would have blocked, or is not supported
 	default:
 		write.done(now, classifyError(&os.PathError{Op: "write", Path: write.file.file.Name(), Err: errno}))

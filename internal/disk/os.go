@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"mosaiccommons.example/hypermesh/internal/aio"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
@@ -66,7 +67,7 @@ func (d *OS) Open(name string) (File, error) {
 // It closes file on failure.
 func (d *OS) wrapFile(file *os.File) (File, error) {
 	info, err := readInfo(file)
-	if err = errors.Join(err, file.Sync()); err != nil {
+	if err = errors.Join(err, aio.SyncFile(file)); err != nil {
 		file.Close()
 		return nil, err
 	}
@@ -133,15 +134,17 @@ func (f *osFile) Write(data []byte, offset int64, done Completion) {
 }
 
 func (f *osFile) writeDurably(data []byte, offset int64) error {
+	var err error
 	if f.direct != nil {
-		if _, err := f.direct.WriteAt(data, offset); !errors.Is(err, unix.EINVAL) {
-			return err
-		}
+		_, err = f.direct.WriteAt(data, offset)
 	}
-	if _, err := f.file.WriteAt(data, offset); err != nil {
+	if f.direct == nil || errors.Is(err, unix.EINVAL) {
+		_, err = f.file.WriteAt(data, offset)
+	}
+	if err != nil {
 		return err
 	}
-	return syncData(f.file)
+	return aio.SyncData(f.file)
 }
 
 func (f *osFile) WriteUnsynced(data []byte) {
@@ -157,7 +160,7 @@ func (f *osFile) WriteUnsynced(data []byte) {
 
 func (f *osFile) Sync(done Completion) {
 	go func() {
-		err := classifyError(syncData(f.file))
+		err := classifyError(aio.SyncData(f.file))
 		f.directory.post(func(now clock.Instant) { done(now, err) })
 	}()
 }

@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// syncData relies on os.File.Sync, which uses F_FULLFSYNC to flush the drive's cache.
-func syncData(file *os.File) error { return file.Sync() }
-
 func allocateSpace(file *os.File, size int64) error { return writeZeros(file, size) }
 
 func readInfo(file *os.File) (Info, error) {

@@ -24,8 +24,6 @@ func callWithDescriptor(file *os.File, operation string, call func(descriptor in
 	return controlErr
 }
 
-func syncData(file *os.File) error { return callWithDescriptor(file, "fdatasync", unix.Fdatasync) }
-
 func allocateSpace(file *os.File, size int64) error {
 	if size == 0 {
 		return nil

@@ -1,0 +1,2 @@
+// Package aio wraps the asynchronous I/O system calls of Linux, and syncs files through them.
+package aio
