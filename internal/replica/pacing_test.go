@@ -30,3 +30,21 @@ func TestCommitsArePacedOnlyWhileTheDiskIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLocalDiskExtendsThePrimaryTimeout(t *testing.T) {
+	for localLatency, expectsProbe := range map[time.Duration]bool{time.Millisecond: true, 200 * time.Millisecond: false} {
+		c := newCluster(t, 1)
+		c.limits.MinSegmentBytes = 1 << 20
+		c.addNodes(2)
+		c.waitUntilStable()
+		owner := c.nodes[0]
+		owner.maxRecordSize, owner.writeInterval, owner.data.Latency = 100, 50*time.Millisecond, localLatency
+		c.RunFor(6 * time.Second)
+		probes := owner.replicator.counters.probes
+		probes.Value, c.nodes[1].data.Latency = 0, 500*time.Millisecond
+		c.RunFor(3 * time.Second)
+		if (probes.Value > 0) != expectsProbe {
+			t.Errorf("a local latency of %v caused %d probes, expected any: %t", localLatency, probes.Value, expectsProbe)
+		}
+	}
+}

@@ -207,7 +207,8 @@ func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
 	if s.waitingSince == 0 {
 		s.waitingSince = now
 	}
-	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency); now < deadline {
+	margin := min(3*o.log.SyncLatency(), maxOverloadMargin)
+	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency + margin); now < deadline {
 		o.streamAt = min(o.streamAt, deadline)
 	} else if o.sendAppend(now, r, urgencyProbe, s.sent) {
 		s.isOverdue = true

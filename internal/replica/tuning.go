@@ -18,6 +18,9 @@ const (
 
 	// The primary is overdue after minAckTimeout plus twice its usual commit latency.
 	minAckTimeout = 100 * time.Millisecond
+	// A slow local disk extends that by up to maxOverloadMargin, because every failover adds about
+	// ten syncs to an overload that the primary probably shares.
+	maxOverloadMargin = 2 * time.Second
 	// stallTimeout marks a replica whose link works, but whose disk does not, as failed.
 	stallTimeout = 3 * time.Second
 	// fetchTimeout ends a transfer of records that makes no progress.

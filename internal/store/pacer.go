@@ -55,3 +55,6 @@ func (l *Log) NextSyncTime() clock.Instant {
 		return p.nextWriteAt
 	}
 }
+
+// SyncLatency returns the mean duration of recent small writes.
+func (l *Log) SyncLatency() time.Duration { return l.writer.pacer.latency }
