@@ -1,0 +1,8 @@
+//go:build !linux
+
+package relay
+
+import "context"
+
+// maintainHugePages does nothing. Only Linux has transparent huge pages.
+func maintainHugePages(context.Context) {}
