@@ -73,17 +73,17 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 }
 
 // isOverloaded reports whether the destination is reachable, but has more requests than it can answer.
-func (d *destination) isOverloaded() bool {
-	isRefused := d.reason == record.ReasonNetworkOverloaded || d.reason == record.ReasonRecipientBusy
-	if d.drain != nil {
-		return isRefused || d.drain.isOverloaded
+// A relay that has restarted since its last answer is also silent or busy, so that evidence expires.
+func (d *destination) isOverloaded(now clock.Instant) bool {
+	if d.reason == record.ReasonNetworkOverloaded {
+		return d.drain != nil || d.probeCount > initialProbeCount
 	}
-	return d.reason == record.ReasonNetworkOverloaded && d.probeCount > initialProbeCount
+	return d.drain != nil && now.Sub(d.drain.answeredAt) < overloadEvidenceLifetime && (d.drain.isLate || d.reason == record.ReasonRecipientBusy)
 }
 
 func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 	interval := e.computeBackoff(minProbeInterval, target.probeCount)
-	if target.isOverloaded() {
+	if target.isOverloaded(now) {
 		interval = e.addJitter(overloadedBackoffFactor * e.limits.ProbeInterval.Duration)
 	} else if target.drain != nil {
 		interval = e.addJitter(e.limits.ProbeInterval.Duration)

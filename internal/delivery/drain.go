@@ -17,7 +17,8 @@ const (
 	creditPerLateAnswer   = 1
 
 	// overloadedBackoffFactor multiplies Limits.ProbeInterval for a destination that is overloaded.
-	overloadedBackoffFactor = 3
+	overloadedBackoffFactor  = 3
+	overloadEvidenceLifetime = 15 * time.Second
 )
 
 // drain is the congestion control of one destination's backlog after a long outage. Every relay may
@@ -25,9 +26,10 @@ const (
 // it. So each request for a waiting message costs one credit, and only answers earn credit.
 // See journal/overload-recovery.md.
 type drain struct {
-	credit       float64
-	queue        deque.Deque[uint64] // tokens of the conversations that wait for credit; some have closed
-	isOverloaded bool                // the latest answer was late
+	credit     float64
+	queue      deque.Deque[uint64] // tokens of the conversations that wait for credit; some have closed
+	answeredAt clock.Instant
+	isLate     bool // that answer took over maxDrainRoundTrip
 }
 
 // sendBacklog is sendPaced for a request that also needs credit. Without any, c waits for it.
@@ -64,7 +66,7 @@ func (e *Engine) creditAnswer(now clock.Instant, c *conversation, roundTrip time
 	if d == nil {
 		return
 	}
-	if d.isOverloaded = roundTrip > maxDrainRoundTrip; d.isOverloaded {
+	if d.answeredAt, d.isLate = now, roundTrip > maxDrainRoundTrip; d.isLate {
 		e.setCredit(now, target, d.credit+creditPerLateAnswer)
 	} else if target.pendingCount > target.activeCount || d.queue.Len() > 0 || len(c.unsettled) > 0 {
 		e.setCredit(now, target, d.credit+creditPerTimelyAnswer)
