@@ -34,6 +34,27 @@ simulation took 15 minutes and 10 GiB. 2,000 real processes with 50 accounts eac
 launching them took 37 s, with 5,853 datagrams and 0.73 CPU-seconds each (before the changes in
 [overlay-traffic](overlay-traffic.md)).
 
+## Large relays
+
+With skewed placement, 2,560 real relays took 51 s to be ready, against 20 s with even placement. In the simulator the small relays
+joined after 10 s and those with 3,900 accounts after 21 to 32 s. They needed 13 rounds of 1 to 3 s, and a round takes about as long
+whatever its size. So from 32 accounts on, a round now grows by a larger factor. Relays with at most 64 accounts are unaffected.
+
+Seconds until all are ready, and datagrams a relay (`meshlab simulate`, 80 ms, one seed):
+
+| Factor | 2 | 4 | **8** | 16 |
+|---|---|---|---|---|
+| 2,560 relays, skewed | 31.8 | | 25.3 | |
+| 400 relays, skewed | 15.8; 1,307 | 15.0; 1,243 | 14.3; 1,184 | 14.3; 1,165 |
+| 15 relays with 1,000 accounts | 20.5; 6,494 | 17.0; 6,398 | 14.8; 6,297 | 15.0; 6,289 |
+| 100 relays with 367 accounts, scaled limits | 21.1; 5,611 | | 19.4; 5,364 | |
+
+I expected more wrong neighbours, but neighbour changes rose by under 1%. The real run was not repeated, and the simulator does not explain
+19 s of it. One suspect is that a large relay sent 55 MB before all were ready, and received 9 MB: small relays raise their
+advertisement quota once they have joined.
+
+Readiness per account was not built. It would change the API's readiness for a few seconds of a cold start of the whole network.
+
 ## What the ranks give
 
 Every relay knows the rank of every account. A neighbour at the adjacent rank is therefore certain and is never

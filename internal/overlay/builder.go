@@ -15,13 +15,17 @@ const (
 	minRoundPause        = 20 * time.Millisecond
 	roundPauseRoundTrips = 4
 	maxRoundDuration     = 5 * time.Second
+	// From fastGrowthMemberCount members on, a relay has enough peers to route lookups in a few
+	// hops, and each round multiplies the members by fastGrowthFactor (journal/overlay-joining.md).
+	fastGrowthMemberCount = 32
+	fastGrowthFactor      = 8
 )
 
 // ringBuilder links the members of a view into the ring.
 //
 // The first view joins: each member is looked up in the view itself, and then published. If the
 // anchors are joining too, there is no ring yet to route those lookups, and the number of members
-// doubles round by round, so that each round starts from a sorted ring of half the size.
+// grows round by round, so that each round starts from a smaller sorted ring.
 //
 // A later view relinks: all members are published at once, and their neighbours are looked up in a
 // view that is already built (relink.go).
@@ -121,9 +125,16 @@ func (o *Overlay) finishRound(v *view) {
 	case isLast:
 		o.finishBuild(v)
 	case isOverdue || o.isDue(builder.changedAt.Add(minRoundPause+roundPauseRoundTrips*o.peers.roundTrip)):
-		builder.roundLimit = max(2*builder.roundLimit, 1)
+		builder.roundLimit = computeNextRoundLimit(builder.roundLimit)
 		o.wakeAt(o.now)
 	}
+}
+
+func computeNextRoundLimit(limit int) int {
+	if limit >= fastGrowthMemberCount {
+		return fastGrowthFactor * limit
+	}
+	return max(2*limit, 1)
 }
 
 func (o *Overlay) finishBuild(v *view) {
