@@ -16,8 +16,10 @@ const (
 	highUsageShare = 0.85
 	lowUsageShare  = 0.42
 	// Once offloaded jobs have overlapped for backlogDelay, each gets a processor for backlogHoldTime.
-	backlogDelay    = 10 * time.Millisecond
-	backlogHoldTime = time.Second
+	// The jobs of a relay that batches also overlap because it sleeps between batches.
+	backlogDelay         = 10 * time.Millisecond
+	batchingBacklogDelay = 200 * time.Millisecond
+	backlogHoldTime      = time.Second
 )
 
 // processorScaler sets GOMAXPROCS to what the load needs. With a spare processor, the Go scheduler
@@ -65,10 +67,14 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 
 // addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated
 // machine, where each thread gets a small share of a core.
-func (s *processorScaler) addJob(now clock.Instant) {
+func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
+	delay := backlogDelay
+	if isBatching {
+		delay = batchingBacklogDelay
+	}
 	if s.jobCount++; s.jobCount == 1 {
 		s.jobsSince = now
-	} else if s.limit > 1 && now.Sub(s.jobsSince) >= backlogDelay {
+	} else if s.limit > 1 && now.Sub(s.jobsSince) >= delay {
 		s.setCount(max(s.count, s.jobCount))
 		s.heldUntil = now.Add(backlogHoldTime)
 	}

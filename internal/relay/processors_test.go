@@ -10,7 +10,7 @@ func TestBacklogOfJobsAddsProcessorsUpToTheLimit(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	scaler := processorScaler{count: 1, limit: 4}
 	for index, expected := range []int{1, 1, 3, 4, 4} {
-		if scaler.addJob(startInstant.Add(time.Duration(index) * backlogDelay / 2)); runtime.GOMAXPROCS(0) != expected {
+		if scaler.addJob(startInstant.Add(time.Duration(index)*backlogDelay/2), false); runtime.GOMAXPROCS(0) != expected {
 			t.Errorf("with %d jobs GOMAXPROCS = %d, expected %d", index+1, runtime.GOMAXPROCS(0), expected)
 		}
 	}
