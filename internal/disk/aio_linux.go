@@ -19,10 +19,15 @@ const (
 	aioMinWriteCount = 32
 	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
 	aioMaxWriteSize = 2 << 20
+	// With RWF_NOWAIT, ext4 of Linux 6.18 refuses a write that spans written and unwritten blocks, as
+	// most writes of a busy log do. Once refusals outnumber successes by aioMaxRefusalCount, the next
+	// aioWaitingWriteCount writes omit the flag (journal/busy-logs.md).
+	aioMaxRefusalCount   = 8
+	aioWaitingWriteCount = 4096
 )
 
 // writeQueue submits direct, synchronized writes through Linux AIO, and learns of their completion
-// from an eventfd in Go's poller. It makes only raw system calls that do not block, so a write
+// from an eventfd in Go's poller. It makes only raw system calls that seldom block, so a write
 // neither hands the processor to another thread nor wakes the runtime's monitor thread. That is
 // most of the cost of a sync on a quiet relay (journal/durable-writes.md).
 type writeQueue struct {
@@ -31,6 +36,9 @@ type writeQueue struct {
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	request    aio.Request
+
+	refusalCount      int // net of successes
+	waitingWriteCount int // writes that are yet to be submitted without RWF_NOWAIT
 }
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
@@ -51,9 +59,7 @@ func (q *writeQueue) start(post Post) {
 		q.eventFile.Close()
 		return
 	}
-	q.request = aio.Request{
-		Command: aio.CommandWrite, WriteFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor),
-	}
+	q.request = aio.Request{Command: aio.CommandWrite, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor)}
 	go q.collectEvents(q.context, post)
 }
 
@@ -74,11 +80,27 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	request := &q.request
 	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
 	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.data)))), uint64(len(write.data))
-	if !q.context.Submit(request) {
+	if request.WriteFlags = q.takeWriteFlags(); !q.context.Submit(request) {
 		return false
 	}
 	q.slots[index] = write
 	return true
+}
+
+func (q *writeQueue) takeWriteFlags() uint32 {
+	if q.waitingWriteCount == 0 {
+		return unix.RWF_DSYNC | unix.RWF_NOWAIT
+	}
+	q.waitingWriteCount--
+	return unix.RWF_DSYNC
+}
+
+func (q *writeQueue) countResult(isRefusal bool) {
+	if !isRefusal {
+		q.refusalCount = max(q.refusalCount-1, 0)
+	} else if q.refusalCount++; q.refusalCount == aioMaxRefusalCount {
+		q.refusalCount, q.waitingWriteCount = 0, aioWaitingWriteCount
+	}
 }
 
 // collectEvents never reads the eventfd: the poller is edge-triggered, and every completion is an edge.
@@ -103,7 +125,9 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	write := q.slots[event.Tag]
 	q.slots[event.Tag] = pendingWrite{}
-	switch errno := unix.Errno(-event.Result); {
+	errno := unix.Errno(-event.Result)
+	q.countResult(errno == unix.EAGAIN)
+	switch {
 	case event.Result == int64(len(write.data)):
 		write.done(now, nil)
 	case event.Result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
