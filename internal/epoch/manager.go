@@ -26,7 +26,8 @@ type Manager struct {
 	fetching, loading bool
 	reloaded          bool
 	stateChanged      bool
-	conflictNumber    uint64        // the highest number with two authorized manifests
+	conflictNumber    uint64 // the highest number with two authorized manifests
+	startedAt         clock.Instant
 	scheduleAt        clock.Instant // when runSchedule is next needed
 }
 
@@ -40,7 +41,7 @@ func NewManager(now clock.Instant, config Config) (*Manager, error) {
 	}
 	m := &Manager{
 		config: config, random: rand.New(config.Random), counters: registerCounters(config.Counters),
-		trust: trustChain{network: config.Network}, gossip: newGossipState(now), scheduleAt: now,
+		trust: trustChain{network: config.Network}, gossip: newGossipState(now), startedAt: now, scheduleAt: now,
 	}
 	if err := m.restoreState(now, config.State); err != nil {
 		m.counters.damagedStates.Increment()
