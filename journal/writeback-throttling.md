@@ -25,4 +25,5 @@ turn. Other jobs used the same disk.
 
 The second change ends the failovers. Neither gain in p99 exceeds the noise. With both, the 1,000 relays above lost 8 cores to
 the host, committed in 1.3 s, replaced 202 primaries and refused 130 sends; that is one run each. Losing 11 cores still caused
-33,327 refusals. An idle machine gains nothing.
+33,327 refusals, with two other experiments switched on. That guest ran Linux 6.18, which refuses some non-blocking log
+writes, so more of its syncs blocked than on 7.3.
