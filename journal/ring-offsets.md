@@ -54,6 +54,13 @@ They help random angles more than real ones, so the embedding's own gain on the 
 Equal shares for all peers were a mistake that `route-eval` hid, because its relays were equally large. In `meshlab footprint`, 2,000 follow
 peers with a few accounts each cut the table from 38,000 to 14,600 entries. The shares that small peers leave now go to the large ones.
 
+The limit then went from 65,536 to 49,152, because two full tables cost 3.3 MiB more than a relay with an hour of traffic had to spare. That costs
+0.08 hop on the default graph (2.62) and 0.16 on Nostr with 3,670 relays. `meshlab footprint` with 55,397 entries gave 18.7 MiB idle and 26.8 MiB
+after an hour's traffic, in one run.
+
+Skewed placement with the hubs' relays crashed rose from 95.3% to 98.4% greedy, and stays under 99% until the ring is repaired. A quarter of all
+entries are then dead. More near offsets were not tried: each costs 14% more ring links in every epoch.
+
 Follow edges are looked up shortest first: the shortest 512 of 2,700 give half of the gain (3.26, 3.01 and 2.74 hops with none, those and all).
 The old order, by account index, was the same on every relay, so all followers of a hub dialled it at about the same time.
 
@@ -76,6 +83,20 @@ Eight pings per suspicion reproduce at 0.8 when a tenth of the relays are dead, 
 links, at one timeout each. A failed ping now pays for 24 more. A single failure still costs eight.
 
 Accepting a known entry within a fifth of the ideal offset, instead of from 2/3 to 3/2 of it, keeps the levels apart. An eighth gained
-0.07 hop for 5% more datagrams in a smaller simulation; the fifth was not measured by itself.
+0.07 hop for 5% more datagrams in a smaller simulation.
+
+Each change was later switched off by itself. Simulated: 200 relays with 50 accounts in four sites, follow entries still filling, a tenth killed
+20 s before 20 s of load; one seed.
+
+| Switched off | Detours under load | Strangers' hops | Lookup transits a relay | Datagrams a relay, whole run |
+|---|---|---|---|---|
+| Nothing | 0 | 2.55 | 743 | 6,005 |
+| 24 pings for a failed one, and pings of follow peers (`f5ee3d2`) | 59 | 2.56 | 749 | 5,955 |
+| Lookups end a hop early (`fa0aedd`) | 0 | 2.55 | 923 | 6,388 |
+| Known entries within a fifth of the offset (`7b9feef`) | 0 | 2.59 | 681 | 5,747 |
+| Shortest follow edges first (`a848ca6`) | 0 | 2.52 | 734 | 5,955 |
+
+The last row is a small loss in the first minute, probably because the shortest edges lie where ring entries already are. At full size the
+shortest 64 did not change the routes to a hub at all. The order stays because it spreads the handshakes at hubs over time.
 
 Open: messages that are flushed behind a successful probe still take varied paths, which are about twice as long.
