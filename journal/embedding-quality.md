@@ -114,3 +114,7 @@ be dead ends at every angle. With the reserved arc, none of the 2,000,000 origin
 A separate Python program with unbounded integers was written to follow `docs/addresses.md`. It gave the three golden
 digests on its first run, so no 64-bit value overflows on those graphs. It had the same author as the Go code, so it
 shows that the formulas are right, not that a stranger would read them the same way.
+
+After the speed work, a second Python program was written from the specification, by a model that had read the Go code but
+not written it. It gave the three digests and the intermediate values on its first run. It also showed a gap: no test graph had a
+degree above 842 or used the overflow arc. The fourth vector has a degree of 69,204 and 11,421 accounts in that arc.

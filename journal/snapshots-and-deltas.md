@@ -22,8 +22,14 @@ buckets they cost a binary search.
 Those are two and four
 dependent memory accesses that miss the cache. The lookups were left alone, since they do little else.
 
-`Validate` does not restate the format. It runs the one encoder over the snapshot and compares bytes, and then checks the
-transpose with one cursor per account. It takes 4.7 s, against 0.6 s for the hash alone.
+The first `Validate` did not restate the format. It ran the one encoder over the snapshot and compared bytes, and then checked the
+transpose with one cursor per account. It took 4.7 s, against 0.6 s for the hash alone.
+
+c7e756f checks each section directly and in parallel ([gain](embedding-speed.md)). It compares followers with follows by a
+polynomial fingerprint at a point drawn for each run, so that check is no longer exact: a file with a correct hash and wrong
+followers passes with a probability of at most follows / 2⁶⁰, about 2⁻³⁴ for this graph. That was accepted because the file's author
+cannot know the point, and relays derive the followers themselves. Every bit flip and word swap of a small snapshot, corruption
+at each chunk boundary of a larger one, and 800,000 fuzzed inputs gave no false acceptance.
 
 ## The delta
 

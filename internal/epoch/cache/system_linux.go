@@ -17,7 +17,7 @@ func startWriteback(file *os.File) error {
 	return os.NewSyscallError("sync_file_range", err)
 }
 
-// disableHugePages costs a worker about a sixth of its speed. The kernel may clear a huge page
+// disableHugePages costs a worker up to a sixth of its speed. The kernel may clear a huge page
 // without preemption, which stalls a relay on the same core (journal/epoch-change-cost.md).
 func disableHugePages() {
 	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0) // advisory
