@@ -115,7 +115,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	if !r.options.Start.IsZero() {
 		r.setStart(time.Until(r.options.Start))
 		if resumedAt = max(r.getOffset(), 0); resumedAt > 0 && !isResumed {
-			r.handleError(fmt.Errorf("the start time passed %v ago", resumedAt.Round(time.Second)))
+			return fmt.Errorf("the start time passed %v ago; choose a later one and a new history file", resumedAt.Round(time.Second))
 		}
 	}
 	if err := r.startRelays(ctx, resumedAt); err != nil {
