@@ -1,4 +1,4 @@
-# Reboots: a read quorum, and the full wait only on evidence
+# Reboots: a read quorum, and why it is off by default
 
 Counts are from simulation (`reboot_benchmark_test.go`: real transport and log, 80 ms round trip, 4 writes/s a relay) unless
 they say otherwise. Offline relays leave at the instant of the fault and never return, which is the worst case.
@@ -70,10 +70,23 @@ near 30% at the calculated rate.
 The linter found a third: the check of a replica's committed position was never called. Its test passed because the later comparison
 of logs reaches the same verdict, unless that replica stops in between. That case now has a test.
 
-## Tests that changed
+## Why it is off by default
+
+The quorum was the default from ffe1d78 on, and the run at 40,000 relays had it. An independent check then restored a 10 s old image of
+one of 32 real relays while its two replicas were paused for 8 s. The relay served from the old log after 4.5 s: 87 messages were seen twice
+and 15 out of order, and no client was told. 720b947 waited, and broke nothing. The same check rejected the first test change below as a weakening.
+
+Both objections are right: a pause may cost time, but not an answer. Requiring the primary among the five would have fixed that case,
+and left an image from before a failover. So the full wait is the default again, and the quorum is `replica.reboot_quorum`, for an operator who knows
+that no image is restored. The disk image test informs one witness again, and `TestRecentImageWaitsForBothReplicas` has the check's case.
+
+The 63% above is the worst case, in which a tenth of the relays leave while this one is down, as they would overnight. Replicas and witnesses that left earlier
+have been replaced.
+
+## Tests that changed with ffe1d78
 
 - The disk image case of `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows` informed one witness and demanded a wait for it,
-  while the nine other relays answered. That forbids tolerating even one absent relay. It now informs six. The file copy case still informs one.
+  while the nine other relays answered. That forbids tolerating even one absent relay. It then informed six. The file copy case still informs one.
 - The test that a first start after a reboot needs the operator now demands the opposite. After a file copy it still does: a
   backup made right after `init` is the most common one, and cannot be told from new keys.
 

@@ -51,6 +51,11 @@ type Limits struct {
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`
+	// RebootQuorum lets a start after a reboot proceed once readQuorum members and witnesses have
+	// answered. That saves DiscoveryTimeout, and the wait for peers that left meanwhile. It is off
+	// because a restored disk image looks like a reboot, and could then serve from an old log. Set
+	// it if the disk is never restored from an image with its stamps (journal/reboot-quorum.md).
+	RebootQuorum bool `json:"reboot_quorum"`
 }
 
 // DefaultLimits returns the limits of a typical relay.

@@ -11,8 +11,10 @@ import (
 // readQuorum members and witnesses store its membership, and nothing suggests a rollback.
 // A relay that stores none may have lost a later one, so it does not count.
 func (o *owner) hasReadQuorum() bool {
-	return !o.hasRollbackEvidence() && o.countVotes() >= readQuorum
+	return o.acceptsReadQuorum() && o.countVotes() >= readQuorum
 }
+
+func (o *owner) acceptsReadQuorum() bool { return o.Limits.RebootQuorum && !o.hasRollbackEvidence() }
 
 func (o *owner) countVotes() (voteCount int) {
 	for _, r := range o.remotes {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,10 +12,13 @@ import (
 
 // These benchmarks count outcomes in virtual time. Each iteration is one seed.
 
+var usesRebootQuorum = flag.Bool("reboot-quorum", false, "set Limits.RebootQuorum in benchmarks")
+
 // startSparseCluster returns a cluster in which each node has 16 links, and its nodes in random order.
 func startSparseCluster(b *testing.B, seed, nodeCount int) (c *cluster, shuffled []*node) {
 	c = newCluster(b, uint64(seed))
 	c.linkDistance, c.Conditions.Latency = 8, 40*time.Millisecond
+	c.limits.RebootQuorum = *usesRebootQuorum
 	for range nodeCount {
 		c.addNode().writeInterval = 250 * time.Millisecond
 	}
@@ -37,16 +41,21 @@ func countNodes(nodes []*node, matches func(*node) bool) (count float64) {
 
 func isWaiting(n *node) bool { return !n.isRecovered }
 
-// A tenth of 400 relays go offline at the instant at which the others, or 160 of them, lose power.
+// A tenth of 400 relays go offline, and after delay the others, or 160 of them, lose power.
 func BenchmarkRebootWithRelaysOffline(b *testing.B) {
-	for _, rebootCount := range []int{160, 360} {
-		b.Run(fmt.Sprint("rebooted=", rebootCount), func(b *testing.B) {
+	for _, test := range []struct {
+		rebootCount int
+		delay       time.Duration
+	}{{160, 0}, {360, 0}, {160, 3 * time.Minute}} {
+		b.Run(fmt.Sprint("rebooted=", test.rebootCount, ",delay=", test.delay), func(b *testing.B) {
 			var slowCount, blockedCount float64
 			var slowest time.Duration
 			for seed := 0; b.Loop(); seed++ {
 				c, nodes := startSparseCluster(b, seed, 400)
-				offline, rebooted := nodes[:40], nodes[40:][:rebootCount]
-				applyToNodes((*node).losePower, offline, rebooted)
+				offline, rebooted := nodes[:40], nodes[40:][:test.rebootCount]
+				applyToNodes((*node).losePower, offline)
+				c.RunFor(test.delay)
+				applyToNodes((*node).losePower, rebooted)
 				applyToNodes((*node).start, rebooted)
 				startedAt := c.Now()
 				c.RunFor(5 * time.Second)
@@ -55,7 +64,7 @@ func BenchmarkRebootWithRelaysOffline(b *testing.B) {
 				blockedCount += countNodes(rebooted, isWaiting)
 				slowest = max(slowest, c.Now().Sub(startedAt))
 			}
-			b.ReportMetric(float64(b.N*rebootCount), "reboots")
+			b.ReportMetric(float64(b.N*test.rebootCount), "reboots")
 			b.ReportMetric(slowCount, "over-5s")
 			b.ReportMetric(blockedCount, "blocked")
 			b.ReportMetric(slowest.Seconds(), "slowest-s")

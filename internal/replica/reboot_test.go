@@ -61,8 +61,31 @@ func TestImageFromBeforeAFailoverWaitsForTheNewPrimary(t *testing.T) {
 	}
 }
 
+func TestRecentImageWaitsForBothReplicas(t *testing.T) {
+	_, owner, _ := startClusterWithWitnesses(t, 14)
+	keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
+	owner.commitRecords(2)
+	applyToNodes((*node).stop, members)
+	owner.keys.RestoreImage(keys)
+	owner.data.RestoreImage(data)
+	owner.start()
+	owner.expectBlocked("its disk may be an older image")
+	applyToNodes((*node).start, members)
+	owner.expectRecoveryWithoutLoss(7)
+}
+
+func TestRebootDoesNotWaitForRelaysThatLeftEarlier(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	applyToNodes((*node).stop, witnesses[:2], owner.listMembers()[:1])
+	c.RunFor(3 * time.Minute)
+	owner.losePower()
+	owner.start()
+	owner.expectRecoveryWithoutLoss(5)
+}
+
 func TestRebootNeedsOnlyAReadQuorum(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c.limits.RebootQuorum = true
 	owner.losePower()
 	owner.start()
 	owner.expectRecoveryWithin(time.Second)
@@ -75,6 +98,7 @@ func TestRebootNeedsOnlyAReadQuorum(t *testing.T) {
 
 func TestWitnessThatLostItsDiskDoesNotVote(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c.limits.RebootQuorum = true
 	applyToNodes((*node).losePower, c.nodes)
 	witnesses[0].data.Erase()
 	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
@@ -112,6 +136,7 @@ func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner, _ := startClusterWithWitnesses(t, 14)
+			c.limits.RebootQuorum = true
 			keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()[:test.stoppedMemberCount]
 			owner.commitRecords(2)
 			c.RunFor(test.imageAge)
@@ -163,6 +188,7 @@ func TestRebootedRelayLocatesAReplicaThatMovedAndLostItsCopy(t *testing.T) {
 
 func TestCommitMarkOnAnotherDeviceSurvivesAPowerLoss(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 14)
+	c.limits.RebootQuorum = true
 	data, members := owner.data.TakeBackup(), owner.listMembers()
 	owner.commitRecords(1)
 	c.RunFor(commitMarkSyncInterval + 100*time.Millisecond)
@@ -174,6 +200,7 @@ func TestCommitMarkOnAnotherDeviceSurvivesAPowerLoss(t *testing.T) {
 
 func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 14)
+	c.limits.RebootQuorum = true
 	keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
 	owner.commitRecords(2)
 	c.RunFor(10 * time.Second)

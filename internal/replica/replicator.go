@@ -8,8 +8,8 @@
 //     acknowledging them all, and while that change is being synced commits need both.
 //  2. A run appends only after it has every record that earlier runs committed: either its
 //     directories are provably the originals, or it has fenced the primary and copied its log.
-//     After a reboot, a quorum of members and witnesses must know nothing later. If the membership
-//     itself is a copy or outdated, it follows every member and witness to the newest one.
+//     After a reboot, or if the membership itself is a copy or outdated, it follows every member
+//     and witness to the newest one.
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
 // docs/durability.md has the fault model and the full argument.

@@ -143,7 +143,7 @@ func (o *owner) describeBlockage() string {
 			awaited = append(awaited, fmt.Sprintf("witness %v, which may know of later replicas", w.member))
 		}
 	}
-	if missingCount := readQuorum - o.countVotes(); !o.hasRollbackEvidence() && missingCount > 0 && missingCount < len(awaited) {
+	if missingCount := readQuorum - o.countVotes(); o.acceptsReadQuorum() && missingCount > 0 && missingCount < len(awaited) {
 		awaited[0] = fmt.Sprintf("any %d of: %s", missingCount, awaited[0])
 	}
 	return fmt.Sprintf("%s; waiting for %s; only accepting data loss overrides this", reason, strings.Join(awaited, " and "))

@@ -55,8 +55,8 @@ const (
 // These values decide how rarely assumptions 2 and 3 of docs/durability.md can be broken.
 const (
 	witnessCount = 8
-	// readQuorum is how many members and witnesses a start after a reboot needs. It waits
-	// rebootTimeout for the others.
+	// readQuorum is how many members and witnesses a start after a reboot needs with
+	// Limits.RebootQuorum. It waits rebootTimeout for the others.
 	readQuorum    = 5
 	rebootTimeout = 3 * time.Second
 	// A commit is followed by a new version of the membership within checkpointInterval, which a

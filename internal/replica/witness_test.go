@@ -39,18 +39,21 @@ func (n *node) expectRecoveryWithoutLoss(recordCount int) {
 	}
 }
 
-// Only as many witnesses learn of the successors as the fault model requires. The former members
-// report complete copies.
+// One witness learns of the successors, or enough to intersect every read quorum. The former
+// members report complete copies.
 func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
 	for name, test := range map[string]struct {
 		restore       func(*disk.Memory, disk.Backup)
 		informedCount int
+		usesQuorum    bool
 	}{
-		"file copy":  {(*disk.Memory).RestoreFiles, 1},
-		"disk image": {(*disk.Memory).RestoreImage, replicaCount + witnessCount - readQuorum + 1},
+		"file copy":                    {(*disk.Memory).RestoreFiles, 1, false},
+		"disk image":                   {(*disk.Memory).RestoreImage, 1, false},
+		"disk image with RebootQuorum": {(*disk.Memory).RestoreImage, replicaCount + witnessCount - readQuorum + 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, owner, witnesses := startClusterWithWitnesses(t, 14)
+			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			c.limits.RebootQuorum = test.usesQuorum
 			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
 			informed, uninformed := witnesses[:test.informedCount], witnesses[test.informedCount:]
 			applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed) // so they cannot become members
