@@ -34,3 +34,12 @@ CPU-seconds during a run, which moved p99 more than any of these.
 Two designs were not built. A separate flush after each write would spread the workers over all CPUs, but adds a wake-up or a
 batch interval to each sync, and three times the syncs would need about 4 more cores. Flushing through another, clean file would
 skip the inode, but is durable only on some file systems.
+
+On a second guest, the longer segments gave a p99 of 2,327 and 422 ms against 1,851 and 2,130 ms. Stalls of the host decided all four.
+
+## Open: the return of a paused hub
+
+At 80 ms, the worst window is no longer the relinking. In all three final runs, p99 was 4.3 to 4.9 s in the second in which the
+hubs resumed, and over 1.6 s for two more. New messages probably wait behind the paced backlog; that was not examined.
+A run at 14,000/s that ended before the hubs resumed had a p99 of 1,589 ms and a worst window of 1,851 ms, during relinking.
+The worst window of 975 ms reported for 7de97cc was not reproduced.
