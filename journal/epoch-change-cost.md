@@ -49,8 +49,10 @@ Every run of the `epoch-change` workload. The relay had one core; "busy" means t
 | Idle | off | 37 s | 31.6 s | 6.2 ms | 4,588 ms; 11.3 ms until activation |
 | Idle | default | 37 s | 34.3 s | 35.3 ms | 6,816 ms; 35.5 ms until activation |
 | Busy | default | 55 s | 27.0 s | 35.3 ms | 35.8 ms |
+| Busy | off | 55 s | 26.7 s | 4.3 ms | 8.8 ms |
 
 I had cut the lead time to 37 s to shorten the runs, and publication uses 8 to 12 s of it. In two runs the other relays therefore
 activated first. Their histories show that every message slower than 300 ms was sent after the activation, in the new epoch.
 
-Batching sets the default p99 at this load and hides a few milliseconds. The runs without it are the stricter test.
+Batching sets the default p99 at this load and hides a few milliseconds. The runs without it are the stricter test: their p99 rose
+1.4, 1.8 and 2.05 times, the last just over the target. How much of that is the core and how much the disk was not separated.
