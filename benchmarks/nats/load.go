@@ -67,10 +67,15 @@ func (l *load) getScheduledTime(index int) time.Time {
 	return l.start.Add(time.Duration(index) * time.Second / time.Duration(l.rate))
 }
 
+// getPublishTime returns the end of the publishInterval in which the message is scheduled.
+func (l *load) getPublishTime(index int) time.Time {
+	return l.start.Add(l.getScheduledTime(index).Sub(l.start).Truncate(l.publishInterval) + l.publishInterval)
+}
+
 func (l *load) publishMessages(ctx context.Context, stream streamClients, firstIndex int) error {
 	random := rand.NewChaCha8([32]byte{byte(firstIndex)})
 	for index := firstIndex; index < len(l.latencies) && ctx.Err() == nil; index += l.streamCount {
-		time.Sleep(time.Until(l.getScheduledTime(index)))
+		time.Sleep(time.Until(l.getPublishTime(index)))
 		body := make([]byte, l.bodySize)
 		_, _ = random.Read(body) // never fails
 		binary.LittleEndian.PutUint64(body, uint64(index))

@@ -18,13 +18,14 @@ type options struct {
 	rate, bodySize, streamCount int
 	ackInterval                 int
 	serverProcessors, basePort  int
-	duration                    time.Duration
+	duration, publishInterval   time.Duration
 }
 
 func main() {
 	var settings options
 	flag.IntVar(&settings.rate, "rate", 10000, "messages per second, open loop")
 	flag.DurationVar(&settings.duration, "duration", 20*time.Second, "length of the run")
+	flag.DurationVar(&settings.publishInterval, "publish-interval", 0, "publish in one burst per interval, which trades latency for CPU")
 	flag.IntVar(&settings.bodySize, "body-bytes", 400, "size of each message")
 	flag.IntVar(&settings.streamCount, "streams", 1, "streams, each with one publisher and one consumer")
 	flag.IntVar(&settings.ackInterval, "ack-interval", 1000, "messages per cumulative acknowledgement; 1 acknowledges each one")
