@@ -56,3 +56,9 @@ other for dead and did not recover within two minutes. In that storm the measure
   million messages, a restart took 1.5 s alone and 6.6 to 6.8 s with 500 MiB of copies as well.
 - Filling that mailbox peaks at 250 MiB for a 31 MiB index. Half of the allocation is the log's tail buffer being resized.
 - An unread message keeps its index entry and its pair in memory. Bounding that needs an index on disk.
+
+## An earlier, larger soak
+
+20 relays, 1,000 accounts and 2,000 messages/s, before relays released their buffers after a burst. In successive 5-minute
+intervals all relays had 334, 550, 672, 746, 726 and 730 MiB of memory, and 1.8, 2.8, 3.1, 3.3, 3.5 and 3.5 GiB of disk. All
+3,422,806 saved messages were delivered, with a p99 of 145 ms. With that release, the first three intervals took 284, 445 and 517 MiB.
