@@ -56,6 +56,23 @@ table predates this.
 While the account was away, each new message for it sent a probe, so its whole traffic ended at one ring neighbour. A relay now sends
 at most one such probe in 10 s, and relies on the neighbour's hint. At full size that is at most 3,600 a second instead of 15,000 (calculated).
 
+## Retry storms at a hot recipient
+
+At 40,000 relays (`a98db54`), the hot recipient's relay had three storms of up to 50 s, with 1.7 copies for each message. Once its delay
+passed the senders' timeout of about 300 ms, their retries kept it there. Each sender has one message for it in 5 s, too few to adapt.
+
+Hops are acknowledged and failures are reported, so silence mostly means a queue. A silent attempt is now repeated after at least 600 ms,
+and next at about 5 s; there were five repetitions in that time. Reported failures are retried as quickly as before. Simulated p99 in
+seconds, with 90 relays and three workload seeds:
+
+| Datagrams a second; pause | Before | Timeouts of at least 1 s and 1 s | **600 ms and 1.5 s** |
+|---|---|---|---|
+| 300; 1 s | 1.6 to 2.1 | 0.6 to 1.0 | 0.8 to 1.1 |
+| 300; 2 s | 4.8, 9.2, infinite | 1.6 to 2.0 | 1.8 to 2.2 |
+
+In the second row, redundant copies fell from 980 to 2,126 to between 159 and 222. We chose 600 ms because a message that is silently lost
+still arrives within a second. The cost is that a message which is silently lost twice takes about 5 s.
+
 ## Admission
 
 `ThreeTimes -full` had a goodput of 21 to 73% of capacity in its first 10 s. One second of unconditional admission was several seconds

@@ -87,6 +87,8 @@ func (e *Engine) scheduleProbe(now clock.Instant, target *destination) {
 		interval = e.addJitter(overloadedBackoffFactor * e.limits.ProbeInterval.Duration)
 	} else if target.drain != nil {
 		interval = e.addJitter(e.limits.ProbeInterval.Duration)
+	} else if target.reason != record.ReasonNoRoute {
+		interval = e.computeBackoff(minSilentProbeInterval, target.probeCount)
 	}
 	probeAt := now.Add(interval)
 	// A few slow probes share wake-ups on whole seconds. Many stay spread out, to avoid bursts.

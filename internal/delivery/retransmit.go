@@ -8,8 +8,15 @@ import (
 )
 
 const (
-	// maxTimeouts is the number of consecutive timeouts after which a conversation is parked.
+	// maxTimeouts is the number of consecutive reported failures after which a conversation is parked.
+	// Silence or a report of absence parks it after one less.
 	maxTimeouts = 3
+	// Hops are acknowledged and failures are reported, so silence mostly means a queue or a lost
+	// receipt. Most senders to a popular account cannot learn its delay, and their early retries would
+	// keep it overloaded. See journal/overload-recovery.md.
+	minFirstTimeout        = 600 * time.Millisecond
+	minSecondTimeout       = 1500 * time.Millisecond
+	minSilentProbeInterval = 3 * time.Second
 	// maxRetransmissionsPerTimeout limits what is resent before there is evidence of a path.
 	maxRetransmissionsPerTimeout = 32
 	// maxFastAttempts limits the attempts of one message that evidence of loss can trigger.
@@ -62,16 +69,16 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 		return
 	}
 	estimator, front := e.getRoundTrip(c), c.queue.Front()
-	timeout := estimator.getTimeout()
-	if c.timeoutCount == maxTimeouts-1 {
-		timeout = max(timeout, min(2*timeout, maxRetryTimeout))
+	timeout := max(estimator.getTimeout(), minFirstTimeout)
+	if c.timeoutCount > 0 {
+		timeout = max(timeout, minSecondTimeout, min(2*estimator.getTimeout(), maxRetryTimeout))
 	}
 	if front.isWaiting && c.destination.drain != nil {
 		timeout = max(timeout, minDrainTimeout)
 	}
 	timeoutQuota := 0
 	if isHinted || front.sentAt.Add(timeout) <= now {
-		if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && c.destination.isWatched {
+		if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && (!isHinted || c.destination.isWatched) {
 			e.parkConversation(now, c)
 			return
 		}

@@ -107,3 +107,24 @@ func TestHotRecipientReturnsToABacklogFromEveryRelay(t *testing.T) {
 		t.Errorf("Err() = %v; expected nil and at most one redundant copy for two messages", err)
 	}
 }
+
+// Each relay sends to the hot recipient too rarely to learn its delay.
+func TestPauseOfAHotRecipientCausesNoRetryStorm(t *testing.T) {
+	t.Parallel()
+	const relayCount, pauseOffset = 90, 15 * time.Second
+	content := epochtest.New(10*relayCount, 1)
+	scenario := workload.NewScenario(1, relayCount, workload.Phase{Rate: relayCount, Duration: time.Minute})
+	scenario.HotShare, scenario.BodySize = 0.3, 900
+	scenario.Faults = []workload.FaultRule{{At: pauseOffset, Action: workload.Pause, Hubs: 1, Duration: 2 * time.Second}}
+	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	load.Faults = slices.Insert(load.Faults, 0, workload.Fault{Action: Degrade, Relays: load.Faults[0].Relays})
+	result := runPlan(t, newDegradedPlan(load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: 30 * time.Second}, 1), Options{})
+	duplicateCount := int(result.Counters["delivery_packets_rejected.duplicate"] + result.Counters["delivery_packets_rejected.below_floor"])
+	t.Logf("%d redundant copies of %d messages; p99 %v", duplicateCount, result.Saved, result.P99)
+	if err := result.Err(); err != nil || duplicateCount > result.Saved/10 {
+		t.Errorf("Err() = %v; expected nil and at most one redundant copy for ten messages", err)
+	}
+}
