@@ -69,9 +69,12 @@ seconds, with 90 relays and three workload seeds:
 |---|---|---|---|
 | 300; 1 s | 1.6 to 2.1 | 0.6 to 1.0 | 0.8 to 1.1 |
 | 300; 2 s | 4.8, 9.2, infinite | 1.6 to 2.0 | 1.8 to 2.2 |
+| 250; 1 s | 29, 30, infinite | 2.0 to 2.7 | 1.5 to 2.7 |
+| 250; 2 s | 31, 37, infinite | 8.9, 15, infinite | 8.1, 10, infinite |
 
 In the second row, redundant copies fell from 980 to 2,126 to between 159 and 222. We chose 600 ms because a message that is silently lost
-still arrives within a second. The cost is that a message which is silently lost twice takes about 5 s.
+still arrives within a second. The cost is that a message which is silently lost twice takes about 5 s. The last row shows that
+a storm is still possible where the recipient cannot carry one copy of each message. An infinite p99 means refused sends.
 
 ## Admission
 
@@ -81,7 +84,7 @@ shared machine:
 
 | Variant | Goodput in the first 10 s |
 |---|---|
-| **From congestion level 2, a limit of 2 s of deliveries** | 59% in a whole run, then 97 to 126%; 57% and 77% in shortened runs |
+| **From congestion level 2, a limit of 2 s of deliveries** | 59% and 79% in whole runs, then 97% or more; 57% and 77% in shortened runs |
 | The same with 3 s | 45%, beside the 57% run |
 | From level 1 | 81%, beside the 77% run. Dropped: little gain, and more refusals in a brief stall. |
 
