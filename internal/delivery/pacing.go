@@ -94,11 +94,11 @@ func (p *pacing) getDeadline() clock.Instant {
 	if p.queue.Len() == 0 {
 		return clock.Never
 	}
-	return p.pacer.ReadyAt()
+	return p.pacer.Deadline()
 }
 
 func (e *Engine) servePacedConversations(now clock.Instant) {
-	for e.pacing.getDeadline() <= now {
+	for e.pacing.getDeadline() <= now && e.getPacer(now).ReadyAt() <= now {
 		c := e.scheduler.findByToken(e.pacing.queue.PopFront())
 		if c == nil {
 			continue

@@ -30,6 +30,19 @@ func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
 	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
 }
 
+func TestBacklogResumesAfterCongestionWithoutNewTraffic(t *testing.T) {
+	w := newWorld(t, 1, 2, 400, nil)
+	w.relays[1].isCutOff = true
+	for index := 1; index < len(w.users); index += 2 {
+		w.users[0].sendNumbered(w.users[index], strconv.Itoa(index)+"-", 1)
+	}
+	w.relays[0].congestion = 15
+	w.runFor(30 * time.Second)
+	w.relays[1].isCutOff, w.relays[0].congestion = false, 0
+	w.runFor(10 * time.Second)
+	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
+}
+
 func TestBacklogForOfflineRecipientCausesNoRefusalInBriefCongestion(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, nil)
 	sender, offline, stalled := w.users[0], w.users[1], w.users[2]

@@ -49,7 +49,7 @@ func (s *hintSender) getSendDeadline() clock.Instant {
 	if s.unsent.Len() == 0 || s.sent.Len() == maxSentHints {
 		return clock.Never
 	}
-	return s.pacer.ReadyAt()
+	return s.pacer.Deadline()
 }
 
 func (s *hintSender) getTimeoutDeadline() clock.Instant {

@@ -23,6 +23,8 @@ const (
 	pacerBurst      = 8
 	surplusLifetime = time.Second // time constant of the decay of tokens above pacerBurst
 
+	maxUpdateInterval = 250 * time.Millisecond
+
 	growthPerSuccess = 0.5
 	congestedShare   = 0.5 // of each refund and growth
 )
@@ -76,6 +78,10 @@ func (p *Pacer) addTokens(amount float64) {
 	}
 	p.tokens += amount
 }
+
+// Deadline returns when a caller with waiting requests must next call Update. ReadyAt alone could be
+// minutes away, because it assumes that the congestion lasts.
+func (p *Pacer) Deadline() clock.Instant { return min(p.ReadyAt(), p.updated.Add(maxUpdateInterval)) }
 
 // ReadyAt returns an instant from which Take succeeds after an Update.
 func (p *Pacer) ReadyAt() clock.Instant {
