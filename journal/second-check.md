@@ -55,6 +55,13 @@ restored by overwriting files in place, which keeps their inodes and the stamps.
 The second full run had its reboots later. With the full wait, a relay that reboots just after a witness has died waits for that witness,
 here for up to 285 s. For the same reason it no longer required readiness while three relays stayed down after the reboot of all.
 
+All scenarios ran once more on **1318f87**, which samples congestion again while requests wait for a pacer. Full passed, except finding 3
+(485 refusals): 379,578 saved, 378,202 delivered and 1,376 failed with a notice. Upgrade (119,458 saved), Overload (348,590), Recent image
+(84,355) and No replica passed. Failover image (120,830) **failed** as in finding 2: 27 duplicates, one message out of order and 465
+unsettled. The commit's test fails without its change to `delivery`; the `forward` tests pass without its change to hints. **Open:** the
+overlay's `chargePace` has the same defect, because its token debt keeps the slowdown at the time of the charge. In a simulation of 30 relays,
+queueing delays of 0.2, 1.5 and 4 s during an epoch change left far entries incomplete for 16, 156 and 438 s after the delay ended.
+
 ## Findings
 
 1. **Fixed: the read quorum let a relay answer from an old log.** It was ready 4.5 s after the restore. Clients saw 87 messages twice,
