@@ -50,7 +50,7 @@ at 20,000 messages/s had a p99 of 274 and 295 ms before, and 295 and 248 ms afte
 
 a4d6fbc does save memory: the largest relay had 54, 55 and 51 MiB instead of 82, 82 and 83.
 
-Commit d2cf5fc lets a relay that batches wait for its write and acknowledge it one interval earlier. It adds a wake-up to each
+An experiment let a relay that batches wait for its write and acknowledge it one interval earlier. It adds a wake-up to each
 batch. Its figures were lost, and it was not merged.
 
 ## What remains

@@ -81,7 +81,7 @@ and left an image from before a failover. So the full wait is the default again,
 that no image is restored. The disk image test informs one witness again, and `TestRecentImageWaitsForBothReplicas` has the check's case.
 
 The 63% above is the worst case, in which a tenth of the relays leave while this one is down, as they would overnight. Replicas and witnesses that left earlier
-have been replaced.
+have been replaced: with the same tenth gone 3 minutes before the power loss, 0 of 320 starts blocked, against 201 of 320.
 
 ## Tests that changed with ffe1d78
 

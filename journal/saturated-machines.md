@@ -58,3 +58,9 @@ Waiting for the next CPU sample left a hot relay on one processor for 250 ms or 
 X25519 is 49% of a hot relay, 30% of the first seconds of the 64-relay run, and 9% of a sparse one.
 Eight agreements at once with AVX-512 would remove most of that. It was not built, because it means
 hand-written cryptographic assembly.
+
+## A series that was repeated
+
+The first alternating series at 30,000 messages/s gave p99s of 360, 1,851 and 2,130 ms, against a timeout, 8,192 and 1,999 ms for `durable`, on a busy host.
+Its script added refusals, failures and violations into one count, which was 17 in one run and cannot be split. The docs have a second series, at `24c9c1f`,
+in which each of them was 0.

@@ -1,7 +1,7 @@
 # Every run on separate machines
 
-All used real processes, 160 relays on each 8-core virtual machine, 1,500-byte packets and sites 80 ms apart. Current
-figures are in `docs/scale.md`, and the simulator's climb is in `simulator.md`.
+All used real processes and, unless noted, 160 relays on each 8-core virtual machine, 1,500-byte packets and sites 80 ms apart. Current
+figures are in `docs/performance.md`, and the simulator's climb is in `simulator.md`.
 
 ## 1. Four machines, no faults
 
@@ -66,7 +66,83 @@ The cut cost 729 ms for a second or two, and the healing up to 2.6 s for six sec
 To check that shared slots do not slow a spread: the last of 25 machines had the snapshot 44 s after the first. p99 was
 234 ms, and 434 ms while all machines embedded. Greedy success was only 97% with nine tenths of the accounts hosted nowhere.
 
+## 9. Too few cores
+
+`c3425d3`, 2,560 relays on 16 machines of 5 cores, the full schedule and one power loss. No violation among 3,608,713 saved messages, but
+p99 was 1,311 ms and the worst window 4,915 ms; saving alone took 1,065 ms. The backlog cleared in about 55 s. So full size needs 8 cores a machine.
+
+## 10. Default limits and the full-size hot recipient
+
+`261b03a`, 6,400 relays, 7,500 messages/s to one account. No violation among 9,033,114; p99 483 ms; greedy success 99.9% with the new ring
+offsets (`ring-offsets.md`). The worst window, 1,770 ms, was not at the activation as I expected, but 12 s after the publication. All 160 relays of a
+machine share a cache, so they added the epoch in one instant, and their relinking starved the hot relay.
+
+## 11. Staggered epochs, receive buffers and priority
+
+1,920 relays in two sites, 80 s with 7,500 of 14,700 messages/s to one account, and an epoch. Without and with the stagger (`0c462a8`), in turn:
+
+| `rmem_max` | p99 without; with, ms | Worst window without; with | CPU without; with, µs |
+|---|---|---|---|
+| 208 KiB | 4,719; 2,294 | 8,913; 5,374 | 2,609; 2,553 |
+| 4 MiB | 1,180; 442 | 1,475; 803 | 2,655; 2,427 |
+| 4 MiB | 479; 532 | 803; 803 | 2,637; 2,470 |
+
+The stagger removed the rise after the publication in all three, and the whole run was better in two. It also moves some relinking past the end
+of so short a run, so the CPU column flatters it. The buffer mattered more: with the small one the hot relay's socket dropped bursts, and its feeders'
+windows collapsed. Relays now warn of that.
+
+The hot relay ran for 0.38 of each second and waited 0.24 for a core. One further run, with it and the load generators at niceness -10, had a p99 of
+299 ms and a worst window of 532 ms. Later runs keep that priority, since such a relay would not really share a machine with 159 others.
+
+## 12. Rehearsals
+
+- `ceea70b`, 2,560 relays, the full-size graph, delta and hot rate, the whole schedule: p99 211 ms, worst window 467 ms, no violation. A backlog of 1.36 M cleared in 53 s.
+- `cbf33d9`, 4,000 relays: the column in the docs.
+
+Wrong guess: that the first of these had cleared the hot recipient. There each relay sent it 3 messages a second, and so learned its delay.
+
+## 13. Full size, at `a98db54`: correct, but too slow for the hot recipient
+
+A first request for 250 machines could not be met. After the second, my launch came 73 s after the start time that I had chosen, and the shards
+ran on regardless. I killed them after some 15 s, erased every relay's keys and data, and prepared again. `bench` now refuses a start time that has passed.
+
+Both faults of run 5 were gone. Downloads of the delta grew 2, 7, 28, 72, 123 and 13 in successive 10 s samples. The backlog of 7.1 M was at 1.1 M after 20 s and 0 after 78 s.
+All 250 summaries merged without a violation.
+
+237 of 250 machines had a p99 of at most 500 ms, and the median was 307 ms. The hot recipient's had 4.5 s, in three episodes: 96 to 102 s
+(about when it fetched and embedded the epoch), 127 to 144 s (relinking) and 206 to 257 s (its host took 7% of its CPU instead of 1%). Duplicates there rose from a few thousand to 120,000
+in 10 s, beside 70,000 messages. Each of 36,000 senders sends it one message in 5 s, so none could learn its delay, and none exceeded its own retry budget.
+`24c9c1f` answers that (`overload-recovery.md`); there was no machine time to run it at full size. Second 288 shows a p99 of 96 s: messages that were
+still queued when the hubs paused. One machine lost 37% of its CPU to its host throughout; it had a p99 of 3.4 s and was the last to embed.
+
+## 14. 400 relays
+
+`91b9a40`, four machines of 5 cores: the column in the docs.
+
+## 15. 4,000 relays at `24c9c1f`: one relay stalled
+
+p99 was 231 ms and the worst window 479 ms. But 155 messages of one machine stayed pending from 417 s until I stopped the run at 477 s, before 94 of them had reached their
+deadline. The checker counted those as lost, and one as delivered without a notice, so the run has no result. That machine made no attempt and
+counted no deferral from 420 s on, while its deadlines still fired.
+
+The pacer computed its next wake-up from the congestion level of its last update, and only traffic updated it. With a debt of 16 requests at level 15, that is
+two minutes. Earlier runs always had new messages or milder congestion. `TestBacklogResumesAfterCongestionWithoutNewTraffic` shows the same symptom, and
+`1318f87` samples again every 250 ms. Hints had the same flaw. This schedule was not run again.
+
+## 16. Skewed placement and a cut-off site, three times
+
+As run 7, but with default limits and a tenth offline. Everything saved was delivered each time, and p99 was under 200 ms before and during the cut.
+
+| Commit | Ready, s | Worst window after healing, s | Refused or failed between live relays |
+|---|---|---|---|
+| `2b589bc` | 51 | 7.5 | 97 |
+| `24c9c1f`, on 24 machines | 34 | infinite | 4,671 |
+| `1318f87` | 35 | 12.5 | 33 |
+
+Faster join rounds (`ee8ef50`) explain the first column. Healing is worse than the 2.6 s of run 7, and the pacer's fix did not cure it. The slow recipients are on three or four
+machines of the cut-off site, presumably its large relays, while machines are half idle. About 1,000 link congestion events fall in the first 10 s of the first two runs. In the second, commits also
+timed out. It does not reproduce with 400 real or 800 simulated relays.
+
 ## Next
 
-Repeat run 5. Greedy success there was 98%, against 99.99% on converged tables, with follow links still filling at one
-lookup a second and a tenth of the relays dead; the share due to each is not known.
+Profile a large relay in the seconds after healing. Repeat run 13 with the longer retry timeouts.
