@@ -130,7 +130,7 @@ func (f *Forwarder) receiveWatch(now clock.Instant, kind frameKind, body []byte)
 // addWatch returns nil if the list is full.
 func (f *Forwarder) addWatch(now clock.Instant, added *watchPacket) (watched *watchedTarget, isRenewed bool) {
 	list, key := &f.watchList, added.watchKey
-	if now.Sub(list.expiredAt) > watchLifetime/8 {
+	if list.isExpiryDue(now) {
 		f.checkWatches(now)
 	}
 	var previous watch
@@ -169,6 +169,10 @@ func (l *watchList) clearWatches(watched *watchedTarget) {
 	clear(watched.watches)
 }
 
+func (l *watchList) isExpiryDue(now clock.Instant) bool {
+	return now.Sub(l.expiredAt) > watchLifetime/8
+}
+
 func (l *watchList) expireWatches(now clock.Instant) {
 	l.expiredAt, l.watchCount = now, 0
 	for _, watched := range l.targets {
@@ -194,7 +198,7 @@ func (f *Forwarder) getWatchDeadline() clock.Instant {
 func (f *Forwarder) checkWatches(now clock.Instant) {
 	list := &f.watchList
 	list.checkedAt, list.revision, list.isStale, list.backupAt = now, f.topology.GetRingRevision(), false, 0
-	if now.Sub(list.expiredAt) > watchLifetime/8 {
+	if list.isExpiryDue(now) {
 		list.expireWatches(now)
 	}
 	list.targets = slices.DeleteFunc(list.targets, func(watched *watchedTarget) bool {

@@ -118,7 +118,7 @@ func (s *followSelector) dropLongestEdges() {
 // listEdges returns the selected edges, shortest first.
 func (s *followSelector) listEdges() []followEdge {
 	s.dropLongestEdges()
-	edges := make(followSet, len(s.candidates))
+	edges := make([]followEdge, len(s.candidates))
 	for index, candidate := range s.candidates {
 		edges[index] = candidate.edge
 	}

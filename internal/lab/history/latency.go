@@ -31,24 +31,33 @@ type TimelinePoint struct {
 func MergeLatency(summaries []*Summary, start, end int) *Histogram {
 	total := &Histogram{}
 	for _, summary := range summaries {
-		for index := start; index < min(end, len(summary.Seconds)); index++ {
-			total.merge(&summary.Seconds[index].Latency)
-		}
+		total.merge(sumLatency(summary.Seconds, start, end))
+	}
+	return total
+}
+
+func sumLatency(seconds []Second, start, end int) *Histogram {
+	total := &Histogram{}
+	for index := start; index < min(end, len(seconds)); index++ {
+		total.merge(&seconds[index].Latency)
 	}
 	return total
 }
 
 // MeasureLatency describes the same messages as MergeLatency.
 func MeasureLatency(summaries []*Summary, start, end int) Latency {
-	merged := []*Summary{{Seconds: mergeSeconds(summaries)}}
-	end = min(end, len(merged[0].Seconds))
-	whole := MergeLatency(merged, start, end)
+	return describeLatency(mergeSeconds(summaries), start, end)
+}
+
+func describeLatency(seconds []Second, start, end int) Latency {
+	end = min(end, len(seconds))
+	whole := sumLatency(seconds, start, end)
 	latency := Latency{
 		Eligible: whole.Total(), InfiniteLatencies: whole.Infinite,
 		P50: whole.Quantile(500), P99: whole.Quantile(990), P999: whole.Quantile(999), Max: whole.Quantile(1000),
 	}
 	for first := start; first <= max(end-windowSeconds, start); first++ {
-		if p99 := MergeLatency(merged, first, min(first+windowSeconds, end)).Quantile(990); p99 > latency.WorstWindowP99 {
+		if p99 := sumLatency(seconds, first, min(first+windowSeconds, end)).Quantile(990); p99 > latency.WorstWindowP99 {
 			latency.WorstWindowP99, latency.WorstWindowStart = p99, first
 		}
 	}
@@ -77,9 +86,9 @@ func (r *Report) addLatency(summaries []*Summary) {
 		if summary.HotMessages > merged.HotMessages {
 			merged.HotMessages, merged.BesideHot = summary.HotMessages, summary.BesideHot
 		}
-		r.ShardP99 = append(r.ShardP99, MergeLatency([]*Summary{summary}, 0, len(summary.Seconds)).Quantile(990))
+		r.ShardP99 = append(r.ShardP99, sumLatency(summary.Seconds, 0, len(summary.Seconds)).Quantile(990))
 	}
-	r.Latency = MeasureLatency([]*Summary{merged}, 0, len(merged.Seconds))
+	r.Latency = describeLatency(merged.Seconds, 0, len(merged.Seconds))
 	r.SaveP50, r.SaveP99, r.BesideHotP99 = merged.SaveLatency.Quantile(500), merged.SaveLatency.Quantile(990), merged.BesideHot.Quantile(990)
 	r.Timeline = make([]TimelinePoint, len(merged.Seconds))
 	for index, second := range merged.Seconds {
