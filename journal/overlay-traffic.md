@@ -50,8 +50,11 @@ change. By estimate they pay for themselves if they save 0.1 hop per message.
 An idle relay with 50 accounts sends 5.0 datagrams a second, nearly all keepalives and their acknowledgements, and the
 overlay itself wakes 0.14 times a second.
 
-## Open: pacing debt outlives congestion
+## A pacing debt outlived its congestion
 
-`chargePace` charges work at the slowdown of that instant, and the debt is not reduced when congestion ends. In a simulation of 30 relays,
-queueing delays of 0.2, 1.5 and 4 s left far ring entries incomplete for 16, 156 and 438 s afterwards. This is a candidate for the slow healing
-of large relays (`scale-runs.md`, run 16). Slowing the refill instead of raising the charge should bound it; that is untested.
+`chargePace` charged work at the slowdown of that instant, and the debt stayed when the congestion ended. In a simulation of 30 relays,
+queueing delays of 0.2, 1.5 and 4 s left far ring entries incomplete for 16, 156 and 438 s afterwards. The overlay now uses
+`ratelimit.Pacer`, which slows the refill instead of raising the charge. All three finish within the 8 s that were planned.
+
+The transport's estimators had the same flaw: only acknowledgements lowered them, and congestion suppresses the requests that would be
+acknowledged. They now halve every 2 s while there is no sample.

@@ -56,7 +56,7 @@ type Dependencies struct {
 	Logger   *slog.Logger
 	Offload  func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion, if set, returns the congestion that the transport measures.
-	GetLinkCongestion func() ratelimit.Congestion
+	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// FindHotRecipient, if set, returns the account whose messages wait for a shared commit.
 	FindHotRecipient func(now clock.Instant) (identity.AccountID, bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
@@ -71,7 +71,7 @@ type Engine struct {
 	random            *rand.Rand
 	wall              clock.Wall
 	logger            *slog.Logger
-	getLinkCongestion func() ratelimit.Congestion
+	getLinkCongestion func(clock.Instant) ratelimit.Congestion
 	findHotRecipient  func(now clock.Instant) (identity.AccountID, bool)
 	checkAdmission    func() *message.Refusal
 	limits            Limits

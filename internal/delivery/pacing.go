@@ -43,7 +43,7 @@ const (
 // the retry budget show a queue further along the paths, and count as congestion too.
 func (e *Engine) getCongestion(now clock.Instant) (congestion ratelimit.Congestion) {
 	if e.getLinkCongestion != nil {
-		congestion = e.getLinkCongestion()
+		congestion = e.getLinkCongestion(now)
 	}
 	if e.scheduler.retryBudget.Available(now) < 0 {
 		return max(congestion, 1)

@@ -249,7 +249,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		CheckAdmission:    func() *message.Refusal { return r.refusal },
-		GetLinkCongestion: func() ratelimit.Congestion { return r.congestion },
+		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		FindHotRecipient:  func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(time.Millisecond, func() { work(); done(w.now) })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -156,7 +157,7 @@ func FuzzHandleFrame(f *testing.F) {
 
 func TestCongestedRelayMakesNoDetour(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), diamond...)
-	mesh.relays[0].forwarder.config.GetCongestion = func() ratelimit.Congestion { return 1 }
+	mesh.relays[0].forwarder.config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return 1 }
 	mesh.relays[5].Pause()
 	mesh.sendRequest(0, Request{Target: 7})
 	mesh.relays[5].Resume()

@@ -34,7 +34,7 @@ type Config struct {
 	Random   *rand.ChaCha8
 	Counters *counter.Set
 	// GetCongestion, if set, tells whether silence probably means overload, which detours would add to.
-	GetCongestion func() ratelimit.Congestion
+	GetCongestion func(clock.Instant) ratelimit.Congestion
 	// ParseSender returns the sender of a ServiceDelivery payload. Without it, no target is watched.
 	ParseSender func(payload []byte) (graph.Index, error)
 	// HandleRouteChange, if set, receives the untrusted hint that follows FailureTargetAbsent when
@@ -78,7 +78,7 @@ type peerState struct {
 // New returns a Forwarder. SetTopology must be called before any other method.
 func New(config Config) *Forwarder {
 	if config.GetCongestion == nil {
-		config.GetCongestion = func() ratelimit.Congestion { return 0 }
+		config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return 0 }
 	}
 	rate := float64(config.Limits.TransitBytesPerSecond)
 	f := &Forwarder{

@@ -42,7 +42,7 @@ type hintSender struct {
 func (s *hintSender) getCount() int { return s.unsent.Len() + s.sent.Len() }
 
 func (s *hintSender) getPacer(now clock.Instant) *ratelimit.Pacer {
-	return s.pacer.Update(now, s.forwarder.config.GetCongestion())
+	return s.pacer.Update(now, s.forwarder.config.GetCongestion(now))
 }
 
 func (s *hintSender) getSendDeadline() clock.Instant {

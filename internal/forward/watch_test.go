@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -49,6 +51,19 @@ func TestOriginGetsOneHintDespiteAnySingleFault(t *testing.T) {
 		mesh.RunFor(time.Minute)
 		assertEqual(t, name+": hints after a minute", mesh.relays[0].hints, 5)
 	}
+}
+
+func TestPacedHintIsSentWhenCongestionEnds(t *testing.T) {
+	mesh, restoreTarget := newWatchedMesh(t)
+	watcher, congestion := mesh.relays[4].forwarder, ratelimit.Congestion(40)
+	watcher.config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return congestion }
+	watcher.hints.getPacer(mesh.Now()).Charge(maxSentHints, 0)
+	restoreTarget()
+	mesh.RunFor(5 * time.Second)
+	assertEqual(t, "hints during the congestion", mesh.relays[0].hints)
+	congestion = 0
+	mesh.RunFor(time.Second)
+	assertEqual(t, "hints 1 s after the congestion", mesh.relays[0].hints, 5)
 }
 
 func TestExpiredWatchSendsNoHint(t *testing.T) {

@@ -113,7 +113,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	r.overlay = New(Config{
 		Self: host.ID, Accounts: r.accounts, Advertise: r.advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
-		GetQueueDelay: func() time.Duration { return r.mesh.queueDelay },
+		GetQueueDelay: func(clock.Instant) time.Duration { return r.mesh.queueDelay },
 		Random:        host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
 		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
 	})

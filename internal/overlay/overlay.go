@@ -37,7 +37,7 @@ type Config struct {
 	// the time until then.
 	GetActivationTime func(now clock.Instant, held *epoch.Epoch) clock.Instant
 	// GetQueueDelay, if set, returns the mean queueing delay of all links, to which background work yields.
-	GetQueueDelay func() time.Duration
+	GetQueueDelay func(clock.Instant) time.Duration
 	// HandleAccountMoved, if set, reports that another relay proved a higher move counter for a
 	// hosted account. The Overlay has removed the account.
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)

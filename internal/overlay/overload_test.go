@@ -8,11 +8,19 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
-func TestFarEntriesYieldToQueueDelay(t *testing.T) {
-	t.Parallel()
+func TestFarEntriesYieldToQueueDelayOnlyWhileItLasts(t *testing.T) {
+	for _, queueDelay := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
+		t.Run(queueDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			checkFarEntriesYield(t, queueDelay)
+		})
+	}
+}
+
+func checkFarEntriesYield(t *testing.T, queueDelay time.Duration) {
 	const leadTime = 8 * time.Second
 	m := newConvergedMesh(t, meshOptions{relayCount: 30, accountCount: 300, limits: getSmallLimits()})
-	m.queueDelay = 200 * time.Millisecond
+	m.queueDelay = queueDelay
 	next := m.addShuffledEpoch(leadTime)
 	m.RunFor(leadTime)
 	m.waitForRing(next, 0)
@@ -30,7 +38,7 @@ func TestFarEntriesYieldToQueueDelay(t *testing.T) {
 		t.Errorf("%d relays linked all far entries under overload, expected none", count)
 	}
 	m.queueDelay = 0
-	if m.RunFor(time.Minute); countFinished() < len(m.relays) {
+	if m.RunFor(leadTime); countFinished() < len(m.relays) {
 		t.Errorf("%d relays linked all far entries after the overload, expected %d", countFinished(), len(m.relays))
 	}
 }

@@ -31,8 +31,9 @@ const (
 
 // pacer limits the datagrams that a view's background work causes.
 type pacer struct {
-	bucket   ratelimit.Bucket
-	duration time.Duration // in which the bucket's rate links all slots
+	ratelimit.Pacer
+	plannedRate float64       // datagrams a second
+	duration    time.Duration // in which plannedRate links all slots
 	// maxNearestSlowdown still fits the announcements and the nearest slots into duration.
 	maxNearestSlowdown float64
 }
@@ -53,13 +54,18 @@ func (o *Overlay) setPace(v *view, duration time.Duration) {
 	farDatagrams := len(v.members) * slotDatagrams * (len(o.limits.ListRingOffsets(len(v.members))) - 1)
 	rate := max(float64(nearestDatagrams+farDatagrams)/duration.Seconds(), minPace)
 	v.pace = pacer{
-		bucket: ratelimit.NewBucket(rate, rate*paceInterval.Seconds()), duration: duration,
+		plannedRate: rate, duration: duration,
 		maxNearestSlowdown: rate * duration.Seconds() / float64(max(nearestDatagrams, 1)),
 	}
 }
 
+func (o *Overlay) getPacer(v *view) *ratelimit.Pacer {
+	rate := v.pace.plannedRate / o.computeSlowdown(v)
+	return v.pace.UpdateRate(o.now, rate, max(rate*paceInterval.Seconds(), 1))
+}
+
 func (o *Overlay) hasPace(v *view) bool {
-	readyAt := v.pace.bucket.ReadyAt(1)
+	readyAt := o.getPacer(v).Deadline()
 	return readyAt <= o.now || o.isDue(readyAt.RoundUp(paceInterval))
 }
 
@@ -74,11 +80,7 @@ func (o *Overlay) computeSlowdown(v *view) float64 {
 
 // chargePace counts urgent work too, which so delays the rest, but only by a bounded debt.
 func (o *Overlay) chargePace(v *view, datagramCount float64) {
-	if !v.isAnnounced {
-		return
-	}
-	slowdown := o.computeSlowdown(v)
-	if v.pace.bucket.Available(o.now) > -max(minTaskWindow, slotDatagrams*slowdown) {
-		v.pace.bucket.Charge(o.now, datagramCount*slowdown)
+	if v.isAnnounced {
+		o.getPacer(v).Charge(datagramCount, minTaskWindow)
 	}
 }

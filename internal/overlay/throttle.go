@@ -35,7 +35,7 @@ func (o *Overlay) getQueueDelay() time.Duration {
 	if o.config.GetQueueDelay == nil {
 		return 0
 	}
-	return o.config.GetQueueDelay()
+	return o.config.GetQueueDelay(o.now)
 }
 
 // getThrottleLevel also follows the queueing delay. The transport extends its timeouts by that

@@ -29,41 +29,50 @@ const (
 	congestedShare   = 0.5 // of each refund and growth
 )
 
-// Pacer is a token bucket that answers refill, so that the rate of requests follows the rate at
-// which the network completes them. Without congestion, the requests in flight grow by half in
-// each round trip. With congestion they shrink by a quarter. The zero value is ready for use.
+// Pacer is a token bucket whose rate follows the congestion. A debt is repaid at the current rate,
+// so it does not outlast the congestion in which it arose. The zero value is ready for use.
+//
+// Answers can refill it too, so that the rate of requests follows the rate at which the network
+// completes them. Without congestion, the requests in flight then grow by half in each round trip.
+// With congestion they shrink by a quarter.
 type Pacer struct {
-	tokens     float64
-	updated    clock.Instant
+	bucket     Bucket
 	congestion Congestion
-}
-
-func (p *Pacer) getRate() float64 {
-	if p.congestion.IsPresent() {
-		return congestedUnansweredPerSecond / float64(p.congestion)
-	}
-	return unansweredPerSecond
 }
 
 // Update advances the Pacer to now, and sets the congestion from then on.
 func (p *Pacer) Update(now clock.Instant, congestion Congestion) *Pacer {
-	if elapsed := now.Sub(p.updated); p.tokens < pacerBurst {
-		p.tokens = min(pacerBurst, p.tokens+elapsed.Seconds()*p.getRate())
-	} else {
-		p.tokens -= (p.tokens - pacerBurst) * min(1, elapsed.Seconds()/surplusLifetime.Seconds())
+	if p.congestion = congestion; congestion.IsPresent() {
+		return p.UpdateRate(now, congestedUnansweredPerSecond/float64(congestion), pacerBurst)
 	}
-	p.updated, p.congestion = now, congestion
+	return p.UpdateRate(now, unansweredPerSecond, pacerBurst)
+}
+
+// UpdateRate is Update for a caller that derives its own rate from the congestion.
+func (p *Pacer) UpdateRate(now clock.Instant, perSecond, burst float64) *Pacer {
+	tokens := p.bucket.Available(now)
+	if p.bucket.burst == 0 {
+		tokens = burst
+	} else if surplus := p.bucket.tokens - p.bucket.burst; surplus > 0 {
+		tokens += surplus * max(0, 1-now.Sub(p.bucket.updated).Seconds()/surplusLifetime.Seconds())
+	}
+	p.bucket = Bucket{perSecond: perSecond, burst: burst, tokens: tokens, updated: now}
 	return p
 }
 
 // Take removes a token for one request, and reports whether it did. The balance may fall to
 // -overdraft, so requests with a larger overdraft have priority.
 func (p *Pacer) Take(overdraft int) bool {
-	if p.tokens+float64(overdraft) < 1 {
+	if p.bucket.tokens+float64(overdraft) < 1 {
 		return false
 	}
-	p.tokens--
+	p.bucket.tokens--
 	return true
+}
+
+// Charge removes amount tokens for work that cannot wait, down to a balance of -overdraft.
+func (p *Pacer) Charge(amount, overdraft float64) {
+	p.bucket.tokens = max(p.bucket.tokens-amount, -overdraft)
 }
 
 // Refund records that a request that took a token has left the network.
@@ -76,15 +85,12 @@ func (p *Pacer) addTokens(amount float64) {
 	if p.congestion.IsPresent() {
 		amount *= congestedShare
 	}
-	p.tokens += amount
+	p.bucket.tokens += amount
 }
 
 // Deadline returns when a caller with waiting requests must next call Update. ReadyAt alone could be
 // minutes away, because it assumes that the congestion lasts.
-func (p *Pacer) Deadline() clock.Instant { return min(p.ReadyAt(), p.updated.Add(maxUpdateInterval)) }
+func (p *Pacer) Deadline() clock.Instant { return min(p.ReadyAt(), p.bucket.updated.Add(maxUpdateInterval)) }
 
 // ReadyAt returns an instant from which Take succeeds after an Update.
-func (p *Pacer) ReadyAt() clock.Instant {
-	bucket := Bucket{perSecond: p.getRate(), tokens: p.tokens, updated: p.updated}
-	return bucket.ReadyAt(1)
-}
+func (p *Pacer) ReadyAt() clock.Instant { return p.bucket.ReadyAt(1) }

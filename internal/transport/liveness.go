@@ -68,7 +68,7 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
 	maxWait, maxInterval := downTimeout, maxProbeInterval
-	isCongested := t.GetCongestion().IsPresent()
+	isCongested := t.GetCongestion(now).IsPresent()
 	if isCongested {
 		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
 	}
@@ -84,6 +84,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
+		t.postponeDecay(now)
 		t.loss.addTimeout()
 	}
 	s.probeCount++

@@ -38,6 +38,7 @@ func (e *queueDelayEstimator) addSample(now clock.Instant, delay time.Duration) 
 // probe has replaced that packet. Every acknowledgement is like that once the delay exceeds the
 // timeout, so the length of the wait stands in for the round trip.
 func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Instant, ackDelay time.Duration) {
+	t.postponeDecay(now)
 	if t.loss.addSample(s.probeCount); s.probeCount > 0 {
 		sentAt = cmp.Or(sentAt, s.waitingSince)
 	}
@@ -45,6 +46,26 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 		t.queueDelay.addSample(now, sample-s.roundTrip.minimum)
 		s.roundTrip.addSample(sample)
 	}
+}
+
+// Congestion suppresses the requests whose acknowledgements would show its end. So the estimators
+// decay once there has been no sample for decayDelay plus the mean queueing delay.
+const (
+	decayDelay    = 500 * time.Millisecond
+	decayInterval = 250 * time.Millisecond
+	decayFactor   = 0.917 // for a half-life of 2 s
+)
+
+func (t *Transport) decayEstimators(now clock.Instant) {
+	for ; t.decayAt <= now && (t.queueDelay.mean > time.Millisecond || t.loss.share > 1.0/lossSampleCount); t.decayAt = t.decayAt.Add(decayInterval) {
+		t.queueDelay.mean = time.Duration(float64(t.queueDelay.mean) * decayFactor)
+		t.loss.share *= decayFactor
+	}
+}
+
+func (t *Transport) postponeDecay(now clock.Instant) {
+	t.decayEstimators(now)
+	t.decayAt = now.Add(decayDelay + t.queueDelay.mean)
 }
 
 // getMargin returns the time to add to every link's timeout.
@@ -84,14 +105,15 @@ func (e *lossEstimator) getCongestion() ratelimit.Congestion {
 }
 
 // GetCongestion returns how much queues or loss delay most links.
-func (t *Transport) GetCongestion() ratelimit.Congestion {
+func (t *Transport) GetCongestion(now clock.Instant) ratelimit.Congestion {
+	t.decayEstimators(now)
 	return max(ratelimit.Congestion(t.queueDelay.mean)/ratelimit.Congestion(congestedQueueDelay), t.loss.getCongestion())
 }
 
 // GetQueueDelay returns the mean, over all links, of the part of a round trip that is spent in
 // queues. Heavy loss counts as the delay with the same congestion.
-func (t *Transport) GetQueueDelay() time.Duration {
-	if congestion := t.GetCongestion(); congestion.IsPresent() {
+func (t *Transport) GetQueueDelay(now clock.Instant) time.Duration {
+	if congestion := t.GetCongestion(now); congestion.IsPresent() {
 		return time.Duration(congestion * ratelimit.Congestion(congestedQueueDelay))
 	}
 	return t.queueDelay.mean

@@ -25,10 +25,28 @@ func TestCongestionIsDetectedAndEnds(t *testing.T) {
 				a.sendTo(b, makeFrame(0, 100))
 				network.RunFor(time.Second / 2)
 			}
-			observed = append(observed, a.Transport.GetCongestion().IsPresent())
+			observed = append(observed, a.Transport.GetCongestion(network.Now()).IsPresent())
 		}
 		if expected := []bool{test.isCongested, false}; !slices.Equal(observed, expected) {
 			t.Errorf("%s: congestion during and after it = %v, expected %v", name, observed, expected)
+		}
+	}
+}
+
+func TestCongestionEndsWithoutTraffic(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	for name, conditions := range map[string]simnet.Conditions{"delay": {Latency: 2 * time.Second}, "loss": {Latency: latency, LossRate: 0.2}} {
+		network, a, b := newLinkedPair(t, 1, 2*latency)
+		network.Conditions = conditions
+		for range 64 {
+			a.sendTo(b, makeFrame(0, 100))
+			network.RunFor(time.Second / 2)
+		}
+		during := a.Transport.GetCongestion(network.Now())
+		network.Conditions = simnet.Conditions{Latency: latency}
+		network.RunFor(20 * time.Second)
+		if after := a.Transport.GetCongestion(network.Now()); !during.IsPresent() || after.IsPresent() {
+			t.Errorf("%s: congestion = %v, and %v after 20 s without a frame; expected at least 1, then under 1", name, during, after)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 type Transport struct {
 	queueDelay queueDelayEstimator
 	loss       lossEstimator
+	decayAt    clock.Instant // of both estimators
 	self       identity.RelayID
 	limits     Limits
 	random     *rand.ChaCha8
