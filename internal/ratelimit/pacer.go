@@ -90,7 +90,9 @@ func (p *Pacer) addTokens(amount float64) {
 
 // Deadline returns when a caller with waiting requests must next call Update. ReadyAt alone could be
 // minutes away, because it assumes that the congestion lasts.
-func (p *Pacer) Deadline() clock.Instant { return min(p.ReadyAt(), p.bucket.updated.Add(maxUpdateInterval)) }
+func (p *Pacer) Deadline() clock.Instant {
+	return min(p.ReadyAt(), p.bucket.updated.Add(maxUpdateInterval))
+}
 
 // ReadyAt returns an instant from which Take succeeds after an Update.
 func (p *Pacer) ReadyAt() clock.Instant { return p.bucket.ReadyAt(1) }
