@@ -152,6 +152,11 @@ func TestShardsMergeAfterOneIsKilledAndResumed(t *testing.T) {
 		commands[index] = fmt.Sprintf(" --workload workload --shard %d/2 --dir shard%[1]d --base-port %d --bootstrap 127.0.0.1:%d", index, ports[8*index], ports[0])
 		runMeshlab[any](t, directory, "prepare"+commands[index])
 	}
+	// A refused start must leave no history, from which the next one would resume.
+	late := startMeshlab(t, directory, "bench --resume --start 1 --history history0 --summary summary0"+commands[0])
+	if late.Wait() == nil || !strings.Contains(late.progress.String(), "--start passed") {
+		t.Errorf("bench with a past --start printed %s", &late.progress)
+	}
 	start := time.Now().Add(8 * time.Second).Truncate(time.Second)
 	startShard := func(index int) *invocation {
 		return startMeshlab(t, directory, "bench --resume --drain 12s --start "+strconv.FormatInt(start.Unix(), 10)+commands[index]+

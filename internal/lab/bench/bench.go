@@ -114,9 +114,9 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	var resumedAt time.Duration
 	if !r.options.Start.IsZero() {
 		r.setStart(time.Until(r.options.Start))
-		if resumedAt = max(r.getOffset(), 0); resumedAt > 0 && !isResumed {
-			return fmt.Errorf("the start time passed %v ago; choose a later one and a new history file", resumedAt.Round(time.Second))
-		}
+	}
+	if isResumed {
+		resumedAt = max(r.getOffset(), 0)
 	}
 	if err := r.startRelays(ctx, resumedAt); err != nil {
 		return err

@@ -152,6 +152,9 @@ func (r *run) openHistory() (file *os.File, isResumed bool, err error) {
 		file, err = r.resumeHistory()
 		return file, true, err
 	}
+	if elapsed := time.Since(r.options.Start); elapsed > 0 && !r.options.Start.IsZero() {
+		return nil, false, fmt.Errorf("--start passed %v ago; choose a later time", elapsed.Round(time.Second))
+	}
 	if path == "" {
 		r.recorder = history.NewRecorder(r.load, nil)
 	} else if file, err = os.Create(path); err != nil {
