@@ -86,6 +86,10 @@ func TestClusterLifecycle(t *testing.T) {
 		t.Errorf("down printed %q, and the restarted relay ended with %v", output, restarted.ProcessState)
 	}
 
+	// --resume must install the current program, whatever the relays ran before.
+	if err := os.Remove(relay.Command[0]); err != nil {
+		t.Fatal(err)
+	}
 	runProgram(t, program, "cluster", "up", "--resume", "--detach")
 	if inbox := runProgram(t, printed["inbox"]...); !strings.Contains(inbox, "hello") {
 		t.Errorf("after --resume, the inbox is %q", inbox)

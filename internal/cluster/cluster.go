@@ -63,7 +63,7 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 		return err
 	}
 	if c.options.Resume {
-		c.descriptor, err = Load(c.options.Directory)
+		err = c.resume()
 	} else {
 		err = c.create(ctx, snapshot, placement)
 	}
@@ -83,6 +83,14 @@ func (c *Cluster) open(ctx context.Context, snapshot *graph.Snapshot, placement 
 		c.watchdog, err = startWatchdog()
 	}
 	return err
+}
+
+// resume loads the cluster in the directory, and replaces the program that its relays run.
+func (c *Cluster) resume() (err error) {
+	if c.descriptor, err = Load(c.options.Directory); err != nil {
+		return err
+	}
+	return c.installCommands()
 }
 
 // runParallel calls work for each index below count, and returns the first error.

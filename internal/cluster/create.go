@@ -40,9 +40,8 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 		return err
 	}
 	c.reportUnlistedAccounts(snapshot, placement)
-	executable, err := installExecutable(c.options.Executable, c.getPath(launcherDirectory))
-	if err != nil {
-		return fmt.Errorf("install the relays' executable: %w", err)
+	if err := c.installCommands(); err != nil {
+		return err
 	}
 	if err := removeEntries(c.options.Directory, clusterEntries...); err != nil {
 		return err
@@ -55,14 +54,25 @@ func (c *Cluster) create(ctx context.Context, snapshot *graph.Snapshot, placemen
 		return err
 	}
 	err = runParallel(len(plans), func(index int) error {
-		relay := &c.descriptor.Relays[index]
-		relay.Command = []string{executable, "relay", "--dir", string(relay.KeysDirectory)}
-		return plans[index].write(relay, network, c.options.Conditions)
+		return plans[index].write(&c.descriptor.Relays[index], network, c.options.Conditions)
 	})
 	if err != nil {
 		return err
 	}
 	return c.descriptor.write(c.options.Directory)
+}
+
+// installCommands installs the relays' executable, and sets each relay's Command to run it.
+func (c *Cluster) installCommands() error {
+	executable, err := installExecutable(c.options.Executable, c.getPath(launcherDirectory))
+	if err != nil {
+		return fmt.Errorf("install the relays' executable: %w", err)
+	}
+	for index := range c.descriptor.Relays {
+		relay := &c.descriptor.Relays[index]
+		relay.Command = []string{executable, "relay", "--dir", string(relay.KeysDirectory)}
+	}
+	return nil
 }
 
 func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Placement) ([]relayPlan, error) {

@@ -102,7 +102,7 @@ func installExecutable(source, directory string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if path = filepath.Join(directory, filepath.Base(source)); path == source {
+	if path = filepath.Join(directory, filepath.Base(source)); isSameFile(path, source) {
 		return path, nil
 	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -120,4 +120,10 @@ func installExecutable(source, directory string) (path string, err error) {
 		_, err := io.Copy(file, original)
 		return err
 	})
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
