@@ -31,7 +31,7 @@ type Log interface {
 	Trim(now clock.Instant, before store.Position)
 	// Start returns the position of the first record.
 	Start() store.Position
-	// End returns the position of the next record.
+	// End returns a position that follows every record's, and does not follow the next one's.
 	End() store.Position
 	// Synced returns the position below which records are on the local disk.
 	Synced() store.Position

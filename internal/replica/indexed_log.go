@@ -13,16 +13,22 @@ type indexedLog struct {
 	history   history
 	markers   []store.Position // ascending
 	committed store.Position   // see extent
+	// The owner's log lists the position of every entry, in order to find the bundle of a record.
+	isOwn   bool
+	entries []store.Position
 }
 
 func openIndexedLog(name string, options store.Options) (*indexedLog, error) {
 	var err error
-	l := &indexedLog{}
+	l := &indexedLog{isOwn: name == ownLogName}
 	l.Log, err = store.Open(name, options, l.indexRecord)
 	return l, err
 }
 
 func (l *indexedLog) indexRecord(position store.Position, sealed []byte) {
+	if l.isOwn {
+		l.entries = append(l.entries, position)
+	}
 	header := parseRecordHeader(sealed)
 	if header.term > l.history.getLastTerm() {
 		l.history = append(l.history, span{header.term, position})
@@ -54,6 +60,19 @@ func (l *indexedLog) skipMarkers(position store.Position) store.Position {
 	}
 }
 
+// findEntryStart returns the start of the entry that contains position, or End if position follows all.
+func (l *indexedLog) findEntryStart(position store.Position) store.Position {
+	if count := countPositionsBefore(l.entries, position+1); count > 0 && position < l.End() {
+		return l.entries[count-1]
+	}
+	return min(position, l.End())
+}
+
+func countPositionsBefore(ascending []store.Position, position store.Position) int {
+	count, _ := slices.BinarySearch(ascending, position)
+	return count
+}
+
 func (l *indexedLog) Append(sealed []byte) store.Position {
 	l.indexRecord(l.End(), sealed)
 	return l.Log.Append(sealed)
@@ -69,20 +88,19 @@ func (l *indexedLog) AppendBatch(batch store.Batch) {
 func (l *indexedLog) Trim(before store.Position) {
 	l.Log.Trim(before)
 	l.history = l.history[max(0, l.history.countSpansBefore(before+1)-1):]
-	index, _ := slices.BinarySearch(l.markers, before)
-	l.markers = l.markers[index:]
+	l.markers, l.entries = l.markers[countPositionsBefore(l.markers, before):], l.entries[countPositionsBefore(l.entries, before):]
 }
 
 func (l *indexedLog) Truncate(end store.Position) error {
 	if err := l.Log.Truncate(end); err != nil {
 		return err
 	}
-	index, _ := slices.BinarySearch(l.markers, end)
-	l.history, l.markers, l.committed = l.history[:l.history.countSpansBefore(end)], l.markers[:index], min(l.committed, end)
+	l.markers, l.entries = l.markers[:countPositionsBefore(l.markers, end)], l.entries[:countPositionsBefore(l.entries, end)]
+	l.history, l.committed = l.history[:l.history.countSpansBefore(end)], min(l.committed, end)
 	return nil
 }
 
 func (l *indexedLog) Reset(start store.Position) {
 	l.Log.Reset(start)
-	l.history, l.markers, l.committed = nil, nil, 0
+	l.history, l.markers, l.entries, l.committed = nil, nil, nil, 0
 }

@@ -70,16 +70,18 @@ func (o *owner) spoolRecord(now clock.Instant, f *fetch, sealed, _ []byte) bool 
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
-		if record, isValid := o.readSpool(&s.previewed); isValid && o.PreviewLateRecord != nil {
-			o.PreviewLateRecord(record)
+		for record := range o.readSpool(&s.previewed).listRecords() {
+			if o.PreviewLateRecord != nil {
+				o.PreviewLateRecord(record)
+			}
 		}
 	}
 	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
 	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
-		if record, isValid := o.readSpool(&s.next); isValid {
+		for record := range o.readSpool(&s.next).listRecords() {
 			o.counters.lateRecords.Increment()
 			o.HandleLateRecord(now, record)
-			s.handledEnd = o.log.End()
+			s.handledEnd = (*Log)(o).End()
 		}
 	}
 	switch {
@@ -92,14 +94,14 @@ func (o *owner) drainSpool(now clock.Instant) {
 	}
 }
 
-// readSpool returns the record at *position, and advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) (record []byte, isValid bool) {
+// readSpool returns the bundle at *position, and advances position unless the read fails.
+func (o *owner) readSpool(position *store.Position) *bundle {
 	entry, err := o.spool.Read(*position)
 	if err != nil {
 		o.fail(fmt.Errorf("read a late record: %w", err))
-		return nil, false
+		return &bundle{}
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
-	return o.keyring.openRecord(nil, readPosition(&reader), reader.Rest())
+	return new(o.keyring.openBundle(nil, readPosition(&reader), reader.Rest()))
 }

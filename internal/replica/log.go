@@ -25,14 +25,14 @@ func (l *Log) Generation() uint64 { return l.header.term.getGeneration() }
 // replica, or 0. Positions from before that start may have been reused.
 func (l *Log) DataLossGeneration() uint64 { return l.membership.lossTerm.getGeneration() }
 
-// Start returns the position of the first record. After a restart it may be an earlier argument
-// of Trim than the last.
+// Start returns the position of the first record. It may precede the last argument of Trim: by
+// less than a bundle, or after a restart by more.
 func (l *Log) Start() store.Position {
 	return l.log.skipMarkers(max(l.log.Start(), l.requestedTrim))
 }
 
-// End returns the position that the next record will have.
-func (l *Log) End() store.Position { return l.log.End() }
+// End returns a position that follows every record's, and does not follow the next one's.
+func (l *Log) End() store.Position { return max(l.log.End(), l.bundles.unsealed.end) }
 
 // Synced returns the position before which records are on the local disk.
 func (l *Log) Synced() store.Position { return l.log.Synced() }
@@ -44,15 +44,15 @@ func (l *Log) Committed() store.Position { return l.committed }
 // and the uncommitted backlog is below its limit. Append works regardless.
 func (l *Log) HasRoom() bool {
 	// A trim of the whole log frees its space only once another record follows.
-	awaitsRecord := l.requestedTrim == l.log.End() && int64(l.log.End()-l.log.Start()) >= l.Limits.MinSegmentBytes
+	awaitsRecord := l.requestedTrim == l.End() && int64(l.log.End()-l.log.Start()) >= l.Limits.MinSegmentBytes
 	return l.IsReady() && (l.log.HasRoom() && !l.areReplicasFull || awaitsRecord) &&
-		int64(l.log.End()-l.committed) < l.Limits.MaxUncommittedBytes
+		int64(l.End()-l.committed) < l.Limits.MaxUncommittedBytes
 }
 
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
 // An urgent record is committed at once, with all earlier ones; any other within about a second.
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
-	position := (*owner)(l).appendRecord(uint32(min(l.log.End()-l.committed, maxCommitLag)), record)
+	position := (*owner)(l).appendToBundle(now, record)
 	if urgent || l.log.End()-l.flushed >= lazySyncSize {
 		l.flushAt = 0
 	} else if l.flushAt == clock.Never {
@@ -71,12 +71,10 @@ func (l *Log) ScheduleCommit(deadline clock.Instant) { l.flushAt = min(l.flushAt
 // Read returns the record at position in buffer's memory, and the position of the next record.
 // An error that matches store.ErrDamaged also stops the relay: see Replicator.Err.
 func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error) {
-	sealed, err := l.log.Read(position)
+	found, err := (*owner)(l).findBundle(position)
 	if err == nil {
-		if record, isAuthentic := l.keyring.openRecord(buffer, position, sealed); isAuthentic {
-			return record, l.log.skipMarkers(position.Next(sealed)), nil
-		}
-		err = fmt.Errorf("record at position %d is not authentic: %w", position, store.ErrDamaged)
+		record, next = found.getRecord(position)
+		return append(buffer[:0], record...), l.log.skipMarkers(next), nil
 	}
 	if errors.Is(err, store.ErrDamaged) {
 		l.fail(err)
@@ -87,6 +85,6 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 // Trim declares the records before position before dead. It must be a record's position or End,
 // and the records that replace the dead ones must be committed.
 func (l *Log) Trim(_ clock.Instant, before store.Position) {
-	l.requestedTrim = max(l.requestedTrim, min(before, l.log.End()))
+	l.requestedTrim = max(l.requestedTrim, l.log.findEntryStart(before))
 	l.streamAt = 0
 }

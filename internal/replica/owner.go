@@ -32,6 +32,7 @@ type owner struct {
 	*environment
 	keyring    *keyring
 	log        *indexedLog
+	bundles    bundleCache
 	spool      spool
 	register   *store.Register
 	commitMark commitMark
@@ -127,10 +128,10 @@ func (o *owner) review(now clock.Instant) {
 	o.queryWitnesses(now)
 }
 
-func (o *owner) appendRecord(commitLag uint32, record []byte) store.Position {
+func (o *owner) appendRecord(commitLag uint32, record []byte) {
 	o.header.commitLag = commitLag
 	o.scratch = o.keyring.sealRecord(o.scratch, o.header, o.log.End(), record)
-	return o.log.Append(o.scratch)
+	o.log.Append(o.scratch)
 }
 
 // deriveMembership returns the successor of the current membership, for the caller to modify.

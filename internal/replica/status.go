@@ -52,7 +52,7 @@ func (r *Replicator) Status() Status {
 	status := Status{
 		Generation: log.Generation(), DataLossGeneration: log.DataLossGeneration(), Replicas: []MemberStatus{},
 		LogBytes: int64(o.log.End() - o.log.Start()), AllocatedBytes: o.log.AllocatedBytes(),
-		UncommittedBytes: int64(o.log.End() - max(o.committed, o.log.Start())),
+		UncommittedBytes: int64((*Log)(o).End() - max(o.committed, o.log.Start())),
 	}
 	status.HeldLogs, status.HeldBytes = r.service.measureUsage()
 	caughtUpCount := 0

@@ -74,6 +74,7 @@ func (o *owner) getFlushDeadline() clock.Instant { return max(o.flushAt, o.log.N
 func (o *owner) advanceStreams(now clock.Instant) {
 	o.streamAt = clock.Never
 	if now >= o.getFlushDeadline() {
+		o.sealBundle(now)
 		o.flushed, o.flushAt = o.log.End(), clock.Never
 		o.log.ScheduleSync(now)
 	}
