@@ -11,8 +11,8 @@ const (
 	EventSent      EventType = "sent"      // the account's own message was saved
 	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
 	EventFailed    EventType = "failed"    // the relay stopped retrying it
-	EventSettled   EventType = "settled"   // an unknown delivery became known
-	EventDataLoss  EventType = "data_loss" // the operator restarted the relay without its newest data
+	EventSettled   EventType = "settled"   // an unknown delivery became known, or is final
+	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
 )
 
 // The types of control events, which occur only in streams and pass every filter.
@@ -39,7 +39,7 @@ type Event struct {
 	SentAt      time.Time `json:"sent_at,omitzero"`      // message, sent
 	Epoch       uint64    `json:"epoch,omitzero"`        // message, sent
 	Hops        int       `json:"hops,omitzero"`         // message
-	Reason      string    `json:"reason,omitzero"`       // failed
+	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
 	Error       *Error    `json:"error,omitzero"`        // error
 }

@@ -129,7 +129,7 @@ func describeEvent(event client.Event) string {
 	case client.EventSettled:
 		return fmt.Sprintf("settled to %s  id %s  delivery %s", event.To, event.ID, event.Delivery)
 	case client.EventDataLoss:
-		return "data loss: the operator restarted the relay without its newest data; recent messages may be missing"
+		return "data loss: the relay started without its newest data; recent messages may be missing"
 	}
 	return string(event.Type)
 }

@@ -75,6 +75,7 @@ func initializeRelay(command *cobra.Command, options initOptions) error {
 	result := map[string]string{"relay_id": key.Public().String(), "dir": options.directory, "data_dir": settings.DataDirectory}
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Created relay %s of network %q.\n", key.Public(), network.Name)
-		fmt.Fprintf(output, "Back up %s. Open %s to UDP and TCP, then run:\n\n  hypermesh relay --dir %s\n", directory, settings.Listen, directory)
+		fmt.Fprintf(output, "Open %s to UDP and TCP. Before you reboot or image this machine, run:\n\n  hypermesh relay --dir %s\n\n", settings.Listen, directory)
+		fmt.Fprintf(output, "Back up %s now, and again once the relay is ready.\n", directory)
 	})
 }

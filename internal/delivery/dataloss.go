@@ -9,8 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// reportDataLoss tells every account, once, that the operator started the relay without records
-// that it had committed. It also raises the horizon to the present: the lost records may have held
+// reportDataLoss tells every account, once, that the relay started without records that it may have
+// committed. It also raises the horizon to the present: the lost records may have held
 // any older message, so none can be accepted again or be said not to have arrived.
 func (e *Engine) reportDataLoss(now clock.Instant) {
 	if !e.isRecovered() || e.epochs.active == nil || e.log.DataLossGeneration() <= e.notifiedGeneration {
@@ -67,6 +67,7 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
+	e.reportDataLoss(now)
 	switch token := late.Token; {
 	case late.Kind == record.KindEvent:
 		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)

@@ -53,6 +53,26 @@ func TestLateTailIsDeliveredOrFailedOnce(t *testing.T) {
 	affected.expectEvents("data_loss", "message in", "failed data_loss unknown", "settled yes", "failed data_loss unknown", "settled no")
 }
 
+func TestLateTailOfAnUndetectedRollbackIsReportedAndSettled(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropRequest = func(forward.Request) bool { return true }
+	sender.deliverEach(recipient, "lost")
+	home := sender.home
+	home.crash()
+	tail := home.log.truncate(0)
+	home.start()
+	w.dropRequest = nil
+	sender.deliverEach(recipient, "later")
+	sender.readNewEvents()
+
+	home.log.dataLossGeneration = home.log.generation
+	home.receiveLateTail(tail)
+	home.restart()
+	w.runFor(time.Minute)
+	sender.expectEvents("data_loss", "failed data_loss unknown", "settled forgotten unknown")
+	expectEqual(t, "unsettled messages", home.engine.Status().UnsettledMessages, 0)
+}
+
 func TestLateTailOmitsAcknowledgedMessages(t *testing.T) {
 	_, sender, recipient := newPair(t, nil)
 	sender.deliverEach(recipient, "acknowledged")

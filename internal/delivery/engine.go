@@ -39,8 +39,8 @@ type Log interface {
 	Committed() store.Position
 	// Generation is 1 on the relay's first start, and rises on every other.
 	Generation() uint64
-	// DataLossGeneration is the latest generation in which the operator accepted a loss of
-	// committed records, or 0.
+	// DataLossGeneration is the latest generation in which a loss of committed records was accepted
+	// or discovered, or 0.
 	DataLossGeneration() uint64
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
@@ -164,19 +164,20 @@ func (e *Engine) Deadline() clock.Instant {
 
 // Status is an operator's view of an Engine.
 type Status struct {
-	Ready           bool  `json:"ready"`
-	Accounts        int   `json:"accounts"`
-	PendingMessages int   `json:"pending_messages"`
-	WaitingMessages int   `json:"waiting_messages"` // pending, with a destination that does not accept them
-	FailedMessages  int   `json:"failed_messages"`  // kept for settlement and retry
-	HistoryMessages int   `json:"history_messages"`
-	Destinations    int   `json:"destinations"`
-	MailboxEvents   int   `json:"mailbox_events"`
-	MailboxBytes    int64 `json:"mailbox_bytes"`
-	Pairs           int   `json:"pairs"`
-	PairKeys        int   `json:"pair_keys"`
-	EarlyBytes      int64 `json:"early_bytes"`
-	LiveLogBytes    int64 `json:"live_log_bytes"`
+	Ready             bool  `json:"ready"`
+	Accounts          int   `json:"accounts"`
+	PendingMessages   int   `json:"pending_messages"`
+	WaitingMessages   int   `json:"waiting_messages"`   // pending, with a destination that does not accept them
+	FailedMessages    int   `json:"failed_messages"`    // kept for settlement and retry
+	UnsettledMessages int   `json:"unsettled_messages"` // of those, the ones that await a settled event
+	HistoryMessages   int   `json:"history_messages"`
+	Destinations      int   `json:"destinations"`
+	MailboxEvents     int   `json:"mailbox_events"`
+	MailboxBytes      int64 `json:"mailbox_bytes"`
+	Pairs             int   `json:"pairs"`
+	PairKeys          int   `json:"pair_keys"`
+	EarlyBytes        int64 `json:"early_bytes"`
+	LiveLogBytes      int64 `json:"live_log_bytes"`
 
 	RetryTimeout clock.Duration `json:"retry_timeout"`
 }
@@ -185,20 +186,21 @@ type Status struct {
 func (e *Engine) Status() Status {
 	pendingCount := e.outbox.activeCount + e.outbox.waitingCount
 	return Status{
-		Ready:           e.isRecovered(),
-		Accounts:        e.accounts.hostedCount,
-		PendingMessages: pendingCount,
-		WaitingMessages: e.outbox.waitingCount,
-		FailedMessages:  e.outbox.failedCount,
-		HistoryMessages: e.outbox.history.Len(),
-		Destinations:    len(e.scheduler.destinations),
-		MailboxEvents:   e.inbox.eventCount,
-		MailboxBytes:    e.inbox.eventBytes,
-		Pairs:           e.inbox.pairs.Len(),
-		PairKeys:        e.keyring.Len(),
-		EarlyBytes:      e.inbox.earlyBytes,
-		LiveLogBytes:    e.estimateLiveBytes(),
-		RetryTimeout:    clock.Duration{Duration: e.scheduler.roundTrip.getTimeout().Round(time.Millisecond)},
+		Ready:             e.isRecovered(),
+		Accounts:          e.accounts.hostedCount,
+		PendingMessages:   pendingCount,
+		WaitingMessages:   e.outbox.waitingCount,
+		FailedMessages:    e.outbox.failedCount,
+		UnsettledMessages: e.outbox.unsettledCount,
+		HistoryMessages:   e.outbox.history.Len(),
+		Destinations:      len(e.scheduler.destinations),
+		MailboxEvents:     e.inbox.eventCount,
+		MailboxBytes:      e.inbox.eventBytes,
+		Pairs:             e.inbox.pairs.Len(),
+		PairKeys:          e.keyring.Len(),
+		EarlyBytes:        e.inbox.earlyBytes,
+		LiveLogBytes:      e.estimateLiveBytes(),
+		RetryTimeout:      clock.Duration{Duration: e.scheduler.roundTrip.getTimeout().Round(time.Millisecond)},
 	}
 }
 

@@ -71,9 +71,9 @@ type outbox struct {
 	// A pending message is active until its conversation stalls, and waiting from then on. The
 	// two are limited separately: a long active queue means overload, and calls for prompt
 	// refusals, while a long waiting queue must not affect other conversations.
-	activeCount, waitingCount int
-	failedCount               int
-	recordBytes               int64
+	activeCount, waitingCount   int
+	failedCount, unsettledCount int
+	recordBytes                 int64
 
 	// Deliveries in the current and the previous whole second.
 	throughputSecond                      int64

@@ -25,7 +25,7 @@ func (e *Engine) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	if eventType != record.TypeDelivered {
 		event.Outcome = resolved.outcome
 	}
-	if eventType == record.TypeFailed {
+	if eventType == record.TypeFailed || resolved.outcome == record.OutcomeUnknown {
 		event.Reason = resolved.reason
 	}
 	position := e.appendEvent(now, c.sender, &event, 0, c).Position
@@ -88,6 +88,7 @@ func (e *Engine) trackFailure(now clock.Instant, failed *outgoing) {
 	}
 	index, _ := c.searchUnsettled(failed.Sequence)
 	failed.conversation, c.unsettled = c, slices.Insert(c.unsettled, index, failed)
+	e.outbox.unsettledCount++
 	e.scheduler.markReady(c)
 }
 
@@ -109,6 +110,7 @@ func (e *Engine) stopSettling(failed *outgoing) {
 		c.unsettled = slices.Delete(c.unsettled, index, index+1)
 	}
 	failed.conversation = nil
+	e.outbox.unsettledCount--
 	e.scheduler.markReady(c)
 }
 
@@ -172,8 +174,8 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:
+		settled.reason = record.ReasonForgotten // so it is final, although it stays unknown
 		e.counters.abandoned.Increment()
-		return
 	case protocol.VerdictDelivered:
 		settled.outcome = record.OutcomeYes
 	default:

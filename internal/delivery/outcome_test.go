@@ -224,7 +224,7 @@ func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {
 	w.runFor(time.Minute)
 	sender.send(recipient, "b")
 	w.runFor(time.Minute)
-	sender.expectEvents("sent a", "failed no_answer unknown", "failed forgotten unknown", "sent b", "delivered")
+	sender.expectEvents("sent a", "failed no_answer unknown", "settled forgotten unknown", "failed forgotten unknown", "sent b", "delivered")
 	expectEqual(t, "forgotten messages", sender.home.getCount("messages_forgotten"), 1)
 	recipient.expectBodies("b")
 }

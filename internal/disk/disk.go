@@ -54,23 +54,19 @@ type File interface {
 	// WriteUnsynced overwrites the start of the file's first block, which must exist, without a
 	// system call. The data survives the process. A power loss or an I/O error may undo it.
 	WriteUnsynced(data []byte)
-	// Sync makes the data of earlier WriteUnsynced calls durable.
-	Sync(done Completion)
 	// Info describes the file as it was when it was opened or created.
 	Info() Info
 	// Close releases the file. A Write in progress still completes, possibly with an error.
 	Close()
 }
 
-// Info holds a file's size and device, and two values that no file-level copy can preserve.
+// Info holds a file's size, and two values that no file-level copy can preserve.
 type Info struct {
 	Size int64
 	// CreationID is constant for the life of a file, and differs in a copy of it.
 	CreationID uint64
 	// ChangeID differs in a copy too, and also changes when the file is overwritten in place.
 	ChangeID uint64
-	// DeviceID is equal for files on one file system.
-	DeviceID uint64
 }
 
 // NewBuffer returns size zero bytes whose address is a multiple of BlockSize.

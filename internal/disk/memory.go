@@ -25,8 +25,6 @@ type Memory struct {
 	WriteError error
 	// WriteCount is the number of completed durable writes.
 	WriteCount uint64
-	// DeviceID is Info.DeviceID of new files. It is initially the seed.
-	DeviceID uint64
 
 	random   *rand.Rand
 	schedule Schedule
@@ -42,7 +40,6 @@ func NewMemory(seed uint64, schedule Schedule) *Memory {
 	return &Memory{
 		Latency:  time.Millisecond,
 		Capacity: math.MaxInt64,
-		DeviceID: seed,
 		random:   rand.New(rand.NewPCG(seed, 0)),
 		schedule: schedule,
 		files:    map[string]*memoryFile{},
@@ -109,7 +106,7 @@ func (m *Memory) UsedBytes() int64 {
 func (m *Memory) countFreeBytes() int64 { return max(0, m.Capacity-m.UsedBytes()) }
 
 func (m *Memory) generateInfo(size int64) Info {
-	return Info{Size: size, CreationID: m.random.Uint64(), ChangeID: m.random.Uint64(), DeviceID: m.DeviceID}
+	return Info{Size: size, CreationID: m.random.Uint64(), ChangeID: m.random.Uint64()}
 }
 
 func (m *Memory) scheduleCompletion(completion func(now clock.Instant)) {
@@ -194,6 +191,17 @@ func (m *Memory) RestoreFiles(backup Backup) {
 	m.RestoreImageWithoutReboot(backup)
 	for _, name := range listNames(m.files) {
 		m.files[name].info = m.generateInfo(m.files[name].info.Size)
+	}
+}
+
+// RestoreChangedFiles is RestoreFiles, but skips the files that have not changed, as rsync would.
+func (m *Memory) RestoreChangedFiles(backup Backup) {
+	current := m.files
+	m.RestoreFiles(backup)
+	for name, file := range backup.files {
+		if current[name] != nil && current[name].info == file.info {
+			m.files[name].info = file.info
+		}
 	}
 }
 

@@ -66,14 +66,6 @@ func (f *memoryFile) WriteUnsynced(data []byte) {
 	f.storeBytes(data, 0)
 }
 
-func (f *memoryFile) Sync(done Completion) {
-	blocks := maps.Clone(f.blocks)
-	f.directory.scheduleCompletion(func(now clock.Instant) {
-		f.syncedBlocks = blocks
-		done(now, nil)
-	})
-}
-
 func (f *memoryFile) loadBytes(buffer []byte, offset int64) {
 	clear(buffer)
 	for start := AlignDown(offset); start < offset+int64(len(buffer)); start += BlockSize {

@@ -158,13 +158,6 @@ func (f *osFile) WriteUnsynced(data []byte) {
 	copy(f.mapping, data)
 }
 
-func (f *osFile) Sync(done Completion) {
-	go func() {
-		err := classifyError(aio.SyncData(f.file))
-		f.directory.post(func(now clock.Instant) { done(now, err) })
-	}()
-}
-
 func (f *osFile) Info() Info { return f.info }
 
 // Close does not wait, because closing a removed file frees its blocks, which can take long.

@@ -14,7 +14,6 @@ func readInfo(file *os.File) (Info, error) {
 	return Info{
 		Size:       status.Size,
 		CreationID: hashValues(status.Ino, status.Btim.Nano()),
-		DeviceID:   uint64(status.Dev),
 		ChangeID:   hashValues(status.Ino, status.Ctim.Nano()),
 	}, os.NewSyscallError("fstat", err)
 }

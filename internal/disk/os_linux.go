@@ -45,7 +45,6 @@ func readInfo(file *os.File) (Info, error) {
 	return Info{
 		Size:       int64(status.Size),
 		CreationID: hashValues(status.Ino, status.Btime.Sec, status.Btime.Nsec),
-		DeviceID:   unix.Mkdev(status.Dev_major, status.Dev_minor),
 		ChangeID:   hashValues(status.Ino, status.Ctime.Sec, status.Ctime.Nsec),
 	}, err
 }

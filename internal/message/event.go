@@ -11,8 +11,8 @@ const (
 	EventSent      EventType = "sent"      // the account's own message was saved
 	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
 	EventFailed    EventType = "failed"    // the relay gave up on it
-	EventSettled   EventType = "settled"   // an unknown outcome became known
-	EventDataLoss  EventType = "data_loss" // the operator restarted the relay without its newest data
+	EventSettled   EventType = "settled"   // an unknown outcome became known, or is final
+	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
 )
 
 // Cursor is an opaque, URL-safe position in an account's event stream.
@@ -28,7 +28,7 @@ type Event struct {
 	SentAt  time.Time // EventMessage, EventSent
 	Epoch   uint64    // EventMessage, EventSent
 	Hops    int       // EventMessage
-	Reason  string    // EventFailed
+	Reason  string    // EventFailed; EventSettled if it stays unknown
 	Outcome Outcome   // EventFailed, EventSettled
 	Content           // EventMessage, EventSent
 }

@@ -141,6 +141,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
+		IsBootstrap:       n.Overlay.IsBootstrap,
 		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		HandleLateRecord:  func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
 	})

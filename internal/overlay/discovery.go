@@ -64,6 +64,11 @@ func (o *Overlay) shuffleEndpoints(endpoints []netip.AddrPort) []netip.AddrPort 
 	return shuffled
 }
 
+// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
+func (o *Overlay) IsBootstrap(endpoint netip.AddrPort) bool {
+	return slices.Contains(o.discovery.bootstrap, endpoint)
+}
+
 // SetBootstrap replaces Config.Bootstrap, for example after its names were resolved again.
 func (o *Overlay) SetBootstrap(now clock.Instant, endpoints []netip.AddrPort) {
 	o.beginInput(now)

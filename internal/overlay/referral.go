@@ -77,7 +77,7 @@ func (o *Overlay) handleReferral(peer *peerState, referral referralFrame) {
 		return
 	}
 	peer.awaitsReferral = false
-	if slices.Contains(o.discovery.bootstrap, o.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
+	if o.IsBootstrap(o.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
 		o.discovery.revisitAt = o.now.Add(min(time.Duration(referral.revisitMillis)*time.Millisecond, maxRevisitDelay))
 	}
 	o.probeThrough(peer)

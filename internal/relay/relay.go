@@ -68,6 +68,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		Backend: relay, Administration: &administration{relay: relay},
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
+	relay.pollUntil(running, relay.node.Replicator.Shutdown)
 	return errors.Join(context.Cause(running), err)
 }
 
@@ -88,15 +89,20 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram) {
 // in the log, and resume on the next start.
 func (r *Relay) drain(ctx context.Context) {
 	r.logger.Info("relay is draining")
+	r.pollUntil(ctx, func() bool {
+		r.node.StartDraining()
+		return !r.node.Delivery.HasMessagesInFlight()
+	})
+}
+
+// pollUntil calls isFinished under the driver's mutex until it returns true, ctx ends or drainTimeout passes.
+func (r *Relay) pollUntil(ctx context.Context, isFinished func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for {
-		inFlight := false
-		r.post(func(clock.Instant) {
-			r.node.StartDraining()
-			inFlight = r.node.Delivery.HasMessagesInFlight()
-		})
-		if !inFlight || !clock.Sleep(ctx, drainPollInterval) {
+		hasFinished := true
+		r.post(func(clock.Instant) { hasFinished = isFinished() })
+		if hasFinished || !clock.Sleep(ctx, drainPollInterval) {
 			return
 		}
 	}

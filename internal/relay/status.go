@@ -40,7 +40,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		RelayID: r.key.Public().String(), Version: version, UptimeSeconds: time.Since(r.started).Seconds(),
 		Ready: true, Problems: []string{}, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{},
 		Peers: r.node.Transport.PeerCount(), Accounts: delivery.Accounts,
-		PendingMessages: delivery.PendingMessages, UnsettledMessages: delivery.FailedMessages,
+		PendingMessages: delivery.PendingMessages, UnsettledMessages: delivery.UnsettledMessages,
 		UnacknowledgedEvents: delivery.MailboxEvents, Counters: r.counters.Values(),
 	}
 	if err := r.node.CheckReady(); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -20,13 +19,11 @@ const (
 )
 
 // commitMark is the committed position, kept in the keys directory so that a start detects a data
-// directory that was rolled back by even one commit. No commit waits for its sync: a power loss leaves an
-// earlier value, which is still a lower bound.
+// directory that was rolled back by even one commit. It is never synced: a power loss leaves an earlier
+// value, and the start after one waits for the primary anyway.
 type commitMark struct {
-	file                    disk.File // nil until the file exists
-	encoded                 [commitMarkSize]byte
-	isSyncNeeded, isSyncing bool
-	syncAt                  clock.Instant // no sync starts earlier
+	file    disk.File // nil until the file exists
+	encoded [commitMarkSize]byte
 }
 
 func (m *commitMark) openFile(keys disk.Directory) error {
@@ -77,17 +74,4 @@ func (m *commitMark) setPosition(currentTerm term, position store.Position) {
 	if encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)); m.file != nil {
 		m.file.WriteUnsynced(encoded)
 	}
-}
-
-func (m *commitMark) getDeadline() clock.Instant {
-	if !m.isSyncNeeded || m.isSyncing || m.file == nil {
-		return clock.Never
-	}
-	return m.syncAt
-}
-
-// startSync ignores an error, which like a power loss leaves an earlier value.
-func (m *commitMark) startSync(now clock.Instant) {
-	m.isSyncNeeded, m.isSyncing, m.syncAt = false, true, now.Add(time.Nanosecond).RoundUp(commitMarkSyncInterval)
-	m.file.Sync(func(clock.Instant, error) { m.isSyncing = false })
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -33,6 +34,8 @@ type Config struct {
 	HandleLateRecord func(now clock.Instant, record []byte)
 	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
 	PreviewLateRecord func(record []byte)
+	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
+	IsBootstrap func(endpoint netip.AddrPort) bool
 	// LocalAddresses are this machine's own. Peers at them or on loopback are the last choice.
 	LocalAddresses []netip.Addr
 }
@@ -46,16 +49,13 @@ type Limits struct {
 	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
-	// DiscoveryTimeout is how long a relay whose keys directory may be old, because it is a copy or
-	// the machine restarted, waits at least to be contacted by replicas that the directory does not name.
+	// DiscoveryTimeout is how long a relay whose keys directory is a copy, or names a relay that has lost
+	// the membership, waits at least to be contacted by replicas that the directory does not name.
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`
-	// RebootQuorum lets a start after a reboot proceed once readQuorum members and witnesses have
-	// answered. That saves DiscoveryTimeout, and the wait for peers that left meanwhile. It is off
-	// because a restored disk image looks like a reboot, and could then serve from an old log. Set
-	// it if the disk is never restored from an image with its stamps (journal/reboot-quorum.md).
-	RebootQuorum bool `json:"reboot_quorum"`
+	// RemovedRebootQuorum exists only so that Validate can explain its removal.
+	RemovedRebootQuorum *bool `json:"reboot_quorum,omitempty"`
 }
 
 // DefaultLimits returns the limits of a typical relay.
@@ -76,6 +76,8 @@ func DefaultLimits() Limits {
 // Validate returns an error that names the first invalid limit.
 func (l Limits) Validate() error {
 	switch {
+	case l.RemovedRebootQuorum != nil:
+		return errors.New("reboot_quorum no longer exists, because it could serve an old log; delete it: a start after a clean shutdown now needs only a quorum by default")
 	case l.MaxLogBytes <= 0 || l.MaxUncommittedBytes <= 0:
 		return fmt.Errorf("max_log_bytes (%d) and max_uncommitted_bytes (%d) must be positive", l.MaxLogBytes, l.MaxUncommittedBytes)
 	case l.MaxHeldBytes < 0 || l.MaxHeldLogs < 0 || l.MinFreeBytes < 0:
@@ -92,7 +94,6 @@ type counters struct {
 	ownSyncs, heldSyncs                   *counter.Counter
 	sentBytes, restoredBytes, lateRecords *counter.Counter
 	recruitments, failovers, probes       *counter.Counter
-	unannouncedFailovers                  *counter.Counter
 	expiredLogs, unreliableLogs           *counter.Counter
 
 	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
@@ -102,22 +103,21 @@ type counters struct {
 func registerCounters(set *counter.Set) counters {
 	const rejected, refused = "replica_frames_rejected", "replica_logs_refused"
 	return counters{
-		ownSyncs:             set.RegisterCause("replica_syncs", "own"),
-		heldSyncs:            set.RegisterCause("replica_syncs", "held"),
-		sentBytes:            set.Register("replica_sent_bytes"),
-		restoredBytes:        set.Register("replica_restored_bytes"),
-		lateRecords:          set.Register("replica_late_records"),
-		recruitments:         set.Register("replica_recruitments"),
-		failovers:            set.Register("replica_failovers"),
-		unannouncedFailovers: set.Register("replica_unannounced_failovers"),
-		probes:               set.Register("replica_probes"),
-		expiredLogs:          set.Register("replica_expired_logs"),
-		unreliableLogs:       set.Register("replica_unreliable_logs"),
-		rejectedMalformed:    set.RegisterCause(rejected, "malformed"),
-		rejectedForged:       set.RegisterCause(rejected, "forged"),
-		rejectedStale:        set.RegisterCause(rejected, "stale"),
-		rejectedUnexpected:   set.RegisterCause(rejected, "unexpected"),
-		refusedSpread:        set.RegisterCause(refused, "spread"),
-		refusedSpace:         set.RegisterCause(refused, "space"),
+		ownSyncs:           set.RegisterCause("replica_syncs", "own"),
+		heldSyncs:          set.RegisterCause("replica_syncs", "held"),
+		sentBytes:          set.Register("replica_sent_bytes"),
+		restoredBytes:      set.Register("replica_restored_bytes"),
+		lateRecords:        set.Register("replica_late_records"),
+		recruitments:       set.Register("replica_recruitments"),
+		failovers:          set.Register("replica_failovers"),
+		probes:             set.Register("replica_probes"),
+		expiredLogs:        set.Register("replica_expired_logs"),
+		unreliableLogs:     set.Register("replica_unreliable_logs"),
+		rejectedMalformed:  set.RegisterCause(rejected, "malformed"),
+		rejectedForged:     set.RegisterCause(rejected, "forged"),
+		rejectedStale:      set.RegisterCause(rejected, "stale"),
+		rejectedUnexpected: set.RegisterCause(rejected, "unexpected"),
+		refusedSpread:      set.RegisterCause(refused, "spread"),
+		refusedSpace:       set.RegisterCause(refused, "space"),
 	}
 }

@@ -18,6 +18,9 @@ type connector struct {
 
 func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
 	if now >= c.connectAt {
+		if c.connectInterval > 0 && (o.phase <= phaseFencing || o.isConfirmationAwaited) {
+			o.locateMember(now, m, c)
+		}
 		o.Links.Connect(now, m.endpoint, m.id)
 		c.connectInterval = min(c.connectInterval+time.Second, maxContactInterval)
 		c.connectAt = now.Add(c.connectInterval).RoundUp(time.Second)
@@ -25,12 +28,9 @@ func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
 	o.scheduleReview(c.connectAt)
 }
 
-// locateMember precedes each repeated attempt of a start to connect to m, whose endpoint may have
+// locateMember precedes each repeated attempt to connect to an awaited relay, whose endpoint may have
 // changed. Neither a witness nor a replica that has lost its copy contacts the owner.
 func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
-	if now < c.connectAt || c.connectInterval == 0 {
-		return
-	}
 	if c.reportedEndpoint.IsValid() {
 		o.Links.Connect(now, c.reportedEndpoint, m.id)
 		c.reportedEndpoint = netip.AddrPort{}

@@ -29,8 +29,9 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	}
 
 	state.synced = max(state.synced, o.commitMark.getPosition(saved.lineage.getLastTerm()))
-	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id
-	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state), bootID: state.bootID}
+	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id &&
+		(state.registerID == 0 || state.registerID == o.register.CreationID())
+	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state, saved.lineage), bootID: state.bootID, closedTerm: state.closedTerm}
 	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
@@ -39,7 +40,7 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	return nil
 }
 
-func (o *owner) findDataProblem(state savedState) string {
+func (o *owner) findDataProblem(state savedState, lineage history) string {
 	switch health := o.log.Health(); {
 	case health == store.Missing:
 		return "the data directory holds no log"
@@ -49,7 +50,7 @@ func (o *owner) findDataProblem(state savedState) string {
 		return "the last recovery did not finish"
 	case health == store.Copied || state.dataStamp != o.dataStamp.id:
 		return "the data directory is a copy and may be out of date"
-	case o.log.End() < state.synced:
+	case o.log.End() < state.synced || o.log.history.getLastTerm() < lineage.getLastTerm():
 		return problemOutdated
 	}
 	return ""

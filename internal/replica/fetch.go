@@ -40,7 +40,7 @@ func (o *owner) continueFetch(now clock.Instant, r *remote, hasRoom bool) {
 
 func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, batch store.Batch) {
 	r := o.findRemote(peer)
-	if r == nil || r.fetch == nil || r.fetch.id != id || r.fetch.next != batch.Start() || o.phase == phaseSuperseded {
+	if r == nil || r.fetch == nil || r.fetch.id != id || r.fetch.next != batch.Start() || o.phase > phaseRunning {
 		o.counters.rejectedStale.Increment()
 		return
 	}

@@ -25,7 +25,7 @@ const (
 	kindAnnounce
 	kindLocate
 	kindLocation
-	kindCheckpoint
+	kindAnnounceLazily
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -62,8 +62,8 @@ func readBatch(reader *wire.Reader) store.Batch {
 const maxSealedMembershipSize = 4096
 
 // configureFrame gives a replica a membership, and thereby fences all earlier terms. As kindRetire
-// it also deletes the replica's records. As kindAnnounce or kindCheckpoint it neither creates nor
-// deletes a copy.
+// it also deletes the replica's records. As kindAnnounce or kindAnnounceLazily it neither creates
+// nor deletes a copy.
 type configureFrame struct {
 	version version
 	// maxHeldLogs makes a relay refuse a new log if it already holds that many.
@@ -168,16 +168,23 @@ type report struct {
 	state            copyState
 	sealedMembership []byte
 	extent
+	// mayHaveEvicted qualifies copyAbsent. It is encoded only if it is set.
+	mayHaveEvicted bool
 }
 
 func (r report) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(r.state)), r.sealedMembership)
-	return appendHistory(appendPosition(appendPosition(appendPosition(buffer, r.start), r.end), r.committed), r.history)
+	buffer = appendHistory(appendPosition(appendPosition(appendPosition(buffer, r.start), r.end), r.committed), r.history)
+	if r.mayHaveEvicted {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func readReport(reader *wire.Reader) report {
 	r := report{state: copyState(reader.Uint8()), sealedMembership: reader.Bytes()}
 	r.start, r.end, r.committed, r.history = readPosition(reader), readPosition(reader), readPosition(reader), readHistory(reader)
+	r.mayHaveEvicted = reader.Len() > 0 && reader.Bool()
 	if r.state > copyComplete || r.start > r.end || r.history.countSpansBefore(r.end) != len(r.history) {
 		reader.Fail()
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -198,11 +199,18 @@ func (n *node) losePower() {
 	n.stop()
 }
 
+// shutDown is a clean stop of the process.
+func (n *node) shutDown() {
+	n.cluster.RunUntil(5*time.Second, n.replicator.Shutdown)
+	n.stop()
+}
+
 func (n *node) buildConfig() Config {
 	previewed := map[uint64]bool{}
 	config := Config{
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
 		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.offloadScan,
+		IsBootstrap:       func(netip.AddrPort) bool { return false },
 		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
 		HandleLateRecord: func(_ clock.Instant, record []byte) {
 			if n.Advance(0); !previewed[n.decodeRecord(record)] {

@@ -206,7 +206,7 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	if !h.isReportDue && !h.hasEndedTransfers || !h.log.IsManifestSaved() || isSyncing {
 		return
 	}
-	current := report{copyIncomplete, h.metadata.sealedMembership, h.log.getExtent()}
+	current := report{state: copyIncomplete, sealedMembership: h.metadata.sealedMembership, extent: h.log.getExtent()}
 	if h.metadata.isRetired {
 		current.state = copyRetired
 	} else if current.end >= h.metadata.completeAt {

@@ -42,6 +42,10 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	if !found {
 		return true
 	}
+	if r.report.history.getLastTerm() >= o.membership.lossTerm && o.membership.lossTerm != o.header.term {
+		o.recordDataLoss()
+		return false
+	}
 	if r.fetch == nil {
 		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
 		o.beginFetch(now, r, start, r.report.end)
@@ -51,6 +55,14 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
 	isDurable := o.spool.End() == 0 || o.spool.Synced() == o.spool.End() && !o.hasRemote(isResponsive)
 	return r.fetch != nil && r.fetch.next >= r.fetch.end && isDurable
+}
+
+// recordDataLoss has the accounts told of a loss that no operator has accepted.
+func (o *owner) recordDataLoss() {
+	if next := o.deriveMembership(); o.saving == nil {
+		next.lossTerm = next.term
+		o.saveMembership(next)
+	}
 }
 
 // spoolRecord queues the authentic record at f.next, unless it belongs to the lineage.

@@ -21,8 +21,8 @@ func (l *Log) IsReady() bool { return l.committed > 0 }
 // Generation rises on every start. It is 1 only if the relay has provably never started before.
 func (l *Log) Generation() uint64 { return l.header.term.getGeneration() }
 
-// DataLossGeneration returns the last generation that the operator started without a required
-// replica, or 0. Positions from before that start may have been reused.
+// DataLossGeneration returns the last generation that started without a required replica or found a
+// late tail, or 0. Positions from before that start may have been reused.
 func (l *Log) DataLossGeneration() uint64 { return l.membership.lossTerm.getGeneration() }
 
 // Start returns the position of the first record. It may precede the last argument of Trim: by

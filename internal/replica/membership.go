@@ -44,7 +44,7 @@ type membership struct {
 	primary identity.RelayID
 	// lineage is the history of the owner's log, trimmed terms included.
 	lineage history
-	// lossTerm is the last term that the operator started without a required replica, or 0.
+	// lossTerm is the last term that started without a required replica or found a late tail, or 0.
 	lossTerm term
 	// witnesses hold no records. They store the latest membership.
 	witnesses []member
@@ -63,7 +63,8 @@ func (m *membership) isEstablished(id identity.RelayID) bool {
 	return m.hasRelay(id) && !slices.Contains(m.newcomers, id)
 }
 
-// listNewcomers returns nil if previous committed nothing, or if no relay is left to confirm them.
+// listNewcomers returns nil if previous has no primary, because no start trusts an old copy of it.
+// The primary is established, so all relays are newcomers only in a membership of earlier software.
 func (m *membership) listNewcomers(previous *membership) (newcomers []identity.RelayID) {
 	relays := m.listRelays()
 	for _, relay := range relays {

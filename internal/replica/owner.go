@@ -22,6 +22,7 @@ const (
 	phaseRestoring                // copies records from a member
 	phaseMarking                  // syncs the term's marker
 	phaseRunning
+	phaseClosed     // records a clean shutdown
 	phaseSuperseded // records the later generation, and then stops
 )
 
@@ -60,6 +61,7 @@ type owner struct {
 	areReplicasFull bool
 
 	flushAt, streamAt, reviewAt clock.Instant
+	blockageLogAt               clock.Instant // zero while there is none
 	scratch                     []byte
 }
 
@@ -72,7 +74,7 @@ type pendingSave struct {
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline(), o.commitMark.getDeadline())
+	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
 }
 
 func (o *owner) requestReview() { o.reviewAt = 0 }
@@ -101,9 +103,6 @@ func (o *owner) advance(now clock.Instant) {
 	}
 	o.log.Advance(now)
 	o.spool.Advance(now)
-	if now >= o.commitMark.getDeadline() {
-		o.commitMark.startSync(now)
-	}
 	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
 }
 
@@ -126,6 +125,7 @@ func (o *owner) review(now clock.Instant) {
 		o.reviewRemote(now, r)
 	}
 	o.queryWitnesses(now)
+	o.logBlockage(now)
 }
 
 func (o *owner) appendRecord(commitLag uint32, record []byte) {
@@ -144,14 +144,17 @@ func (o *owner) deriveMembership() membership {
 
 // saveMembership syncs next beside the keys. It takes effect once that is done.
 func (o *owner) saveMembership(next membership) {
-	state := savedState{bootID: o.recovery.bootID, synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next)}
+	state := savedState{
+		bootID: o.recovery.bootID, registerID: o.register.CreationID(), closedTerm: o.recovery.closedTerm,
+		synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next),
+	}
 	if o.recovery.areKeysCurrent {
 		state.keysStamp = o.keysStamp.id
 	}
 	if o.recovery.dataProblem == "" {
 		state.dataStamp = o.dataStamp.id
 	}
-	o.saving = &pendingSave{membership: next, state: state}
+	o.saving, o.isConfirmationUnsaved = &pendingSave{membership: next, state: state}, false
 	o.writeRegister()
 }
 
@@ -166,7 +169,6 @@ func (o *owner) writeRegister() {
 			o.fail(fmt.Errorf("write %s: %w", stateName, err))
 		default:
 			o.saving, o.sealedMembership = nil, saving.state.sealedMembership
-			o.savedAt, o.hasNewCommits = now, false
 			o.adoptMembership(now, saving.membership)
 		}
 	})

@@ -61,7 +61,7 @@ func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 // reviewMembership saves a new membership if the members' condition calls for one.
 func (o *owner) reviewMembership(now clock.Instant) {
 	p, c, next := &o.placement, o.takeCensus(now), o.deriveMembership()
-	next.primary = o.choosePrimary(now, c)
+	next.primary = o.choosePrimary(c)
 	o.announceMembership(now)
 	next.members = nil
 	for _, r := range o.remotes {
@@ -78,7 +78,7 @@ func (o *owner) reviewMembership(now clock.Instant) {
 
 	hasSpace := func(r *remote) bool { return !r.stream.isLowOnSpace }
 	o.areReplicasFull = len(c.caughtUp) > 0 && !slices.ContainsFunc(c.caughtUp, hasSpace)
-	p.isSettled = len(c.catchingUp) == 0 && p.preferredPrimary == noRelay && isResponsive(o.findRemoteByID(o.membership.primary))
+	p.isSettled = len(c.catchingUp) == 0 && p.preferredPrimary == noRelay && o.isPrimaryResponsive()
 	if len(c.caughtUp) == replicaCount && len(next.members) == replicaCount && len(o.membership.members) == replicaCount {
 		p.refusalCount, p.recruitCount = 0, 0
 	}
@@ -89,26 +89,30 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.counters.failovers.Increment()
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
-	isChanged = isChanged || next.primary != o.membership.primary || o.isCheckpointDue(now)
+	isChanged = isChanged || next.primary != o.membership.primary
 	if o.chooseWitnesses(now, &next, isChanged); isChanged || !slices.Equal(next.witnesses, o.membership.witnesses) {
 		next.newcomers = next.listNewcomers(&o.membership)
 		o.saveMembership(next)
+	} else if o.isConfirmationUnsaved {
+		o.saveMembership(o.membership)
 	}
 }
 
-// choosePrimary returns another member than the current primary only if that member has
-// acknowledged every committed record.
-func (o *owner) choosePrimary(now clock.Instant, c census) identity.RelayID {
+// choosePrimary returns another member than the current primary only if that member is established
+// and has acknowledged every committed record.
+func (o *owner) choosePrimary(c census) identity.RelayID {
 	current := o.findRemoteByID(o.membership.primary)
-	o.placement.preferredPrimary = noRelay
+	o.placement.preferredPrimary, o.isConfirmationAwaited = noRelay, false
 	for _, r := range c.caughtUp {
 		if r == current || !isResponsive(r) {
 			continue
 		}
 		isPreferred := isResponsive(current) && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
 		isAhead := (!isResponsive(current) || !o.isPrimaryCurrent()) && r.stream.acknowledged > o.getAcknowledged(o.membership.primary)
-		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() && o.mayBecomePrimary(now, r) {
-			return r.id
+		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() {
+			if o.isConfirmationAwaited = !o.membership.isEstablished(r.id); !o.isConfirmationAwaited {
+				return r.id
+			}
 		}
 		if isPreferred {
 			o.placement.preferredPrimary = r.id
@@ -117,13 +121,13 @@ func (o *owner) choosePrimary(now clock.Instant, c census) identity.RelayID {
 	return o.membership.primary
 }
 
-// isDispensable keeps a failed member until it is replaced, unless it is a recruit that never
-// received the log or its slot is needed.
+// isDispensable keeps a failed member until it is replaced and commits go on, unless it is a recruit
+// that never received the log or its slot is needed.
 func (o *owner) isDispensable(c census, r *remote) bool {
 	switch {
 	case r.failedSince != 0:
 		isSlotNeeded := len(o.membership.members) == maxMembers
-		return len(c.caughtUp) >= replicaCount || isSlotNeeded || r.isRecruit && !r.hasCaughtUp
+		return len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || isSlotNeeded || r.isRecruit && !r.hasCaughtUp
 	case len(c.caughtUp) < replicaCount:
 		return false
 	case slices.Contains(c.caughtUp, r):

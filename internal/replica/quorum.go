@@ -7,43 +7,17 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// hasReadQuorum reports whether a rebooted relay may start without the relays that have not answered:
-// readQuorum members and witnesses store its membership, and nothing suggests a rollback.
-// A relay that stores none may have lost a later one, so it does not count.
-func (o *owner) hasReadQuorum() bool {
-	return o.acceptsReadQuorum() && o.countVotes() >= readQuorum
-}
-
-func (o *owner) acceptsReadQuorum() bool { return o.Limits.RebootQuorum && !o.hasRollbackEvidence() }
-
-func (o *owner) countVotes() (voteCount int) {
-	for _, r := range o.remotes {
-		if r.isMember && r.version.term != 0 {
-			voteCount++
-		}
-	}
-	for _, w := range o.witnesses {
-		if w.storesMembership && !o.membership.hasMember(w.id) {
-			voteCount++
-		}
-	}
-	return voteCount
-}
-
 // isAwaited reports whether recovery cannot safely go on without hearing more from member r.
 func (o *owner) isAwaited(r *remote) bool {
 	// A relay that looks intact needs only answers: if the primary has lost its copy, then the
 	// primary's disk is the one that failed.
 	needsCopy := r.id == o.membership.primary && o.hasRollbackEvidence()
-	if !o.hasAnswered(r) {
-		isOptional := r.report == nil && o.hasReadQuorum()
-		return r.isMember && (needsCopy || o.mayMembershipBeStale() && !isOptional)
+	if !o.hasAnswered(r) || r.report.mayHaveEvicted {
+		return r.isMember && (needsCopy || o.mayMembershipBeStale())
 	}
 	_, isRelated := r.report.findFork(o.membership.lineage)
 	return needsCopy && (r.report.state != copyComplete || !isRelated)
 }
-
-func (o *owner) isWitnessAwaited(w *witness) bool { return o.needsQuery(w) && !o.hasReadQuorum() }
 
 // hasAnswered reports whether r's report is final for the current phase. A replica that is fenced,
 // or has no copy, acknowledges nothing more for an earlier term.
@@ -58,11 +32,10 @@ func (o *owner) isMembershipMissing() bool {
 	return index < len(o.log.history) && o.log.committed > o.log.history[index].start
 }
 
-// isHistoryUnknown reports whether the keys may be a copy from before the first commit, and no replica
+// isHistoryUnknown reports whether the keys may date from before the first commit, and no replica
 // has shown what followed. Silence does not prove that the relay never ran.
 func (o *owner) isHistoryUnknown() bool {
-	hasCopy := func(r *remote) bool { return r.isMember && r.report != nil && r.report.state == copyComplete }
-	return !o.recovery.areKeysCurrent && o.membership.primary == noRelay && !o.hasRemote(hasCopy)
+	return o.mayMembershipBeStale() && o.membership.primary == noRelay
 }
 
 func (o *owner) isBlocked() bool {
@@ -72,6 +45,11 @@ func (o *owner) isBlocked() bool {
 		}
 	}
 	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
+}
+
+// needsParticularRelays reports whether only certain relays, or the operator, can end the current wait.
+func (o *owner) needsParticularRelays() bool {
+	return o.phase <= phaseFencing && (o.isBlocked() || o.listUnfencedRelays() != nil) || o.isFailoverBlocked()
 }
 
 // canProceed applies the operator's override only while a peer is reachable. Nothing could be
@@ -93,15 +71,17 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 	return o.canProceed() && o.hasPassed(now, o.recovery.firstPeerAt.Add(o.getDiscoveryTimeout()))
 }
 
-// getDiscoveryTimeout returns how long a start waits for the relays that it does not require.
+// getDiscoveryTimeout returns how long a start waits for the relays that it does not require. That
+// matters only if a second disk has failed.
 func (o *owner) getDiscoveryTimeout() time.Duration {
-	lacksReport := o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil })
+	isStoredByAll := true
+	for _, storedTerm := range o.iterateStoredTerms() {
+		isStoredByAll = isStoredByAll && storedTerm != 0
+	}
 	switch {
-	case o.mayMembershipBeStale() && !o.hasReadQuorum():
+	case !o.recovery.areKeysCurrent || o.recovery.hasRebooted && !isStoredByAll:
 		return o.Limits.DiscoveryTimeout.Duration
-	case o.mayMembershipBeStale() && (lacksReport || slices.ContainsFunc(o.witnesses, o.needsQuery)):
-		return rebootTimeout
-	case lacksReport:
+	case o.hasRemote(func(r *remote) bool { return r.isMember && r.report == nil }):
 		return comparisonTimeout
 	}
 	return 0

@@ -35,6 +35,39 @@ func TestRandomFaultsWithOneFailedDisk(t *testing.T) {
 	})
 }
 
+// In a network that is larger than a membership, one relay shuts down, fails over inside partitions and
+// is rolled back to any of its earlier states. Only some of the others can reach each of its starts.
+func TestRandomRollbacksAcrossPartitions(t *testing.T) {
+	runSeeds(t, func(f *faultInjector) {
+		f.addNodes(14 - len(f.nodes))
+		applyToNodes(func(n *node) { n.writeInterval = 0 }, f.nodes[1:])
+		f.waitUntilStable()
+		owner := f.nodes[0]
+		for range 24 {
+			if f.Random.IntN(2) == 0 {
+				owner.shutDown()
+			}
+			if f.takeBackups(owner); f.Random.IntN(3) == 0 {
+				index := max(1, len(f.keysBackups[owner])-1-f.Random.IntN(4))
+				owner.stop()
+				owner.keys.RestoreImage(f.keysBackups[owner][index])
+				owner.data.RestoreImage(f.dataBackups[owner][index])
+			}
+			var unreachable []*simnet.Host
+			for _, index := range f.Random.Perm(13)[:f.Random.IntN(13)*min(1, f.Random.IntN(3))] {
+				unreachable = append(unreachable, f.nodes[1+index].Host)
+			}
+			f.Heal()
+			if f.Partition(unreachable...); !owner.isAlive {
+				owner.start()
+			}
+			f.RunFor(time.Duration(2+f.Random.IntN(30)) * time.Second)
+		}
+		f.repairAll()
+		f.waitUntilStable()
+	})
+}
+
 // Any number of data directories fail together: a relay may need its operator, but it never starts
 // without a committed record and without reporting a data loss.
 func TestRandomFaultsWithManyFailedDisks(t *testing.T) {

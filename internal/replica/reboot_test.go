@@ -83,47 +83,50 @@ func TestRebootDoesNotWaitForRelaysThatLeftEarlier(t *testing.T) {
 	owner.expectRecoveryWithoutLoss(5)
 }
 
-func TestRebootNeedsOnlyAReadQuorum(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
-	c.limits.RebootQuorum = true
+func TestRebootEndsOnceAllNamedRelaysHaveAnswered(t *testing.T) {
+	_, owner, _ := startClusterWithWitnesses(t, 14)
 	owner.losePower()
 	owner.start()
 	owner.expectRecoveryWithin(time.Second)
-
-	applyToNodes((*node).losePower, c.nodes)
-	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
-	owner.expectRecoveryWithin(rebootTimeout + 2*time.Second)
-	owner.expectRecoveryWithoutLoss(5)
 }
 
-func TestWitnessThatLostItsDiskDoesNotVote(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
-	c.limits.RebootQuorum = true
-	applyToNodes((*node).losePower, c.nodes)
-	witnesses[0].data.Erase()
-	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
-	owner.expectBlocked("any 1 of")
-	witnesses[readQuorum].start()
-	owner.expectRecoveryWithoutLoss(5)
-}
-
-func TestFirstStartAfterARebootNeedsNoOperator(t *testing.T) {
-	for name, isInterrupted := range map[string]bool{"before the first start": false, "before the first commit": true} {
+func TestImageFromBeforeTheFirstCommitWaitsForAReplica(t *testing.T) {
+	for name, hasStarted := range map[string]bool{"before the first start": false, "before the first commit": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 2)
-			n := c.addNode()
-			if isInterrupted {
-				n.start()
-				c.waitUntil("the term has begun", time.Second, func() bool { return n.replicator.Status().State == "replicating" })
+			c := startCluster(t, 4)
+			owner := c.addNode()
+			if hasStarted {
+				owner.start()
+				c.waitUntil("the term has begun", time.Second, func() bool { return owner.replicator.Status().State == "replicating" })
 			}
-			n.losePower()
-			n.start()
-			n.expectRecoveryWithoutLoss(0)
+			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
+			owner.start()
+			c.waitUntilStable()
+			owner.commitRecords(5)
+			members := owner.listMembers()
+			applyToNodes((*node).stop, members)
+			owner.keys.RestoreImage(keys)
+			owner.data.RestoreImage(data)
+			owner.start()
+			owner.expectBlocked("a replica to make contact")
+			applyToNodes((*node).start, members)
+			owner.expectRecoveryWithoutLoss(5)
 		})
 	}
 }
 
-// In each case the primary is down, a read quorum answers, and only one source shows the rollback.
+func TestFirstStartAfterARebootNeedsTheOperator(t *testing.T) {
+	n := startCluster(t, 2).addNode()
+	n.losePower()
+	n.start()
+	n.expectBlocked(`if this relay has never run, run "hypermesh accept-data-loss --yes"`)
+	if err := n.replicator.AcceptDataLoss(n.Now()); err != nil {
+		t.Fatal(err)
+	}
+	n.waitUntilRecovered()
+}
+
+// In each case the primary is down, and only one source shows the rollback.
 func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 	for name, test := range map[string]struct {
 		imageAge           time.Duration
@@ -132,11 +135,9 @@ func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 	}{
 		"by the commit mark":   {0, 2, false},
 		"by the other replica": {2 * lazyFlushInterval, 1, true},
-		"by a checkpoint":      {checkpointInterval + witnessSyncDelay + 2*time.Second, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner, _ := startClusterWithWitnesses(t, 14)
-			c.limits.RebootQuorum = true
 			keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()[:test.stoppedMemberCount]
 			owner.commitRecords(2)
 			c.RunFor(test.imageAge)
@@ -152,11 +153,11 @@ func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 	}
 }
 
-func TestIdleRelayWritesNoCheckpoint(t *testing.T) {
+func TestIdleRelayWritesNothing(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 6)
-	c.RunFor(2 * checkpointInterval)
+	c.RunFor(2 * time.Minute)
 	writeCount := owner.keys.WriteCount + owner.data.WriteCount
-	if c.RunFor(5 * checkpointInterval); owner.keys.WriteCount+owner.data.WriteCount != writeCount {
+	if c.RunFor(5 * time.Minute); owner.keys.WriteCount+owner.data.WriteCount != writeCount {
 		t.Errorf("%d writes without a commit, expected 0", owner.keys.WriteCount+owner.data.WriteCount-writeCount)
 	}
 }
@@ -186,21 +187,21 @@ func TestRebootedRelayLocatesAReplicaThatMovedAndLostItsCopy(t *testing.T) {
 	owner.expectRecoveryWithoutLoss(5)
 }
 
-func TestCommitMarkOnAnotherDeviceSurvivesAPowerLoss(t *testing.T) {
+func TestDataImageWaitsForThePrimaryAlthoughAPowerLossUndidTheCommitMark(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 14)
-	c.limits.RebootQuorum = true
 	data, members := owner.data.TakeBackup(), owner.listMembers()
 	owner.commitRecords(1)
-	c.RunFor(commitMarkSyncInterval + 100*time.Millisecond)
+	c.RunFor(time.Second)
 	applyToNodes((*node).losePower, members, []*node{owner})
 	owner.data.RestoreImage(data)
 	owner.start()
-	owner.expectBlocked(problemOutdated)
+	owner.expectBlocked(members[0].Endpoint.String())
+	applyToNodes((*node).start, members)
+	owner.expectRecoveryWithoutLoss(6)
 }
 
 func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
 	c, owner, _ := startClusterWithWitnesses(t, 14)
-	c.limits.RebootQuorum = true
 	keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
 	owner.commitRecords(2)
 	c.RunFor(10 * time.Second)
@@ -208,7 +209,7 @@ func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
 	owner.keys.RestoreImage(keys)
 	owner.data.RestoreImage(data)
 	owner.start()
-	c.RunFor(rebootTimeout / 2)
+	c.RunFor(1500 * time.Millisecond)
 	members[1].stop()
 	owner.expectBlocked(problemOutdated)
 }

@@ -21,7 +21,8 @@ type recovery struct {
 	// dataProblem says why the local log may lack committed records. It is empty if it has them all.
 	dataProblem    string
 	bootID         uint64 // of the last run that finished recovery
-	hasRebooted    bool   // since then
+	hasRebooted    bool   // since then, and no read quorum has shown the keys directory to be current
+	closedTerm     term   // of a run that shut down cleanly, until another has finished recovery
 	isLossAccepted bool
 
 	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
@@ -37,10 +38,16 @@ type recovery struct {
 func (o *owner) advanceRecovery(now clock.Instant) {
 	switch o.phase {
 	case phaseDiscovering:
+		if o.acceptsReadQuorum() && o.countMissingVotes() <= 0 {
+			o.recovery.bootID, o.recovery.hasRebooted = o.Data.BootID(), false
+		}
 		if o.isDiscoveryComplete(now) {
 			o.beginTerm(now)
 		}
 	case phaseFencing:
+		if o.listUnfencedRelays() != nil {
+			o.announceMembership(now)
+		}
 		if o.isFencingComplete(now) {
 			o.compareLogs(now)
 		}
@@ -53,6 +60,8 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 		if o.log.Synced() == o.log.End() && o.log.IsManifestSaved() {
 			o.beginRunning()
 		}
+	case phaseClosed:
+		o.saveShutdown()
 	case phaseSuperseded:
 		if o.membership.version != o.recovery.successor.version {
 			o.saveMembership(o.recovery.successor)
@@ -87,8 +96,9 @@ func (o *owner) isFencingComplete(now clock.Instant) bool {
 		o.recovery.fencedAt = now
 	}
 	isPending := func(r *remote) bool { return r.isMember && r.isLinked() && !o.hasAnswered(r) }
-	return o.canProceed() && o.log.Synced() == o.log.End() &&
-		(!o.hasRemote(isPending) || o.hasPassed(now, o.recovery.fencedAt.Add(comparisonTimeout)))
+	hasWriteQuorum := o.listUnfencedRelays() == nil
+	return o.canProceed() && (hasWriteQuorum || o.recovery.isLossAccepted) && o.log.Synced() == o.log.End() &&
+		(hasWriteQuorum && !o.hasRemote(isPending) || o.hasPassed(now, o.recovery.fencedAt.Add(comparisonTimeout)))
 }
 
 // compareLogs starts a restore from the member that follows the newest lineage farthest, or ends
@@ -157,13 +167,18 @@ func (o *owner) beginRunning() {
 	o.saveMembership(next)
 }
 
-// AcceptDataLoss lets a recovery that waits for a replica continue with the records that are
-// available. Log.DataLossGeneration reports it from then on.
+// AcceptDataLoss ends a wait for relays that are gone for good. A recovery that may lack records
+// continues with those that are available, and Log.DataLossGeneration reports it from then on.
 func (r *Replicator) AcceptDataLoss(clock.Instant) error {
-	if o := r.owner; r.opening != nil || o.phase > phaseFencing || !o.isBlocked() {
+	switch o := r.owner; {
+	case r.opening != nil || !o.needsParticularRelays():
 		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
+	case o.isFailoverBlocked():
+		o.confirmNewcomers()
+	default:
+		o.recovery.isLossAccepted = true
+		o.requestReview()
 	}
-	r.owner.recovery.isLossAccepted = true
-	r.owner.requestReview()
+	r.Logger.Warn("continuing without the awaited relays on the operator's order; replace every earlier backup of the keys directory")
 	return nil
 }

@@ -10,12 +10,19 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// expectBlocked runs for longer than any timeout of recovery.
-func (n *node) expectBlocked(summaryPart string) {
+// expectState runs for longer than any timeout of recovery.
+func (n *node) expectState(state, summaryPart string) {
 	n.cluster.t.Helper()
 	n.cluster.RunFor(2 * time.Minute)
-	if status := n.replicator.Status(); n.isRecovered || status.State != "blocked" || !strings.Contains(status.Summary, summaryPart) {
-		n.cluster.t.Fatalf("state %q with summary %q, expected to be blocked by %q", status.State, status.Summary, summaryPart)
+	if status := n.replicator.Status(); status.State != state || !strings.Contains(status.Summary, summaryPart) {
+		n.cluster.t.Fatalf("state %q with summary %q, expected %q with %q", status.State, status.Summary, state, summaryPart)
+	}
+}
+
+func (n *node) expectBlocked(summaryPart string) {
+	n.cluster.t.Helper()
+	if n.expectState("blocked", summaryPart); n.isRecovered {
+		n.cluster.t.Fatal("the log is ready")
 	}
 }
 
@@ -262,7 +269,9 @@ func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	owner.start()
 	owner.waitUntilRecovered()
 	members[0].start()
-	owner.waitUntilLostRecordsArrive()
+	if owner.waitUntilLostRecordsArrive(); owner.getLog().DataLossGeneration() != owner.generation {
+		t.Fatalf("the loss generation is %d, expected %d", owner.getLog().DataLossGeneration(), owner.generation)
+	}
 }
 
 func TestEarlierGenerationIsFencedAndStops(t *testing.T) {

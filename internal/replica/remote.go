@@ -31,6 +31,9 @@ type remote struct {
 type session struct {
 	report  *report // nil until one arrives
 	version version // of the report's membership
+	// namesPrimary says that this membership has a primary. One without it proves nothing to a restore,
+	// so the first commit waits for the next.
+	namesPrimary bool
 
 	request struct {
 		id     requestID // zero if none is outstanding
@@ -105,6 +108,8 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 	}
 	if o.needsPeers() {
 		o.requestReview()
+	} else if len(o.witnesses) < witnessCount {
+		o.scheduleReview(o.selectionAt)
 	}
 }
 
@@ -145,11 +150,8 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case !r.isMember && (!r.isLinked() || r.report != nil && r.report.state < copyIncomplete):
 		o.removeRemote(now, r)
 	case !r.isLinked():
-		if o.phase <= phaseFencing {
-			o.locateMember(now, r.member, &r.connector)
-		}
 		o.connectMember(now, r.member, &r.connector)
-	case r.request.id != 0 || o.phase == phaseSuperseded || !o.hasPassed(now, r.retryAt):
+	case r.request.id != 0 || o.phase > phaseRunning || !o.hasPassed(now, r.retryAt):
 	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:
@@ -200,7 +202,9 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		o.counters.rejectedForged.Increment()
 		received = report{}
 	}
-	o.recordStoredVersion(peer, held.version)
+	if !received.mayHaveEvicted {
+		o.recordStoredVersion(peer, held.version)
+	}
 	switch {
 	case r == nil:
 	case id == 0:
@@ -209,7 +213,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 			o.failRemote(now, r)
 		}
 	case id == r.request.id:
-		r.report, r.version, r.request.id = &received, held.version, 0
+		r.report, r.version, r.namesPrimary, r.request.id = &received, held.version, held.primary != noRelay, 0
 		o.checkReply(now, r, id)
 		o.requestReview()
 	default:

@@ -9,7 +9,8 @@
 //  2. A run appends only after it has every record that earlier runs committed: either its
 //     directories are provably the originals, or it has fenced the primary and copied its log.
 //     After a reboot, or if the membership itself is a copy or outdated, it follows every member
-//     and witness to the newest one.
+//     and witness to the newest one. Every earlier membership leads there (announcement.go).
+//     After a clean shutdown a quorum of them is enough (shutdown.go).
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
 // docs/durability.md has the fault model and the full argument.
@@ -142,7 +143,7 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 		if f := readConfigureFrame(&reader); reader.Finish() == nil {
 			r.service.handleConfigure(now, peer, id, f, kind == kindRetire)
 		}
-	case kindAnnounce, kindCheckpoint:
+	case kindAnnounce, kindAnnounceLazily:
 		if f := readConfigureFrame(&reader); reader.Finish() == nil {
 			r.service.handleAnnounce(now, peer, f, kind == kindAnnounce)
 		}

@@ -42,6 +42,11 @@ func (s *service) deleteHeldLog(h *heldLog) {
 	s.fail(h.log.Delete())
 }
 
+func (s *service) evictHeldLog(h *heldLog) {
+	s.witnessTable.evictOwner(h.ownerID)
+	s.deleteHeldLog(h)
+}
+
 func (s *service) findHeldLog(peer link.Peer) *heldLog {
 	for _, h := range s.held {
 		if h.peer == peer {
@@ -180,14 +185,14 @@ func (s *service) expireAbandonedLog() bool {
 	}
 	s.Logger.Info("deleting an abandoned log to make room", "owner", h.ownerID, "absent_hours", h.metadata.absentHours)
 	s.counters.expiredLogs.Increment()
-	s.deleteHeldLog(h)
+	s.evictHeldLog(h)
 	return true
 }
 
 func (s *service) limitRetiredLogs() {
 	if logCount, _ := s.measureUsage(); len(s.held)-logCount > maxRetiredLogs {
 		if index := slices.IndexFunc(s.held, func(h *heldLog) bool { return h.metadata.isRetired && h.log.IsIdle() }); index >= 0 {
-			s.deleteHeldLog(s.held[index])
+			s.evictHeldLog(s.held[index])
 			s.limitRetiredLogs()
 		}
 	}

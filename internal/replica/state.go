@@ -16,7 +16,7 @@ import (
 const (
 	stateName    = "replication.state"
 	stampName    = "replication.stamp"
-	stateVersion = 1
+	stateVersion = 2
 
 	fullRetryInterval = time.Second
 )
@@ -27,24 +27,34 @@ type savedState struct {
 	// Zero means that a recovery has yet to establish that.
 	keysStamp, dataStamp uint64
 	bootID               uint64
-	synced               store.Position // a lower bound of the log's synced position
-	sealedMembership     []byte         // empty before the first start
+	// registerID is the register's own CreationID, or 0 if it is unknown. It reveals a restore by a
+	// program that skips unchanged files, and therefore the stamp.
+	registerID       uint64
+	closedTerm       term           // see recovery
+	synced           store.Position // a lower bound of the log's synced position
+	sealedMembership []byte         // empty before the first start
 }
 
 func (s savedState) encode() []byte {
 	buffer := []byte{stateVersion}
-	for _, field := range []uint64{s.keysStamp, s.dataStamp, s.bootID} {
+	for _, field := range []uint64{s.keysStamp, s.dataStamp, s.bootID, s.registerID, uint64(s.closedTerm)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
 	return append(appendPosition(buffer, s.synced), s.sealedMembership...)
 }
 
+// decodeSavedState also accepts version 1, which has neither registerID nor closedTerm.
 func decodeSavedState(encoded []byte) (savedState, error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.Uint8(); version != stateVersion {
+	version := reader.Uint8()
+	if version < 1 || version > stateVersion {
 		return savedState{}, fmt.Errorf("%w %d", store.ErrVersion, version)
 	}
-	state := savedState{reader.Uint64(), reader.Uint64(), reader.Uint64(), readPosition(&reader), reader.Rest()}
+	state := savedState{keysStamp: reader.Uint64(), dataStamp: reader.Uint64(), bootID: reader.Uint64()}
+	if version > 1 {
+		state.registerID, state.closedTerm = reader.Uint64(), term(reader.Uint64())
+	}
+	state.synced, state.sealedMembership = readPosition(&reader), reader.Rest()
 	return state, reader.Err()
 }
 
@@ -52,8 +62,7 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 // which may be out of date although its contents are valid.
 type stamp struct {
 	directory disk.Directory
-	id        uint64 // zero until the file exists
-	deviceID  uint64
+	id        uint64        // zero until the file exists
 	createAt  clock.Instant // Never unless the file has yet to be created
 }
 
@@ -65,7 +74,7 @@ func openStamp(directory disk.Directory) (stamp, error) {
 		return stamp{}, err
 	}
 	defer file.Close()
-	return stamp{directory, file.Info().ChangeID, file.Info().DeviceID, clock.Never}, nil
+	return stamp{directory, file.Info().ChangeID, clock.Never}, nil
 }
 
 // create creates the file if that is due. A full disk postpones it, and does not call done.
@@ -80,7 +89,7 @@ func (s *stamp) create(now clock.Instant, done func(err error)) {
 			return
 		}
 		if err == nil {
-			s.id, s.deviceID = file.Info().ChangeID, file.Info().DeviceID
+			s.id = file.Info().ChangeID
 			file.Close()
 		}
 		done(err)
@@ -118,9 +127,19 @@ func InitializeKeys(directory disk.Directory, done disk.Completion) {
 			done(now, err)
 			return
 		}
-		register.Write(state.encode(), func(now clock.Instant, err error) {
-			register.Close()
-			done(now, err)
-		})
+		writeInitialState(register, state, done)
+	})
+}
+
+// writeInitialState writes twice, because the first write determines registerID. It closes register.
+func writeInitialState(register *store.Register, state savedState, done disk.Completion) {
+	state.registerID = register.CreationID()
+	register.Write(state.encode(), func(now clock.Instant, err error) {
+		if err == nil && state.registerID != register.CreationID() {
+			writeInitialState(register, state, done)
+			return
+		}
+		register.Close()
+		done(now, err)
 	})
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -64,9 +66,11 @@ func (r *Replicator) Status() Status {
 			}
 		}
 	}
-	switch source := o.findRestoreSource(); {
+	switch source, blockage := o.findRestoreSource(), o.describeBlockage(); {
 	case r.err != nil:
 		status.State, status.Summary = "stopped", r.err.Error()
+	case blockage != "":
+		status.State, status.Summary = "blocked", blockage
 	case o.isReady():
 		status.State, status.Summary = "ready", o.describeRunning(caughtUpCount)
 		status.Healthy = caughtUpCount > 0 && log.HasRoom()
@@ -76,8 +80,6 @@ func (r *Replicator) Status() Status {
 		status.Summary = fmt.Sprintf("restoring the log from replica %v: %d of %d bytes", source.member, status.RestoredBytes, status.RestoreBytes)
 	case o.phase > phaseRestoring:
 		status.State, status.Summary = "replicating", "waiting until the local disk and one replica hold the log"
-	case o.isBlocked():
-		status.State, status.Summary = "blocked", o.describeBlockage()
 	case o.recovery.firstPeerAt == 0:
 		status.State, status.Summary = "comparing", "waiting for a first peer"
 	default:
@@ -118,7 +120,36 @@ func (o *owner) describeRunning(caughtUpCount int) string {
 	return fmt.Sprintf("the log is on %d of %d replicas", caughtUpCount, max(replicaCount, caughtUpCount))
 }
 
+// describeBlockage returns "" unless the log waits for particular relays.
 func (o *owner) describeBlockage() string {
+	const format = "nothing can be saved until %s is recorded by any %d of %v; only accepting data loss overrides this"
+	switch unfenced := o.listUnfencedRelays(); {
+	case o.phase <= phaseFencing && o.isBlocked():
+		return o.describeAwaitedAnswers()
+	case unfenced != nil:
+		return fmt.Sprintf(format, "this start", len(unfenced)-readQuorum+1, unfenced)
+	case o.isFailoverBlocked():
+		isNewcomer := func(m member) bool { return !o.membership.isEstablished(m.id) }
+		return fmt.Sprintf(format, "the change of replicas", 1, slices.DeleteFunc(o.membership.listRelays(), isNewcomer))
+	}
+	return ""
+}
+
+// logBlockage warns once of each blockage that lasts blockageLogDelay.
+func (o *owner) logBlockage(now clock.Instant) {
+	switch {
+	case !o.needsParticularRelays():
+		o.blockageLogAt = 0
+	case o.blockageLogAt == 0:
+		o.blockageLogAt = now.Add(blockageLogDelay)
+		o.scheduleReview(o.blockageLogAt)
+	case o.hasPassed(now, o.blockageLogAt):
+		o.blockageLogAt = clock.Never
+		o.Logger.Warn("the log is blocked: " + o.describeBlockage())
+	}
+}
+
+func (o *owner) describeAwaitedAnswers() string {
 	reason := cmp.Or(o.recovery.dataProblem, "the machine restarted, so its disk may be an older image")
 	if !o.recovery.areKeysCurrent {
 		reason = "the keys directory may be out of date"
@@ -127,7 +158,7 @@ func (o *owner) describeBlockage() string {
 	if o.isMembershipMissing() {
 		awaited = append(awaited, "the replicas of the last run to make contact")
 	} else if o.isHistoryUnknown() {
-		awaited = append(awaited, "a replica to make contact (if this relay has never run, there is none and no data to lose)")
+		awaited = append(awaited, `a replica to make contact (if this relay has never run, run "hypermesh accept-data-loss --yes": there is no data to lose)`)
 	}
 	for _, r := range o.remotes {
 		switch {
@@ -143,7 +174,7 @@ func (o *owner) describeBlockage() string {
 			awaited = append(awaited, fmt.Sprintf("witness %v, which may know of later replicas", w.member))
 		}
 	}
-	if missingCount := readQuorum - o.countVotes(); o.acceptsReadQuorum() && missingCount > 0 && missingCount < len(awaited) {
+	if missingCount := o.countMissingVotes(); o.acceptsReadQuorum() && missingCount > 0 && missingCount < len(awaited) {
 		awaited[0] = fmt.Sprintf("any %d of: %s", missingCount, awaited[0])
 	}
 	return fmt.Sprintf("%s; waiting for %s; only accepting data loss overrides this", reason, strings.Join(awaited, " and "))

@@ -97,13 +97,17 @@ func isResponsive(r *remote) bool {
 	return r != nil && r.stream.id != 0 && !r.stream.isOverdue && !r.isSilent
 }
 
+func (o *owner) isPrimaryResponsive() bool {
+	return isResponsive(o.findRemoteByID(o.membership.primary))
+}
+
 // advanceCommit requires both primaries while the register may come to name either.
 func (o *owner) advanceCommit() {
 	end := min(o.log.Synced(), o.getAcknowledged(o.membership.primary))
 	if o.saving != nil {
 		end = min(end, o.getAcknowledged(o.saving.membership.primary))
 	}
-	if end < o.getRequiredEnd() {
+	if end < o.getRequiredEnd() || !o.isReady() && !o.findRemoteByID(o.membership.primary).namesPrimary {
 		return
 	}
 	if !o.isReady() {
@@ -112,7 +116,7 @@ func (o *owner) advanceCommit() {
 	}
 	if end > o.committed {
 		o.committed = end
-		o.recordCommit()
+		o.commitMark.setPosition(o.header.term, end)
 	}
 }
 

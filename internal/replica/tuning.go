@@ -32,6 +32,7 @@ const (
 	comparisonTimeout = time.Second
 
 	keepaliveInterval = 3 * time.Second
+	blockageLogDelay  = 5 * time.Second
 	retryInterval     = time.Second
 	spoolPollInterval = 100 * time.Millisecond // while late records are in transit
 	sendRetryInterval = 2 * time.Millisecond   // while a link's backlog is full
@@ -50,27 +51,13 @@ const (
 	maxRetiredLogs = 32
 	// locatePeerCount is how many peers are asked for an awaited relay at each connection attempt.
 	locatePeerCount = 32
-)
 
-// These values decide how rarely assumptions 2 and 3 of docs/durability.md can be broken.
-const (
+	// More witnesses make it rarer that none can confirm a change of replicas, and more common that a
+	// start after a power loss waits for one.
 	witnessCount = 8
-	// readQuorum is how many members and witnesses a start after a reboot needs with
-	// Limits.RebootQuorum. It waits rebootTimeout for the others.
-	readQuorum    = 5
-	rebootTimeout = 3 * time.Second
-	// A commit is followed by a new version of the membership within checkpointInterval, which a
-	// witness syncs within witnessSyncDelay and a second.
-	checkpointInterval = time.Minute
-	witnessSyncDelay   = 3 * time.Second
-	// commitMarkSyncInterval applies only if the two directories are on different file systems.
-	commitMarkSyncInterval = time.Second
-	// announcementTimeout is how long commits wait for an established relay to confirm a new primary.
-	announcementTimeout      = 3 * time.Second
+	// A witness syncs a membership that needs no confirmation within witnessSyncDelay and a second.
+	witnessSyncDelay         = 3 * time.Second
 	witnessSelectionInterval = 3 * time.Second
-	// A witness without a link is dropped after witnessAbsenceTimeout, or after
-	// unannouncedAbsenceTimeout while newcomers have yet to be confirmed.
-	witnessAbsenceTimeout     = 30 * time.Second
-	unannouncedAbsenceTimeout = time.Hour
-	witnessKeepaliveInterval  = time.Minute
+	witnessAbsenceTimeout    = 30 * time.Second // without a link, until the witness is replaced
+	witnessKeepaliveInterval = time.Minute
 )

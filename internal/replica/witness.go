@@ -13,14 +13,14 @@ import (
 type witness struct {
 	member
 	connector
-	peer             link.Peer
-	absentSince      clock.Instant // zero while it is linked
-	hasAnswered      bool          // in this run
-	storesMembership bool          // according to that answer
-	isQueried        bool          // on this link
-	sentVersion      version       // on this link
-	sentKind         frameKind
-	sendAt           clock.Instant // versions before then are combined, unless they need a confirmation
+	peer        link.Peer
+	absentSince clock.Instant // zero while it is linked
+	hasAnswered bool          // in this run
+	storedTerm  term          // according to its last answer
+	isQueried   bool          // on this link
+	sentVersion version       // on this link
+	sentKind    frameKind
+	sendAt      clock.Instant // versions before then are combined, unless they need a confirmation
 }
 
 // witnessSet is the state of choosing witnesses.
@@ -41,9 +41,6 @@ func (o *owner) findWitness(peer link.Peer) *witness {
 func (o *owner) adoptWitnesses(now clock.Instant) {
 	previous := o.witnesses
 	o.witnesses = nil
-	if len(o.membership.newcomers) == 0 {
-		o.announcementDeadline = 0
-	}
 	for _, m := range o.membership.witnesses {
 		w := &witness{peer: o.findPeer(m.id)}
 		if index := slices.IndexFunc(previous, func(other *witness) bool { return other.id == m.id }); index >= 0 {
@@ -61,14 +58,14 @@ func (o *owner) attachWitness(peer link.Peer) {
 	id := o.Links.Info(peer).Relay
 	for _, w := range o.witnesses {
 		if w.id == id {
-			*w = witness{member: w.member, peer: peer, hasAnswered: w.hasAnswered, storesMembership: w.storesMembership}
+			*w = witness{member: w.member, peer: peer, hasAnswered: w.hasAnswered, storedTerm: w.storedTerm}
 			o.requestReview()
 		}
 	}
 }
 
-// needsQuery leaves a witness that is also a member to reviewRemote.
-func (o *owner) needsQuery(w *witness) bool {
+// isWitnessAwaited leaves a witness that is also a member to reviewRemote.
+func (o *owner) isWitnessAwaited(w *witness) bool {
 	return o.mayMembershipBeStale() && !w.hasAnswered && !o.membership.hasMember(w.id)
 }
 
@@ -76,9 +73,8 @@ func (o *owner) needsQuery(w *witness) bool {
 func (o *owner) queryWitnesses(now clock.Instant) {
 	for _, w := range o.witnesses {
 		switch {
-		case !o.needsQuery(w):
+		case !o.isWitnessAwaited(w):
 		case w.peer == link.NoPeer:
-			o.locateMember(now, w.member, &w.connector)
 			o.connectMember(now, w.member, &w.connector)
 		case !w.isQueried && o.findRemote(w.peer) == nil:
 			w.isQueried = o.sendToWitness(now, w, beginFrame(o.frame, kindQuery, 0))
@@ -94,24 +90,23 @@ func (o *owner) sendToWitness(now clock.Instant, w *witness, frame []byte) bool 
 	return isSent
 }
 
-// chooseWitnesses drops the witnesses that have been absent too long, and fills the vacancies.
-// isSaving says that the membership changes anyway.
+// chooseWitnesses drops the witnesses that have become replicas or have been absent too long, and fills
+// the vacancies. isSaving says that the membership changes anyway.
 func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bool) {
 	if !isResponsive(o.findRemoteByID(next.primary)) {
 		return // this relay may be the unreachable one
 	}
-	timeout := witnessAbsenceTimeout
-	if len(next.newcomers) > 0 {
-		timeout = unannouncedAbsenceTimeout
-	}
 	next.witnesses = nil
 	for _, w := range o.witnesses {
+		if r := o.findRemoteByID(w.id); next.hasMember(w.id) && r != nil && r.isCaughtUp() {
+			continue
+		}
 		if w.peer != link.NoPeer {
 			w.endpoint = o.Links.Info(w.peer).Endpoint
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
-		if w.peer != link.NoPeer || !o.hasPassed(now, w.absentSince.Add(timeout).RoundUp(time.Second)) {
+		if w.peer != link.NoPeer || !o.hasPassed(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}
@@ -122,8 +117,11 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 }
 
 // addWitnesses picks at random, regardless of distance, so that few partitions cut off all of them.
+// It skips mere visits to a bootstrap relay, which would otherwise be every relay's witness.
 func (o *owner) addWitnesses(next *membership) {
-	isCandidate := func(info link.Info) bool { return info.Held && !next.hasRelay(info.Relay) }
+	isCandidate := func(info link.Info) bool {
+		return (info.Held || !o.IsBootstrap(info.Endpoint)) && !next.hasRelay(info.Relay)
+	}
 	for _, peer := range o.samplePeers(witnessCount-len(next.witnesses), isCandidate) {
 		info := o.Links.Info(peer)
 		next.witnesses = append(next.witnesses, member{info.Relay, info.Endpoint})

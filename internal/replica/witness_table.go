@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 
 const (
 	witnessTableName    = "memberships"
-	witnessTableVersion = 1
+	witnessTableVersion = 2
 
 	maxWitnessTableBytes = 4 << 20
 	witnessEntryOverhead = 256 // bytes charged for an entry, which bounds the number of small ones
@@ -41,35 +42,59 @@ func (entries witnessEntries) findEntry(ownerID identity.RelayID) witnessEntry {
 	return witnessEntry{}
 }
 
-func (entries witnessEntries) encode() []byte {
-	buffer := []byte{witnessTableVersion}
-	for _, e := range entries {
+// omitOwner returns a copy of entries without that of ownerID.
+func (entries witnessEntries) omitOwner(ownerID identity.RelayID) witnessEntries {
+	return slices.DeleteFunc(slices.Clone(entries), func(e witnessEntry) bool { return e.ownerID == ownerID })
+}
+
+// ownerPrefix is the start of a relay ID. Owners that share one can make each other wait, but a set
+// of prefixes takes at most 128 KiB.
+type ownerPrefix [2]byte
+
+// witnessState is the value of the register.
+type witnessState struct {
+	entries witnessEntries // the least recently announced first
+	evicted []ownerPrefix  // of every owner whose entry was ever evicted; append-only
+}
+
+func (s witnessState) encode() []byte {
+	buffer := binary.AppendUvarint([]byte{witnessTableVersion}, uint64(len(s.evicted)))
+	for _, prefix := range s.evicted {
+		buffer = append(buffer, prefix[:]...)
+	}
+	for _, e := range s.entries {
 		buffer = wire.AppendBytes(appendVersion(append(buffer, e.ownerID[:]...), e.version), e.sealedMembership)
 	}
 	return buffer
 }
 
-func decodeWitnessEntries(encoded []byte) (entries witnessEntries, err error) {
+// decodeWitnessState also accepts version 1, which has only the entries.
+func decodeWitnessState(encoded []byte) (s witnessState, err error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.Uint8(); version != witnessTableVersion {
-		return nil, fmt.Errorf("%w %d", store.ErrVersion, version)
+	if version := reader.Uint8(); version == witnessTableVersion {
+		s.evicted = make([]ownerPrefix, reader.Count(len(ownerPrefix{})))
+	} else if version != 1 {
+		return s, fmt.Errorf("%w %d", store.ErrVersion, version)
+	}
+	for index := range s.evicted {
+		reader.Fill(s.evicted[index][:])
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		var e witnessEntry
 		reader.Fill(e.ownerID[:])
 		e.version, e.sealedMembership = readVersion(&reader), reader.Bytes()
-		entries = append(entries, e)
+		s.entries = append(s.entries, e)
 	}
-	return entries, reader.Finish()
+	return s, reader.Finish()
 }
 
 // witnessTable is this relay's role as a witness. All entries share one register, so that one
 // write covers every announcement since the last.
 type witnessTable struct {
 	*environment
+	witnessState
 	register  *store.Register
-	entries   witnessEntries // the least recently announced first
-	synced    witnessEntries // the register's value, from which queries are answered
+	synced    witnessEntries // the register's entries, from which queries are answered
 	writeAt   clock.Instant
 	isWriting bool
 }
@@ -82,11 +107,11 @@ func openWitnessTable(environment *environment) (t *witnessTable, err error) {
 	} else if encoded == nil {
 		return t, nil
 	}
-	if t.synced, err = decodeWitnessEntries(encoded); err != nil {
+	if t.witnessState, err = decodeWitnessState(encoded); err != nil {
 		t.register.Close()
 		return nil, fmt.Errorf("read %s: %w", witnessTableName, err)
 	}
-	t.entries = slices.Clone(t.synced)
+	t.synced = slices.Clone(t.entries)
 	return t, nil
 }
 
@@ -94,18 +119,27 @@ func (t *witnessTable) buildReport(ownerID identity.RelayID) report {
 	if sealed := t.synced.findEntry(ownerID).sealedMembership; sealed != nil {
 		return report{state: copyRetired, sealedMembership: sealed}
 	}
-	return report{}
+	return report{mayHaveEvicted: slices.Contains(t.evicted, ownerPrefix(ownerID[:]))}
+}
+
+// evictOwner deletes the entry of ownerID, if any. From then on this relay cannot tell that owner that
+// it has stored no later membership.
+func (t *witnessTable) evictOwner(ownerID identity.RelayID) {
+	t.entries, t.writeAt = t.entries.omitOwner(ownerID), 0
+	if prefix := ownerPrefix(ownerID[:]); !slices.Contains(t.evicted, prefix) {
+		t.evicted = append(t.evicted, prefix)
+	}
 }
 
 // storeEntry replaces the entry of added.ownerID, and has the table synced by writeAt.
 // It evicts at most one entry, because all owners are absent just after this relay's start.
 func (t *witnessTable) storeEntry(added witnessEntry, writeAt clock.Instant) {
 	isAbsent := func(e witnessEntry) bool { return t.findPeer(e.ownerID) == link.NoPeer }
-	isReplaced := func(e witnessEntry) bool { return e.ownerID == added.ownerID }
-	entries := append(slices.DeleteFunc(slices.Clone(t.entries), isReplaced), added)
+	entries := append(t.entries.omitOwner(added.ownerID), added)
 	if len(entries) > len(t.entries) {
 		linkedCount := len(slices.DeleteFunc(slices.Clone(entries), isAbsent))
 		if index := slices.IndexFunc(entries, isAbsent); index >= 0 && (len(entries) > 2*linkedCount+maxAbsentOwners || entries.exceedsSizeLimit()) {
+			t.evictOwner(entries[index].ownerID)
 			entries = slices.Delete(entries, index, index+1)
 		}
 	}
@@ -135,7 +169,7 @@ func (t *witnessTable) getDeadline() clock.Instant {
 func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID identity.RelayID)) {
 	written := slices.Clone(t.entries)
 	t.isWriting, t.writeAt = true, clock.Never
-	t.register.Write(written.encode(), func(now clock.Instant, err error) {
+	t.register.Write(witnessState{written, t.evicted}.encode(), func(now clock.Instant, err error) {
 		if t.isWriting = false; errors.Is(err, disk.ErrFull) {
 			t.writeAt = now.Add(fullRetryInterval)
 			return

@@ -39,36 +39,32 @@ func (n *node) expectRecoveryWithoutLoss(recordCount int) {
 	}
 }
 
-// One witness learns of the successors, or enough to intersect every read quorum. The former
-// members report complete copies.
+var restoreMethods = map[string]func(*disk.Memory, disk.Backup){
+	"file copy":     (*disk.Memory).RestoreFiles,
+	"changed files": (*disk.Memory).RestoreChangedFiles,
+	"disk image":    (*disk.Memory).RestoreImage,
+}
+
+// One witness learns of the successors. The former members report complete copies.
 func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
-	for name, test := range map[string]struct {
-		restore       func(*disk.Memory, disk.Backup)
-		informedCount int
-		usesQuorum    bool
-	}{
-		"file copy":                    {(*disk.Memory).RestoreFiles, 1, false},
-		"disk image":                   {(*disk.Memory).RestoreImage, 1, false},
-		"disk image with RebootQuorum": {(*disk.Memory).RestoreImage, replicaCount + witnessCount - readQuorum + 1, true},
-	} {
+	for name, restore := range restoreMethods {
 		t.Run(name, func(t *testing.T) {
-			c, owner, witnesses := startClusterWithWitnesses(t, 14)
-			c.limits.RebootQuorum = test.usesQuorum
+			_, owner, witnesses := startClusterWithWitnesses(t, 14)
 			keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
-			informed, uninformed := witnesses[:test.informedCount], witnesses[test.informedCount:]
-			applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed) // so they cannot become members
+			informed, uninformed := witnesses[:1], witnesses[1:]
+			informed[0].replicator.Limits.MaxHeldLogs = 0 // so it cannot become a member
 			applyToNodes((*node).stop, uninformed)
 			former := owner.replaceMembers()
 			successors := owner.listMembers()
 
 			applyToNodes((*node).losePower, successors, informed)
-			test.restore(owner.keys, keys)
-			test.restore(owner.data, data)
+			restore(owner.keys, keys)
+			restore(owner.data, data)
 			applyToNodes((*node).start, former, uninformed, []*node{owner})
 			owner.expectBlocked(informed[0].Endpoint.String() + ", which may know of later replicas")
 			informed[0].start()
 			owner.expectBlocked(successors[0].Endpoint.String() + ", which has not answered")
-			applyToNodes((*node).start, successors, informed[1:])
+			applyToNodes((*node).start, successors)
 			owner.expectRecoveryWithoutLoss(10)
 		})
 	}
@@ -80,7 +76,7 @@ func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
 			c, owner, witnesses := startClusterWithWitnesses(t, 14)
 			applyToNodes((*node).stop, owner.listMembers(), witnesses)
 			owner.appendRecord(true)
-			isWaiting := func() bool { return owner.replicator.owner.announcementDeadline != 0 }
+			isWaiting := func() bool { return owner.replicator.owner.isFailoverBlocked() }
 			if c.waitUntil("a newcomer has the log", time.Minute, isWaiting); isRestarted {
 				owner.start()
 				c.waitUntil("a newcomer has the log again", time.Minute, isWaiting)
@@ -95,23 +91,59 @@ func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
 	}
 }
 
-func TestRelayWithoutMembersAndWitnessesCommitsAndAnnouncesLater(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) {
+	_, owner, witnesses := startClusterWithWitnesses(t, 14)
 	keys, former := owner.keys.TakeBackup(), owner.listMembers()
 	applyToNodes((*node).stop, former, witnesses)
-	if owner.commitRecords(5); owner.replicator.counters.unannouncedFailovers.Value != 1 {
-		t.Fatalf("expected 1 unannounced failover; counters: %v", owner.Counters.Values())
+	owner.appendRecord(true)
+	if owner.expectState("blocked", "the change of replicas"); len(owner.pending) != 1 {
+		t.Fatal("a record was committed on a primary that the earlier membership does not lead to")
 	}
-	c.RunFor(2 * time.Minute)
-	witnesses[0].start()
-	c.RunFor(time.Second)
+	witnesses[0].restartAtUnknownEndpoint(owner)
+	witnesses[0].replicator.Limits.MaxHeldLogs = 0
+	owner.commitRecords(4)
 
-	successors := owner.listMembers()
+	successors := slices.DeleteFunc(owner.listMembers(), func(n *node) bool { return !n.isAlive || n == witnesses[0] })
 	applyToNodes((*node).stop, successors)
 	owner.keys.RestoreFiles(keys)
 	owner.data.Erase()
 	applyToNodes((*node).start, former, witnesses, []*node{owner})
 	owner.expectBlocked(successors[0].Endpoint.String())
+	applyToNodes((*node).start, successors)
+	owner.expectRecoveryWithoutLoss(10)
+}
+
+func TestOperatorEndsTheWaitOfARunningRelayWithoutALoss(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	applyToNodes((*node).stop, owner.listMembers(), witnesses)
+	owner.expectState("blocked", "the change of replicas")
+	if err := owner.replicator.AcceptDataLoss(c.Now()); err != nil {
+		t.Fatal(err)
+	}
+	owner.commitRecords(1)
+	owner.start()
+	owner.expectRecoveryWithoutLoss(6)
+}
+
+func TestEveryWitnessCanConfirmAfterARestart(t *testing.T) {
+	for index := range witnessCount {
+		_, owner, witnesses := startClusterWithWitnesses(t, 14)
+		applyToNodes((*node).stop, owner.listMembers(), slices.Delete(witnesses, index, index+1))
+		owner.start()
+		owner.expectRecoveryWithoutLoss(5)
+	}
+}
+
+func TestWitnessThatEvictedTheMembershipDoesNotVouch(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 6)
+	owner.losePower()
+	c.RunFor(5 * time.Minute)
+	for index := range byte(200) {
+		witnesses[0].replicator.service.witnessTable.storeEntry(witnessEntry{ownerID: identity.RelayID{index}, sealedMembership: []byte("sealed")}, c.Now())
+	}
+	c.RunFor(time.Second)
+	applyToNodes((*node).start, witnesses[:1], []*node{owner})
+	owner.expectBlocked(witnesses[0].Endpoint.String())
 }
 
 func TestKeysFromBeforeTheFirstStartWaitForAReplica(t *testing.T) {
@@ -135,6 +167,20 @@ func TestKeysFromBeforeTheFirstStartWaitForAReplica(t *testing.T) {
 			owner.expectRecoveryWithoutLoss(5)
 		})
 	}
+}
+
+func TestFirstCommitCanBeRestoredWithoutTheOperator(t *testing.T) {
+	c := startCluster(t, 2)
+	c.Conditions.Latency = 40 * time.Millisecond
+	owner := c.addNode()
+	keys := owner.keys.TakeBackup()
+	owner.start()
+	owner.waitUntilRecovered()
+	applyToNodes((*node).stop, c.nodes)
+	owner.keys.RestoreChangedFiles(keys)
+	owner.data.Erase()
+	applyToNodes((*node).start, c.nodes)
+	owner.expectRecoveryWithoutLoss(0)
 }
 
 func TestFirstStartAfterACopyNeedsTheOperator(t *testing.T) {

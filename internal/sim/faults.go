@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -15,17 +16,19 @@ import (
 // The actions that only the simulator can inject. Those from LosePower to FlipBits leave their
 // relays down until a workload.Restart.
 const (
-	LosePower    workload.Action = "lose_power"    // writes in progress are torn
-	RestoreData  workload.Action = "restore_data"  // copy the backup over the data directory
-	RestoreImage workload.Action = "restore_image" // the same at block level, which keeps file identities
-	RestoreKeys  workload.Action = "restore_keys"  // copy the backup over the keys directory
-	FlipBits     workload.Action = "flip_bits"     // in the data directory
+	LosePower        workload.Action = "lose_power"         // writes in progress are torn
+	RestoreData      workload.Action = "restore_data"       // copy the backup over the data directory
+	RestoreImage     workload.Action = "restore_image"      // the same at block level, which keeps file identities
+	RestoreKeys      workload.Action = "restore_keys"       // copy the backup over the keys directory
+	RestoreKeysImage workload.Action = "restore_keys_image" // the same at block level
+	FlipBits         workload.Action = "flip_bits"          // in the data directory
 
 	// KillReplicas kills the current replicas of its relays, and RestartReplicas starts those again.
 	KillReplicas    workload.Action = "kill_replicas"
 	KillPrimary     workload.Action = "kill_primary" // the same for the primary replica only
 	RestartReplicas workload.Action = "restart_replicas"
 
+	ShutDown      workload.Action = "shut_down"   // stops the process cleanly, which takes a write to the keys directory
 	TakeBackup    workload.Action = "take_backup" // of the keys and data directories
 	FillDisk      workload.Action = "fill_disk"
 	FailWrites    workload.Action = "fail_writes"
@@ -119,6 +122,8 @@ func (r *relay) injectFault(action workload.Action) {
 	case workload.Restart:
 		r.stopProcess()
 		r.startProcess()
+	case ShutDown:
+		r.shutDown()
 	case KillReplicas, KillPrimary:
 		r.killReplicas(action == KillPrimary)
 	case RestartReplicas:
@@ -143,6 +148,16 @@ func (r *relay) injectFault(action workload.Action) {
 		r.changeDisks(action)
 		r.stopProcess()
 	}
+}
+
+func (r *relay) shutDown() {
+	r.scheduleInput(time.Millisecond, func(clock.Instant) {
+		if r.node == nil || r.node.Replicator.Shutdown() {
+			r.stopProcess()
+		} else {
+			r.shutDown()
+		}
+	})
 }
 
 func (r *relay) killReplicas(isPrimaryOnly bool) {
@@ -176,6 +191,8 @@ func (r *relay) changeDisks(action workload.Action) {
 		r.files = r.backup.files
 	case RestoreKeys:
 		r.keys.RestoreFiles(r.backup.keys)
+	case RestoreKeysImage:
+		r.keys.RestoreImage(r.backup.keys)
 	case FlipBits:
 		r.isDamaged = true
 		for range 1 + r.world.network.Random.IntN(8) {

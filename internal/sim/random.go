@@ -25,6 +25,8 @@ type generator struct {
 	load   *workload.Workload
 	hosted []workload.Account
 	pairs  [][2]workload.Account // the conversations that carry most messages
+
+	hasDiskLoss bool
 }
 
 // NewRandomPlan returns the scenario of seed: a small mesh whose limits force multi-hop routes, a
@@ -45,6 +47,12 @@ func NewRandomPlan(seed uint64) *Plan {
 		}
 	}
 	g.addRareFaults()
+	for range choose(g, 0, 0, 1, 3) {
+		g.addShutdown(g.drawDuration(faultPeriod), g.drawRelays()...)
+	}
+	if !g.hasDiskLoss && g.IntN(2) == 0 {
+		g.addRollback()
+	}
 	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
 	g.plan.QuietAt = g.computeQuietOffset()
 	g.addSends(0, faultPeriod, 150)

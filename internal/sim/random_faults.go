@@ -63,6 +63,7 @@ func (g *generator) addDegradation() { g.addOutage(g.drawDuration(faultPeriod/2)
 
 // addDiskLoss takes data from one relay, possibly several times, and sometimes interrupts the restore.
 func (g *generator) addDiskLoss() {
+	g.hasDiskLoss = true
 	relay := int(g.load.Homes[choose(g, g.hosted...)])
 	for offset := g.drawDuration(faultPeriod / 3); offset < faultPeriod; offset += g.drawDuration(faultPeriod / 2) {
 		g.addFault(offset, TakeBackup, relay)
@@ -79,6 +80,36 @@ func (g *generator) addDiskLoss() {
 			offset = g.addOutage(offset+g.drawDuration(4*time.Second>>g.IntN(6)), LosePower, workload.Restart, relay)
 		}
 	}
+}
+
+// addShutdown stops relays cleanly, backs them up, possibly reboots them, and returns the offset of their restart.
+func (g *generator) addShutdown(offset time.Duration, relays ...int) time.Duration {
+	offset = g.addOutage(offset, ShutDown, choose(g, workload.Kill, LosePower), relays...)
+	g.addFault(offset, TakeBackup, relays...)
+	g.addFault(offset, workload.Restart, relays...)
+	return offset
+}
+
+// addRollback moves a relay's log inside a small partition, and then restores both of its directories
+// from an earlier backup while the rest of that side is paused.
+func (g *generator) addRollback() {
+	relay := int(g.load.Homes[choose(g, g.hosted...)])
+	others := slices.DeleteFunc(g.Perm(g.load.RelayCount), func(other int) bool { return other == relay })
+	others = others[:1+g.IntN(min(choose(g, 4, 16), len(others)-1))]
+	offset := g.drawDuration(faultPeriod / 3)
+	if g.IntN(2) == 0 {
+		g.addFault(offset, TakeBackup, relay)
+	} else {
+		offset = g.addShutdown(offset, relay) + choose(g, 0, g.drawDuration(time.Second))
+	}
+	g.addFault(offset, workload.Partition, append(slices.Clone(others), relay)...)
+	offset += g.drawDuration(faultPeriod / 2)
+	g.addFault(offset, workload.Heal)
+	actions := choose(g, [2]workload.Action{RestoreKeysImage, RestoreImage}, [2]workload.Action{RestoreKeys, RestoreData})
+	g.addFault(offset, actions[0], relay)
+	g.addFault(offset, workload.Pause, others...)
+	offset = g.addOutage(offset, actions[1], workload.Restart, relay)
+	g.addFault(offset+g.drawDuration(faultPeriod), workload.Resume, others...)
 }
 
 func (g *generator) addDiskErrors() {

@@ -94,6 +94,14 @@ func (r *Register) writeCopy(index int, content []byte, done disk.Completion) {
 	})
 }
 
+// CreationID combines the disk.Info.CreationID of both files. It is 0 until both exist.
+func (r *Register) CreationID() uint64 {
+	if r.files[0] == nil || r.files[1] == nil {
+		return 0
+	}
+	return r.files[0].Info().CreationID ^ r.files[1].Info().CreationID
+}
+
 // Close closes the register's files.
 func (r *Register) Close() {
 	for _, file := range r.files {

@@ -1,0 +1,75 @@
+package replica
+
+import "iter"
+
+// readQuorum is how many named relays prove that no run has followed a clean shutdown. That holds
+// because the next run gives its term to all but readQuorum-1 of them, the write quorum, before it
+// commits. Old disk images rely on the value, so it must not change.
+const readQuorum = 6
+
+// Shutdown ends all commits, and records beside the keys that this run ended with the present log.
+// It reports whether that is finished, and is called until it is.
+func (r *Replicator) Shutdown() (isFinished bool) {
+	o := r.owner
+	if r.opening == nil && o.phase == phaseRunning {
+		o.phase = phaseClosed
+		o.requestReview()
+	}
+	return r.opening != nil || o.phase != phaseClosed || o.recovery.closedTerm != 0 && o.saving == nil
+}
+
+func (o *owner) saveShutdown() {
+	if o.recovery.closedTerm == 0 {
+		o.recovery.closedTerm = o.header.term
+		o.saveMembership(o.membership)
+	}
+}
+
+// iterateStoredTerms yields each named relay once, with the term of the membership that it has
+// reported, or 0.
+func (o *owner) iterateStoredTerms() iter.Seq2[member, term] {
+	return func(yield func(member, term) bool) {
+		for _, r := range o.remotes {
+			if r.isMember && !yield(r.member, r.version.term) {
+				return
+			}
+		}
+		for _, w := range o.witnesses {
+			if !o.membership.hasMember(w.id) && !yield(w.member, w.storedTerm) {
+				return
+			}
+		}
+	}
+}
+
+// acceptsReadQuorum reports whether the keys directory is as a clean shutdown left it.
+func (o *owner) acceptsReadQuorum() bool {
+	return o.recovery.areKeysCurrent && o.recovery.closedTerm == o.membership.term && o.membership.primary != noRelay
+}
+
+// countMissingVotes returns how many answers the read quorum lacks. A relay that stores no membership
+// may have lost a later one, and a run that started from an older backup may not know a newcomer.
+func (o *owner) countMissingVotes() int {
+	missingCount := readQuorum
+	for relay, storedTerm := range o.iterateStoredTerms() {
+		if storedTerm != 0 && o.membership.isEstablished(relay.id) {
+			missingCount--
+		}
+	}
+	return missingCount
+}
+
+// listUnfencedRelays returns the named relays that lack this run's term, or nil if the others are a
+// write quorum. A restart after a crash needs none, because the crashed run had one.
+func (o *owner) listUnfencedRelays() (unfenced []member) {
+	for relay, storedTerm := range o.iterateStoredTerms() {
+		if storedTerm != o.header.term {
+			unfenced = append(unfenced, relay)
+		}
+	}
+	mayFollowShutdown := o.recovery.closedTerm != 0 || o.mayMembershipBeStale()
+	if o.phase != phaseFencing || !mayFollowShutdown || len(unfenced) < readQuorum {
+		return nil
+	}
+	return unfenced
+}
