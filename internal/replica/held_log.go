@@ -145,6 +145,7 @@ func (h *heldLog) rewind(id requestID, frame rewindFrame) {
 	}
 	h.streamID, h.acknowledged, h.reliableEnd, h.isLowOnSpace = id, frame.position, 0, false
 	h.metadata.completeAt = frame.completeAt
+	h.log.ExpectBacklog(frame.completeAt)
 	h.saveMetadata()
 }
 

@@ -129,6 +129,7 @@ func (o *owner) compareLogs(now clock.Instant) {
 	default:
 		o.phase = phaseRestoring
 		o.beginFetch(now, source, max(localEnd, source.report.start), sourceEnd)
+		o.log.ExpectBacklog(sourceEnd)
 		source.fetch.needsReset = localEnd == 0 || source.report.start > localEnd
 		o.Logger.Info("restoring the log", "replica", source.id, "bytes", sourceEnd-source.fetch.next, "reason", o.recovery.dataProblem)
 	}

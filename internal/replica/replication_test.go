@@ -166,6 +166,21 @@ func TestTrimFreesEveryDisk(t *testing.T) {
 	}
 }
 
+func TestCopiedLogTakesLittleMoreThanItsRecords(t *testing.T) {
+	c := startCluster(t, 2)
+	owner := c.nodes[0]
+	owner.maxRecordSize = 20_000
+	owner.commitRecords(150)
+	for _, n := range c.nodes {
+		n.data.Erase()
+		n.start()
+		c.waitUntilStable()
+		if used, size := n.data.UsedBytes(), int64(owner.getLog().End()); used > size*3/2 {
+			t.Errorf("node %d uses %d bytes for a log of %d", n.Index, used, size)
+		}
+	}
+}
+
 func TestFullDiskRefusesMessagesButKeepsWorking(t *testing.T) {
 	for fullIndex, name := range []string{"owner", "replica"} {
 		t.Run(name, func(t *testing.T) {

@@ -40,11 +40,16 @@ func (s *segment) closeFile() {
 type allocator struct {
 	nextNumber  uint64
 	segmentSize int64
-	allocatedAt clock.Instant // zero before the first allocation
+	allocatedAt clock.Instant // zero unless the time since then shows the write rate
+	backlogEnd  Position      // see ExpectBacklog
 	isEnabled   bool          // a record was appended since Open or Reset
 	isBlocked   bool          // by a full disk
 	isLow       bool
 }
+
+// ExpectBacklog announces that the records up to end are being copied from another log. The speed
+// of that says nothing about later writes, so it does not enlarge the segments.
+func (l *Log) ExpectBacklog(end Position) { l.allocator.backlogEnd = end }
 
 // AllocatedBytes returns the disk space of the log's segments.
 func (l *Log) AllocatedBytes() int64 {
@@ -90,6 +95,9 @@ func (l *Log) needsSegment() bool {
 func (l *Log) allocateSegment(now clock.Instant) {
 	a := &l.allocator
 	a.segmentSize, a.allocatedAt = l.chooseSegmentSize(now), now
+	if l.end <= a.backlogEnd {
+		a.allocatedAt = 0
+	}
 	created := &segment{number: a.nextNumber, size: a.segmentSize}
 	a.nextNumber++
 	l.manifest.isBusy = true
@@ -112,7 +120,7 @@ func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
 		elapsed := max(now.Sub(l.allocator.allocatedAt), segmentLifetime/maxSegmentGrowth)
 		size = size * segmentLifetime.Milliseconds() / elapsed.Milliseconds()
 	}
-	size = min(max(size, int64(l.end-l.start)/8), l.options.MaxSegmentBytes)
+	size = min(max(size, int64(max(l.end, l.allocator.backlogEnd)-l.start)/8), l.options.MaxSegmentBytes)
 	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
 		size = min(size, freeBytes/8)
 	}
