@@ -45,11 +45,11 @@ type accountState struct {
 
 	lateFreed map[protocol.Incarnation]uint64 // the highest counter that a late log tail shows as freed
 
-	activeCount, waitingCount int   // pending messages
-	receivedBytes, ownBytes   int64 // charges of the events in the mailbox
-	unopenedBytes             int64
-	needsNotification         bool
-	move                      *moveProgress
+	pending                 pendingCounts
+	receivedBytes, ownBytes int64 // charges of the events in the mailbox
+	unopenedBytes           int64
+	needsNotification       bool
+	move                    *moveProgress
 }
 
 const noPosition = store.Position(math.MaxUint64)

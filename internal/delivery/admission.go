@@ -1,15 +1,10 @@
 package delivery
 
 import (
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
-
-// minSustainedCount is the number of active messages that even an idle relay admits.
-const minSustainedCount = 128
 
 var (
 	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
@@ -43,75 +38,55 @@ func (e *Engine) admitMessage(now clock.Instant, sender *account, recipient iden
 	return e.checkQueues(now, sender, recipient)
 }
 
+// checkQueues applies the limits on pending messages.
 func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
-	limits, box := &e.limits, &e.outbox
-	pendingCount, ownPendingCount := box.activeCount+box.waitingCount, sender.state.activeCount+sender.state.waitingCount
-	ownActiveCount := sender.state.activeCount
-	if target := e.scheduler.destinations[recipient]; target != nil {
-		conversationCount, isStalled := 0, target.isUnreachable
-		if existing := e.scheduler.findConversation(sender, target); existing != nil {
-			conversationCount, isStalled = existing.queue.Len(), isStalled || existing.isStalled()
-		}
-		// A quarter of the queue is reserved for destinations that are not known to be stalled.
-		if exceedsShare(conversationCount, target.pendingCount, limits.PendingPerDestination) ||
-			isStalled && exceedsShare(max(ownPendingCount, target.pendingCount), pendingCount, limits.PendingMessages/4*3) {
-			e.counters.refusedDestination.Increment()
-			return errDestination
-		}
-		if isStalled && !e.isOffline(now, target) && e.hasStalledQueue(now) {
-			e.counters.refusedBacklog.Increment()
-			return errBacklog
-		} else if isStalled {
-			return nil
-		}
-		ownActiveCount = max(ownActiveCount, target.activeCount)
-	}
-	activeLimit := limits.ActiveMessages + 2*box.measureThroughput(now)
-	if pendingCount >= limits.PendingMessages || exceedsShare(ownActiveCount, box.activeCount, activeLimit) ||
-		e.hasStandingQueue(now) && ownActiveCount > 0 {
+	target := e.scheduler.destinations[recipient]
+	c := e.scheduler.findConversation(sender, target)
+	isStalled := target != nil && target.isUnreachable || c != nil && c.isStalled()
+	switch {
+	case target != nil && e.isDestinationFull(sender, target, c.getCounts(), isStalled):
+		e.counters.refusedDestination.Increment()
+		return errDestination
+	case isStalled && e.isWaitingQueueFull(now, target), !isStalled && e.isActiveQueueFull(now, sender, target):
 		e.counters.refusedBacklog.Increment()
 		return errBacklog
 	}
 	return nil
 }
 
-// isOffline reports whether a stalled destination is probably down, and not only slow.
-func (e *Engine) isOffline(now clock.Instant, target *destination) bool {
-	return target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
+func (e *Engine) isDestinationFull(sender *account, target *destination, pair pendingCounts, isStalled bool) bool {
+	// A quarter of the queue is reserved for destinations that are not known to be stalled.
+	ownCount, stalledLimit := max(sender.state.pending.getTotal(), target.pending.getTotal()), e.limits.PendingMessages/4*3
+	return exceedsShare(pair.getTotal(), target.pending.getTotal(), e.limits.PendingPerDestination) ||
+		isStalled && exceedsShare(ownCount, e.outbox.pending.getTotal(), stalledLimit)
 }
 
-// hasStalledQueue reports whether the present congestion has stalled too many messages. Those that
-// waited before it began, as for offline recipients, do not count.
-func (e *Engine) hasStalledQueue(now clock.Instant) bool {
-	const maxCongestionGap = 30 * time.Second
-	box := &e.outbox
-	if !e.getCongestion(now).IsPresent() {
+// isActiveQueueFull decides on a message that would be active. target is nil if it has no conversation.
+func (e *Engine) isActiveQueueFull(now clock.Instant, sender *account, target *destination) bool {
+	load, total := &e.outbox.load, e.outbox.pending
+	throughput, congestion := e.outbox.measureThroughput(now), e.getCongestion(now)
+	ownCount := sender.state.pending.active
+	isStanding := load.all.hasStandingQueue(now, total, throughput, congestion)
+	areOthersStanding := load.others.hasStandingQueue(now, load.excludeLargest(total), throughput, congestion)
+	if target != load.mostActive {
+		isStanding = areOthersStanding
+		ownCount -= e.scheduler.findConversation(sender, load.mostActive).getCounts().active
+	}
+	ownCount = max(ownCount, target.getCounts().active)
+	return total.getTotal() >= e.limits.PendingMessages || isStanding && ownCount > 0 ||
+		exceedsShare(ownCount, total.active, e.limits.ActiveMessages+2*throughput)
+}
+
+// isWaitingQueueFull decides on a message for a stalled destination. One that is probably down, and
+// not only slow, adds nothing to the congestion.
+func (e *Engine) isWaitingQueueFull(now clock.Instant, target *destination) bool {
+	isOffline := target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
+	switch load := &e.outbox.load; {
+	case isOffline || !e.getCongestion(now).IsPresent():
 		return false
+	case target == load.mostWaiting:
+		return load.all.hasStalledQueue(now, e.outbox.pending)
+	default:
+		return load.others.hasStalledQueue(now, load.excludeLargest(e.outbox.pending))
 	}
-	if now >= box.congestedUntil || box.waitingCount < box.earlierWaitingCount {
-		box.earlierWaitingCount = box.waitingCount
-	}
-	box.congestedUntil = now.Add(maxCongestionGap)
-	return box.activeCount+box.waitingCount-box.earlierWaitingCount >= 2*max(box.sustainedCount, minSustainedCount)
-}
-
-// hasStandingQueue reports whether the active messages are over two seconds of work, and have been
-// over one second of work for longer than a burst. On a slow relay Limits.ActiveMessages is far more
-// than that: its messages would time out in queues, and their retries would displace first attempts.
-func (e *Engine) hasStandingQueue(now clock.Instant) bool {
-	const burstDuration, toleratedCongestion = time.Second, 2
-	box, congestion := &e.outbox, e.getCongestion(now)
-	sustainedCount := minSustainedCount + 2*box.measureThroughput(now)
-	if box.activeCount < sustainedCount/2 {
-		box.shortQueueAt, box.sustainedCount, box.wasCongested = now, sustainedCount*3/2, false
-	}
-	// Behind a long queue, receipts pause and then come in bursts. Neither is the capacity, so after
-	// congestion the limit does not grow until the queue has been short. On a long path it must grow.
-	if box.wasCongested = box.wasCongested || congestion.IsPresent(); !box.wasCongested {
-		box.sustainedCount = max(box.sustainedCount, sustainedCount)
-	}
-	if congestion > toleratedCongestion { // a burst would only add to the links' queues
-		return box.activeCount >= box.sustainedCount*2/3
-	}
-	return box.activeCount >= box.sustainedCount && now.Sub(box.shortQueueAt) > burstDuration
 }

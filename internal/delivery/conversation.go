@@ -26,6 +26,7 @@ type conversation struct {
 	queue       deque.Deque[*outgoing]
 	sentCount   int
 	flightBytes int64
+	pending     pendingCounts
 	unsettled   []*outgoing // failed with an unknown outcome, in order of sequence
 
 	floor      floorTracker
@@ -149,24 +150,6 @@ func (e *Engine) dequeueMessage(c *conversation, index int, outcome record.Outco
 		c.retryAt = clock.Never
 	}
 	return removed
-}
-
-// countPending adds a message to the counts of pending messages if sign is 1, and removes it if
-// sign is -1.
-func (e *Engine) countPending(counted *outgoing, sign int) {
-	c := counted.conversation
-	c.destination.pendingCount += sign
-	if counted.IsRetry() {
-		c.floor.retryCount += sign
-	}
-	if counted.isWaiting {
-		e.outbox.waitingCount += sign
-		c.sender.state.waitingCount += sign
-	} else {
-		e.outbox.activeCount += sign
-		c.sender.state.activeCount += sign
-		c.destination.activeCount += sign
-	}
 }
 
 // markWaiting moves a stalled conversation's active messages, which are a suffix of its queue, to

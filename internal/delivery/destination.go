@@ -31,12 +31,12 @@ const (
 // destination is a recipient that at least one conversation sends to. While it is unreachable,
 // its conversations are parked, and it sends one of their messages at a time as a probe.
 type destination struct {
-	id                        identity.AccountID
-	firstConversation         *conversation // see registry.conversations
-	conversationCount         int
-	pendingCount, activeCount int
-	roundTrip                 roundTripEstimator
-	sampledAt                 clock.Instant // when it last contributed to scheduler.roundTrip
+	id                identity.AccountID
+	firstConversation *conversation // see registry.conversations
+	conversationCount int
+	pending           pendingCounts
+	roundTrip         roundTripEstimator
+	sampledAt         clock.Instant // when it last contributed to scheduler.roundTrip
 
 	drain *drain // from the end of a long outage until its backlog is delivered
 

@@ -68,7 +68,7 @@ func (e *Engine) creditAnswer(now clock.Instant, c *conversation, roundTrip time
 	}
 	if d.answeredAt, d.isLate = now, roundTrip > maxDrainRoundTrip; d.isLate {
 		e.setCredit(now, target, d.credit+creditPerLateAnswer)
-	} else if target.pendingCount > target.activeCount || d.queue.Len() > 0 || len(c.unsettled) > 0 {
+	} else if target.pending.waiting > 0 || d.queue.Len() > 0 || len(c.unsettled) > 0 {
 		e.setCredit(now, target, d.credit+creditPerTimelyAnswer)
 	} else {
 		target.drain = nil

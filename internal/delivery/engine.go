@@ -184,12 +184,11 @@ type Status struct {
 
 // Status describes the Engine in constant time.
 func (e *Engine) Status() Status {
-	pendingCount := e.outbox.activeCount + e.outbox.waitingCount
 	return Status{
 		Ready:             e.isRecovered(),
 		Accounts:          e.accounts.hostedCount,
-		PendingMessages:   pendingCount,
-		WaitingMessages:   e.outbox.waitingCount,
+		PendingMessages:   e.outbox.pending.getTotal(),
+		WaitingMessages:   e.outbox.pending.waiting,
 		FailedMessages:    e.outbox.failedCount,
 		UnsettledMessages: e.outbox.unsettledCount,
 		HistoryMessages:   e.outbox.history.Len(),
@@ -207,6 +206,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.outbox.activeCount > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+	return e.outbox.pending.active > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
 		e.commits.completions.Len() > 0 || e.commits.publications.Len() > 0
 }

@@ -37,7 +37,7 @@ type outgoing struct {
 
 	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
 	awaitsCommit   bool // it must not be sent before its record is committed
-	isWaiting      bool // it is counted in waitingCount, not in activeCount
+	isWaiting      bool // see pendingCounts
 	isHeld         bool // the recipient has it in the early buffer
 	isRetained     bool // it is in outbox.messages
 }
@@ -68,22 +68,14 @@ type outbox struct {
 
 	spareMessages freeList[outgoing]
 
-	// A pending message is active until its conversation stalls, and waiting from then on. The
-	// two are limited separately: a long active queue means overload, and calls for prompt
-	// refusals, while a long waiting queue must not affect other conversations.
-	activeCount, waitingCount   int
+	pending                     pendingCounts
+	load                        sendLoad
 	failedCount, unsettledCount int
 	recordBytes                 int64
 
 	// Deliveries in the current and the previous whole second.
 	throughputSecond                      int64
-	shortQueueAt                          clock.Instant // see hasStandingQueue
-	sustainedCount                        int           // the limit on activeCount beyond a burst
-	wasCongested                          bool          // since shortQueueAt
 	currentDeliveries, previousDeliveries int
-
-	congestedUntil      clock.Instant // see hasStalledQueue
-	earlierWaitingCount int
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded but did not commit.

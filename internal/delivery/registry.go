@@ -37,6 +37,9 @@ func (r *registry) findByToken(token uint64) *conversation {
 }
 
 func (r *registry) findConversation(sender *account, target *destination) *conversation {
+	if target == nil {
+		return nil
+	}
 	if first := target.firstConversation; first != nil && first.sender == sender {
 		return first
 	}

@@ -102,6 +102,24 @@ func TestHotRecipientDies(t *testing.T) {
 	})
 }
 
+// Each relay has more messages in flight for the hot recipient than it admits for all others.
+func TestHotRecipientPausesAndReturnsToABacklog(t *testing.T) {
+	t.Parallel()
+	phases := []workload.Phase{{Rate: selectByForm(2000.0, 4400.0), Duration: selectByForm(20*time.Second, time.Minute)}, {Rate: 300, Duration: maxTraceDuration}}
+	scenario{hotShare: selectByForm(0.95, 0.85), phases: phases}.runScript(t, func(m *mesh) {
+		_, hotRelay := m.findHotRecipient()
+		m.injectFault(workload.Pause, hotRelay)
+		time.Sleep(selectByForm(8*time.Second, 18*time.Second))
+		m.injectFault(workload.Resume, hotRelay)
+		time.Sleep(2 * time.Second)
+		m.injectFault(workload.Pause, hotRelay) // with a part of the backlog delivered
+		time.Sleep(6 * time.Second)
+		m.restartRelays(hotRelay)
+		m.requireBacklogDelivery(30 * time.Second)
+		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
+	})
+}
+
 func TestClientOfHotRecipientStopsReading(t *testing.T) {
 	t.Parallel()
 	// The full form's mailbox is larger than the socket buffers, so the relay's writes block too.
