@@ -98,10 +98,16 @@ func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sea
 		e.counters.unauthentic.Increment()
 		return
 	}
-	plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
-	switch request := &e.buffers.request; {
-	case err != nil:
+	if plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed); err != nil {
 		e.counters.unauthentic.Increment()
+	} else {
+		e.receiveRequest(now, from, plaintext)
+	}
+}
+
+// receiveRequest handles an authenticated request.
+func (e *Engine) receiveRequest(now clock.Instant, from *source, plaintext []byte) {
+	switch request := &e.buffers.request; {
 	case request.Decode(plaintext, from.epochNumber) != nil:
 		e.counters.malformed.Increment()
 	case len(request.Cancels) > 0:

@@ -21,6 +21,11 @@ const (
 	kindBusy
 	kindWatch
 	kindRelease
+	kindOffer
+	kindChallenge
+	kindProof
+	kindDirectRequest
+	kindDirectReply
 )
 
 // Protocol limits of one attempt.
