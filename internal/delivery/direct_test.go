@@ -45,7 +45,7 @@ func TestOnlyFirstAttemptsUseDirectRoutes(t *testing.T) {
 	first := sender.send(recipient, "first")
 	w.runFor(2 * time.Second)
 	expectEqual(t, "state", sender.getStatus(first.ID).State, message.StateDelivered)
-	expectEqual(t, "key agreements", sender.home.getCount("delivery_key_agreements"), 0)
+	expectEqual(t, "key agreements", sender.home.getCount("key_agreements"), 0)
 
 	w.dropReplies = true
 	second := sender.send(recipient, "second")
@@ -63,7 +63,7 @@ func TestDirectReceiptMustComeFromTheRecipient(t *testing.T) {
 	recipient.home.engine.RemoveAccount(w.now, recipient.account.ID)
 	saved := sender.send(recipient, "body")
 	w.runFor(50 * time.Millisecond)
-	expectEqual(t, "messages that the former home accepted", recipient.home.getCount("delivery_messages_received"), 0)
+	expectEqual(t, "messages that the former home accepted", recipient.home.getCount("messages_received"), 0)
 
 	sequence := protocol.Sequence{Incarnation: 1, Counter: 1}
 	receipt := (&protocol.Answer{ID: saved.ID, Sequence: sequence, Attempt: 1, Verdict: protocol.VerdictDelivered}).Append(sequence.Append(nil))
