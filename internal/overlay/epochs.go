@@ -144,5 +144,4 @@ func (o *Overlay) advanceView(v *view) {
 	o.advanceRepair(v)
 	o.advanceBuilder(v)
 	o.advanceProbes(v)
-	o.advanceFarPass(v)
 }

@@ -33,27 +33,29 @@ type meshOptions struct {
 // mesh runs overlays with the real transport and forwarder on a simulated network.
 type mesh struct {
 	*simnet.Network
-	tb         testing.TB
-	limits     Limits
-	relays     []*testRelay
-	epochs     []*epoch.Epoch // held by every relay that starts
-	active     *epoch.Epoch
-	queueDelay time.Duration  // reported to every overlay
-	arrived    map[uint64]int // hops by request number
+	tb            testing.TB
+	limits        Limits
+	relays        []*testRelay
+	epochs        []*epoch.Epoch // held by every relay that starts
+	active        *epoch.Epoch
+	queueDelay    time.Duration  // reported to every overlay
+	batchInterval time.Duration  // the least time between calls of an overlay's Advance
+	arrived       map[uint64]int // hops by request number
 }
 
 type testRelay struct {
 	*simnet.Relay
-	mesh       *mesh
-	accounts   []identity.Account
-	advertise  netip.AddrPort
-	bootstrap  []netip.AddrPort
-	remembered []netip.AddrPort
-	movedAway  []identity.AccountID
-	overlay    *Overlay
-	forwarder  *forward.Forwarder
-	baseline   map[string]uint64 // counters at the start of a benchmark phase
-	advances   advanceStatistics
+	mesh        *mesh
+	accounts    []identity.Account
+	advertise   netip.AddrPort
+	bootstrap   []netip.AddrPort
+	remembered  []netip.AddrPort
+	movedAway   []identity.AccountID
+	overlay     *Overlay
+	forwarder   *forward.Forwarder
+	baseline    map[string]uint64 // counters at the start of a benchmark phase
+	advances    advanceStatistics
+	nextBatchAt clock.Instant
 }
 
 type advanceStatistics struct {
@@ -131,12 +133,13 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
 }
 
-func (r *testRelay) Deadline() clock.Instant { return r.overlay.Deadline() }
+func (r *testRelay) Deadline() clock.Instant { return max(r.overlay.Deadline(), r.nextBatchAt) }
 
 func (r *testRelay) Advance(now clock.Instant) {
 	start := time.Now()
 	r.overlay.Advance(now)
 	elapsed := time.Since(start)
+	r.nextBatchAt = now.Add(r.mesh.batchInterval)
 	r.advances = advanceStatistics{r.advances.count + 1, r.advances.total + elapsed, max(r.advances.longest, elapsed)}
 }
 

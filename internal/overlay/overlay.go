@@ -52,6 +52,11 @@ const (
 
 	joinPause       = time.Millisecond // after an Advance that used its budget while the active ring is incomplete
 	backgroundPause = 4 * time.Millisecond
+
+	// A driver that batches calls Advance late. Work on nearest entries then gets the budget of the
+	// calls that it missed.
+	latenessPerAdvance = 2 * time.Millisecond
+	maxMissedAdvances  = 8
 )
 
 // Overlay is the state machine that maintains links and route tables. It implements link.Handler,
@@ -104,15 +109,21 @@ func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUnti
 
 // Advance runs due timers and a bounded amount of queued work, most urgent first.
 func (o *Overlay) Advance(now clock.Instant) {
-	o.now, o.deadline, o.budget = now, clock.Never, workPerAdvance
+	missedCount := int(min(now.Sub(min(o.Deadline(), now))/latenessPerAdvance, maxMissedAdvances))
+	o.now, o.deadline, o.budget = now, clock.Never, (1+missedCount)*workPerAdvance
 	o.advanceFailureDetector()
 	o.advanceClaims()
 	o.advanceDiscovery()
 	o.advanceTasks()
 	o.advanceAudit()
-	o.advanceAnnouncer()
 	for _, v := range o.views {
 		o.advanceView(v)
+	}
+	// Delivery does not depend on the rest, of which a large relay can have a minute's worth.
+	o.budget = min(o.budget, workPerAdvance)
+	o.advanceAnnouncer()
+	for _, v := range o.views {
+		o.advanceFarPass(v)
 	}
 	o.advanceFollows()
 	for _, running := range o.tasks {

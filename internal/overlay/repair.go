@@ -13,7 +13,6 @@ import (
 
 const (
 	maxRepairSteps = 24 // link requests of one task
-	maxHints       = 4096
 
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
@@ -78,11 +77,7 @@ func (o *Overlay) considerContacts(v *view, contacts []contact) bool {
 
 func (o *Overlay) addHint(v *view, id slotID, candidate contact) {
 	own, direction := v.members[id.getMember()], id.getSide()
-	hint, exists := v.repair.hints[id]
-	switch {
-	case !exists && len(v.repair.hints) == maxHints:
-		o.scheduleRepair(v, id, slotNeedsLookup)
-	case !exists || v.measureGap(own, candidate.account, direction) < v.measureGap(own, hint.account, direction):
+	if hint, exists := v.repair.hints[id]; !exists || v.measureGap(own, candidate.account, direction) < v.measureGap(own, hint.account, direction) {
 		if v.repair.hints == nil {
 			v.repair.hints = map[slotID]contact{}
 		}

@@ -111,6 +111,39 @@ func TestPartitionedRingsMerge(t *testing.T) {
 	}
 }
 
+// Every peer subscribes again, and advertising to all of them takes the large relay about 20 s.
+func TestLargeRelaySettlesWithin5SecondsOfHealing(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	m := newMesh(t, meshOptions{
+		relayCount: 80, accountCount: 16_000, latency: 40 * time.Millisecond, limits: &Limits{RingOffsets: []int{1}, AdvertisedEntries: 1 << 20},
+		chooseHome: func(m *mesh) int { return min(m.Random.IntN(50*len(m.relays)), len(m.relays)-1) },
+	})
+	m.waitForRing(m.active, time.Minute)
+	large := m.relays[len(m.relays)-1]
+	m.Partition(large.Host)
+	m.generateTraffic()
+	m.RunFor(45 * time.Second)
+	m.batchInterval = 20 * time.Millisecond
+	m.Heal()
+	if elapsed := m.waitForRing(m.active, timeout); !m.RunUntil(timeout-elapsed, large.overlay.active.isSettled) {
+		t.Errorf("%d nearest slots are pending after %v, expected 0", large.overlay.active.repair.pendingCount, timeout)
+	}
+}
+
+// A task whose contact is dropped repeats its lookup, and so never makes room for the queued ones.
+func TestEveryPendingSlotKeepsItsContact(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 12_000, chooseHome: func(m *mesh) int { return -m.Random.IntN(2) }})
+	subject, other := m.relays[0].overlay, relayAddress{m.relays[1].ID, m.relays[1].Endpoint}
+	for account := range graph.Index(m.active.Addresses.Len()) {
+		subject.considerContact(subject.active, contact{account, other})
+	}
+	if repair := &subject.active.repair; len(repair.hints) < max(repair.pendingCount, 5000) {
+		t.Errorf("%d of %d pending slots have a contact, expected all of over 5000", len(repair.hints), repair.pendingCount)
+	}
+}
+
 func TestPartitionThatSpansEpochChangesMergesInEveryEpoch(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, meshOptions{relayCount: 16, accountCount: 100, limits: getSmallLimits()})
