@@ -15,8 +15,9 @@ import (
 const (
 	// aioSlotCount is small because all processes of a machine share fs.aio-max-nr slots.
 	aioSlotCount = 8
-	// aioMinWriteCount spares a directory that is seldom written its own queue.
-	aioMinWriteCount = 32
+	// The queue starts with the first write to a file of aioMinFileSize bytes or more, such as a log
+	// segment. A directory of small registers is seldom written, and needs none.
+	aioMinFileSize = 64 << 10
 	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
 	aioMaxWriteSize = 2 << 20
 	// With RWF_NOWAIT, ext4 of Linux 6.18 refuses a write that spans written and unwritten blocks, as
@@ -31,7 +32,7 @@ const (
 // neither hands the processor to another thread nor wakes the runtime's monitor thread. That is
 // most of the cost of a sync on a quiet relay (journal/durable-writes.md).
 type writeQueue struct {
-	writeCount int
+	hasStarted bool
 	context    aio.Context
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
@@ -50,6 +51,7 @@ func openDirect(path string) *os.File {
 
 // start leaves the queue unusable if the kernel refuses. Writes then take the portable path.
 func (q *writeQueue) start(post Post) {
+	q.hasStarted = true
 	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
 		return
@@ -68,10 +70,8 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	if write.file.direct == nil || write.file.isClosed || len(write.data) > aioMaxWriteSize {
 		return false
 	}
-	if q.writeCount < aioMinWriteCount {
-		if q.writeCount++; q.writeCount == aioMinWriteCount {
-			q.start(write.file.directory.post)
-		}
+	if !q.hasStarted && write.file.info.Size >= aioMinFileSize {
+		q.start(write.file.directory.post)
 	}
 	index := slices.IndexFunc(q.slots[:], func(slot pendingWrite) bool { return slot.done == nil })
 	if q.context == 0 || index < 0 {
@@ -141,5 +141,5 @@ func (q *writeQueue) close() {
 	if q.context != 0 {
 		_ = q.eventFile.SetReadDeadline(time.Unix(1, 0)) // an eventfd supports deadlines
 	}
-	q.context, q.writeCount = 0, aioMinWriteCount
+	q.context, q.hasStarted = 0, true
 }

@@ -74,15 +74,22 @@ func readFile(t *testing.T, file File, size int) []byte {
 }
 
 func TestDirectoryContract(t *testing.T) {
-	const blockCount = 8
 	memoryDriver, _ := newMemoryDriver(t, 1)
-	for name, d := range map[string]*driver{"os": newOSDriver(t, t.TempDir()+"/new"), "memory": memoryDriver} {
-		file, err := d.createFile("a", blockCount*BlockSize)
+	for name, test := range map[string]struct {
+		driver     *driver
+		blockCount int
+	}{
+		"os, blocking writes": {newOSDriver(t, t.TempDir()+"/new"), 8},
+		"os, queued writes":   {newOSDriver(t, t.TempDir()), 32},
+		"memory":              {memoryDriver, 8},
+	} {
+		d, blockCount := test.driver, test.blockCount
+		file, err := d.createFile("a", int64(blockCount)*BlockSize)
 		if err != nil {
 			t.Fatal(err)
 		}
 		expected := make([]byte, blockCount*BlockSize)
-		for index := range 200 { // enough for every write path
+		for index := range 200 {
 			data, offset := fillBuffer(BlockSize*(1+index%2), byte(index)), index%(blockCount-1)*BlockSize
 			d.writeFile(file, data, int64(offset))
 			if copy(expected[offset:], data); index%20 == 19 && !bytes.Equal(readFile(t, file, len(expected)), expected) {
