@@ -10,18 +10,18 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// expectState runs for longer than any timeout of recovery.
-func (n *node) expectState(state, summaryPart string) {
+// expectBlockedStatus runs for longer than any timeout of recovery.
+func (n *node) expectBlockedStatus(summaryPart string) {
 	n.cluster.t.Helper()
 	n.cluster.RunFor(2 * time.Minute)
-	if status := n.replicator.Status(); status.State != state || !strings.Contains(status.Summary, summaryPart) {
-		n.cluster.t.Fatalf("state %q with summary %q, expected %q with %q", status.State, status.Summary, state, summaryPart)
+	if status := n.replicator.Status(); status.State != "blocked" || !strings.Contains(status.Summary, summaryPart) {
+		n.cluster.t.Fatalf("state %q with summary %q, expected to be blocked by %q", status.State, status.Summary, summaryPart)
 	}
 }
 
 func (n *node) expectBlocked(summaryPart string) {
 	n.cluster.t.Helper()
-	if n.expectState("blocked", summaryPart); n.isRecovered {
+	if n.expectBlockedStatus(summaryPart); n.isRecovered {
 		n.cluster.t.Fatal("the log is ready")
 	}
 }

@@ -102,7 +102,7 @@ func TestStartAfterAPowerLossNeedsAWriteQuorum(t *testing.T) {
 func TestNewcomerDoesNotVote(t *testing.T) {
 	_, owner, witnesses := startClusterWithWitnesses(t, 14)
 	applyToNodes((*node).stop, owner.listMembers(), witnesses)
-	owner.expectState("blocked", "the change of replicas")
+	owner.expectBlockedStatus("the change of replicas")
 	owner.shutDown()
 	owner.losePower()
 	applyToNodes((*node).start, witnesses[:readQuorum-1], []*node{owner})

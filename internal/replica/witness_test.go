@@ -96,7 +96,7 @@ func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) 
 	keys, former := owner.keys.TakeBackup(), owner.listMembers()
 	applyToNodes((*node).stop, former, witnesses)
 	owner.appendRecord(true)
-	if owner.expectState("blocked", "the change of replicas"); len(owner.pending) != 1 {
+	if owner.expectBlockedStatus("the change of replicas"); len(owner.pending) != 1 {
 		t.Fatal("a record was committed on a primary that the earlier membership does not lead to")
 	}
 	witnesses[0].restartAtUnknownEndpoint(owner)
@@ -116,7 +116,7 @@ func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) 
 func TestOperatorEndsTheWaitOfARunningRelayWithoutALoss(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
 	applyToNodes((*node).stop, owner.listMembers(), witnesses)
-	owner.expectState("blocked", "the change of replicas")
+	owner.expectBlockedStatus("the change of replicas")
 	if err := owner.replicator.AcceptDataLoss(c.Now()); err != nil {
 		t.Fatal(err)
 	}
