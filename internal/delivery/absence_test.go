@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 const absentDestinationCount = 150 // enough for the longest probe interval
 
-// sendToReportedDestinations sends one message to each of many accounts. The attempts that
-// isReported selects end with forward.FailureTargetAbsent.
-func sendToReportedDestinations(t *testing.T, isReported func(forward.Request) bool) *world {
-	w := newWorld(t, 1, 2, 2*absentDestinationCount, nil)
+// reportAbsence ends the attempts that isReported selects with forward.FailureTargetAbsent.
+func (w *world) reportAbsence(isReported func(forward.Request) bool) {
 	w.dropRequest = func(request forward.Request) bool {
 		if !isReported(request) {
 			return false
@@ -21,6 +20,12 @@ func sendToReportedDestinations(t *testing.T, isReported func(forward.Request) b
 		w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.Token, forward.FailureTargetAbsent) })
 		return true
 	}
+}
+
+// sendToReportedDestinations sends one message to each of many accounts, with reportAbsence.
+func sendToReportedDestinations(t *testing.T, isReported func(forward.Request) bool) *world {
+	w := newWorld(t, 1, 2, 2*absentDestinationCount, nil)
+	w.reportAbsence(isReported)
 	for index := 1; index < len(w.users); index += 2 {
 		w.users[0].send(w.users[index], strconv.Itoa(index))
 	}
@@ -59,4 +64,40 @@ func TestNewMessagesRarelyProbeAnAbsentDestination(t *testing.T) {
 		w.runFor(time.Second)
 	}
 	expectBetween(t, "attempts in a minute", w.requestCount, 5, 7)
+}
+
+// No neighbour reports a return, and a third of the destinations stay absent.
+func TestOneReturnRevealsTheEndOfAPartition(t *testing.T) {
+	const destinationCount = 3000
+	w := newWorld(t, 1, 2, 2*destinationCount, nil)
+	isHealed := false
+	isOffline := map[graph.Index]bool{}
+	w.reportAbsence(func(request forward.Request) bool { return !isHealed || isOffline[request.Target] })
+	for number := range destinationCount {
+		recipient := w.users[2*number+1]
+		index, _ := w.epochs[0].Snapshot.FindHandle(recipient.handle)
+		isOffline[index] = number%3 == 2
+		w.check(w.users[0].send(recipient, strconv.Itoa(number)).err)
+		w.runFor(5 * time.Millisecond)
+	}
+	w.runFor(30 * time.Second)
+	isHealed, w.latency = true, 120*time.Millisecond
+	w.users[0].send(w.users[1], "new")
+	w.runFor(10 * time.Second)
+	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, destinationCount/3)
+
+	w.runFor(10 * time.Second)
+	w.requestCount = 0
+	w.runFor(time.Minute)
+	expectEqual(t, "probes after the recovery", w.requestCount, 0)
+}
+
+func TestNewMessageIsTheProbeOfASilentDestination(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	sender.send(recipient, "old")
+	w.runFor(3 * time.Second)
+	w.users[3].send(recipient, "new")
+	w.runFor(50 * time.Millisecond)
+	recipient.expectBodies("old", "new")
 }

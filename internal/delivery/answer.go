@@ -86,13 +86,15 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		return
 	}
 	c.peerWatermark.RaiseTo(watermark)
-	roundTrip := now.Sub(answered.sentAt)
-	if answer.Attempt != answered.attempts { // an upper bound
-		roundTrip = now.Sub(answered.firstSentAt)
+	sentAt := answered.sentAt // the times of intermediate attempts are not kept
+	if answer.Attempt == 1 {
+		sentAt = answered.firstSentAt
 	}
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:
-		e.sampleRoundTrip(now, c, answered, answer.Attempt)
+		if !answered.isHeld && sentAt != 0 && (answer.Attempt == 1 || answer.Attempt == answered.attempts) {
+			e.sampleRoundTrip(now, c, now.Sub(sentAt))
+		}
 		if c.highestDelivered.RaiseTo(answer.Sequence); answer.Attempt == answered.attempts {
 			c.deliveredSentAt = max(c.deliveredSentAt, answered.sentAt)
 		}
@@ -102,7 +104,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		if answer.Attempt == 1 {
 			e.counters.deliveredFirstAttempt.Increment()
 		}
-		if answer.Attempt < answered.attempts {
+		if answer.Attempt < answered.attempts && !e.outbox.load.isLargest(c.destination) {
 			e.chargeSpuriousRetry(now)
 		}
 		e.completeMessage(now, c, index)
@@ -125,17 +127,17 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		// Allow for reordering before the gap counts as a loss.
 		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.getRoundTrip(c).getMean()/8)))
 	}
-	e.markResponsive(now, c, answer.Attempt != 1, roundTrip)
+	e.markResponsive(now, c, sentAt)
 }
 
-// markResponsive records that the recipient has answered. See resumeDestination for wasLost.
-func (e *Engine) markResponsive(now clock.Instant, c *conversation, wasLost bool, roundTrip time.Duration) {
+// markResponsive records that the recipient has answered the request of sentAt.
+func (e *Engine) markResponsive(now clock.Instant, c *conversation, sentAt clock.Instant) {
 	c.timeoutCount, c.hasFailureHint = 0, false
 	c.cancelAt, c.cancelledAt = min(c.cancelAt, now.Add(minCancelInterval)), 0
 	if c.destination.isUnreachable {
-		e.resumeDestination(now, c.destination, wasLost)
+		e.resumeDestination(now, c.destination, sentAt)
 	}
-	e.creditAnswer(now, c, roundTrip)
+	e.creditAnswer(now, c, now.Sub(sentAt))
 	e.scheduler.markReady(c)
 }
 
@@ -146,21 +148,12 @@ func (e *Engine) applyDeferral(now clock.Instant, c *conversation, reason record
 	}
 }
 
-func (e *Engine) sampleRoundTrip(now clock.Instant, c *conversation, answered *outgoing, attempt uint32) {
+func (e *Engine) sampleRoundTrip(now clock.Instant, c *conversation, sample time.Duration) {
 	const sampleInterval = 100 * time.Millisecond // keeps one hot destination from dominating
-	sentAt := answered.sentAt
-	if attempt == 1 && answered.attempts > 1 {
-		sentAt = answered.firstSentAt
-	} else if attempt != answered.attempts {
-		return
-	}
-	if answered.isHeld || sentAt == 0 {
-		return
-	}
 	target := c.destination
-	target.roundTrip.inheritSlowdown(&e.scheduler.roundTrip, now.Sub(sentAt))
-	if target.roundTrip.addSample(now, now.Sub(sentAt)); c.channel.local == nil && now.Sub(target.sampledAt) >= sampleInterval {
-		e.scheduler.roundTrip.addSample(now, now.Sub(sentAt))
+	target.roundTrip.inheritSlowdown(&e.scheduler.roundTrip, sample)
+	if target.roundTrip.addSample(now, sample); c.channel.local == nil && now.Sub(target.sampledAt) >= sampleInterval {
+		e.scheduler.roundTrip.addSample(now, sample)
 		target.sampledAt = now
 	}
 }

@@ -119,8 +119,8 @@ func (c *conversation) rewindWindow() {
 func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing) {
 	if c.destination.isUnreachable {
 		e.parkConversation(now, c)
-		if !e.isKnownAbsent(now, c.destination) {
-			e.expediteProbe(now, c.destination)
+		if e.takeNewMessageProbe(now, c.destination) {
+			e.expediteProbe(now, c)
 		}
 	}
 	added.conversation, added.isWaiting = c, added.isWaiting || c.isStalled()
@@ -170,7 +170,7 @@ func (e *Engine) serveConversation(now clock.Instant, c *conversation) {
 		e.expireMessage(now, c)
 	}
 	if !c.isParked && c.retryAt <= now {
-		e.retransmitOverdue(now, c)
+		e.handleRetryTimer(now, c)
 	}
 	if !c.isParked && c.pausedUntil <= now {
 		e.fillWindow(now, c)

@@ -11,14 +11,9 @@ import (
 const (
 	// An answer that takes longer than maxDrainRoundTrip shows a queue in front of the recipient.
 	maxDrainRoundTrip = 2 * time.Second
-	minDrainTimeout   = 3 * time.Second
 
 	creditPerTimelyAnswer = 2
 	creditPerLateAnswer   = 1
-
-	// overloadedBackoffFactor multiplies Limits.ProbeInterval for a destination that is overloaded.
-	overloadedBackoffFactor  = 3
-	overloadEvidenceLifetime = 15 * time.Second
 )
 
 // drain is the congestion control of one destination's backlog after a long outage. Every relay may

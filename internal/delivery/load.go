@@ -67,6 +67,10 @@ func (l *sendLoad) updateLargest(changed *destination) {
 	}
 }
 
+func (l *sendLoad) isLargest(target *destination) bool {
+	return target == l.mostActive || target == l.mostWaiting
+}
+
 func (l *sendLoad) excludeLargest(total pendingCounts) pendingCounts {
 	return pendingCounts{total.active - l.mostActive.getCounts().active, total.waiting - l.mostWaiting.getCounts().waiting}
 }

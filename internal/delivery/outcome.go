@@ -124,7 +124,7 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
 	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
 	c.cancelAt = now.Add(minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))).RoundUp(time.Second)
 	waited := now.Sub(c.cancelledAt)
-	if c.destination.isWatched && waited < e.computeWatchedInterval(age-waited) {
+	if c.destination.isWatched && waited < e.computeProbeBackoff(c.destination, age-waited) {
 		return
 	}
 	if !c.isCancelDue && !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
@@ -168,8 +168,8 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	}
 	settled := c.unsettled[index]
 	e.stopSettling(settled)
-	e.markResponsive(now, c, true, now.Sub(cmp.Or(c.cancelledAt, now)))
-	e.scheduler.probeBudget.creditSuccess(now, true)
+	e.markResponsive(now, c, cmp.Or(c.cancelledAt, now))
+	e.scheduler.probeBudget.creditSuccess(now)
 	e.getPacer(now).RecordSuccess()
 	c.cancelAt, c.cancelCount = now, 0
 	switch answer.Verdict {

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
@@ -11,8 +13,10 @@ const (
 	extraProbesPerDelivery = 0.25
 	// A success earns many probes, so probing accelerates as soon as one destination in that many
 	// has returned, as happens when a partition heals.
-	probesPerSuccess        = 16
-	watchedProbesPerSuccess = 2
+	probesPerSuccess = 16
+
+	recoveryProbesPerReturn = 8
+	recoveryLifetime        = 10 * time.Second // routes return over several seconds
 )
 
 // probeBudget limits probes and cancel requests. With a tenth of all relays offline, probing each
@@ -20,9 +24,13 @@ const (
 // traffic. So a probe that comes sooner than plain exponential backoff counts as extra, and has a
 // much smaller budget.
 type probeBudget struct {
-	total, extra       ratelimit.Bucket
-	cancelReserve      float64
-	earlyWatchedProbes int // earned only by successes
+	total, extra  ratelimit.Bucket
+	cancelReserve float64
+
+	// A recovery lasts while destinations keep returning. It does not wait for their neighbours' reports.
+	recoveryProbes int
+	recoveryUntil  clock.Instant
+	longestOutage  time.Duration // that has ended in this recovery
 }
 
 func newProbeBudget(limits *Limits) probeBudget {
@@ -38,15 +46,14 @@ func (b *probeBudget) takeProbe(now clock.Instant, isExtra bool) bool {
 	return (!isExtra || b.extra.Take(now, 1)) && b.total.Take(now, 1)
 }
 
-// takeWatchedProbe is takeProbe for a destination whose neighbour will report its return.
-func (b *probeBudget) takeWatchedProbe(now clock.Instant, isEarly bool) bool {
-	if isEarly {
-		if b.earlyWatchedProbes == 0 {
-			return false
-		}
-		b.earlyWatchedProbes--
+// takeRecoveryProbe reports whether target's outage may have ended together with those of the
+// destinations that have just returned. A much older one has another cause.
+func (b *probeBudget) takeRecoveryProbe(now clock.Instant, target *destination) bool {
+	if b.recoveryProbes == 0 || now >= b.recoveryUntil || now.Sub(target.unreachableAt) > 2*b.longestOutage {
+		return false
 	}
-	return b.total.Take(now, 1)
+	b.recoveryProbes--
+	return true
 }
 
 // takeCancel is like takeProbe, but leaves half of each budget to pending messages.
@@ -56,10 +63,16 @@ func (b *probeBudget) takeCancel(now clock.Instant, isExtra bool) bool {
 
 func (b *probeBudget) creditDelivery(now clock.Instant) { b.extra.Charge(now, -extraProbesPerDelivery) }
 
-func (b *probeBudget) creditSuccess(now clock.Instant, wasLongOutage bool) {
-	if wasLongOutage {
-		b.earlyWatchedProbes = min(b.earlyWatchedProbes+watchedProbesPerSuccess, extraProbeBurst)
-	}
+func (b *probeBudget) creditSuccess(now clock.Instant) {
 	b.total.Charge(now, -probesPerSuccess)
 	b.extra.Charge(now, -probesPerSuccess)
+}
+
+// creditReturn records that a destination has answered after a long outage.
+func (b *probeBudget) creditReturn(now clock.Instant, outage time.Duration) {
+	if now >= b.recoveryUntil {
+		b.recoveryProbes, b.longestOutage = 0, 0
+	}
+	b.recoveryProbes += recoveryProbesPerReturn
+	b.recoveryUntil, b.longestOutage = now.Add(recoveryLifetime), max(b.longestOutage, outage)
 }

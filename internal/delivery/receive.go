@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -35,6 +36,12 @@ type source struct {
 	epochNumber  uint64
 	hops         int
 	route        replyRoute
+}
+
+// ParseSender is forward.Config.ParseSender.
+func ParseSender(payload []byte) (graph.Index, error) {
+	sender, _, err := sealing.ParseRequest(payload)
+	return sender, err
 }
 
 // HandleRequest implements forward.Handler.

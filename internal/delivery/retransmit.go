@@ -14,9 +14,9 @@ const (
 	// Hops are acknowledged and failures are reported, so silence mostly means a queue or a lost
 	// receipt. Most senders to a popular account cannot learn its delay, and their early retries would
 	// keep it overloaded. See journal/overload-recovery.md.
-	minFirstTimeout        = 600 * time.Millisecond
-	minSecondTimeout       = 1500 * time.Millisecond
-	minSilentProbeInterval = 3 * time.Second
+	minAttemptTimeout = 600 * time.Millisecond
+	// These multiply the timeout of a repeated attempt, and of one from a backlog that is draining.
+	repeatTimeoutFactor, drainTimeoutFactor = 3, 5
 	// maxRetransmissionsPerTimeout limits what is resent before there is evidence of a path.
 	maxRetransmissionsPerTimeout = 32
 	// maxFastAttempts limits the attempts of one message that evidence of loss can trigger.
@@ -60,37 +60,50 @@ func (c *conversation) isMissing(sent *outgoing) bool {
 	return sent.Sequence.Less(c.highestDelivered) || !sent.isHeld && sent.Sequence.Less(c.highestHeld) && c.peerWatermark.Less(sent.Sequence)
 }
 
-// retransmitOverdue sends again each message that is missing after one round trip or unanswered
-// after the timeout, and sets c.retryAt.
-func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
+// computeAttemptTimeout returns how long the front of c's queue may go unanswered.
+func (e *Engine) computeAttemptTimeout(c *conversation) time.Duration {
+	timeout, factor := max(e.getRoundTrip(c).getTimeout(), minAttemptTimeout), time.Duration(1)
+	if c.queue.Front().isWaiting && c.destination.drain != nil {
+		factor = drainTimeoutFactor
+	} else if c.timeoutCount > 0 {
+		factor = repeatTimeoutFactor
+	}
+	return max(timeout, min(factor*timeout, maxRetryTimeout))
+}
+
+// handleRetryTimer counts a timeout or a reported failure of c's oldest attempt, and then either
+// retransmits or parks c.
+func (e *Engine) handleRetryTimer(now clock.Instant, c *conversation) {
 	isHinted := c.hasFailureHint
 	c.retryAt, c.hasFailureHint = clock.Never, false
 	if c.sentCount == 0 {
 		return
 	}
-	estimator, front := e.getRoundTrip(c), c.queue.Front()
-	timeout := max(estimator.getTimeout(), minFirstTimeout)
-	if c.timeoutCount > 0 {
-		timeout = max(timeout, minSecondTimeout, min(2*estimator.getTimeout(), maxRetryTimeout))
+	front, timeout := c.queue.Front(), e.computeAttemptTimeout(c)
+	if !isHinted && now < front.sentAt.Add(timeout) {
+		e.retransmitOverdue(now, c, timeout, 0, false)
+		return
 	}
-	if front.isWaiting && c.destination.drain != nil {
-		timeout = max(timeout, minDrainTimeout)
+	if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && (!isHinted || c.destination.isWatched) {
+		e.markUnreachable(now, c)
+		return
 	}
-	timeoutQuota := 0
-	if isHinted || front.sentAt.Add(timeout) <= now {
-		if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && (!isHinted || c.destination.isWatched) {
-			e.parkConversation(now, c)
-			return
-		}
-		if front.isHeld { // the recipient has lost its early buffer
-			for index := range c.sentCount {
-				c.queue.At(index).isHeld = false
-			}
-		}
-		if !front.isWaiting { // a backlog more probably waits in a queue, so only its front is resent
-			timeoutQuota = maxRetransmissionsPerTimeout
+	if front.isHeld { // the recipient has lost its early buffer
+		for index := range c.sentCount {
+			c.queue.At(index).isHeld = false
 		}
 	}
+	timeoutQuota := maxRetransmissionsPerTimeout
+	if front.isWaiting { // a backlog more probably waits in a queue, so only its front is resent
+		timeoutQuota = 0
+	}
+	e.retransmitOverdue(now, c, timeout, timeoutQuota, isHinted)
+}
+
+// retransmitOverdue sends again each message that is missing after one round trip, and up to
+// timeoutQuota that are unanswered after timeout. The front needs no quota, and if isHinted no
+// timeout. It sets c.retryAt.
+func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation, timeout time.Duration, timeoutQuota int, isHinted bool) {
 	c.retryAt = now.Add(timeout)
 	for index := range c.sentCount {
 		sent := c.queue.At(index)
@@ -101,7 +114,7 @@ func (e *Engine) retransmitOverdue(now clock.Instant, c *conversation) {
 		case index == 0 && isHinted:
 			dueAt = now
 		case c.isMissing(sent):
-			dueAt = sent.sentAt.Add(estimator.getMean() * 5 / 4)
+			dueAt = sent.sentAt.Add(e.getRoundTrip(c).getMean() * 5 / 4)
 		case index > 0 && (sent.isHeld || timeoutQuota <= 0):
 			continue
 		case dueAt <= now:

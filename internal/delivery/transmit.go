@@ -83,7 +83,7 @@ func (e *Engine) awaitChannel(c *conversation, binding sealing.Binding, pair sea
 		c.awaitsKey, c.channel, c.cancelAt = false, channel{binding: binding, key: key}, now
 		e.scheduler.markReady(c)
 		if c.isParked && !c.isClosed {
-			e.expediteProbe(now, c.destination)
+			e.expediteProbe(now, c)
 		}
 	})
 }
@@ -117,7 +117,7 @@ func (e *Engine) fillWindow(now clock.Instant, c *conversation) {
 		}
 		c.sentCount++
 		c.flightBytes += next.getCharge()
-		c.retryAt = min(c.retryAt, now.Add(e.getRoundTrip(c).getTimeout()))
+		c.retryAt = min(c.retryAt, now.Add(e.computeAttemptTimeout(c)))
 	}
 }
 
