@@ -8,9 +8,10 @@ import (
 
 const (
 	// The pause after a small write is pauseFactor times the part of the mean latency that exceeds
-	// unpacedLatency. The write and its pause take at most maxSyncPeriod.
+	// unpacedLatency, up to maxPause. The write and its pause take at most maxSyncPeriod.
 	unpacedLatency = 10 * time.Millisecond
 	pauseFactor    = 4
+	maxPause       = 60 * time.Millisecond
 	maxSyncPeriod  = 130 * time.Millisecond
 
 	latencySampleCount = 4
@@ -40,7 +41,7 @@ func (p *pacer) completeWrite(now clock.Instant) {
 	sample := now.Sub(p.startedAt)
 	p.latency += (min(sample, 2*p.lastSample+unpacedLatency) - p.latency) / latencySampleCount
 	p.startedAt, p.lastSample = 0, sample
-	p.nextWriteAt = now.Add(min(pauseFactor*(p.latency-unpacedLatency), maxSyncPeriod-sample))
+	p.nextWriteAt = now.Add(min(pauseFactor*(p.latency-unpacedLatency), maxPause, maxSyncPeriod-sample))
 }
 
 // NextSyncTime returns the earliest time at which ScheduleSync is advisable. It is in the past

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 func TestWritesArePacedOnlyWhileTheDiskHasAQueue(t *testing.T) {
@@ -33,5 +35,20 @@ func TestLargeBacklogEndsThePause(t *testing.T) {
 	}
 	if f.appendRandom(smallWriteSize); f.NextSyncTime() != 0 {
 		t.Fatalf("NextSyncTime() = %v with a large backlog, expected 0", f.NextSyncTime())
+	}
+}
+
+func TestPauseIsBounded(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{
+		15 * time.Millisecond:  20 * time.Millisecond,
+		40 * time.Millisecond:  maxPause,
+		100 * time.Millisecond: maxSyncPeriod - 100*time.Millisecond,
+	} {
+		state, now := pacer{latency: latency, lastSample: latency}, clock.Instant(time.Hour)
+		state.beginWrite(now, 1)
+		now = now.Add(latency)
+		if state.completeWrite(now); state.nextWriteAt.Sub(now) != expected {
+			t.Errorf("latency %v: pause = %v, expected %v", latency, state.nextWriteAt.Sub(now), expected)
+		}
 	}
 }
