@@ -36,7 +36,7 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	}
 }
 
-func newTestPlan(t *testing.T, relayCount int, faults ...workload.FaultRule) *Plan {
+func newTestPlan(t testing.TB, relayCount int, faults ...workload.FaultRule) *Plan {
 	t.Helper()
 	content := epochtest.New(2*relayCount, 1)
 	scenario := workload.NewScenario(1, relayCount, workload.Phase{Rate: 50, Duration: 10 * time.Second})
