@@ -85,6 +85,9 @@ func TestClusterLifecycle(t *testing.T) {
 	if output := runProgram(t, program, "cluster", "down"); !strings.Contains(output, "Stopped 4 relays") || restarted.Wait() != nil {
 		t.Errorf("down printed %q, and the restarted relay ended with %v", output, restarted.ProcessState)
 	}
+	if log, err := os.ReadFile(descriptor.Relays[(relay.Index+1)%4].LogFile); !strings.Contains(string(log), "recording a clean shutdown") {
+		t.Errorf("a relay did not record its shutdown; log: %s, error: %v", log, err)
+	}
 
 	// --resume must install the current program, whatever the relays ran before.
 	if err := os.Remove(relay.Command[0]); err != nil {

@@ -22,6 +22,7 @@ func (o *owner) saveShutdown() {
 	if o.recovery.closedTerm == 0 {
 		o.recovery.closedTerm = o.header.term
 		o.saveMembership(o.membership)
+		o.Logger.Info("recording a clean shutdown")
 	}
 }
 
