@@ -127,7 +127,7 @@ func (e *Engine) stepCompaction(now clock.Instant) {
 	}
 	c.stepAt = now.Add(compactionStepInterval)
 	for c.budget = compactionStepCost; c.budget > 0 && c.phase != phaseCommit; c.budget -= examineCost {
-		if err := e.compactNextItem(emit); err != nil {
+		if err := e.compactNextItem(now, emit); err != nil {
 			e.logger.Error("log compaction failed", "error", err)
 			c.phase, c.stepAt, c.resumeAt, c.messages = phaseIdle, clock.Never, now.Add(compactionErrorPause), nil
 			return
@@ -140,7 +140,7 @@ func (e *Engine) stepCompaction(now clock.Instant) {
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.
-func (e *Engine) compactNextItem(emit emitRecord) error {
+func (e *Engine) compactNextItem(now clock.Instant, emit emitRecord) error {
 	c := &e.compactor
 	firstChunk, endChunk := e.outbox.history.GetChunkRange()
 	switch {
@@ -149,7 +149,10 @@ func (e *Engine) compactNextItem(emit emitRecord) error {
 	case c.phase == phasePairs && c.index+1 < uint64(e.inbox.pairs.SlotLimit()):
 		if pair := e.inbox.pairs.At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
 			pair.Position = e.log.End()
-			e.emitPair(pair, emit)
+			e.emitPair(pair, func(copied *record.Record) {
+				copied.Kind, copied.PairAge = record.KindAgedPair, e.inbox.pairs.MeasureAge(now, pair)
+				emit(copied)
+			})
 		}
 	case c.phase == phaseMessages && c.index < uint64(len(c.messages)):
 		if retained := c.messages[c.index]; retained.isRetained {

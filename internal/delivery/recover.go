@@ -99,9 +99,11 @@ func (e *Engine) applyRecord(now clock.Instant, applied *record.Record, position
 			entry.Account = e.accounts.getOrCreate(entry.Sender).index
 			e.outbox.history.Add(now, entry.Entry, position)
 		}
-	case record.KindPair:
-		owner := e.accounts.getOrCreate(applied.Account)
-		e.inbox.pairs.Merge(now, e.restorePair(now, owner, applied.Peer, position), &applied.Pair)
+	case record.KindPair, record.KindAgedPair:
+		pair := e.restorePair(now, e.accounts.getOrCreate(applied.Account), applied.Peer, position)
+		if e.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {
+			e.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
+		}
 	case record.KindEvent:
 		e.applyEvent(now, e.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
 	case record.KindPurge:

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -83,6 +84,30 @@ func TestRestartsAndClockStepsDoNotShortenRetention(t *testing.T) {
 	sender.send(recipient, "old0")
 	expectEqual(t, "repeated submissions", sender.home.getCount("submissions_repeated"), 1)
 	expectEqual(t, "pairs", recipient.home.engine.Status().Pairs, 3)
+}
+
+func TestIdlePairExpiresDespiteCompactionsAndRestarts(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	home, neighbour := recipient.home, w.users[4]
+	sender.deliverEach(recipient, "only")
+	recipient.readNewEvents()
+	recipient.acknowledge()
+	w.changeEpoch(epochtest.Change{})
+	w.removeOldestEpoch()
+	for minute := 1; minute <= 90; minute++ {
+		sender.sendNumbered(neighbour, fmt.Sprint(minute, "."), 10)
+		w.runFor(time.Minute)
+		neighbour.readNewEvents()
+		if neighbour.acknowledge(); minute%20 == 0 {
+			home.restart()
+		}
+		if minute == 59 {
+			w.users[3].deliverEach(neighbour, "starts a sweep")
+			expectEqual(t, "pairs before the retention ends", home.engine.Status().Pairs, 3)
+		}
+	}
+	w.users[3].deliverEach(recipient, "starts another")
+	expectEqual(t, "pairs", home.engine.Status().Pairs, 3)
 }
 
 // BenchmarkTypicalRelay reports what an Engine holds after b.N hours of virtual time.

@@ -44,8 +44,20 @@ type Pair struct {
 	Position    store.Position // State can be rebuilt from the log records from here on
 	UnreadBytes int64          // the pair's use of the mailbox; a pair with any is never dropped
 
-	usedAt       clock.Instant
-	incarnatedAt clock.Instant // when the incarnation of Watermark last changed
+	usedAt clock.Instant
+	// The IDs from before incarnation expire one retention after incarnatedAt.
+	incarnation  protocol.Incarnation
+	incarnatedAt clock.Instant
+}
+
+// Age is what a copy of a pair's State needs so that a replay does not begin its retention anew.
+type Age struct {
+	IdleSeconds, IncarnationSeconds uint32
+	Incarnation                     protocol.Incarnation
+}
+
+func (p *Pair) hasExpiringIDs() bool {
+	return len(p.Accepted) > 0 && p.Accepted[0].Sequence.Incarnation < p.incarnation
 }
 
 // CountAcceptedFrom returns the number of remembered messages at or above sequence.
@@ -81,11 +93,11 @@ func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return accepted.ID == descriptor.ID })
 }
 
-// releaseAccepted forgets the messages from start up to, but excluding, the floor.
-func (p *Pair) releaseAccepted(start protocol.Sequence) {
+// releaseAccepted forgets the messages from start up to, but excluding, limit.
+func (p *Pair) releaseAccepted(start, limit protocol.Sequence) {
 	const maxMoved = 8
 	first, _ := p.searchAccepted(start)
-	end, _ := p.searchAccepted(p.Floor)
+	end, _ := p.searchAccepted(limit)
 	switch remaining := len(p.Accepted) - end; {
 	case first > 0 || cap(p.Accepted) <= maxMoved:
 		p.Accepted = slices.Delete(p.Accepted, first, end)

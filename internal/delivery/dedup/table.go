@@ -55,6 +55,19 @@ func (t *Table) At(slot Slot) *Pair { return &t.chunks[slot/chunkSize][slot%chun
 // AddAge makes every present pair older by age.
 func (t *Table) AddAge(age time.Duration) { t.addedAge += age }
 
+// MeasureAge returns the age of pair at now, rounded down.
+func (t *Table) MeasureAge(now clock.Instant, pair *Pair) Age {
+	countSecondsSince := func(start clock.Instant) uint32 { return uint32(max(0, now.Add(t.addedAge).Sub(start)) / time.Second) }
+	return Age{countSecondsSince(pair.usedAt), countSecondsSince(pair.incarnatedAt), pair.incarnation}
+}
+
+// RestoreAge gives pair that age at now.
+func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
+	pair.usedAt = now.Add(t.addedAge - time.Duration(age.IdleSeconds)*time.Second)
+	pair.incarnatedAt = now.Add(t.addedAge - time.Duration(age.IncarnationSeconds)*time.Second)
+	pair.incarnation = age.Incarnation
+}
+
 // FindPair returns the pair for key and marks it as used at now, or returns nil.
 func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 	slot := t.slots[key]
@@ -97,18 +110,18 @@ func (t *Table) Classify(pair *Pair, descriptor *protocol.Descriptor) protocol.V
 func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	now = now.Add(t.addedAge)
 	t.acceptedCount -= len(pair.Accepted)
-	if change.Watermark.Incarnation > pair.Watermark.Incarnation {
-		pair.incarnatedAt = now
-	}
 	pair.Watermark.RaiseTo(change.Watermark)
 	pair.Newest.RaiseTo(change.Newest)
 	if pair.Floor.Less(change.Floor) {
 		pair.Floor = change.Floor
-		start := protocol.Sequence{Incarnation: pair.Floor.Incarnation}
-		if now.Sub(pair.incarnatedAt) >= t.retention {
-			start = protocol.Sequence{}
+		pair.releaseAccepted(protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)
+		if pair.hasExpiringIDs() && now.Sub(pair.incarnatedAt) >= t.retention {
+			pair.releaseAccepted(protocol.Sequence{}, protocol.Sequence{Incarnation: min(pair.incarnation, pair.Floor.Incarnation)})
 		}
-		pair.releaseAccepted(start)
+	}
+	// A sender that restarts often must not postpone an expiry.
+	if pair.incarnation < pair.Watermark.Incarnation && !pair.hasExpiringIDs() {
+		pair.incarnation, pair.incarnatedAt = pair.Watermark.Incarnation, now
 	}
 	for _, accepted := range change.Accepted {
 		if index, found := pair.searchAccepted(accepted.Sequence); !found {

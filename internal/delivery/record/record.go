@@ -41,6 +41,7 @@ const (
 	KindPurge                // deletes the account's events, outgoing messages, tokens and block list
 	KindAbsorbed             // Absorbed
 	KindTick                 // a minute of uptime has passed since the previous one
+	KindAgedPair             // as KindPair, and PairAge
 	kindLimit
 )
 
@@ -94,6 +95,7 @@ type Record struct {
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
+	PairAge dedup.Age
 	History []HistoryEntry
 	Horizon protocol.Timestamp // dedup.Table.Horizon
 	Token   Token
@@ -112,6 +114,11 @@ func (r *Record) Append(buffer []byte) []byte {
 	}
 	buffer = appendHeader(buffer, r.Kind, r.Account)
 	switch r.Kind {
+	case KindAgedPair:
+		for _, value := range [...]uint64{uint64(r.PairAge.IdleSeconds), uint64(r.PairAge.IncarnationSeconds), uint64(r.PairAge.Incarnation)} {
+			buffer = binary.AppendUvarint(buffer, value)
+		}
+		fallthrough
 	case KindPair:
 		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
 		for _, accepted := range r.Pair.Accepted {
@@ -160,6 +167,10 @@ func (r *Record) Decode(data []byte) error {
 	switch r.Kind {
 	case KindEvent:
 		r.Event.read(&reader)
+	case KindAgedPair:
+		r.PairAge.IdleSeconds, r.PairAge.IncarnationSeconds = uint32(reader.Uvarint()), uint32(reader.Uvarint())
+		r.PairAge.Incarnation = protocol.Incarnation(reader.Uvarint())
+		fallthrough
 	case KindPair:
 		r.readPair(&reader)
 	case KindHistory:
