@@ -57,7 +57,8 @@ func TestPacedHintIsSentWhenCongestionEnds(t *testing.T) {
 	mesh, restoreTarget := newWatchedMesh(t)
 	watcher, congestion := mesh.relays[4].forwarder, ratelimit.Congestion(40)
 	watcher.config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return congestion }
-	watcher.hints.getPacer(mesh.Now()).Charge(maxSentHints, 0)
+	const pacerBurst = 8
+	watcher.hints.getPacer(mesh.Now()).Charge(pacerBurst)
 	restoreTarget()
 	mesh.RunFor(5 * time.Second)
 	assertEqual(t, "hints during the congestion", mesh.relays[0].hints)

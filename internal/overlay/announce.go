@@ -94,7 +94,7 @@ func (o *Overlay) updatePeer(peer *peerState) {
 	case max(peer.helloVersion, peer.lossyHelloVersion) != pass.helloVersion && o.transmitLossyFrame(peer, o.makeHello(peer)):
 		peer.lossyHelloVersion = pass.helloVersion
 		if v := o.findPacingView(); v != nil {
-			o.chargePace(v, 1)
+			v.pace.Charge(linksPerHello)
 		}
 	}
 }

@@ -89,7 +89,9 @@ func (o *Overlay) advanceFarPass(v *view) {
 			if id := makeSlotID(pass.level, pass.member, pass.direction); o.needsFarEntry(v, id) {
 				state := farTask{overlay: o, id: id}
 				pass.runningCount++
-				o.startTask(v, state.runStep)
+				if o.startTask(v, state.runStep) && isPaced {
+					v.pace.Charge(1)
+				}
 			}
 		}
 		if pass.runningCount > 0 {

@@ -51,7 +51,6 @@ func (o *Overlay) startLink(running *task, own graph.Index, candidate contact, l
 	if !o.dialRelay(candidate.relayAddress) {
 		return false
 	}
-	o.chargePace(running.view, dialDatagrams)
 	o.beginOperation(running, operationDial, dialTimeout, dialRoundTrips)
 	return true
 }
@@ -71,20 +70,23 @@ func (o *Overlay) sendLinkRequest(running *task, peer *peerState) bool {
 	if hosted == nil { // removed during the handshake
 		return false
 	}
-	running.request.claim = o.getClaim(hosted)
+	running.peer, running.request.claim = peer, o.getClaim(hosted)
 	o.budget -= signatureCost
 	if !o.sendFrame(peer, linkRequest{running.request}) {
 		return false
 	}
 	o.subscribeTo(peer) // now, so that the advertisement shares a datagram with the reply
 	o.counters.linkRequests.Increment()
-	o.chargePace(running.view, linkDatagrams)
 	o.beginOperation(running, operationLink, linkTimeout, linkRoundTrips)
 	return true
 }
 
 // handleLinkTimeout challenges a peer that advertised an account and does not answer for it.
+// If the link has ended instead, the task may try the account again, but only once.
 func (o *Overlay) handleLinkTimeout(running *task) {
+	if o.findRelay(running.candidate.relayAddress) != running.peer && !slices.Contains(running.tried, noAccount) {
+		running.tried[len(running.tried)-1] = noAccount
+	}
 	if entry, exists := running.view.getEntry(running.candidate.account); exists {
 		o.VerifyEntry(o.now, running.view.epoch, entry)
 	}

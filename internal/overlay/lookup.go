@@ -84,7 +84,6 @@ func (o *Overlay) startLookup(running *task, v *view, request forward.Request) b
 	}
 	o.counters.lookups.Increment()
 	running.lookup = request
-	o.chargePace(running.view, lookupDatagrams)
 	o.beginOperation(running, operationLookup, lookupTimeout, lookupRoundTrips)
 	return true
 }

@@ -7,15 +7,14 @@ import (
 )
 
 // Every relay gets a new epoch, or loses the same peers, at about the same time. Work that is not
-// urgent is therefore spread out, by a token bucket that counts the datagrams it causes.
+// urgent is therefore spread out. Its unit is one link: a lookup, a handshake and two signature checks.
 const (
-	helloDatagrams  = 2 // one datagram, and about as much work to copy the sender's entries
-	lookupDatagrams = 5
-	dialDatagrams   = 2
-	linkDatagrams   = 3
-	slotDatagrams   = lookupDatagrams + dialDatagrams + linkDatagrams
+	linksPerHello = 1.0 / 32
+	// linksPerSecondSide is small, because the neighbour has usually made that link already.
+	linksPerSecondSide  = 1.0 / 8
+	roundTripsPerLookup = 3
 
-	minPace            = 16                     // datagrams a second
+	maxLinkInterval    = 500 * time.Millisecond // without queueing delay
 	paceInterval       = 200 * time.Millisecond // between batches; a wake-up costs more than a datagram
 	minRelinkDuration  = 500 * time.Millisecond
 	maxRelinkDuration  = 4 * time.Minute
@@ -29,58 +28,42 @@ const (
 	shortRelinkDuration = 30 * time.Second
 )
 
-// pacer limits the datagrams that a view's background work causes.
+// pacer limits the rate of a view's background work.
 type pacer struct {
 	ratelimit.Pacer
-	plannedRate float64       // datagrams a second
-	duration    time.Duration // in which plannedRate links all slots
-	// maxNearestSlowdown still fits the announcements and the nearest slots into duration.
-	maxNearestSlowdown float64
+	duration                    time.Duration // in which to make all links
+	linkCount, nearestLinkCount float64       // both include the announcements
 }
 
-// computeRelinkDuration returns four fifths of the time until v is activated.
+// computeRelinkDuration returns nine tenths of the time until v is activated, less that of a long scan.
 func (o *Overlay) computeRelinkDuration(v *view) time.Duration {
 	if o.config.GetActivationTime == nil || !o.isUpcoming(v) {
 		return minRelinkDuration
 	}
-	return min(max(o.config.GetActivationTime(o.now, v.epoch).Sub(o.now)*4/5, minRelinkDuration), maxRelinkDuration)
+	scanDuration := time.Duration(min(v.far.estimateGap(contactsPerSide), maxScannedRanks)) * roundTripsPerLookup * o.peers.roundTrip
+	return min(max(o.config.GetActivationTime(o.now, v.epoch).Sub(o.now)*9/10-scanDuration, minRelinkDuration), maxRelinkDuration)
 }
 
-// setPace sets the rate at which announcing v and linking all of its slots takes duration.
-// A link fills a slot at each end.
+// setPace plans to announce v and link all of its slots in duration. A link fills a slot at each end.
 func (o *Overlay) setPace(v *view, duration time.Duration) {
-	scanDatagrams := lookupDatagrams * min(v.far.estimateGap(1), maxScannedRanks)
-	nearestDatagrams := helloDatagrams*o.peers.count + len(v.members)*(scanDatagrams+slotDatagrams)
-	farDatagrams := len(v.members) * slotDatagrams * (len(o.limits.ListRingOffsets(len(v.members))) - 1)
-	rate := max(float64(nearestDatagrams+farDatagrams)/duration.Seconds(), minPace)
-	v.pace = pacer{
-		plannedRate: rate, duration: duration,
-		maxNearestSlowdown: rate * duration.Seconds() / float64(max(nearestDatagrams, 1)),
+	nearestCount := max((1+linksPerSecondSide)*float64(len(v.members))+linksPerHello*float64(o.peers.count), 1)
+	linkCount := nearestCount + float64(len(v.members)*(len(o.limits.ListRingOffsets(len(v.members)))-1))
+	v.pace = pacer{duration: min(duration, time.Duration(linkCount)*maxLinkInterval), linkCount: linkCount, nearestLinkCount: nearestCount}
+}
+
+// computeLinkRate returns the links that v may make in a second. Nearest slots stay on schedule.
+func (o *Overlay) computeLinkRate(v *view) float64 {
+	pace, minRate := &v.pace, 0.0
+	duration := max(pace.duration, o.getQueueDelay()*durationPerQueueDelay)
+	if !v.isBuilt || v == o.findPacingView() && o.announcer.remainingCount > 0 {
+		duration, minRate = max(duration, shortRelinkDuration), max(minRate, pace.nearestLinkCount/pace.duration.Seconds())
 	}
+	return max(pace.linkCount/duration.Seconds(), minRate)
 }
 
-func (o *Overlay) getPacer(v *view) *ratelimit.Pacer {
-	rate := v.pace.plannedRate / o.computeSlowdown(v)
-	return v.pace.UpdateRate(o.now, rate, max(rate*paceInterval.Seconds(), 1))
-}
-
+// hasPace reports whether v may start more work, which the caller then charges to v.pace.
 func (o *Overlay) hasPace(v *view) bool {
-	readyAt := o.getPacer(v).Deadline()
+	rate := o.computeLinkRate(v)
+	readyAt := v.pace.UpdateRate(o.now, rate, 1+rate*paceInterval.Seconds()).Deadline()
 	return readyAt <= o.now || o.isDue(readyAt.RoundUp(paceInterval))
-}
-
-// computeSlowdown returns the factor, at least 1, by which v's work is slower than planned.
-func (o *Overlay) computeSlowdown(v *view) float64 {
-	duration := max(o.getQueueDelay()*durationPerQueueDelay, v.pace.duration)
-	if v.isBuilt {
-		return duration.Seconds() / v.pace.duration.Seconds()
-	}
-	return min(max(duration, shortRelinkDuration).Seconds()/v.pace.duration.Seconds(), v.pace.maxNearestSlowdown)
-}
-
-// chargePace counts urgent work too, which so delays the rest, but only by a bounded debt.
-func (o *Overlay) chargePace(v *view, datagramCount float64) {
-	if v.isAnnounced {
-		o.getPacer(v).Charge(datagramCount, minTaskWindow)
-	}
 }

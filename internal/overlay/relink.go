@@ -20,11 +20,13 @@ func (o *Overlay) advanceRelink(v *view) bool {
 		id := makeSlotID(0, builder.relinkCursor%builder.relinkCount, side(builder.relinkCursor/builder.relinkCount))
 		switch {
 		case v.getSlot(id).flags&slotConfirmed != 0 && v.measureSlotGap(id) <= v.far.estimateGap(contactsPerSide):
+			continue
 		case v.far.estimateGap(2) > maxScannedRanks:
 			o.scheduleRepair(v, id, slotNeedsLookup)
 		default:
 			o.scheduleRepair(v, id, slotNeedsScan)
 		}
+		v.pace.Charge([...]float64{clockwise: 1, counterclockwise: linksPerSecondSide}[id.getSide()])
 	}
 	return true
 }

@@ -40,7 +40,8 @@ type task struct {
 	lookupView *view
 	contacts   []contact // the result of the last lookup; nil if it failed
 
-	candidate contact // of the last link request
+	candidate contact    // of the last link request
+	peer      *peerState // to which it was sent
 	request   linkFields
 	result    linkResult    // of the last link request; linkResultLimit without a valid reply
 	tried     []graph.Index // accounts of all link requests
@@ -56,11 +57,15 @@ func (o *Overlay) hasTaskCapacity(isUrgent bool) bool {
 	return o.budget > 0 && len(o.tasks) < window
 }
 
-func (o *Overlay) startTask(v *view, step func(*task) bool) {
+// startTask reports whether the task's first step started an operation.
+func (o *Overlay) startTask(v *view, step func(*task) bool) bool {
 	o.budget -= entryCost
-	if started := (&task{view: v, step: step, result: linkResultLimit}); step(started) {
-		o.tasks = append(o.tasks, started)
+	started := &task{view: v, step: step, result: linkResultLimit}
+	if !step(started) {
+		return false
 	}
+	o.tasks = append(o.tasks, started)
+	return true
 }
 
 func (o *Overlay) advanceTasks() {

@@ -70,10 +70,8 @@ func (p *Pacer) Take(overdraft int) bool {
 	return true
 }
 
-// Charge removes amount tokens for work that cannot wait, down to a balance of -overdraft.
-func (p *Pacer) Charge(amount, overdraft float64) {
-	p.bucket.tokens = max(p.bucket.tokens-amount, -overdraft)
-}
+// Charge removes amount tokens, even if the balance becomes negative.
+func (p *Pacer) Charge(amount float64) { p.bucket.tokens -= amount }
 
 // Refund records that a request that took a token has left the network.
 func (p *Pacer) Refund() { p.addTokens(1) }
