@@ -15,7 +15,7 @@ const maxDetoursPerSilence = 256
 
 // detourUnacknowledged sends the requests that peer has not acknowledged to the next-best neighbour.
 func (f *Forwarder) detourUnacknowledged(now clock.Instant, peer link.Peer, down bool) {
-	if f.config.GetCongestion(now).IsPresent() {
+	if f.links.Info(peer).Silent && f.config.GetCongestion(now).IsPresent() {
 		return // the origins retry, within their budgets
 	}
 	var packets []requestPacket

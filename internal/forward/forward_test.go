@@ -171,6 +171,14 @@ func TestCongestedRelayMakesNoDetour(t *testing.T) {
 	assertEqual(t, "detours", []uint64{mesh.getCount(0, "forward_detours")}, 0)
 }
 
+func TestCongestedRelayReroutesRequestsOfARestartedPeer(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[0].forwarder.config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return 1 }
+	mesh.relays[5].Restart()
+	mesh.sendRequest(0, Request{Target: 7})
+	assertEqual(t, "replies", mesh.relays[0].replies, "payload")
+}
+
 func TestUnreliableLookupEndsOneHopEarly(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 1}, [2]int{1, 2}, [2]int{2, 3})
 	for relay, isUnreliable := range map[int]bool{2: true, 3: false} {

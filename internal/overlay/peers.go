@@ -130,6 +130,9 @@ func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
 	}
 	o.removeAnchor(peer)
 	for _, v := range o.views {
+		if !info.Silent {
+			o.hintFormerNeighbours(v, peer)
+		}
 		o.setEpochHeld(v, peer, false)
 	}
 	o.peers.states[handle] = nil

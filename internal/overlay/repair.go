@@ -26,6 +26,7 @@ type repairQueue struct {
 	queue        deque.Deque[slotID]
 	pendingCount int                // slots with slotPending
 	hints        map[slotID]contact // the nearest contact of pending slots
+	searches     map[slotID]*task   // the tasks that wait for a lookup of their member
 
 	deferred      []slotID // slots whose task gave up; those without slotDeferred have recovered since
 	deferredCount int
@@ -49,8 +50,7 @@ func (o *Overlay) considerContact(v *view, candidate contact) bool {
 	for direction := range sideCount {
 		id, exists := o.findFacingSlot(v, candidate.account, direction)
 		if exists && v.getSlot(id).account != candidate.account && o.isReachable(candidate.relayAddress) {
-			o.addHint(v, id, candidate)
-			isNearer = true
+			isNearer = o.addHint(v, id, candidate) || isNearer
 		}
 	}
 	return isNearer
@@ -75,16 +75,38 @@ func (o *Overlay) considerContacts(v *view, contacts []contact) bool {
 	return isNearer
 }
 
-func (o *Overlay) addHint(v *view, id slotID, candidate contact) {
+// addHint reports whether candidate is nearer than the slot's earlier hint, which it then replaces.
+func (o *Overlay) addHint(v *view, id slotID, candidate contact) bool {
 	own, direction := v.members[id.getMember()], id.getSide()
-	if hint, exists := v.repair.hints[id]; !exists || v.measureGap(own, candidate.account, direction) < v.measureGap(own, hint.account, direction) {
-		if v.repair.hints == nil {
-			v.repair.hints = map[slotID]contact{}
+	gap := v.measureGap(own, candidate.account, direction)
+	if hint, exists := v.repair.hints[id]; exists && gap >= v.measureGap(own, hint.account, direction) {
+		return false
+	}
+	if v.repair.hints == nil {
+		v.repair.hints = map[slotID]contact{}
+	}
+	v.repair.hints[id] = candidate
+	o.scheduleRepair(v, id, 0)
+	if running := v.repair.searches[id]; running != nil && v.isSmallGap(gap) {
+		running.endOperation() // the lookup may be lost, and its timeout takes seconds
+	}
+	return true
+}
+
+// hintFormerNeighbours makes the repairs that follow the end of a link try the same peer first. One
+// that ended the link itself has probably restarted, or timed out while this relay was paused.
+func (o *Overlay) hintFormerNeighbours(v *view, peer *peerState) {
+	for _, account := range v.listPeerAccounts(peer.handle) {
+		for id := range v.listReferrers(account) {
+			if id.getLevel() == 0 {
+				o.addHint(v, id, contact{account, o.getPeerAddress(peer)})
+			}
 		}
-		v.repair.hints[id] = candidate
-		o.scheduleRepair(v, id, 0)
 	}
 }
+
+// isSmallGap reports whether the reply to a link request covers gap, so that it needs no lookup.
+func (v *view) isSmallGap(gap int) bool { return gap <= v.far.estimateGap(contactsPerSide+1) }
 
 // predictNeighbour returns the account that own is linking to in direction, or noAccount.
 func (v *view) predictNeighbour(own graph.Index, direction side) graph.Index {
@@ -224,13 +246,15 @@ func (r *repairTask) startOperation(running *task) bool {
 func (o *Overlay) startRepairLookup(running *task, id slotID, gap int) bool {
 	v, step := running.view, running.step
 	isRetry := v.getSlot(id).flags&slotRetried != 0
-	if !isRetry && v.far.spacing > 0 && gap <= v.far.estimateGap(contactsPerSide+1) {
-		return false // the reply to a link request covers so small a gap
+	if !isRetry && v.isSmallGap(gap) {
+		return false
 	}
 	if !o.startLookup(running, v, forward.Request{Target: v.members[id.getMember()], Scatter: isRetry}) {
 		return false
 	}
+	v.repair.searches[id] = running
 	running.step = func(running *task) bool {
+		delete(v.repair.searches, id)
 		o.considerContacts(v, running.contacts)
 		running.step = step
 		return step(running)

@@ -77,6 +77,21 @@ func TestRestartedRelayRejoinsAtOnce(t *testing.T) {
 	}
 }
 
+func TestResumedRelayLinksToItsFormerNeighboursFirst(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 60, accountCount: 900, limits: getSmallLimits(), latency: 40 * time.Millisecond})
+	paused := m.relays[10]
+	paused.Pause()
+	m.generateTraffic()
+	m.RunFor(40 * time.Second) // every neighbour's link times out
+	before := paused.overlay.counters.neighbourChanges.Value
+	paused.Resume()
+	m.waitForRing(m.active, time.Second)
+	if count, limit := paused.overlay.counters.neighbourChanges.Value-before, uint64(2*len(paused.accounts)); count > limit {
+		t.Errorf("the relay changed neighbours %d times, expected at most %d", count, limit)
+	}
+}
+
 func TestPartitionedRingsMerge(t *testing.T) {
 	cutOneWay := func(m *mesh) (first, second []*testRelay) {
 		first, second = m.relays[:len(m.relays)/2], m.relays[len(m.relays)/2:]

@@ -64,7 +64,7 @@ func newView(held *epoch.Epoch, hosted []identity.AccountID) *view {
 		epoch: held, unresolved: hosted, reduceAt: clock.Never,
 		memberIndexes: map[graph.Index]int32{}, referrers: map[graph.Index]slotID{},
 		peerEntries: map[link.Peer]*peerEntries{},
-		repair:      repairQueue{retryAt: clock.Never}, far: farPass{startAt: clock.Never},
+		repair:      repairQueue{retryAt: clock.Never, searches: map[slotID]*task{}}, far: farPass{startAt: clock.Never},
 	}
 }
 

@@ -85,6 +85,8 @@ const (
 	maxLossProbeCount = 3
 	// Dead peers do not explain more timeouts in a row than this, even if they are half of all peers.
 	maxConsecutiveTimeouts = 16
+	// A partition or a pause of this relay causes them too, so alone they must not cause refusals.
+	maxTimeoutCongestion = 1.5
 )
 
 func (e *lossEstimator) addSample(probeCount uint8) {
@@ -95,7 +97,7 @@ func (e *lossEstimator) addSample(probeCount uint8) {
 
 // addTimeout detects a queue that grows so fast that no acknowledgement returns to measure it.
 func (e *lossEstimator) addTimeout() {
-	if e.timeoutCount++; e.timeoutCount > maxConsecutiveTimeouts {
+	if e.timeoutCount++; e.timeoutCount > maxConsecutiveTimeouts && e.getCongestion() < maxTimeoutCongestion {
 		e.share += (1 - e.share) / lossSampleCount
 	}
 }
