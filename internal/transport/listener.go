@@ -90,7 +90,9 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1
+	t.detectPause(now)
+	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1 ||
+		t.isResuming(now)
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()

@@ -29,6 +29,21 @@ const (
 	keepaliveDeferral = 1250 * time.Millisecond
 )
 
+// A timer that is minPause late means that the process was paused. For resumeDuration it then reads
+// old datagrams: their handshakes are abandoned, and new acknowledgements wait behind them.
+const (
+	minPause       = 2 * time.Second
+	resumeDuration = time.Second
+)
+
+func (t *Transport) detectPause(now clock.Instant) {
+	if t.timers.Deadline() < now.Add(-minPause) {
+		t.resumingUntil = now.Add(resumeDuration)
+	}
+}
+
+func (t *Transport) isResuming(now clock.Instant) bool { return now < t.resumingUntil }
+
 // scheduleLink sets the timer of an open link to its earliest deadline.
 func (t *Transport) scheduleLink(s *session) {
 	var deadline clock.Instant
@@ -84,8 +99,9 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
-		t.postponeDecay(now)
-		t.loss.addTimeout()
+		if t.postponeDecay(now); !t.isResuming(now) {
+			t.loss.addTimeout()
+		}
 	}
 	s.probeCount++
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))

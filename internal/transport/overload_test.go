@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
@@ -48,5 +49,35 @@ func TestCongestionEndsWithoutTraffic(t *testing.T) {
 		if after := a.Transport.GetCongestion(network.Now()); !during.IsPresent() || after.IsPresent() {
 			t.Errorf("%s: congestion = %v, and %v after 20 s without a frame; expected at least 1, then under 1", name, during, after)
 		}
+	}
+}
+
+func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
+	network, paused, peer := newLinkedPair(t, 1, 80*time.Millisecond)
+	paused.Transport.Hold(paused.Now(), paused.FindPeer(peer.Relay), link.ProtocolForward, time.Second)
+	paused.Pause()
+	abandoned, current := addRelay(network), addRelay(network)
+	abandoned.ConnectTo(paused.Relay)
+	paused.Resume()
+	if current.ConnectTo(paused.Relay) == link.NoPeer {
+		t.Error("the handshake after the pause failed")
+	}
+	const initiationsPerHandshake = 5
+	paused.expectCount(t, "cookies_sent", initiationsPerHandshake+1)
+}
+
+func TestTimeoutsAloneCauseOnlyMildCongestion(t *testing.T) {
+	network, hub, _ := newPair(1, 80*time.Millisecond)
+	for range 64 {
+		hub.ConnectTo(addRelay(network).Relay)
+	}
+	network.RunFor(time.Second)
+	network.Partition(hub.Host)
+	for peer := range hub.Transport.Peers() {
+		hub.Transport.Send(hub.Now(), peer, makeFrame(0, 100))
+	}
+	network.RunFor(time.Second / 2)
+	if congestion := hub.Transport.GetCongestion(hub.Now()); congestion < 1 || congestion > 2 {
+		t.Errorf("congestion = %v, expected 1 to 2", congestion)
 	}
 }

@@ -41,6 +41,7 @@ type Transport struct {
 
 	timers            clock.TimerHeap[*session]
 	silentProbeBudget ratelimit.Bucket
+	resumingUntil     clock.Instant
 	flushQueue        []*session // sessions with something to send in the next Advance
 
 	ciphers      cipherCache
@@ -109,6 +110,7 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 // Advance runs due timers, sends queued frames and acknowledgements, and starts queued handshakes.
 func (t *Transport) Advance(now clock.Instant) {
 	t.buffers.releaseLargeBuffers(now)
+	t.detectPause(now)
 	for t.timers.Deadline() <= now {
 		s := t.timers.PopEarliest()
 		switch s.state {
