@@ -9,7 +9,7 @@ import (
 // Every relay gets a new epoch, or loses the same peers, at about the same time. Work that is not
 // urgent is therefore spread out. Its unit is one link: a lookup, a handshake and two signature checks.
 const (
-	linksPerHello = 1.0 / 32
+	linksPerHello = 1.0 / 16 // the receiver copies the sender's entries
 	// linksPerSecondSide is small, because the neighbour has usually made that link already.
 	linksPerSecondSide  = 1.0 / 8
 	roundTripsPerLookup = 3

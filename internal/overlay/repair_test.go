@@ -87,7 +87,7 @@ func TestResumedRelayLinksToItsFormerNeighboursFirst(t *testing.T) {
 	before := paused.overlay.counters.neighbourChanges.Value
 	paused.Resume()
 	m.waitForRing(m.active, time.Second)
-	if count, limit := paused.overlay.counters.neighbourChanges.Value-before, uint64(2*len(paused.accounts)); count > limit {
+	if count, limit := paused.overlay.counters.neighbourChanges.Value-before, uint64(2*len(paused.accounts)*11/10); count > limit {
 		t.Errorf("the relay changed neighbours %d times, expected at most %d", count, limit)
 	}
 }

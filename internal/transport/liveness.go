@@ -29,12 +29,9 @@ const (
 	keepaliveDeferral = 1250 * time.Millisecond
 )
 
-// A timer that is minPause late means that the process was paused. For resumeDuration it then reads
-// old datagrams: their handshakes are abandoned, and new acknowledgements wait behind them.
-const (
-	minPause       = 2 * time.Second
-	resumeDuration = time.Second
-)
+// A timer that is minPause late means that the process was paused. For up to resumeDuration it then
+// reads old datagrams: their handshakes are abandoned, and new acknowledgements wait behind them.
+const minPause, resumeDuration = 2 * time.Second, 2 * time.Second
 
 func (t *Transport) detectPause(now clock.Instant) {
 	if t.timers.Deadline() < now.Add(-minPause) {
