@@ -32,16 +32,21 @@ func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.
 
 // HandleReply implements forward.Handler.
 func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	c := e.scheduler.findByToken(token)
-	if sealing.IsBusyReply(payload) {
-		if c == nil {
-			e.counters.lateReplies.Increment()
-		} else {
-			c.reason = record.ReasonRecipientBusy
-			e.refundRequest(now, c)
-		}
-		return
+	switch c := e.scheduler.findByToken(token); {
+	case len(payload) > 0 && !sealing.IsBusyReply(payload):
+		e.openReply(now, c, payload)
+	case c == nil:
+		e.counters.lateReplies.Increment()
+	case len(payload) == 0:
+		e.applyQueueReport(c)
+	default:
+		c.reason = record.ReasonRecipientBusy
+		e.refundRequest(now, c)
 	}
+}
+
+// openReply handles a sealed reply. c is nil if its conversation has ended.
+func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
 	tag, sealed, err := sealing.ParseReply(payload)
 	if err != nil {
 		e.counters.malformed.Increment()

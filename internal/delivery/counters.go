@@ -6,7 +6,7 @@ type counters struct {
 	saved, repeated, delivered, failed, settled, abandoned             *counter.Counter
 	deliveredFirstAttempt                                              *counter.Counter
 	firstAttempts, retransmissions, probes, cancels                    *counter.Counter
-	retriesOverBudget, probesOverBudget, paced                         *counter.Counter
+	retriesOverBudget, probesOverBudget, paced, reportedQueued         *counter.Counter
 	received, held, earlyExpired                                       *counter.Counter
 	agreements, compactedBytes, readErrors, lateRecords                *counter.Counter
 	refusedInvalid, refusedNotReady, refusedBacklog, refusedCongestion *counter.Counter
@@ -46,6 +46,7 @@ func registerCounters(set *counter.Set) counters {
 		retransmissions:   registerAttempt("retransmission"),
 		retriesOverBudget: set.RegisterCause("delivery_attempts_deferred", "retry_budget"),
 		probesOverBudget:  set.RegisterCause("delivery_attempts_deferred", "probe_budget"),
+		reportedQueued:    set.RegisterCause("delivery_attempts_deferred", "queue_report"),
 		paced:             set.RegisterCause("delivery_attempts_deferred", "pacing"),
 
 		refusedInvalid:     registerRefusal("invalid"),

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -105,4 +107,29 @@ func TestLongPathWithoutQueuesDoesNotLimitThroughput(t *testing.T) {
 			w.runFor(time.Second / time.Duration(sendsPerSecond))
 		}
 	}
+}
+
+func TestFalseQueueReportOnlyPostponesTheRetry(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropRequest = func(request forward.Request) bool {
+		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.Token, nil) })
+		return !request.VaryPath
+	}
+	sender.send(recipient, "a")
+	w.runFor(1900 * time.Millisecond)
+	expectEqual(t, "requests", w.requestCount, 1)
+	w.runFor(2200 * time.Millisecond)
+	recipient.expectBodies("a")
+}
+
+func TestLongAgreementQueueIsReportedAndCausesNoRetries(t *testing.T) {
+	const senderCount = 2000
+	w := newWorld(t, 1, 2, 2*senderCount, func(limits *delivery.Limits) { limits.AgreementWorkers = 1 })
+	w.relays[1].offloadDelay = 20 * time.Millisecond
+	for index := 0; index < len(w.users); index += 2 {
+		w.users[index].send(w.users[index+1], "a")
+	}
+	w.runFor(2 * time.Second)
+	expectEqual(t, "deliveries", w.relays[0].getCount("messages_delivered"), senderCount)
+	expectEqual(t, "requests", w.requestCount, senderCount)
 }

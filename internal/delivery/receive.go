@@ -13,6 +13,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
+// The queue of unopened requests is long from Limits.UnopenedBytes/longQueueDivisor on.
+const longQueueDivisor = 16
+
 // inbox is the receiving half of the relay.
 type inbox struct {
 	pairs         *dedup.Table
@@ -87,6 +90,9 @@ func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair
 	if exceedsShare(state.unopenedBytes, e.inbox.unopenedBytes, e.limits.UnopenedBytes) {
 		e.replyBusy(now, from.route.path, e.counters.unopenedFull)
 		return
+	}
+	if e.inbox.unopenedBytes > e.limits.UnopenedBytes/longQueueDivisor {
+		e.network.Reply(now, from.route.path, nil) // see applyQueueReport
 	}
 	state.unopenedBytes += charge
 	e.inbox.unopenedBytes += charge

@@ -48,6 +48,15 @@ func (e *Engine) applyFailureHint(now clock.Instant, c *conversation, reason rec
 	}
 }
 
+// applyQueueReport handles the report that an attempt waits in or before the recipient's relay. It
+// is untrusted, so it only replaces the first timeout and its retransmission. Probes follow as usual.
+func (e *Engine) applyQueueReport(c *conversation) {
+	e.counters.reportedQueued.Increment()
+	if c.sentCount > 0 {
+		c.timeoutCount = max(c.timeoutCount, 1)
+	}
+}
+
 // isMissing reports whether other answers show that sent, or its receipt, was lost: a later attempt
 // or a later message was delivered, or a later message is held behind a gap that includes it.
 func (c *conversation) isMissing(sent *outgoing) bool {

@@ -63,6 +63,7 @@ type testRelay struct {
 	clockSkew    time.Duration
 	startedAt    clock.Instant
 	startSkew    time.Duration
+	offloadDelay time.Duration
 	isCutOff     bool
 	refusal      *message.Refusal
 	congestion   ratelimit.Congestion
@@ -79,7 +80,7 @@ func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(
 	}
 	w.check(w.limits.Validate())
 	for index := range relayCount {
-		relay := &testRelay{world: w, index: index}
+		relay := &testRelay{world: w, index: index, offloadDelay: time.Millisecond}
 		relay.log.relay = relay
 		w.relays = append(w.relays, relay)
 	}
@@ -254,7 +255,7 @@ func (r *testRelay) startWithoutRecovery() {
 		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		FindHotRecipient:  func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
 		Offload: func(work func(), done func(clock.Instant)) {
-			r.schedule(time.Millisecond, func() { work(); done(w.now) })
+			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},
 	})
 	for _, u := range w.users {

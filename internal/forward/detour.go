@@ -50,6 +50,7 @@ func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer lin
 		f.fail(now, packet, FailureNoRoute)
 		return
 	case lastHop: // peer hosts the target, so only the link's retransmissions can help
+		f.reportQueued(now, packet)
 		return
 	case packet.excluded.count() == maxExcluded:
 		f.fail(now, packet, FailureHopLimit)

@@ -61,6 +61,16 @@ func TestSilentRelayIsBypassedAndItsLateCopyIsDropped(t *testing.T) {
 	assertEqual(t, "dropped copies", []uint64{mesh.getCount(7, "forward_dropped.repeated_attempt")}, 1)
 }
 
+func TestRequestsForASilentHostAreReportedAsQueued(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), diamond...)
+	mesh.relays[7].Pause()
+	mesh.sendRequest(0, Request{Target: 7}) // before the link is silent
+	mesh.sendRequest(0, Request{Target: 7})
+	mesh.relays[7].Resume()
+	mesh.RunFor(2 * time.Second)
+	assertEqual(t, "replies", mesh.relays[0].replies, "", "", "payload", "payload")
+}
+
 func TestVariedPathsAvoidARelayThatEveryGreedyPathCrosses(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 1}, [2]int{1, 5}, [2]int{1, 4}, [2]int{5, 7}, [2]int{4, 7})
 	const requestCount = 40

@@ -26,6 +26,9 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 		f.getPeerState(entry.Peer).busyUntil = now.Add(busyPeriod)
 		return FailureOverloaded
 	}
+	if entry.Account == packet.target && isSlowPeer(f.links.Info(entry.Peer)) {
+		f.reportQueued(now, &packet)
+	}
 	if entry.Flags&route.Verified == 0 && packet.service != ServiceLookup { // a lookup's result is verified instead
 		f.topology.VerifyEntry(now, held, entry)
 	}

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -29,6 +31,20 @@ func (f *Forwarder) makeReturnPath(packet *requestPacket) ReturnPath {
 func (f *Forwarder) fail(now clock.Instant, packet *requestPacket, failure Failure) {
 	f.counters.failures[failure].Increment()
 	f.sendResponse(now, responsePacket{service: packet.service, failure: failure, token: packet.token, path: packet.path})
+}
+
+// isSlowPeer reports whether an origin would probably retry before a reply through peer reaches it.
+func isSlowPeer(peer link.Info) bool {
+	const slowRoundTrip = 500 * time.Millisecond
+	return peer.Silent || peer.RoundTrip > slowRoundTrip
+}
+
+// reportQueued tells the origin of a delivery, with an empty reply, that it waits on the link to the
+// target's host. A retry would only join that queue.
+func (f *Forwarder) reportQueued(now clock.Instant, packet *requestPacket) {
+	if packet.service == ServiceDelivery {
+		f.sendResponse(now, responsePacket{service: packet.service, token: packet.token, path: packet.path})
+	}
 }
 
 // sendResponse moves a response one hop towards the origin. It is not acknowledged: a lost
