@@ -73,7 +73,7 @@ func (e *Engine) isActiveQueueFull(now clock.Instant, sender *account, target *d
 		ownCount -= e.scheduler.findConversation(sender, load.mostActive).getCounts().active
 	}
 	ownCount = max(ownCount, target.getCounts().active)
-	return total.getTotal() >= e.limits.PendingMessages || isStanding && ownCount > 0 ||
+	return total.getTotal() >= e.limits.PendingMessages || isStanding && ownCount > 0 && now >= load.burstUntil ||
 		exceedsShare(ownCount, total.active, e.limits.ActiveMessages+2*throughput)
 }
 
@@ -82,7 +82,7 @@ func (e *Engine) isActiveQueueFull(now clock.Instant, sender *account, target *d
 func (e *Engine) isWaitingQueueFull(now clock.Instant, target *destination) bool {
 	isOffline := target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
 	switch load := &e.outbox.load; {
-	case isOffline || !e.getCongestion(now).IsPresent():
+	case isOffline || now < load.burstUntil || !e.getCongestion(now).IsPresent():
 		return false
 	case target == load.mostWaiting:
 		return load.all.hasStalledQueue(now, e.outbox.pending)

@@ -46,3 +46,14 @@ func TestStalledQueueOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
 	sender.sendUntilRefused(hot, 0, 1000)
 	sender.sendNumbered(w.users[2], "other", 100)
 }
+
+func TestSendsOfALongPauseCauseNoRefusalAtFirst(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.engine.HandleResume(w.now)
+	sender.home.isCutOff, sender.home.congestion = true, 3
+	for second := range 5 {
+		sender.sendNumbered(recipient, strconv.Itoa(second)+"-", 500)
+		w.runFor(time.Second)
+	}
+	sender.sendUntilRefused(recipient, 0, 500)
+}

@@ -54,8 +54,16 @@ func (e *Engine) countPending(counted *outgoing, sign int) {
 // is judged by the whole queue, and every other one by the queue without them.
 // See journal/admission-isolation.md.
 type sendLoad struct {
-	mostActive, mostWaiting *destination // either may be nil, or closed and empty
+	mostActive, mostWaiting *destination  // either may be nil, or closed and empty
+	burstUntil              clock.Instant // see HandleResume
 	all, others             overloadDetector
+}
+
+// HandleResume must be called when the relay runs again after a long pause. It then gets the sends
+// of that pause at once, and has to replace its links first. That queue is not overload.
+func (e *Engine) HandleResume(now clock.Instant) {
+	const resumeDuration = 5 * time.Second
+	e.outbox.load.burstUntil = now.Add(resumeDuration)
 }
 
 func (l *sendLoad) updateLargest(changed *destination) {

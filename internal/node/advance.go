@@ -35,6 +35,7 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 func (n *Node) Advance(now clock.Instant) {
 	if now.Sub(n.advancedAt) > isolationTimeout {
 		n.progress.waitingSince = now // this relay was paused, which says nothing about its replicas
+		n.Delivery.HandleResume(now)
 	}
 	n.advancedAt = now
 	advanceDue(now, n.Epochs, n.Overlay, n.Tracer)
