@@ -62,6 +62,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&scenario.BodySize, "body-bytes", scenario.BodySize, "size of every body; -1 is 100 to 400 bytes with a tail to 16 KiB")
 	flags.Float64Var(&scenario.StrangerShare, "stranger-share", scenario.StrangerShare, "share of messages to a random account with no follow either way")
 	flags.Float64Var(&scenario.HotShare, "hot-share", scenario.HotShare, "share of messages to the most followed account")
+	flags.Float64Var(&scenario.BesideHotShare, "beside-hot-share", 0, "share of messages to the other accounts of that account's relay")
 	flags.BoolVar(&scenario.HotNewSenders, "hot-new-senders", false, "send each message to that account from a different sender")
 	flags.Float64Var(&scenario.UnhostedShare, "unhosted-share", 0, "share of messages to accounts without a relay; they fail after minutes")
 	flags.BoolVar(&scenario.OnePair, "one-pair", false, "send every message from one account to one other")

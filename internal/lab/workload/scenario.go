@@ -21,13 +21,14 @@ type Scenario struct {
 	Skewed      bool    `json:"skewed"`       // put 80% of the accounts on 1% of the relays
 	HostedShare float64 `json:"hosted_share"` // the other accounts are hosted nowhere
 
-	Phases        []Phase `json:"phases"`
-	StrangerShare float64 `json:"stranger_share"` // of messages, to an account with no follow either way
-	HotShare      float64 `json:"hot_share"`      // of messages, to the most followed account
-	HotNewSenders bool    `json:"hot_new_senders"`
-	UnhostedShare float64 `json:"unhosted_share"` // of messages, to accounts that are hosted nowhere
-	OnePair       bool    `json:"one_pair"`       // send everything between two strangers on different relays
-	BodySize      int     `json:"body_bytes"`     // or MixedBodySizes
+	Phases         []Phase `json:"phases"`
+	StrangerShare  float64 `json:"stranger_share"` // of messages, to an account with no follow either way
+	HotShare       float64 `json:"hot_share"`      // of messages, to the most followed account
+	HotNewSenders  bool    `json:"hot_new_senders"`
+	BesideHotShare float64 `json:"beside_hot_share"` // of messages, to the other accounts of that account's relay
+	UnhostedShare  float64 `json:"unhosted_share"`   // of messages, to accounts that are hosted nowhere
+	OnePair        bool    `json:"one_pair"`         // send everything between two strangers on different relays
+	BodySize       int     `json:"body_bytes"`       // or MixedBodySizes
 
 	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
 	DeparturesPerSecond float64     `json:"departures_per_second"`
@@ -59,7 +60,7 @@ func (s *Scenario) Validate() error {
 	if s.RelayCount < 1 || s.RelayCount > MaxRelays {
 		return fmt.Errorf("relay count %d is not from 1 to %d", s.RelayCount, MaxRelays)
 	}
-	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.UnhostedShare, s.OfflineShare} {
+	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.BesideHotShare, s.UnhostedShare, s.OfflineShare} {
 		if !IsShare(share) {
 			return fmt.Errorf("share %v is not a fraction from 0 to 1", share)
 		}

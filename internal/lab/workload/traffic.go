@@ -43,6 +43,7 @@ type traffic struct {
 	*generator
 	hot        Account
 	hotSenders []Account // every hosted account but hot
+	besideHot  []Account // those of them that share its relay
 	pair       [2]Account
 	// isSparse says that under 0.1% of random pairs share a follow, so a stranger needs no check.
 	isSparse bool
@@ -56,6 +57,11 @@ func (g *generator) generateTrace() error {
 		t.hotSenders = slices.DeleteFunc(slices.Clone(g.hosted), func(account Account) bool { return account == t.hot })
 		if required := t.countHotRows(rowCount); required > len(t.hotSenders) {
 			return fmt.Errorf("%d messages from new senders need more than %d hosted accounts", required, len(g.hosted))
+		}
+	}
+	for _, account := range g.hosted {
+		if account != t.hot && g.load.Homes[account] == g.load.Homes[t.hot] {
+			t.besideHot = append(t.besideHot, account)
 		}
 	}
 	t.selectPair()
@@ -156,6 +162,9 @@ func (t *traffic) choosePair(row int, first *candidates, random *rand.Rand) (sen
 		return redrawUntil(first.sender, func() Account { return t.drawSender(random) }, func(sender Account) bool { return sender != t.hot }), t.hot
 	}
 	kind := random.Float64() * (1 - t.HotShare)
+	if kind >= 1-t.HotShare-t.BesideHotShare && len(t.besideHot) > 0 {
+		return first.sender, drawElement(random, t.besideHot)
+	}
 	if kind < t.UnhostedShare && len(t.unhosted) > 0 {
 		return first.sender, drawElement(random, t.unhosted)
 	}
