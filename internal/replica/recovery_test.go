@@ -253,6 +253,19 @@ func TestRetiredReplicaNamesItsSuccessors(t *testing.T) {
 	owner.expectBlocked(successors[0].Endpoint.String())
 }
 
+func TestEvictedLogStillNamesItsSuccessors(t *testing.T) {
+	c := startCluster(t, 6)
+	owner := c.nodes[0]
+	former := owner.replaceMembers()[0]
+	former.start()
+	c.RunFor(time.Minute)
+	held, service := former.findCopy(owner), former.replicator.service
+	service.evictHeldLog(held)
+	if stored := service.witnessTable.entries.findEntry(owner.ID).version; stored != held.metadata.version {
+		t.Fatalf("the witness table has version %v, expected %v", stored, held.metadata.version)
+	}
+}
+
 // A disk image that is rolled back without a reboot cannot be recognized while no replica is reachable.
 func TestTailIsHandedOverAfterAnUndetectedRollback(t *testing.T) {
 	c := startCluster(t, 5)

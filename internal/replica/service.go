@@ -42,8 +42,10 @@ func (s *service) deleteHeldLog(h *heldLog) {
 	s.fail(h.log.Delete())
 }
 
+// evictHeldLog moves the membership to the witness table if that has room, because this relay may be a witness.
 func (s *service) evictHeldLog(h *heldLog) {
 	s.witnessTable.evictOwner(h.ownerID)
+	s.witnessTable.storeEntry(witnessEntry{ownerID: h.ownerID, version: h.metadata.version, sealedMembership: h.metadata.sealedMembership}, 0)
 	s.deleteHeldLog(h)
 }
 
