@@ -1,5 +1,7 @@
 # Reboots: a read quorum, and why it is off by default
 
+The option was later removed; [a quorum after a clean shutdown](clean-shutdown.md) replaces it.
+
 Counts are from simulation (`reboot_benchmark_test.go`: real transport and log, 80 ms round trip, 4 writes/s a relay) unless
 they say otherwise. Offline relays leave at the instant of the fault and never return, which is the worst case.
 

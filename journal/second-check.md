@@ -68,7 +68,7 @@ queueing delays of 0.2, 1.5 and 4 s during an epoch change left far entries inco
    others out of order, and 404 for saved IDs. The documents disclosed the case, but P7 forbids it. Since 91b9a40 the quorum is
    [off by default](reboot-quorum.md). The cost: after a reboot of all relays with three staying down, 6 of 28 were ready after 26 s,
    against all 29 after 15 s with the quorum.
-2. **Open, and excluded by the fault model: an image from before an unannounced failover.** If the partition holds none of the ten
+2. **[Fixed later](confirmed-failovers.md): an image from before an unannounced failover.** If the partition holds none of the ten
    named relays, the relay starts from the old log. Clients saw 17 messages twice and one out of order; with 720b947, 14 and 23 twice.
    No saved message was left without delivery or a notice, because the new replicas returned. Two things were not documented:
    - Clients get no `data_loss` event and no `cursor_expired`, so a recipient has no reason to expect duplicates.
