@@ -73,6 +73,13 @@ func (p *Pacer) Take(overdraft int) bool {
 // Charge removes amount tokens, even if the balance becomes negative.
 func (p *Pacer) Charge(amount float64) { p.bucket.tokens -= amount }
 
+// AllowBurst raises the balance to requestCount, unless there is congestion.
+func (p *Pacer) AllowBurst(requestCount int) {
+	if !p.congestion.IsPresent() && requestCount > pacerBurst {
+		p.bucket.tokens = max(p.bucket.tokens, float64(requestCount))
+	}
+}
+
 // Refund records that a request that took a token has left the network.
 func (p *Pacer) Refund() { p.addTokens(1) }
 

@@ -49,3 +49,14 @@ func TestPacerRateWithoutAnswersFallsWithCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestPacerAllowsABurstOnlyWithoutCongestion(t *testing.T) {
+	for congestion, expected := range map[Congestion]int{0: 100, 1: pacerBurst} {
+		pacer := new(Pacer).Update(clock.Instant(time.Second), congestion)
+		pacer.AllowBurst(100)
+		pacer.AllowBurst(100)
+		if count := takeAll(pacer, 0); count != expected {
+			t.Errorf("congestion %v: %d requests after two bursts of 100, expected %d", congestion, count, expected)
+		}
+	}
+}
