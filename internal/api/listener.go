@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -17,6 +18,7 @@ import (
 
 const (
 	defaultMaxConnections = 4096
+	readAheadSize         = 64 << 10
 	// Up to maxExcessConnections beyond the limit stay open for at most excessTimeout, so that their
 	// clients learn the reason for the refusal. Further ones are closed at once.
 	maxExcessConnections = 64
@@ -31,12 +33,27 @@ type clientConnection struct {
 	isExcess   bool        // its request is refused
 	wasDrained atomic.Bool // a read has emptied the socket's receive buffer
 	release    func()      // idempotent
+	// readAhead is set for a send stream, which net/http would read with a system call for every 4 KiB.
+	readAhead atomic.Pointer[bufio.Reader]
 }
 
 func (c *clientConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	if reader := c.readAhead.Load(); reader != nil {
+		return reader.Read(buffer)
+	}
+	return (*socketReader)(c).Read(buffer)
+}
+
+func (c *clientConnection) enableReadAhead() {
+	c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize((*socketReader)(c), readAheadSize))
+}
+
+type socketReader clientConnection
+
+func (r *socketReader) Read(buffer []byte) (int, error) {
+	count, err := r.Conn.Read(buffer)
 	if count < len(buffer) {
-		c.wasDrained.Store(true)
+		r.wasDrained.Store(true)
 	}
 	return count, err
 }

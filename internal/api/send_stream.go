@@ -51,6 +51,9 @@ func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener
 	if err != nil {
 		return err
 	}
+	if connection := findConnection(r); connection != nil {
+		connection.enableReadAhead()
+	}
 	response := startResponseStream(w, r, ndjson.ContentType)
 	defer response.close()
 	reading, stopReading := context.WithCancel(h.running)
