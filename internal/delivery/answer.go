@@ -62,11 +62,6 @@ func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
 		e.counters.unauthentic.Increment()
 		return
 	}
-	e.receiveReply(now, c, plaintext)
-}
-
-// receiveReply handles an authenticated reply.
-func (e *Engine) receiveReply(now clock.Instant, c *conversation, plaintext []byte) {
 	reply := &e.buffers.reply
 	if reply.Decode(plaintext) != nil {
 		e.counters.malformed.Increment()

@@ -49,7 +49,6 @@ type Log interface {
 // Dependencies is everything that an Engine uses.
 type Dependencies struct {
 	Sender   forward.Sender
-	Direct   forward.DirectSender
 	Log      Log
 	Random   *rand.ChaCha8
 	Counters *counter.Set
@@ -68,7 +67,6 @@ type Dependencies struct {
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
 type Engine struct {
 	network           forward.Sender
-	direct            forward.DirectSender
 	log               Log
 	random            *rand.Rand
 	wall              clock.Wall
@@ -121,7 +119,6 @@ func New(dependencies Dependencies) *Engine {
 	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
 	return &Engine{
 		network:           dependencies.Sender,
-		direct:            dependencies.Direct,
 		log:               dependencies.Log,
 		random:            rand.New(dependencies.Random),
 		wall:              dependencies.Wall,

@@ -111,16 +111,10 @@ func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sea
 		e.counters.unauthentic.Increment()
 		return
 	}
-	if plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed); err != nil {
-		e.counters.unauthentic.Increment()
-	} else {
-		e.receiveRequest(now, from, plaintext)
-	}
-}
-
-// receiveRequest handles an authenticated request.
-func (e *Engine) receiveRequest(now clock.Instant, from *source, plaintext []byte) {
+	plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
 	switch request := &e.buffers.request; {
+	case err != nil:
+		e.counters.unauthentic.Increment()
 	case request.Decode(plaintext, from.epochNumber) != nil:
 		e.counters.malformed.Increment()
 	case len(request.Cancels) > 0:

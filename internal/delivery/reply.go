@@ -21,10 +21,9 @@ const (
 	maxQueuedAnswers = 1 << 17
 )
 
-// replyRoute leads back to a sender: a conversation on this relay, a direct route, or a path and a key.
+// replyRoute leads back to a sender: a conversation on this relay, or a path and a key.
 type replyRoute struct {
 	local   *conversation
-	direct  forward.DirectRoute
 	binding sealing.Binding
 	key     sealing.Key
 	path    forward.ReturnPath
@@ -105,7 +104,7 @@ func (e *Engine) addToReply(now clock.Instant, queued *queuedAnswer) {
 		return
 	}
 	reply := &e.replies.open[(route.binding.Sender*7+route.binding.Recipient)%openReplyCount]
-	if reply.route != *route || len(reply.plaintext) >= replySizeThreshold {
+	if reply.route.binding != route.binding || reply.route.path != route.path || len(reply.plaintext) >= replySizeThreshold {
 		e.sendReply(now, reply)
 	}
 	if len(reply.plaintext) == 0 {
@@ -115,12 +114,8 @@ func (e *Engine) addToReply(now clock.Instant, queued *queuedAnswer) {
 }
 
 func (e *Engine) sendReply(now clock.Instant, reply *openReply) {
-	switch {
-	case len(reply.plaintext) == 0:
-	case reply.route.direct.Epoch != nil:
-		e.direct.ReplyDirect(now, reply.route.direct, reply.plaintext)
-	default:
+	if len(reply.plaintext) > 0 {
 		e.network.Reply(now, reply.route.path, e.sealer.SealReply(reply.route.key, reply.route.binding, reply.plaintext))
+		reply.plaintext = reply.plaintext[:0]
 	}
-	*reply = openReply{plaintext: reply.plaintext[:0]}
 }

@@ -155,10 +155,7 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 		return sendAwaited
 	}
 	pinned := e.epochs.findByNumber(sent.epoch)
-	direct, isDirect := e.findDirectRoute(now, sent, pinned)
-	if isDirect {
-		c.channel.local, c.destination.isWatched = nil, false
-	} else if result := e.openChannel(now, c, pinned); result != sendStarted {
+	if result := e.openChannel(now, c, pinned); result != sendStarted {
 		return result
 	}
 	stored, err := e.readEvent(sent.position)
@@ -172,21 +169,12 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(e.log.Committed()),
 		Attempt: sent.attempts, Content: stored.Content,
 	}
-	isSent := true
-	switch {
-	case isDirect:
-		e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0])
-		isSent = e.direct.SendDirect(now, direct, e.buffers.plaintext)
-	case c.channel.local != nil:
+	if c.channel.local != nil {
 		e.receiveMessage(now, &source{
 			recipient: c.channel.local, sender: c.sender.id, senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
 			epochNumber: pinned.Number, route: replyRoute{local: c},
 		}, &attempt)
-	default:
-		e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0])
-		isSent = e.sendRequest(now, c, pinned, sent.attempts)
-	}
-	if !isSent {
+	} else if e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0]); !e.sendRequest(now, c, pinned, sent.attempts) {
 		if index == c.sentCount && c.flightBytes > 0 {
 			sent.attempts-- // backpressure on a working path is no reason to vary the path
 		}

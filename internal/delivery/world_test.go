@@ -37,8 +37,6 @@ type world struct {
 	lossRate, duplicationRate     float64
 	dropRequest                   func(forward.Request) bool
 	dropReplies                   bool
-	hasDirectRoutes               bool
-	lastDirectRoute               forward.DirectRoute
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
 	requestCount                  int
@@ -249,7 +247,7 @@ func (r *testRelay) startWithoutRecovery() {
 	r.startedAt, r.startSkew = w.now, r.clockSkew
 	r.counters = &counter.Set{}
 	r.engine = delivery.New(delivery.Dependencies{
-		Sender: r, Direct: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
+		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		CheckAdmission:    func() *message.Refusal { return r.refusal },
 		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion },

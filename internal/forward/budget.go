@@ -17,21 +17,15 @@ const (
 type Limits struct {
 	// TransitBytesPerSecond is the transit budget. A request counts as at least 512 bytes.
 	TransitBytesPerSecond int `json:"transit_bytes_per_second"`
-	// MinDirectRate is the number of messages a second for one peer's accounts from which the relay
-	// sets up direct routes to it (journal/direct-routes.md). With 0 it neither uses nor accepts them.
-	MinDirectRate int `json:"min_direct_rate"`
 }
 
 // DefaultLimits returns a budget several hundred times a typical relay's transit traffic.
-func DefaultLimits() Limits { return Limits{TransitBytesPerSecond: 16 << 20, MinDirectRate: 50} }
+func DefaultLimits() Limits { return Limits{TransitBytesPerSecond: 16 << 20} }
 
 // Validate returns an error that names the first invalid field.
 func (l Limits) Validate() error {
 	if l.TransitBytesPerSecond < MaxPayloadSize {
 		return fmt.Errorf("transit_bytes_per_second is %d, expected at least %d", l.TransitBytesPerSecond, MaxPayloadSize)
-	}
-	if l.MinDirectRate < 0 {
-		return fmt.Errorf("min_direct_rate is %d, expected at least 0", l.MinDirectRate)
 	}
 	return nil
 }

@@ -20,7 +20,6 @@ type counters struct {
 	detours, busyNotices, revisits, watchListFull *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
-	directRequests, proofsVerified, invalidProof, unproven                       *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -28,10 +27,6 @@ func registerCounters(set *counter.Set) counters {
 		detours:            set.Register("forward_detours"),
 		busyNotices:        set.Register("forward_busy_notices"),
 		revisits:           set.Register("forward_revisits"),
-		directRequests:     set.Register("forward_direct_requests"),
-		proofsVerified:     set.Register("forward_proofs_verified"),
-		invalidProof:       set.RegisterCause("forward_dropped", "invalid_proof"),
-		unproven:           set.RegisterCause("forward_dropped", "unproven"),
 		watchListFull:      set.RegisterCause("forward_dropped", "watch_list_full"),
 		malformed:          set.RegisterCause("forward_dropped", "malformed"),
 		forgedPath:         set.RegisterCause("forward_dropped", "forged_path"),

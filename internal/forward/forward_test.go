@@ -152,11 +152,6 @@ func FuzzHandleFrame(f *testing.F) {
 	watch := watchPacket{watchKey: watchKey{seedMesh.epoch.Tag, 7, 1}, gap: 1}
 	f.Add(watch.appendFrame(nil, kindWatch))
 	f.Add(watch.appendFrame(nil, kindRelease))
-	for kind := kindOffer; kind <= kindDirectReply; kind++ {
-		frame := proofFrame{seedMesh.epoch, 5, 1}.encode(kind)
-		f.Add(frame)
-		f.Add(append(frame, make([]byte, 64)...))
-	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		mesh := newTestMesh(t, DefaultLimits(), diamond...)
 		receiver := mesh.relays[5]

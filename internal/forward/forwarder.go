@@ -56,9 +56,6 @@ type Forwarder struct {
 	handlers [serviceLimit]Handler
 	counters counters
 
-	directHandler DirectHandler
-	proofs        proofTable
-
 	epochs        []*epoch.Epoch // oldest first
 	peers         []peerState    // indexed by link.Peer
 	seenAttempts  attemptSet
@@ -75,9 +72,7 @@ type peerState struct {
 	busyUntil       clock.Instant // the peer asked to be routed around
 	nextBusyNotice  clock.Instant // when this relay may ask the same of the peer again
 	detouredThrough uint64        // position of the last unacknowledged frame already detoured
-	oneHopLoad      clock.Instant // see countOneHopRequest
-	hasProofs       bool
-	isClosing       bool // during HandlePeerDown, when the route tables may still name the peer
+	isClosing       bool          // during HandlePeerDown, when the route tables may still name the peer
 }
 
 // New returns a Forwarder. SetTopology must be called before any other method.
@@ -90,7 +85,6 @@ func New(config Config) *Forwarder {
 		config: config, links: config.Links, selfTag: config.Self.Tag(),
 		counters:      registerCounters(config.Counters),
 		transitBudget: ratelimit.NewBucket(rate, computeTransitBurst(config.Limits)),
-		proofs:        newProofTable(config.Limits),
 		watchList:     watchList{id: config.Random.Uint64() | 1},
 	}
 	f.hints.forwarder, f.handlers[ServiceHint] = f, &f.hints
@@ -154,7 +148,6 @@ func (f *Forwarder) HandlePeerSilent(now clock.Instant, peer link.Peer, silent b
 func (f *Forwarder) HandlePeerDown(now clock.Instant, peer link.Peer) {
 	f.getPeerState(peer).isClosing = true
 	f.detourUnacknowledged(now, peer, true)
-	f.closeDirectRoutes(now, peer)
 	*f.getPeerState(peer) = peerState{}
 }
 
@@ -167,10 +160,6 @@ func (f *Forwarder) HandleFrame(now clock.Instant, peer link.Peer, frame []byte)
 		f.receiveResponse(now, peer, body)
 	case kindWatch, kindRelease:
 		f.receiveWatch(now, kind, body)
-	case kindOffer, kindChallenge, kindProof:
-		f.receiveProofFrame(now, peer, kind, body)
-	case kindDirectRequest, kindDirectReply:
-		f.receiveDirect(now, peer, kind, body)
 	case kindBusy:
 		f.getPeerState(peer).busyUntil = now.Add(busyPeriod)
 	default:

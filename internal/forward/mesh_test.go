@@ -83,7 +83,6 @@ func newTestMesh(tb testing.TB, limits Limits, edges ...[2]int) *testMesh {
 			relay.forwarder.SetTopology(relay)
 			relay.forwarder.Register(ServiceDelivery, relay)
 			relay.forwarder.Register(ServiceLookup, relay)
-			relay.forwarder.RegisterDirect(relay)
 			relay.forwarder.AddEpoch(mesh.Now(), mesh.epoch)
 			relay.tracer = NewTracer(relay.forwarder)
 			host.Transport.Register(link.ProtocolForward, relay.forwarder)

@@ -21,11 +21,6 @@ const (
 	kindBusy
 	kindWatch
 	kindRelease
-	kindOffer
-	kindChallenge
-	kindProof
-	kindDirectRequest
-	kindDirectReply
 )
 
 // Protocol limits of one attempt.

@@ -79,9 +79,6 @@ type Links interface {
 
 	// Info describes a link.
 	Info(peer Peer) Info
-	// GetBinding returns a value that only the two ends of an established link can compute, and no
-	// other link has. A signature that includes it is valid for that link alone.
-	GetBinding(peer Peer) [32]byte
 	// FindByTag returns the link to the relay with that tag, or NoPeer.
 	FindByTag(tag identity.RelayTag) Peer
 	// FindByEndpoint returns the link to the relay at endpoint, or NoPeer.

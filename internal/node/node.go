@@ -101,7 +101,6 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	n.Transport.Register(link.ProtocolEpoch, n.Epochs)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
-	n.Forwarder.RegisterDirect(n.Delivery)
 	return n, nil
 }
 
@@ -150,7 +149,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		return err
 	}
 	n.Delivery = delivery.New(delivery.Dependencies{
-		Sender: n.Forwarder, Direct: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
+		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		GetLinkCongestion: n.Transport.GetCongestion,
 		FindHotRecipient:  n.Forwarder.FindHotRecipient,

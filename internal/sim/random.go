@@ -117,9 +117,6 @@ func (g *generator) drawEnvironment() {
 // scaleLimits makes routes take several hops, and logs compact and buffers overflow within a scenario.
 func (g *generator) scaleLimits() {
 	limits := &g.plan.Limits
-	if g.plan.Seed%2 == 0 {
-		limits.Forward.MinDirectRate = 1
-	}
 	if g.IntN(8) > 0 {
 		limits.Overlay.RingOffsets, limits.Overlay.MinRingEntries = choose(g, []int{1, 2}, []int{1, 2, 4}), 0
 		limits.Overlay.FollowEntries, limits.Overlay.AdvertisedEntries = choose(g, 0, 2), choose(g, 0, 4)

@@ -1,10 +1,8 @@
 package transport
 
 import (
-	"crypto/sha256"
 	"iter"
 	"net/netip"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -128,16 +126,6 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		Relay: s.relay, Endpoint: s.endpoint, RoundTrip: s.roundTrip.smoothed,
 		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
-}
-
-// GetBinding implements link.Links.
-func (t *Transport) GetBinding(peer link.Peer) [32]byte {
-	s := t.getLink(peer)
-	initiator, responder := s.keys.send.secret[:], s.keys.receive.secret[:]
-	if s.isInbound {
-		initiator, responder = responder, initiator
-	}
-	return sha256.Sum256(slices.Concat([]byte("hypermesh link binding v1\x00"), initiator, responder))
 }
 
 // FindByTag implements link.Links.
