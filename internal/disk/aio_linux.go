@@ -20,11 +20,6 @@ const (
 	aioMinFileSize = 64 << 10
 	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
 	aioMaxWriteSize = 2 << 20
-	// With RWF_NOWAIT, ext4 of Linux 6.18 refuses a write that spans written and unwritten blocks, as
-	// most writes of a busy log do. Once refusals outnumber successes by aioMaxRefusalCount, the next
-	// aioWaitingWriteCount writes omit the flag (journal/busy-logs.md).
-	aioMaxRefusalCount   = 8
-	aioWaitingWriteCount = 4096
 )
 
 // writeQueue submits direct, synchronized writes through Linux AIO, and learns of their completion
@@ -37,9 +32,6 @@ type writeQueue struct {
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	request    aio.Request
-
-	refusalCount      int // net of successes
-	waitingWriteCount int // writes that are yet to be submitted without RWF_NOWAIT
 }
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
@@ -80,27 +72,20 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	request := &q.request
 	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
 	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.data)))), uint64(len(write.data))
-	if request.WriteFlags = q.takeWriteFlags(); !q.context.Submit(request) {
+	if request.WriteFlags = write.chooseFlags(); !q.context.Submit(request) {
 		return false
 	}
 	q.slots[index] = write
 	return true
 }
 
-func (q *writeQueue) takeWriteFlags() uint32 {
-	if q.waitingWriteCount == 0 {
-		return unix.RWF_DSYNC | unix.RWF_NOWAIT
+// chooseFlags omits RWF_NOWAIT from a write that spans written and unwritten blocks, which ext4 of
+// Linux 6.18 would refuse. Its submission blocks while the device's queue is full (journal/busy-logs.md).
+func (w pendingWrite) chooseFlags() uint32 {
+	if w.offset < w.file.writtenEnd && w.file.writtenEnd < w.getEnd() {
+		return unix.RWF_DSYNC
 	}
-	q.waitingWriteCount--
-	return unix.RWF_DSYNC
-}
-
-func (q *writeQueue) countResult(isRefusal bool) {
-	if !isRefusal {
-		q.refusalCount = max(q.refusalCount-1, 0)
-	} else if q.refusalCount++; q.refusalCount == aioMaxRefusalCount {
-		q.refusalCount, q.waitingWriteCount = 0, aioWaitingWriteCount
-	}
+	return unix.RWF_DSYNC | unix.RWF_NOWAIT
 }
 
 // collectEvents never reads the eventfd: the poller is edge-triggered, and every completion is an edge.
@@ -126,7 +111,6 @@ func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	write := q.slots[event.Tag]
 	q.slots[event.Tag] = pendingWrite{}
 	errno := unix.Errno(-event.Result)
-	q.countResult(errno == unix.EAGAIN)
 	switch {
 	case event.Result == int64(len(write.data)):
 		write.done(now, nil)

@@ -6,20 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestWritesOmitNowaitOnlyWhileMostAreRefused(t *testing.T) {
-	const writeCount = 2 * (aioMaxRefusalCount + aioWaitingWriteCount)
-	for refusalPeriod, expected := range map[int]int{1: 2 * aioMaxRefusalCount, 3: writeCount} {
-		var queue writeQueue
-		nowaitCount := 0
-		for index := range writeCount {
-			hasNowait := queue.takeWriteFlags()&unix.RWF_NOWAIT != 0
-			if hasNowait {
-				nowaitCount++
-			}
-			queue.countResult(hasNowait && index%refusalPeriod == 0)
-		}
-		if nowaitCount != expected {
-			t.Errorf("refusalPeriod %d: %d writes had RWF_NOWAIT, expected %d", refusalPeriod, nowaitCount, expected)
+func TestOnlyAWriteAcrossTheWrittenEndOmitsNowait(t *testing.T) {
+	file := &osFile{writtenEnd: 3 * BlockSize}
+	for blockIndex, expected := range []bool{true, true, false, true} {
+		write := pendingWrite{file: file, data: make([]byte, 2*BlockSize), offset: int64(blockIndex) * BlockSize}
+		if hasNowait := write.chooseFlags()&unix.RWF_NOWAIT != 0; hasNowait != expected {
+			t.Errorf("2 blocks from block %d: RWF_NOWAIT is %t, expected %t", blockIndex, hasNowait, expected)
 		}
 	}
 }

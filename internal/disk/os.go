@@ -115,12 +115,13 @@ func (d *OS) BootID() uint64 {
 }
 
 type osFile struct {
-	directory *OS
-	file      *os.File
-	direct    *os.File // the same file, for writes that bypass the page cache; may be nil
-	info      Info
-	mapping   []byte // the first block, once WriteUnsynced has been called
-	isClosed  bool
+	directory  *OS
+	file       *os.File
+	direct     *os.File // the same file, for writes that bypass the page cache; may be nil
+	info       Info
+	mapping    []byte // the first block, once WriteUnsynced has been called
+	writtenEnd int64  // the highest end of a Write since the file was opened
+	isClosed   bool
 }
 
 func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -128,9 +129,11 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *osFile) Write(data []byte, offset int64, done Completion) {
-	if write := (pendingWrite{f, data, offset, done}); !f.directory.queue.submit(write) {
+	write := pendingWrite{f, data, offset, done}
+	if !f.directory.queue.submit(write) {
 		go write.run()
 	}
+	f.writtenEnd = max(f.writtenEnd, write.getEnd())
 }
 
 func (f *osFile) writeDurably(data []byte, offset int64) error {
@@ -176,6 +179,8 @@ type pendingWrite struct {
 	offset int64
 	done   Completion
 }
+
+func (w pendingWrite) getEnd() int64 { return w.offset + int64(len(w.data)) }
 
 // run performs the write with blocking system calls.
 func (w pendingWrite) run() {
