@@ -66,7 +66,7 @@ func DefaultLimits() Limits {
 		MaxHeldBytes:        32 << 30,
 		MaxHeldLogs:         32,
 		MinFreeBytes:        32 << 20,
-		MinSegmentBytes:     512 << 10,
+		MinSegmentBytes:     1 << 20,
 		MaxSegmentBytes:     64 << 20,
 		DiscoveryTimeout:    clock.Duration{Duration: 20 * time.Second},
 		AbandonTimeout:      clock.Duration{Duration: 30 * 24 * time.Hour},
