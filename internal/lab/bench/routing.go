@@ -13,9 +13,10 @@ import (
 
 const (
 	routingInterval = 10 * time.Second
-	// routingSampleDuration spreads the status requests of one sample. Together they take over a
-	// CPU-second per 1,000 relays, which would delay the messages of a nearly saturated machine.
-	routingSampleDuration = 4 * time.Second
+	// The status requests of one sample are statusRequestGap apart, as far as the limits on its duration
+	// allow. They take over a CPU-second per 1,000 relays, and a burst of them would delay messages.
+	statusRequestGap                     = 10 * time.Millisecond
+	minSampleDuration, maxSampleDuration = 4 * time.Second, 9 * time.Second
 )
 
 // Routing is derived from the relays' counters in some period.
@@ -67,8 +68,9 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 	for _, counters := range m.baseline.counters {
 		history.AddCounts(previous, counters)
 	}
-	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset-routingSampleDuration/2); offset += routingInterval {
-		current, changes := m.sumCounters(ctx, routingSampleDuration), map[string]uint64{}
+	duration := min(max(time.Duration(len(m.run.cluster.Processes))*statusRequestGap, minSampleDuration), maxSampleDuration)
+	for offset := max(m.baseline.offset, 0).Truncate(routingInterval) + routingInterval; m.run.sleepUntil(ctx, offset-duration/2); offset += routingInterval {
+		current, changes := m.sumCounters(ctx, duration), map[string]uint64{}
 		if ctx.Err() != nil {
 			return // the sample is incomplete
 		}
