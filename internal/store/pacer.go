@@ -10,8 +10,8 @@ const (
 	// The pause after a small write is pauseFactor times the part of the mean latency that exceeds
 	// unpacedLatency, up to maxPause. The write and its pause take at most maxSyncPeriod.
 	unpacedLatency = 10 * time.Millisecond
-	pauseFactor    = 4
-	maxPause       = 60 * time.Millisecond
+	pauseFactor    = 8
+	maxPause       = 75 * time.Millisecond
 	maxSyncPeriod  = 130 * time.Millisecond
 
 	latencySampleCount = 4

@@ -40,7 +40,7 @@ func TestLargeBacklogEndsThePause(t *testing.T) {
 
 func TestPauseIsBounded(t *testing.T) {
 	for latency, expected := range map[time.Duration]time.Duration{
-		15 * time.Millisecond:  20 * time.Millisecond,
+		15 * time.Millisecond:  40 * time.Millisecond,
 		40 * time.Millisecond:  maxPause,
 		100 * time.Millisecond: maxSyncPeriod - 100*time.Millisecond,
 	} {
