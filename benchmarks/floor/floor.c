@@ -1,8 +1,9 @@
 // Measures the least CPU that a message's packets and syncs can cost on this Linux machine.
-// Each message is a chain of PACKETS datagrams between random processes; the first SYNCS receivers
-// also overwrite one block durably. It is in C so that no language runtime adds wake-ups.
+// Each message is a chain of PACKETS datagrams between random processes; on average, the first SYNCS
+// receivers also overwrite one block durably. A process wakes for each datagram, or with BATCH_MS
+// once in that many milliseconds. It is in C so that no language runtime adds wake-ups.
 //
-// Usage: cc -O2 -o floor floor.c && ./floor PROCESSES RATE PACKETS SYNCS
+// Usage: cc -O2 -o floor floor.c && ./floor PROCESSES RATE PACKETS SYNCS [BATCH_MS]
 // The files are temporary ones in the current directory.
 #define _GNU_SOURCE
 #include <err.h>
@@ -17,7 +18,8 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MAX_PROCESSES = 4096, BLOCK_SIZE = 4096, DURATION_SECONDS = 3, NANOSECONDS_PER_SECOND = 1000000000 };
+enum { MAX_PROCESSES = 4096, MAX_BATCH_SIZE = 64, BLOCK_SIZE = 4096 };
+enum { WARMUP_SECONDS = 1, DURATION_SECONDS = 3, NANOSECONDS_PER_SECOND = 1000000000 };
 
 struct packet {
     int remaining_packets, remaining_syncs;
@@ -30,7 +32,7 @@ struct shared_state {
 };
 
 static struct shared_state *shared;
-static int process_count;
+static int process_count, batch_microseconds;
 static pid_t process_ids[MAX_PROCESSES];
 
 static long check_result(long result, const char *operation) {
@@ -38,9 +40,13 @@ static long check_result(long result, const char *operation) {
     return result;
 }
 
-static void send_packet(int descriptor, const struct packet *packet) {
-    const struct sockaddr_in *address = &shared->addresses[rand() % process_count];
-    check_result(sendto(descriptor, packet, sizeof *packet, 0, address, sizeof *address), "sendto");
+static struct packet packets[MAX_BATCH_SIZE];
+static struct iovec vectors[MAX_BATCH_SIZE];
+static struct mmsghdr received[MAX_BATCH_SIZE], unsent[MAX_BATCH_SIZE];
+
+static struct msghdr address_packet(int index) {
+    return (struct msghdr){.msg_name = &shared->addresses[rand() % process_count], .msg_namelen = sizeof *shared->addresses,
+                           .msg_iov = &vectors[index], .msg_iovlen = 1};
 }
 
 static _Noreturn void run_worker(struct sockaddr_in *address) {
@@ -55,14 +61,19 @@ static _Noreturn void run_worker(struct sockaddr_in *address) {
     check_result(bind(descriptor, address, address_size), "bind");
     check_result(getsockname(descriptor, address, &address_size), "getsockname");
     shared->ready_count++;
-    for (struct packet packet;;) {
-        check_result(recv(descriptor, &packet, sizeof packet, 0), "recv");
-        if (packet.remaining_syncs-- > 0) check_result(pwrite(file, block, BLOCK_SIZE, 0), "pwrite");
-        if (--packet.remaining_packets > 0) {
-            send_packet(descriptor, &packet);
-        } else {
-            shared->completed_count++;
+    for (int batch_size = batch_microseconds > 0 ? MAX_BATCH_SIZE : 1;;) {
+        int received_count = check_result(recvmmsg(descriptor, received, batch_size, MSG_WAITFORONE, NULL), "recvmmsg");
+        int unsent_count = 0;
+        for (int index = 0; index < received_count; index++) {
+            if (packets[index].remaining_syncs-- > 0) check_result(pwrite(file, block, BLOCK_SIZE, 0), "pwrite");
+            if (--packets[index].remaining_packets > 0) {
+                unsent[unsent_count++].msg_hdr = address_packet(index);
+            } else {
+                shared->completed_count++;
+            }
         }
+        if (unsent_count > 0) check_result(sendmmsg(descriptor, unsent, unsent_count, 0), "sendmmsg");
+        if (batch_microseconds > 0) usleep(batch_microseconds);
     }
 }
 
@@ -83,10 +94,16 @@ static long long read_worker_cpu_time(void) {
 }
 
 int main(int argc, char **argv) {
-    if (argc != 5 || (process_count = atoi(argv[1])) < 1 || process_count > MAX_PROCESSES)
-        errx(2, "usage: floor PROCESSES RATE PACKETS SYNCS, with 1 to %d processes", MAX_PROCESSES);
+    if (argc < 5 || argc > 6 || (process_count = atoi(argv[1])) < 1 || process_count > MAX_PROCESSES)
+        errx(2, "usage: floor PROCESSES RATE PACKETS SYNCS [BATCH_MS], with 1 to %d processes", MAX_PROCESSES);
     long long rate = atoi(argv[2]);
-    struct packet first = {.remaining_packets = atoi(argv[3]), .remaining_syncs = atoi(argv[4])};
+    int packet_count = atoi(argv[3]);
+    double mean_sync_count = atof(argv[4]);
+    batch_microseconds = argc == 6 ? 1000 * atoi(argv[5]) : 0;
+    for (int index = 0; index < MAX_BATCH_SIZE; index++) {
+        vectors[index] = (struct iovec){&packets[index], sizeof *packets};
+        received[index].msg_hdr = (struct msghdr){.msg_iov = &vectors[index], .msg_iovlen = 1};
+    }
     shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (shared == MAP_FAILED) err(1, "mmap");
     signal(SIGCHLD, _exit); // a worker exits only on an error
@@ -96,14 +113,19 @@ int main(int argc, char **argv) {
     while (shared->ready_count < process_count) usleep(10000);
 
     int descriptor = check_result(socket(AF_INET, SOCK_DGRAM, 0), "socket");
-    long long initial_cpu_time = read_worker_cpu_time(), start = read_clock(CLOCK_MONOTONIC);
-    for (long long index = 0; index < rate * DURATION_SECONDS; index++) {
+    long long initial_cpu_time = 0, initial_count = 0, start = read_clock(CLOCK_MONOTONIC);
+    for (long long index = 0; index < rate * (WARMUP_SECONDS + DURATION_SECONDS); index++) {
+        if (index == rate * WARMUP_SECONDS) {
+            initial_count = shared->completed_count;
+            initial_cpu_time = read_worker_cpu_time();
+        }
         long long delay = start + index * NANOSECONDS_PER_SECOND / rate - read_clock(CLOCK_MONOTONIC);
         if (delay > 0) usleep(delay / 1000);
-        send_packet(descriptor, &first);
+        packets[0] = (struct packet){.remaining_packets = packet_count, .remaining_syncs = mean_sync_count + drand48()};
+        struct msghdr header = address_packet(0);
+        check_result(sendmsg(descriptor, &header, 0), "sendmsg");
     }
-    usleep(200000);
-    long completed_count = shared->completed_count;
+    long completed_count = shared->completed_count - initial_count;
     printf("%ld of %lld messages completed, %.1f us of CPU each\n", completed_count, rate * DURATION_SECONDS,
            (read_worker_cpu_time() - initial_cpu_time) / 1e3 / completed_count);
 }
