@@ -20,11 +20,16 @@ func TestParseLimitsNamesTheInvalidMember(t *testing.T) {
 	for member, overrides := range map[string]string{
 		"max_helt_bytes":           `{"replica": {"max_helt_bytes": 1}}`,
 		"transit_bytes_per_second": `{"forward": {"transit_bytes_per_second": 0}}`,
-		"reboot_quorum no longer":  `{"replica": {"reboot_quorum": false}}`,
 		"batch_interval":           `{"process": {"batch_interval": "1s"}}`,
 	} {
 		if _, err := ParseLimits([]byte(overrides)); err == nil || !strings.Contains(err.Error(), member) {
 			t.Errorf("%s: error = %v, expected one that names %s", overrides, err, member)
 		}
+	}
+}
+
+func TestParseLimitsAcceptsARemovedLimit(t *testing.T) {
+	if _, err := ParseLimits([]byte(`{"replica": {"reboot_quorum": true}}`)); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -54,8 +53,8 @@ type Limits struct {
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
 	// AbandonTimeout is how long an owner must be absent before its log may make room for another.
 	AbandonTimeout clock.Duration `json:"abandon_timeout"`
-	// RemovedRebootQuorum exists only so that Validate can explain its removal.
-	RemovedRebootQuorum *bool `json:"reboot_quorum,omitempty"`
+	// RemovedRebootQuorum has no effect, apart from a warning. Older settings may name it.
+	RemovedRebootQuorum bool `json:"reboot_quorum,omitempty"`
 }
 
 // DefaultLimits returns the limits of a typical relay.
@@ -76,8 +75,6 @@ func DefaultLimits() Limits {
 // Validate returns an error that names the first invalid limit.
 func (l Limits) Validate() error {
 	switch {
-	case l.RemovedRebootQuorum != nil:
-		return errors.New("reboot_quorum no longer exists, because it could serve an old log; delete it: a start after a clean shutdown now needs only a quorum by default")
 	case l.MaxLogBytes <= 0 || l.MaxUncommittedBytes <= 0:
 		return fmt.Errorf("max_log_bytes (%d) and max_uncommitted_bytes (%d) must be positive", l.MaxLogBytes, l.MaxUncommittedBytes)
 	case l.MaxHeldBytes < 0 || l.MaxHeldLogs < 0 || l.MinFreeBytes < 0:

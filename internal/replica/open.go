@@ -37,6 +37,9 @@ func New(config Config) (*Replicator, error) {
 	if err := config.Limits.Validate(); err != nil {
 		return nil, err
 	}
+	if config.Limits.RemovedRebootQuorum {
+		config.Logger.Warn("the limit replica.reboot_quorum is ignored, because it could serve an old log; a start after a clean shutdown needs only a quorum anyway")
+	}
 	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters)}, opening: &opening{}}
 	r.getKeepalive = r.chooseKeepalive
 	r.owner = &owner{environment: &r.environment, keyring: newKeyring(config.Key), flushAt: clock.Never, streamAt: clock.Never}
