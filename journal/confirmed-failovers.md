@@ -53,6 +53,14 @@ One case cannot be decided: both directories rolled back in place, with the same
 SIGKILL. Treating every such restart as a restore would block 98% of them while 30% of the relays are down. A commit mark in `/dev/shm` would
 reveal a file system snapshot, but not a memory snapshot, and containers lose it on each restart. Not built.
 
+## What an independent check then found (acb738e, real processes)
+
+- **`rsync` of a backup from before the upgrade**: over 200 duplicates. That register has no identity, and I had trusted it. It is now trusted only
+  beside an intact log.
+- **Two disks, one after the other**: a single witness confirmed a failover and was wiped, and then the owner's image was restored: 689 duplicates,
+  with a `data_loss` event. Not fixed. The owner sees exactly what it sees after its own power loss and one wiped witness, which is one failed disk,
+  and the fault tests require a start without the operator then. Two confirmations would cover it, at the price in the table of options.
+
 ## Telling clients
 
 A late tail now causes `data_loss` even if no operator accepted a loss. Making older cursors fail with `cursor_expired` was rejected: every

@@ -29,9 +29,11 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	}
 
 	state.synced = max(state.synced, o.commitMark.getPosition(saved.lineage.getLastTerm()))
+	// A register that lacks its own identity is trusted only beside a log that is provably the original.
+	dataProblem := o.findDataProblem(state, saved.lineage)
 	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id &&
-		(state.registerID == 0 || state.registerID == o.register.CreationID())
-	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: o.findDataProblem(state, saved.lineage), bootID: state.bootID, closedTerm: state.closedTerm}
+		(state.registerID == 0 && dataProblem == "" || state.registerID != 0 && state.registerID == o.register.CreationID())
+	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm}
 	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // startClusterWithWitnesses returns the first node once it has all of its witnesses.
@@ -68,6 +69,25 @@ func TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows(t *testing.T) {
 			owner.expectRecoveryWithoutLoss(10)
 		})
 	}
+}
+
+func TestKeysOfStateVersion1WaitForWitnessesOnlyAfterARestore(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	register, encoded, err := store.OpenRegister(owner.keys, stateName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	register.Write(slices.Concat([]byte{1}, encoded[1:1+3*8], encoded[1+5*8:]), func(clock.Instant, error) {})
+	c.RunFor(time.Second)
+	keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
+	witnesses[0].stop()
+	owner.start()
+	owner.expectRecoveryWithin(time.Second)
+
+	owner.keys.RestoreChangedFiles(keys)
+	owner.data.RestoreChangedFiles(data)
+	owner.start()
+	owner.expectBlocked(witnesses[0].Endpoint.String())
 }
 
 func TestNewcomerCommitsOnlyAfterAWitnessHasSyncedIt(t *testing.T) {
