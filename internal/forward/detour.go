@@ -65,27 +65,3 @@ func (f *Forwarder) detourRequest(now clock.Instant, held *epoch.Epoch, peer lin
 	f.counters.detours.Increment()
 	f.forwardOrEnd(now, held, packet)
 }
-
-// attemptsPerGeneration covers minutes of a typical relay's traffic, and several round trips of
-// a busy one's. A copy that arrives later is forwarded again and deduplicated by its recipient.
-const attemptsPerGeneration = 7000
-
-// attemptSet remembers recent attempts, so that the copies that a detour makes stop where they meet.
-type attemptSet struct{ current, previous map[uint64]struct{} }
-
-// add inserts attempt and reports whether it was new.
-func (s *attemptSet) add(attempt uint64) bool {
-	_, inCurrent := s.current[attempt]
-	if _, inPrevious := s.previous[attempt]; inCurrent || inPrevious {
-		return false
-	}
-	if len(s.current) == attemptsPerGeneration {
-		clear(s.previous)
-		s.current, s.previous = s.previous, s.current
-	}
-	if s.current == nil {
-		s.current = map[uint64]struct{}{}
-	}
-	s.current[attempt] = struct{}{}
-	return true
-}

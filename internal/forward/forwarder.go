@@ -58,7 +58,7 @@ type Forwarder struct {
 
 	epochs        []*epoch.Epoch // oldest first
 	peers         []peerState    // indexed by link.Peer
-	seenAttempts  attemptSet
+	seenAttempts  *attemptSet
 	hotDetector   hotDetector
 	transitBudget ratelimit.Bucket
 	watchList     watchList
@@ -84,6 +84,7 @@ func New(config Config) *Forwarder {
 	f := &Forwarder{
 		config: config, links: config.Links, selfTag: config.Self.Tag(),
 		counters:      registerCounters(config.Counters),
+		seenAttempts:  new(attemptSet),
 		transitBudget: ratelimit.NewBucket(rate, computeTransitBurst(config.Limits)),
 		watchList:     watchList{id: config.Random.Uint64() | 1},
 	}

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"sync/atomic"
 
 	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519"
@@ -49,6 +51,24 @@ func (k PublicKey) X25519() [32]byte {
 	numerator.Add(&one, &y)
 	denominator.Invert(denominator.Subtract(&one, &y))
 	return [32]byte(numerator.Multiply(&numerator, &denominator).Bytes())
+}
+
+type conversion struct {
+	edwards    PublicKey
+	montgomery x25519.Key
+}
+
+// conversions is a direct-mapped cache of PublicKey.X25519, whose inversion is a tenth of a key agreement.
+var conversions [4096]atomic.Pointer[conversion]
+
+func convertCached(key PublicKey) x25519.Key {
+	slot := &conversions[int(binary.LittleEndian.Uint16(key[:]))%len(conversions)]
+	cached := slot.Load()
+	if cached == nil || cached.edwards != key {
+		cached = &conversion{key, key.X25519()}
+		slot.Store(cached)
+	}
+	return cached.montgomery
 }
 
 // PrivateKey signs with Ed25519 and agrees on secrets with X25519. It is immutable, and so
@@ -100,7 +120,7 @@ func (k *PrivateKey) Sign(message []byte) Signature {
 // The caller must pass it through a key derivation function.
 func (k *PrivateKey) AgreeSecret(peer PublicKey) ([32]byte, error) {
 	var secret x25519.Key
-	public := x25519.Key(peer.X25519())
+	public := convertCached(peer)
 	if !x25519.Shared(&secret, &k.agreement, &public) {
 		return [32]byte{}, ErrLowOrderKey
 	}

@@ -67,6 +67,9 @@ func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(
 
 // NextGreedyHop is NextHop without the fallback to Recovery mode.
 func (t *Table) NextGreedyHop(target geometry.Address, bound geometry.Distance, usable func(link.Peer) bool) (Entry, Progress, bool) {
+	if host, found := t.Get(target); found && host.Address == target && bound > 0 && host.Peer != link.NoPeer && usable(host.Peer) {
+		return host, Progress{Greedy, 0}, true // nothing is closer, so a last hop needs no search
+	}
 	best, distance := t.findClosest(target, bound, unbounded, usable)
 	if best.Peer != link.NoPeer && usable(link.NoPeer) {
 		gap := uint64(geometry.AngularGap(best.Address.Angle, target.Angle))
