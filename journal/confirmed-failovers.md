@@ -15,9 +15,9 @@ reordering, no `data_loss` event and 465 failures that never settled. The simula
 |---|---|
 | Commit after 3 s and keep announcing (1e01e7e) | Wrong answers. |
 | Read the whole network at a restore | It never finishes where a tenth of the relays are offline. |
-| **Wait for one established relay** | Chosen. It deletes two timeouts and a counter. |
+| **Wait for one established relay** | Chosen, and later raised to two (below). It deletes two timeouts and a counter. |
 | The same, with some near witnesses | Not built. Replicas are already the nearest peers. Of 400 relays in cut-off sites (10 seeds) 7 were blocked, and each had no peer at all in its site. |
-| Wait for two or three, so that a reboot may miss one or two witnesses | Calculated: 0.9% or 3.6% of relays stop in an even partition, instead of 0.1%, and 34% or 22% of starts after a power loss still block, instead of 65%. Rejected. |
+| Stop unless two or three are reachable, so that a reboot may miss one or two witnesses | Calculated: 0.9% or 3.6% of relays stop in an even partition, instead of 0.1%, and 34% or 22% of starts after a power loss still block, instead of 65%. Rejected. |
 
 ## Price
 
@@ -58,8 +58,11 @@ reveal a file system snapshot, but not a memory snapshot, and containers lose it
 - **`rsync` of a backup from before the upgrade**: over 200 duplicates. That register has no identity, and I had trusted it. It is now trusted only
   beside an intact log.
 - **Two disks, one after the other**: a single witness confirmed a failover and was wiped, and then the owner's image was restored: 689 duplicates,
-  with a `data_loss` event. Not fixed. The owner sees exactly what it sees after its own power loss and one wiped witness, which is one failed disk,
-  and the fault tests require a start without the operator then. Two confirmations would cover it, at the price in the table of options.
+  with a `data_loss` event. Ignoring a wiped witness does not work: the owner sees the same after its own power loss and one wiped witness,
+  which is one failed disk, and it cannot refresh that witness before it has started. So newcomers now need **two** confirmations. A relay that
+  reaches only one named relay makes that one its primary, which needs none, so partitions block no more relays than before. One confirmation
+  still counts if that relay has no room, as `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows` requires.
+- **A witness that was restored from a file copy voted** in the read quorum: 157 duplicates. Its entries now count as evidence, but not as votes.
 
 ## Telling clients
 

@@ -5,24 +5,42 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
+
+// confirmationCount is how many established relays must store a membership to establish its newcomers.
+// One is too few: if it lost its disk, it would answer a restore as if the log had never moved.
+const confirmationCount = 2
 
 // announcer is the state of having each membership confirmed. Only an established relay may be the
 // primary, so every earlier membership names a relay that leads to it.
 type announcer struct {
 	isConfirmationAwaited bool // a newcomer has qualified as the primary
 	isConfirmationUnsaved bool // the register lists newcomers that have been confirmed since
+
+	first   confirmation     // of the latest membership that has one
+	refuser identity.RelayID // an established relay that had no room for the log during a blocked failover
+}
+
+type confirmation struct {
+	relay      member
+	version    version
+	receivedAt clock.Instant
 }
 
 // announceMembership sends the membership to every witness that lacks it. They are asked to confirm
-// it only if a start or a commit may be waiting for that.
+// it only if the members may not suffice, and at once only if a start or a commit may be waiting.
 func (o *owner) announceMembership(now clock.Instant) {
-	canConfirm := func(r *remote) bool {
-		return r.isMember && r.failedSince == 0 && !r.stream.isOverdue && o.membership.isEstablished(r.id)
+	healthyCount := 0
+	for _, r := range o.remotes {
+		if r.isMember && r.failedSince == 0 && !r.stream.isOverdue && o.membership.isEstablished(r.id) {
+			healthyCount++
+		}
 	}
-	kind := kindAnnounceLazily
-	if o.phase == phaseFencing || len(o.membership.newcomers) > 0 && (o.isConfirmationAwaited || !o.hasRemote(canConfirm)) {
+	kind, hasNewcomers := kindAnnounceLazily, len(o.membership.newcomers) > 0
+	isUrgent := o.phase == phaseFencing || hasNewcomers && (o.isConfirmationAwaited || healthyCount == 0)
+	if isUrgent || hasNewcomers && healthyCount < confirmationCount {
 		kind = kindAnnounce
 	}
 	for _, w := range o.witnesses {
@@ -31,22 +49,31 @@ func (o *owner) announceMembership(now clock.Instant) {
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindAnnounceLazily):
-		case kind == kindAnnounceLazily && !o.hasPassed(now, w.sendAt):
+		case !isUrgent && !o.hasPassed(now, w.sendAt):
 		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kind, 0))):
 			w.sentVersion, w.sentKind, w.sendAt = o.membership.version, kind, now.Add(witnessSyncDelay).RoundUp(time.Second)
 		}
 	}
 }
 
-// recordStoredVersion takes note that peer has synced the membership of version stored, if any.
-func (o *owner) recordStoredVersion(peer link.Peer, stored version) {
-	if w := o.findWitness(peer); w != nil {
-		w.hasAnswered, w.storedTerm = true, stored.term
+// recordConfirmation takes note that relay has synced the membership of version stored.
+func (o *owner) recordConfirmation(now clock.Instant, relay member, stored version) {
+	m := &o.membership
+	switch {
+	case len(m.newcomers) == 0 || stored != m.version || !m.isEstablished(relay.id):
+	case o.first.version == stored && o.first.relay.id != relay.id, len(m.listEstablished()) < confirmationCount, relay.id == o.refuser:
+		o.confirmNewcomers()
+	case o.first.version != stored:
+		o.first = confirmation{relay, stored, now}
 		o.requestReview()
 	}
-	if m := &o.membership; len(m.newcomers) > 0 && stored == m.version && m.isEstablished(o.Links.Info(peer).Relay) {
-		o.confirmNewcomers()
-	}
+}
+
+// findSoleConfirmer returns the only established relay that a blocked failover has reached. As the
+// primary it needs no confirmation.
+func (o *owner) findSoleConfirmer(now clock.Instant) (relay member, found bool) {
+	return o.first.relay, o.isFailoverBlocked() && o.first.version == o.membership.version &&
+		!o.membership.hasMember(o.first.relay.id) && o.hasPassed(now, o.first.receivedAt.Add(secondConfirmationTimeout))
 }
 
 func (o *owner) confirmNewcomers() {

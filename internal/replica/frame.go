@@ -157,7 +157,7 @@ func readFetchFrame(reader *wire.Reader) fetchFrame {
 type copyState uint8
 
 const (
-	copyAbsent     copyState = iota // it knows nothing of the owner, which proves nothing
+	copyAbsent     copyState = iota // it knows nothing of the owner, or only from a restored disk
 	copyRetired                     // the owner had it deleted; the membership names the successors
 	copyIncomplete                  // it may lack records that the replica has acknowledged
 	copyComplete
@@ -171,6 +171,9 @@ type report struct {
 	// mayHaveEvicted qualifies copyAbsent. It is encoded only if it is set.
 	mayHaveEvicted bool
 }
+
+// isReliable reports whether the relay's disk shows no sign of having lost a later membership.
+func (r report) isReliable() bool { return r.state == copyRetired || r.state == copyComplete }
 
 func (r report) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(r.state)), r.sealedMembership)

@@ -63,6 +63,12 @@ func (m *membership) isEstablished(id identity.RelayID) bool {
 	return m.hasRelay(id) && !slices.Contains(m.newcomers, id)
 }
 
+// listEstablished lists a relay once, even if it is both a member and a witness.
+func (m *membership) listEstablished() []member {
+	witnesses := slices.DeleteFunc(slices.Clone(m.witnesses), func(w member) bool { return m.hasMember(w.id) })
+	return slices.DeleteFunc(slices.Concat(m.members, witnesses), func(relay member) bool { return !m.isEstablished(relay.id) })
+}
+
 // listNewcomers returns nil if previous has no primary, because no start trusts an old copy of it.
 // The primary is established, so all relays are newcomers only in a membership of earlier software.
 func (m *membership) listNewcomers(previous *membership) (newcomers []identity.RelayID) {

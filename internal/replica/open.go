@@ -108,12 +108,18 @@ func (r *Replicator) finishOpening(now clock.Instant) {
 	frames := r.opening.frames
 	r.opening = nil
 	r.owner.adoptMembership(now, r.owner.membership)
+	isRestored := r.owner.recovery.dataProblem != ""
 	for _, h := range slices.Clone(r.service.held) {
 		if h.absentSince = now; h.log.Health() == store.Missing {
 			r.service.deleteHeldLog(h)
 		} else if h.mayLackRecords() {
 			h.markIncomplete()
+		} else if h.metadata.isRetired && isRestored {
+			r.service.evictHeldLog(h)
 		}
+	}
+	if isRestored {
+		r.service.witnessTable.markRestored()
 	}
 	for peer := range r.Links.Peers() {
 		r.HandlePeerUp(now, peer)

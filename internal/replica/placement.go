@@ -128,7 +128,7 @@ func (o *owner) isDispensable(c census, r *remote) bool {
 	case r.failedSince != 0:
 		isSlotNeeded := len(o.membership.members) == maxMembers
 		return len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || isSlotNeeded || r.isRecruit && !r.hasCaughtUp
-	case len(c.caughtUp) < replicaCount:
+	case len(c.caughtUp) < replicaCount, o.isFailoverBlocked() && o.membership.isEstablished(r.id):
 		return false
 	case slices.Contains(c.caughtUp, r):
 		return len(c.caughtUp) > replicaCount && r == o.findWorstMember(c.caughtUp)

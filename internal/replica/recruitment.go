@@ -64,6 +64,9 @@ func (o *owner) findWorstMember(members []*remote) *remote {
 
 // chooseRecruit returns a peer to add: to replace a member, or because it is much better than one.
 func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, found bool) {
+	if confirmer, found := o.findSoleConfirmer(now); found {
+		return confirmer, true
+	}
 	p, healthyCount := &o.placement, len(c.caughtUp)+len(c.catchingUp)
 	expectedCount := healthyCount
 	for _, r := range c.failed {
@@ -141,7 +144,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member
 
 // getMaxHeldLogs gives up on an even spread while commits are stopped.
 func (o *owner) getMaxHeldLogs() uint8 {
-	if o.isReady() && !o.hasRemote(isResponsive) {
+	if o.isReady() && !o.hasRemote(isResponsive) || o.isFailoverBlocked() {
 		return math.MaxUint8
 	}
 	return uint8(min(fairHeldLogs+o.placement.refusalCount/refusalsPerStep, math.MaxUint8))

@@ -195,15 +195,18 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 	if isAuthentic {
 		o.learnMembership(now, held)
 		o.learnCommitted(received.extent)
-		if info := o.Links.Info(peer); r == nil && received.state >= copyIncomplete && len(o.remotes) < maxRemotes {
-			r = o.ensureRemote(now, member{info.Relay, info.Endpoint})
+		sender := member{o.Links.Info(peer).Relay, o.Links.Info(peer).Endpoint}
+		o.recordConfirmation(now, sender, held.version)
+		if r == nil && received.state >= copyIncomplete && len(o.remotes) < maxRemotes {
+			r = o.ensureRemote(now, sender)
 		}
 	} else if received.state != copyAbsent {
 		o.counters.rejectedForged.Increment()
 		received = report{}
 	}
-	if !received.mayHaveEvicted {
-		o.recordStoredVersion(peer, held.version)
+	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
+		w.answer = witnessAnswer{true, received.isReliable(), held.term}
+		o.requestReview()
 	}
 	switch {
 	case r == nil:
@@ -229,6 +232,9 @@ func (o *owner) checkReply(now clock.Instant, r *remote, id requestID) {
 	case !isAccepted:
 		r.stream, r.hasFailed, r.retryAt = stream{}, true, now.Add(retryInterval)
 		o.placement.refusalCount++
+		if o.isFailoverBlocked() && r.id == o.first.relay.id {
+			o.refuser = r.id
+		}
 	case r.request.kind == kindRewind && r.report.end != r.stream.sent:
 		o.failRemote(now, r)
 	case r.request.kind == kindRewind:

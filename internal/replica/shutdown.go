@@ -1,6 +1,9 @@
 package replica
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // readQuorum is how many named relays prove that no run has followed a clean shutdown. That holds
 // because the next run gives its term to all but readQuorum-1 of them, the write quorum, before it
@@ -36,7 +39,7 @@ func (o *owner) iterateStoredTerms() iter.Seq2[member, term] {
 			}
 		}
 		for _, w := range o.witnesses {
-			if !o.membership.hasMember(w.id) && !yield(w.member, w.storedTerm) {
+			if !o.membership.hasMember(w.id) && !yield(w.member, w.answer.storedTerm) {
 				return
 			}
 		}
@@ -48,12 +51,13 @@ func (o *owner) acceptsReadQuorum() bool {
 	return o.recovery.areKeysCurrent && o.recovery.closedTerm == o.membership.term && o.membership.primary != noRelay
 }
 
-// countMissingVotes returns how many answers the read quorum lacks. A relay that stores no membership
-// may have lost a later one, and a run that started from an older backup may not know a newcomer.
+// countMissingVotes returns how many answers the read quorum lacks. A newcomer has no vote, because a
+// run that started from an older backup may not know it.
 func (o *owner) countMissingVotes() int {
 	missingCount := readQuorum
-	for relay, storedTerm := range o.iterateStoredTerms() {
-		if storedTerm != 0 && o.membership.isEstablished(relay.id) {
+	for _, relay := range o.membership.listEstablished() {
+		if o.hasRemote(func(r *remote) bool { return r.id == relay.id && r.report != nil && r.report.isReliable() }) ||
+			slices.ContainsFunc(o.witnesses, func(w *witness) bool { return w.id == relay.id && w.answer.isReliable }) {
 			missingCount--
 		}
 	}

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
 )
 
 const writeQuorum = replicaCount + witnessCount - readQuorum + 1
@@ -29,14 +31,23 @@ func TestShutdownNeedsNoPeer(t *testing.T) {
 }
 
 func TestWitnessThatLostItsDiskDoesNotVote(t *testing.T) {
-	c, owner, witnesses := startClusterWithWitnesses(t, 14)
-	owner.shutDown()
-	applyToNodes((*node).losePower, c.nodes)
-	witnesses[0].data.Erase()
-	applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
-	owner.expectBlocked("any 1 of")
-	witnesses[readQuorum].start()
-	owner.expectRecoveryWithoutLoss(5)
+	for name, damage := range map[string]func(*disk.Memory){
+		"empty":     (*disk.Memory).Erase,
+		"file copy": func(data *disk.Memory) { data.RestoreFiles(data.TakeBackup()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			owner.shutDown()
+			damage(witnesses[0].data)
+			witnesses[0].start()
+			witnesses[0].waitUntilRecovered()
+			applyToNodes((*node).losePower, c.nodes)
+			applyToNodes((*node).start, witnesses[:readQuorum], []*node{owner})
+			owner.expectBlocked("any 1 of")
+			witnesses[readQuorum].start()
+			owner.expectRecoveryWithoutLoss(5)
+		})
+	}
 }
 
 // The two quorums have exactly one relay in common.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strings"
 	"time"
 
@@ -129,8 +128,7 @@ func (o *owner) describeBlockage() string {
 	case unfenced != nil:
 		return fmt.Sprintf(format, "this start", len(unfenced)-readQuorum+1, unfenced)
 	case o.isFailoverBlocked():
-		isNewcomer := func(m member) bool { return !o.membership.isEstablished(m.id) }
-		return fmt.Sprintf(format, "the change of replicas", 1, slices.DeleteFunc(o.membership.listRelays(), isNewcomer))
+		return fmt.Sprintf(format, "the change of replicas", 1, o.membership.listEstablished())
 	}
 	return ""
 }

@@ -56,8 +56,9 @@ const (
 	// start after a power loss waits for one.
 	witnessCount = 8
 	// A witness syncs a membership that needs no confirmation within witnessSyncDelay and a second.
-	witnessSyncDelay         = 3 * time.Second
-	witnessSelectionInterval = 3 * time.Second
-	witnessAbsenceTimeout    = 30 * time.Second // without a link, until the witness is replaced
-	witnessKeepaliveInterval = time.Minute
+	witnessSyncDelay          = 3 * time.Second
+	secondConfirmationTimeout = 250 * time.Millisecond
+	witnessSelectionInterval  = 3 * time.Second
+	witnessAbsenceTimeout     = 30 * time.Second // without a link, until the witness is replaced
+	witnessKeepaliveInterval  = time.Minute
 )

@@ -15,12 +15,16 @@ type witness struct {
 	connector
 	peer        link.Peer
 	absentSince clock.Instant // zero while it is linked
-	hasAnswered bool          // in this run
-	storedTerm  term          // according to its last answer
+	answer      witnessAnswer // the last in this run
 	isQueried   bool          // on this link
 	sentVersion version       // on this link
 	sentKind    frameKind
 	sendAt      clock.Instant // versions before then are combined, unless they need a confirmation
+}
+
+type witnessAnswer struct {
+	isPresent, isReliable bool
+	storedTerm            term
 }
 
 // witnessSet is the state of choosing witnesses.
@@ -58,7 +62,7 @@ func (o *owner) attachWitness(peer link.Peer) {
 	id := o.Links.Info(peer).Relay
 	for _, w := range o.witnesses {
 		if w.id == id {
-			*w = witness{member: w.member, peer: peer, hasAnswered: w.hasAnswered, storedTerm: w.storedTerm}
+			*w = witness{member: w.member, peer: peer, answer: w.answer}
 			o.requestReview()
 		}
 	}
@@ -66,7 +70,7 @@ func (o *owner) attachWitness(peer link.Peer) {
 
 // isWitnessAwaited leaves a witness that is also a member to reviewRemote.
 func (o *owner) isWitnessAwaited(w *witness) bool {
-	return o.mayMembershipBeStale() && !w.hasAnswered && !o.membership.hasMember(w.id)
+	return o.mayMembershipBeStale() && !w.answer.isPresent && !o.membership.hasMember(w.id)
 }
 
 // queryWitnesses skips a witness that is also a remote, because reviewRemote queries it.
@@ -96,6 +100,8 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	if !isResponsive(o.findRemoteByID(next.primary)) {
 		return // this relay may be the unreachable one
 	}
+	isUnlinked := func(relay member) bool { return o.findPeer(relay.id) == link.NoPeer }
+	canConfirm := len(slices.DeleteFunc(o.membership.listEstablished(), isUnlinked)) >= confirmationCount
 	next.witnesses = nil
 	for _, w := range o.witnesses {
 		if r := o.findRemoteByID(w.id); next.hasMember(w.id) && r != nil && r.isCaughtUp() {
@@ -106,7 +112,8 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
-		if w.peer != link.NoPeer || !o.hasPassed(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
+		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
+		if w.peer != link.NoPeer || isNeeded || !o.hasPassed(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}

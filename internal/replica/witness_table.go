@@ -27,9 +27,9 @@ const (
 // witnessEntry is the latest membership that an owner has announced to this relay.
 type witnessEntry struct {
 	ownerID          identity.RelayID
-	version          version
-	sealedMembership []byte // immutable
-	isReportDue      bool   // once the entry is synced
+	version          version // zero if the entry is from a restored disk
+	sealedMembership []byte  // immutable
+	isReportDue      bool    // once the entry is synced
 }
 
 type witnessEntries []witnessEntry
@@ -116,10 +116,21 @@ func openWitnessTable(environment *environment) (t *witnessTable, err error) {
 }
 
 func (t *witnessTable) buildReport(ownerID identity.RelayID) report {
-	if sealed := t.synced.findEntry(ownerID).sealedMembership; sealed != nil {
-		return report{state: copyRetired, sealedMembership: sealed}
+	switch entry := t.synced.findEntry(ownerID); {
+	case entry.version != version{}:
+		return report{state: copyRetired, sealedMembership: entry.sealedMembership}
+	case entry.sealedMembership != nil:
+		return report{sealedMembership: entry.sealedMembership}
 	}
 	return report{mayHaveEvicted: slices.Contains(t.evicted, ownerPrefix(ownerID[:]))}
+}
+
+// markRestored keeps each entry as evidence of its membership, but not of the absence of a later one.
+func (t *witnessTable) markRestored() {
+	for index := range t.entries {
+		t.entries[index].version, t.writeAt = version{}, 0
+	}
+	t.synced = slices.Clone(t.entries)
 }
 
 // evictOwner deletes the entry of ownerID, if any. From then on this relay cannot tell that owner that

@@ -120,17 +120,38 @@ func TestRelayWithoutMembersAndWitnessesCommitsOnlyOnceOneReturns(t *testing.T) 
 		t.Fatal("a record was committed on a primary that the earlier membership does not lead to")
 	}
 	witnesses[0].restartAtUnknownEndpoint(owner)
-	witnesses[0].replicator.Limits.MaxHeldLogs = 0
 	owner.commitRecords(4)
 
-	successors := slices.DeleteFunc(owner.listMembers(), func(n *node) bool { return !n.isAlive || n == witnesses[0] })
+	successors := slices.DeleteFunc(owner.listMembers(), func(n *node) bool { return !n.isAlive })
 	applyToNodes((*node).stop, successors)
 	owner.keys.RestoreFiles(keys)
 	owner.data.Erase()
-	applyToNodes((*node).start, former, witnesses, []*node{owner})
-	owner.expectBlocked(successors[0].Endpoint.String())
+	applyToNodes((*node).start, former, witnesses[1:], []*node{owner})
+	owner.expectBlocked(successors[0].ID.Tag().String())
 	applyToNodes((*node).start, successors)
 	owner.expectRecoveryWithoutLoss(10)
+}
+
+func TestLogStaysWithASoleWitnessUntilASecondOneReturns(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	keys, data, former := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
+	applyToNodes((*node).stop, former, witnesses[1:])
+	owner.commitRecords(1)
+	c.RunFor(5 * time.Minute)
+	witnesses[0].stop()
+	witnesses[0].data.Erase()
+	owner.expectBlockedStatus("the change of replicas")
+	witnesses[1].start()
+	owner.commitRecords(1)
+	c.RunFor(time.Second) // until it stores that it is the primary, a second failed disk needs the operator
+
+	applyToNodes((*node).stop, c.nodes)
+	owner.keys.RestoreImage(keys)
+	owner.data.RestoreImage(data)
+	applyToNodes((*node).start, former, witnesses[:1], witnesses[2:], []*node{owner})
+	owner.expectBlocked(witnesses[1].Endpoint.String())
+	applyToNodes((*node).start, c.nodes)
+	owner.expectRecoveryWithoutLoss(7)
 }
 
 func TestOperatorEndsTheWaitOfARunningRelayWithoutALoss(t *testing.T) {
