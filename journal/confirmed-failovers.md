@@ -62,6 +62,9 @@ reveal a file system snapshot, but not a memory snapshot, and containers lose it
   which is one failed disk, and it cannot refresh that witness before it has started. So newcomers now need **two** confirmations. A relay that
   reaches only one named relay makes that one its primary, which needs none, so partitions block no more relays than before. One confirmation
   still counts if that relay has no room, as `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows` requires.
+  This ends the case in which the relay ran on, with no record of the move left. Losing the disk of that sole primary now stops commits until
+  a second relay has the record. If the owner is restored before then, both disks of a commit are lost together, and the result is still an old log. That follows from
+  two other requirements: any two relays can commit, and a power loss beside one wiped disk needs no operator.
 - **A witness that was restored from a file copy voted** in the read quorum: 157 duplicates. Its entries now count as evidence, but not as votes.
 
 ## Telling clients
