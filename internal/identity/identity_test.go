@@ -49,3 +49,12 @@ func TestHostingClaimBindsEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestKeysThatShareACacheSlotKeepTheirOwnConversions(t *testing.T) {
+	for index := range byte(4) {
+		key := PublicKey{1, 2, index % 2}
+		if actual := convertCached(key); actual != key.X25519() {
+			t.Errorf("key %s was converted to %x, expected %x", key, actual, key.X25519())
+		}
+	}
+}

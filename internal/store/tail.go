@@ -44,7 +44,10 @@ func (l *Log) rotateTail(size int) {
 		recentSize = max(recentSize, int64(from-l.recent[0].start))
 	}
 	kept := l.tail.getBytesFrom(from)
-	if needed := len(kept) + size + int(recentSize/recentSizeDivisor); cap(buffer) < 2*needed || cap(buffer)/8 > needed {
+	needed := len(kept) + size + int(recentSize/recentSizeDivisor)
+	// A log with one buffer needs little just after a sync, and all of it again before the next.
+	isOversized := cap(buffer)/8 > needed && (recentSize > 0 || cap(buffer) > idleBufferSize)
+	if cap(buffer) < 2*needed || isOversized {
 		buffer = make([]byte, 0, 3*needed)
 	}
 	l.tail = window{from, append(buffer[:0], kept...)}

@@ -48,3 +48,19 @@ func TestRecentRecordsFollowTheWriteRate(t *testing.T) {
 		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, idleBufferSize)
 	}
 }
+
+func TestSeldomSyncedLogReusesItsTail(t *testing.T) {
+	f := newFixture(t, 1)
+	buffers := map[*byte]bool{}
+	for range 10_000 {
+		if f.random.IntN(20) == 0 {
+			f.appendAndSync(1, 1000)
+		} else {
+			f.appendRandom(1000)
+		}
+		buffers[&f.tail.data[0]] = true
+	}
+	if len(buffers) > 8 {
+		t.Errorf("the log used %d tail buffers, expected at most 8", len(buffers))
+	}
+}
