@@ -9,10 +9,10 @@ import (
 const (
 	// A relay batches while it averages at least minInputsPerBatch over batchesPerWindow intervals.
 	minInputsPerBatch = 3
-	batchesPerWindow  = 32
+	batchesPerWindow  = 8
 
 	// The interval is intervalPerLateness times the mean lateness of the driver's timer.
-	intervalPerLateness = 16
+	intervalPerLateness = 24
 	latenessSampleCount = 32
 
 	// A relay that is busy only with one recipient batches from this lateness on. Below it, the

@@ -35,7 +35,7 @@ func TestBatchIntervalFollowsTimerLateness(t *testing.T) {
 	}{
 		{300, 100 * time.Microsecond, defaultBatchInterval},
 		{1, time.Minute, defaultBatchInterval},
-		{300, 500 * time.Microsecond, 8 * time.Millisecond},
+		{300, 500 * time.Microsecond, 12 * time.Millisecond},
 		{300, time.Second, defaultMaxBatchInterval},
 		{300, 0, defaultBatchInterval},
 	} {
