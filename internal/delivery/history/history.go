@@ -42,21 +42,18 @@ type Chunk struct {
 
 // History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
 type History struct {
-	salt uint64
-	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With several
-	// indexes, growing one takes little time.
-	indexes    [16]index
-	entryCount int
+	salt       uint64
+	serials    map[Key]uint64 // chunk number * ChunkSize + index in the chunk
 	chunks     deque.Deque[*Chunk]
 	firstChunk uint64
 	addedAge   time.Duration // every stored instant includes its value at the time
 }
 
 // New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
-func New(salt uint64) *History { return &History{salt: salt} }
+func New(salt uint64) *History { return &History{salt: salt, serials: map[Key]uint64{}} }
 
 // Len returns the number of entries.
-func (h *History) Len() int { return h.entryCount }
+func (h *History) Len() int { return len(h.serials) }
 
 // GetKey returns the Key of a message of account.
 func (h *History) GetKey(account uint32, id message.ID) Key {
@@ -65,36 +62,11 @@ func (h *History) GetKey(account uint32, id message.ID) Key {
 
 // Find returns the entry for key, or nil.
 func (h *History) Find(key Key) *Entry {
-	if selected, offset, found := h.findSlot(key); found {
-		return h.getEntry(selected.slots[offset].serial)
+	serial, found := h.serials[key]
+	if !found {
+		return nil
 	}
-	return nil
-}
-
-func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
-	mixed := fixed.Hash(uint64(key))
-	return &h.indexes[mixed%uint64(len(h.indexes))], uint32(mixed>>32) | 1
-}
-
-func (h *History) findSlot(key Key) (selected *index, offset int, found bool) {
-	selected, hash := h.selectIndex(key)
-	offset, found = selected.findOffset(hash, func(serial uint32) bool {
-		entry := h.getEntry(serial)
-		return h.GetKey(entry.Account, entry.ID) == key
-	})
-	return selected, offset, found
-}
-
-func (h *History) getEntry(serial uint32) *Entry {
-	return &h.chunks.At(int((serial - uint32(h.firstChunk)*ChunkSize) / ChunkSize)).Entries[serial%ChunkSize]
-}
-
-func (h *History) removeEntry(entry *Entry) {
-	if selected, offset, found := h.findSlot(h.GetKey(entry.Account, entry.ID)); found {
-		selected.deleteSlot(offset)
-		h.entryCount--
-	}
-	entry.ID = message.ID{}
+	return &h.GetChunk(serial / ChunkSize).Entries[serial%ChunkSize]
 }
 
 // Add inserts entry, whose log record is at position, unless it is present.
@@ -104,16 +76,14 @@ func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
 		if *existing == entry {
 			return
 		}
-		h.removeEntry(existing)
+		existing.ID = message.ID{}
 	}
 	if h.chunks.Len() == 0 || len(h.chunks.Back().Entries) == ChunkSize {
 		h.chunks.PushBack(&Chunk{Entries: make([]Entry, 0, ChunkSize), Position: position})
 	}
 	_, end := h.GetChunkRange()
 	chunk := h.chunks.Back()
-	selected, hash := h.selectIndex(key)
-	selected.insertSlot(slot{hash, uint32(end-1)*ChunkSize + uint32(len(chunk.Entries))})
-	h.entryCount++
+	h.serials[key] = (end-1)*ChunkSize + uint64(len(chunk.Entries))
 	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now.Add(h.addedAge)
 }
 
@@ -133,10 +103,11 @@ func (h *History) ExpireChunk(cutoff clock.Instant) (hasExpired bool) {
 	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff.Add(h.addedAge) {
 		return false
 	}
-	for _, entry := range h.chunks.Front().Entries {
-		h.removeEntry(&entry)
+	for _, entry := range h.chunks.PopFront().Entries {
+		if !entry.ID.IsZero() {
+			delete(h.serials, h.GetKey(entry.Account, entry.ID))
+		}
 	}
-	h.chunks.PopFront()
 	h.firstChunk++
 	return true
 }
