@@ -141,8 +141,8 @@ As run 7, but with default limits and a tenth offline. Everything saved was deli
 
 Faster join rounds (`ee8ef50`) explain the first column. Healing is worse than the 2.6 s of run 7, and the pacer's fix did not cure it. The slow recipients are on three or four
 machines of the cut-off site, presumably its large relays, while machines are half idle. About 1,000 link congestion events fall in the first 10 s of the first two runs. In the second, commits also
-timed out. It does not reproduce with 400 real or 800 simulated relays.
+timed out. It did not reproduce with 400 real or 800 simulated relays. `large-relay-healing.md` has the cause.
 
 ## Next
 
-Profile a large relay in the seconds after healing. Repeat run 13 with the longer retry timeouts.
+Repeat run 16 with that fix, and run 13 with the longer retry timeouts.

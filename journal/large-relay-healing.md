@@ -1,0 +1,54 @@
+# Why large relays healed slowly
+
+## Problem
+
+With skewed placement on 2,560 relays, some messages took over 25 s after a partition healed ([scale-runs](scale-runs.md), run 16).
+The limit is 15 s. The machines were half idle, and the slow recipients were on the large relays of the cut-off site.
+
+## Reproduction
+
+Times are from the healing to the arrival of each message that waited for it. A quarter of the relays is cut off for 32 s, and a tenth is offline.
+
+The simulator did not show it even at that size: p99 3.0 s. Real processes did, once the large relays had 13,000 accounts: 600 of them on
+8 cores gave a p99 of 16.8 s and a maximum of 49 s. The difference is that a busy real relay advances only once in 7 to 20 ms.
+
+So I added a model to a private build of the simulator. A relay with over 500 accounts advanced every 7 ms, and was busy for 70 µs for each
+claim, 250 µs for each handshake, and about 5 µs for each datagram and frame. Signatures were not checked. That gave a p99 of 25.6 s at 2,560 relays.
+
+## Causes
+
+**Advertisements starved the repairs.** One `Advance` has a budget of about 1 ms, and the pass over all peers came before the ring's work.
+After a partition, 1,900 small relays subscribe to 4,000 accounts each: 30,000 frames, at 4.4 a call. A large relay had 21,841 slots pending and ran
+no task for 35 s. Small neighbours linked to it themselves, which hid the fault, but two starved relays did not link to each other.
+
+**The budget assumed a call every millisecond.** A batching relay made 16 link requests a call, so at most 2,300 a second.
+
+**The limit of 4,096 hints caused a livelock**, seen only with 200,000 accounts. A task whose lookup found a contact could not store it, and looked it
+up again. Once all 1,024 tasks did that, no queued slot ever used its hint: 96,000 stayed pending, at 5,600 lookups a second, until I stopped the run.
+Hints are now bounded only by the number of slots.
+
+## Each change's gain
+
+With the model, one seed; all three are in `b0925ea`.
+
+| Relays; accounts on a large one | Version | p50; p99; maximum, s | Cold start, s |
+|---|---|---|---|
+| 600; 13,000 | `1e01e7e` | 2.8; 7.3; 36.5 | 33 |
+| | Nearest entries first, with the pacer of `4db1695` | 3.2; 5.6; 11.0 | 34 |
+| | A late call also gets up to nine budgets | 3.4; 5.2; 12.1 | 23 |
+| 200; 200,000 | The same | not finished after 55 s | |
+| | No limit on hints | 7.3; 18.6; 22.1 | 84 |
+| 2,560; 4,000 | `1e01e7e` | 2.8; 25.6; 37.4 | 31 |
+| | `02d8641`, which also has the sender's new probing | 2.3; 4.2; 6.6 | 25 |
+
+The larger budget helps the cold start, and not the healing at 13,000 accounts. `docs/performance.md` has the real runs.
+
+## Wrong guesses
+
+- The pacing debt ([overlay-traffic](overlay-traffic.md)) delays only far entries, on which delivery does not depend.
+- I expected the throttle to be the cause, since it cuts the task window to 1/16. It was at level 0 or 1 throughout the stall.
+
+## What remains
+
+With 200,000 accounts the merge changes about 230,000 neighbours, and each needs a signature check on the relay's one protocol thread. That is
+16 of the 22 s. Checking them on other cores, or repairing first the slots for which messages wait, would shorten it; neither is built.
