@@ -18,7 +18,7 @@ claim, 250 µs for each handshake, and about 5 µs for each datagram and frame. 
 ## Causes
 
 **Advertisements starved the repairs.** One `Advance` has a budget of about 1 ms, and the pass over all peers came before the ring's work.
-After a partition, 1,900 small relays subscribe to 4,000 accounts each: 30,000 frames, at 4.4 a call. A large relay had 21,841 slots pending and ran
+After a partition, 1,700 small relays subscribe to 4,000 accounts each: 27,000 frames, at 4.4 a call. With 600 relays, a large one had 21,841 slots pending and ran
 no task for 35 s. Small neighbours linked to it themselves, which hid the fault, but two starved relays did not link to each other.
 
 **The budget assumed a call every millisecond.** A batching relay made 16 link requests a call, so at most 2,300 a second.
@@ -50,5 +50,5 @@ The larger budget helps the cold start, and not the healing at 13,000 accounts. 
 
 ## What remains
 
-With 200,000 accounts the merge changes about 230,000 neighbours, and each needs a signature check on the relay's one protocol thread. That is
-16 of the 22 s. Checking them on other cores, or repairing first the slots for which messages wait, would shorten it; neither is built.
+With 200,000 accounts the merge changes about 250,000 neighbours, and each needs a signature check on the relay's one protocol thread. That is
+most of the 22 s. Checking them on other cores, or repairing first the slots for which messages wait, would shorten it; neither is built.
