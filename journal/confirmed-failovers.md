@@ -65,6 +65,7 @@ reveal a file system snapshot, but not a memory snapshot, and containers lose it
   This ends the case in which the relay ran on, with no record of the move left. Losing the disk of that sole primary now stops commits until
   a second relay has the record. If the owner is restored before then, both disks of a commit are lost together, and the result is still an old log. That follows from
   two other requirements: any two relays can commit, and a power loss beside one wiped disk needs no operator.
+  The check confirmed both, and that wiping both confirming witnesses, with no other named relay reachable meanwhile, also gives an old log (1,393 duplicates).
 - **A witness that was restored from a file copy voted** in the read quorum: 157 duplicates. Its entries now count as evidence, but not as votes.
 
 ## Telling clients
