@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
@@ -122,6 +123,8 @@ func (r *Relay) openNode(ctx context.Context) error {
 		return err
 	}
 	r.cleanups = append(r.cleanups, data.Close)
+	// Each worker that has no processor of its own delays every step of a commit by a time slice.
+	r.limits.Delivery.AgreementWorkers = min(r.limits.Delivery.AgreementWorkers, runtime.NumCPU())
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // documented never to fail
 	r.node, err = node.New(r.readClock(), node.Config{
