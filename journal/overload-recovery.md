@@ -75,6 +75,7 @@ seconds, with 90 relays and three workload seeds:
 In the second row, redundant copies fell from 980 to 2,126 to between 159 and 222. We chose 600 ms because a message that is silently lost
 still arrives within a second. The cost is that a message which is silently lost twice takes about 5 s. The last row shows that
 a storm is still possible where the recipient cannot carry one copy of each message. An infinite p99 means refused sends.
+[queue-reports.md](queue-reports.md) continues this on real processes.
 
 ## Admission
 
