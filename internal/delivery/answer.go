@@ -89,6 +89,8 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	sentAt := answered.sentAt // the times of intermediate attempts are not kept
 	if answer.Attempt == 1 {
 		sentAt = answered.firstSentAt
+	} else if c.timeoutCount > 0 {
+		c.path.keepVariation(now, answer.Attempt)
 	}
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:

@@ -165,6 +165,25 @@ func TestRetryAvoidsADroppingPath(t *testing.T) {
 	recipient.expectBodies("a")
 }
 
+// The dropping relay is on the shortest path and on half of the varied ones. A random first hop
+// sometimes avoids it.
+func TestBusyConversationAvoidsADroppingPath(t *testing.T) {
+	for parity := range uint16(2) {
+		w, sender, recipient := newPair(t, nil)
+		w.dropRequest = func(request forward.Request) bool {
+			return !request.VaryPath || request.Variation%2 == parity && (!request.Scatter || w.random.IntN(4) > 0)
+		}
+		const messageCount = 3000
+		for number := range messageCount {
+			w.check(sender.send(recipient, strconv.Itoa(number)).err)
+			w.runFor(20 * time.Millisecond)
+		}
+		w.runFor(6 * time.Second)
+		expectEqual(t, "pending messages", sender.home.engine.Status().PendingMessages, 0)
+		expectBetween(t, "requests", w.requestCount, messageCount, messageCount*3/2)
+	}
+}
+
 func TestUnreachableDestinationIsProbedAndFlushedInThePinnedEpoch(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.isCutOff = true

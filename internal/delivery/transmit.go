@@ -190,14 +190,12 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 }
 
 // sendRequest seals and sends buffers.plaintext. Every second attempt starts at a random peer.
-// Retries also vary their later hops, to avoid a relay that drops requests or reports false
-// failures: attempts 2 and 3, 4 and 5, and so on, pass over complementary halves of all relays.
 func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, attempt uint32) bool {
-	isVaried := attempt > 1 && !c.destination.usesShortestPath
+	variation, isVaried := c.path.chooseVariation(now, attempt, c.destination.usesShortestPath)
 	c.destination.isWatched, c.destination.usesShortestPath = false, false
 	return e.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,
-		Scatter: isVaried && attempt%2 == 0, VaryPath: isVaried, Variation: uint16(2*fixed.Hash(c.token)) + uint16(attempt),
+		Scatter: isVaried && attempt%2 == 0, VaryPath: isVaried, Variation: uint16(2*fixed.Hash(c.token)) + variation,
 		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
 	})
 }
