@@ -34,7 +34,6 @@ Real processes on 6 cores of a busy machine, one run each. Refusals in other con
 | `TestHotRecipientPausesAndReturnsToABacklog`, 12 relays | 44 | 0 |
 
 `ThreeTimes -full` is marginal in its first 10 s on a busy machine. `1e01e7e` failed there with 32% of capacity, against a limit of 50%.
-THREE
 
 ## A relay's own pause
 

@@ -61,3 +61,9 @@ Real processes, 6 relays on 3 cores of a busy machine, one run each:
 
 Goodput holds, but refusals were not prompt. Of the 5.9 s, 5.4 s passed before the message was saved: send streams stop reading
 when their window is full, so the queue forms where this package cannot see it.
+
+## A dropping relay on a busy pair's path
+
+An independent check ran one transit relay in 32 that acknowledged and dropped. With a 60 s deadline, 43 to 470 of 155,000 messages between
+live relays failed. Retries avoided that relay, but every first attempt took the shortest path again. Now a retry that is answered after a
+timeout sets the path of first attempts for 10 s. A fast retransmission does not, or random loss would keep changing the path and reorder the pipeline.
