@@ -81,6 +81,7 @@ field `unsettled_messages` counted every retained failure, settled or not.
 - The independent check's scenario, four runs on 32 real relays, 127,494 to 130,077 saved messages each: no duplicate, reordering, loss or unsettled
   failure. In two runs the restored relay waited for a paused witness. In the other two it was ready, which that check reports, because it assumes
   that the log has moved.
+- Simulator seeds 1 to 3,000 pass at 3f7a6c5, and 3,001 to 5,000 with two confirmations.
 - Ten conditions of this design and of [clean shutdowns](clean-shutdown.md) were removed one at a time. Three removals passed all tests at first,
   and each now fails a test of its own.
 

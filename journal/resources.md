@@ -50,6 +50,31 @@ Changing the epoch under those peers failed twice, with 10 s and with 115 s of l
 other for dead and did not recover within two minutes. In that storm the measured relay forwarded 394,000 lookups and its heap reached
 64 MiB. The epochs are now published first, and the peers join 24 at a time.
 
+## Disk use that kept rising in the soak
+
+Real processes, one run each: 8 relays, 800 messages/s, one relay killed a minute. The runs overlapped on 2 cores, beside builds and tests.
+
+| Minutes | 10 to 15 | 25 to 30 | 40 to 45 | 65 to 70 |
+|---|---|---|---|---|
+| 1e01e7e: peak disk; mean memory, in MiB | 1,617; 313 | 1,911; 368 | 1,970; 388 | |
+| Segment fix (17fe012) | 1,035; 331 | 1,098; 352 | 1,125; 358 | 1,155; 413 |
+| And the pair fixes (fbb3c33), with `retention` 9m | 1,070; 328 | 1,116; 349 | 1,154; 350 | |
+
+**Segments.** Own logs were flat after 8 minutes; the copies were not. The allocator took the speed of a catch-up for the write rate, so a new
+copy of a 33 MiB log got 96 MiB, and needed many minutes to use that up. Churn turned more and more copies into new ones. A copy or a restore now
+announces its backlog, and gets segments of an eighth of it. Capping every segment at a share of the log was rejected, since busy relays need large ones.
+
+**Pairs** had two leaks, which only the limits bounded. Both were found by reading the code, and each has a test in virtual time.
+
+- Compaction copied a pair without its age, so a replay made it new. A relay that both compacted and restarted within each hour never dropped one. The
+  earlier test of restarts missed this, because a typical relay's log lasts longer than an hour. The copy now carries its age.
+- Each restart of a sender restarted the hour for which its earlier IDs are kept. They now go after one to two hours.
+
+The soak does not isolate their gain. Its 400 accounts allow only 160,000 pairs, which also flattens the second row, and the third row's mean disk use still
+drifts from 930 to 1,012 MiB between minutes 10 and 50.
+
+Copies of departed owners, retired logs and witness entries are bounded by `max_held_logs`, 32 logs and 4 MiB.
+
 ## Not fixed
 
 - A start reads every log, its preallocated space and other relays' copies included, before the relay answers anything. With a
