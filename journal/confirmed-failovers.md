@@ -27,7 +27,8 @@ reordering, no `data_loss` event and 465 failures that never settled. The simula
 | 50% | 0 of 1,000 | 2 |
 | 75% | 4 of 500 | 30 |
 
-So a small partition that follows no network boundary is now expensive: 48 of 120 whole relays stop in a random tenth of the network.
+So a small partition that follows no network boundary is now expensive: 48 of 120 whole relays stopped in a random tenth of the network, and 52 with the final code.
+In two even partitions it was 1 of 1,200 each, and then 0.
 
 ## What the timeout had been hiding
 
