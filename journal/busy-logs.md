@@ -37,7 +37,7 @@ refused 49 of 50 writes that span a written and an unwritten block, and none tha
 
 The adaptive form was chosen because a submission without the flag blocks the relay while the device's queue is full.
 Quiet relays keep the flag: 160 of them took 1,803 and 1,841 µs a message before, and 1,794 and 1,770 µs after. 1,000 relays
-at 20,000 messages/s had a p99 of 274 and 295 ms before, and 295 and 248 ms after.
+at 20,000 messages/s had a p99 of 274 and 295 ms before, and 295 and 248 ms after. A [rule for each write](sparse-latency.md) later replaced it.
 
 ## Two changes without a measurable gain in CPU
 

@@ -28,7 +28,7 @@ In the quietest runs most seconds have a p99 of 200 to 270 ms. The whole run's i
 | The same under `SCHED_BATCH` | 201, 283, 324 ms | Dropped |
 | Segments that last 64 s, allocated at random times. All 3,000 logs need their second one near second 8 | 120 relays, side by side: 748, 802, 803 µs against 752, 809, 809, and the same p99. One full run still peaked in seconds 8 and 9 | Dropped |
 
-The cause of the second peak is therefore open: status requests and segment allocation coincide. The host took 5 to 46
+The cause of the second peak stayed open ([until later](sparse-latency.md)): status requests and segment allocation coincide. The host took 5 to 46
 CPU-seconds during a run, which moved p99 more than any of these.
 
 Two designs were not built. A separate flush after each write would spread the workers over all CPUs, but adds a wake-up or a

@@ -40,3 +40,31 @@ that are half resident costs 1.2 MiB. Profile-guided inlining makes code larger,
 
 No packet was dropped from the protocol. On a short link a hop's acknowledgement already rides on the receipt, and a replica's on
 its reply. On a long link it travels alone, but without it a silent hop would cost an end-to-end timeout instead of a detour.
+
+## Counting the wake-ups
+
+Tracepoints on 250 relays at 1e01e7e, whose follow links were complete, gave these counts for each message:
+
+| Event | Count |
+|---|---|
+| Sleeps in `epoll` | 15.5, for 10.3 `recvmmsg`, 4.4 completions of writes, 1.3 client requests and the timers |
+| Preemptions | 1.8 |
+| Sleeps of the monitor thread, and on futexes | 0.5 |
+| System calls | 79: 32 `epoll_pwait`, 12 `timerfd_settime`, 19 on the socket, 9 for AIO, 5 for clients, 1 `getrusage` |
+
+So the runtime adds almost no wake-up. The protocol needs 11.8: the request and the receipt at each hop, the client's request, and three
+for each commit. Two more are completions of a relay's own writes, and the rest are keepalives, the second replica and acknowledgements
+of clients. That mesh took 1,686 µs between floors of 880 and 784 µs. With 1,000 relays that were 20 s old it was 2,003 µs between 791 and 863.
+There, filling follow links adds 0.28 lookups and 0.17 handshakes to a message, and claims rise from 0.3 to 1.25.
+
+Nothing was built, because each estimate from the profile was small:
+
+| Option | Estimate |
+|---|---|
+| Poll for the own write's completion when the replica's acknowledgement arrives | 3.5%, for a second completion path through four packages |
+| Leave a timer armed when its deadline moves later | A loss: a call costs 3.5 µs, and a spurious wake-up 50 |
+| Cache the deadlines of held logs | 1.5% |
+| Read AIO completions from the mapped ring | 0.6% |
+
+Half of the time is the kernel's, and equals the whole floor. Cryptography is 10% and Go's scheduler 7%. The changes in
+[sparse-latency](sparse-latency.md) do not move it: 128 relays, side by side, took 1,755 and 1,642 µs before, and 1,733 and 1,647 after.
