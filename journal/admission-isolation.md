@@ -34,6 +34,7 @@ Real processes on 6 cores of a busy machine, one run each. Refusals in other con
 | `TestHotRecipientPausesAndReturnsToABacklog`, 12 relays | 44 | 0 |
 
 `ThreeTimes -full` is marginal in its first 10 s on a busy machine. `1e01e7e` failed there with 32% of capacity, against a limit of 50%.
+Three runs with these changes had 54%, 43% (a failure) and, when the machine was quieter, 58%. In the failed one, the first three seconds delivered almost nothing.
 
 ## A relay's own pause
 

@@ -38,3 +38,6 @@ These are seconds until the backlog has arrived, for seeds 1 to 3 of the plans i
 
 So the policy by itself costs a saturated hot recipient some time, probably through the 8 s interval. It was kept because 12 s leaves too little
 of the 15 s limit.
+
+On real processes, the four healings of `TestPartitionSidesKeepWorkingAndMerge -full` took 4.0 to 5.6 s. `TestHotRecipientDies -full` took 6.7 s by itself.
+It **failed** with 32 s beside two other clusters on 6 cores and a busy disk, where a median save took 1 s. Late answers do not speed a backlog up, which probably explains that.

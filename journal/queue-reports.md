@@ -30,3 +30,24 @@ The cost: if only the last link is broken, or a hostile relay sends the reply an
 
 A log of the hot relay showed a second cause. Four agreement workers on one CPU left the state machines about 8 steps a second, and 3,000 to 5,000
 receipts waited for commits. There is now at most one worker for each CPU.
+
+## Results
+
+Three alternating runs of 22 s on 6 cores of a busy machine. The spare capacity varied with the machine's other load, and in the second round there was none.
+No run lost or refused a message.
+
+| Version | Retransmissions a message | p99 of the run, s | Seconds until p99 was under 500 ms again |
+|---|---|---|---|
+| `a98db54` | 0.91, 2.08, 0.46 | 2.5, 14.7, 1.9 | over 16, over 16, 8 |
+| `1e01e7e`: longer timeouts | 0.59, 1.01, 0.55 | 2.8, 14.4, 2.5 | over 16 in all three |
+| Reports, and one worker | 0.014, 0.12, 0.036 | 1.8, 4.2, 1.7 | 12, over 16, 8 |
+
+So the longer timeouts alone did not prevent a storm. Without spare capacity, the two earlier versions overflowed the agreement queue and dropped
+68,000 and 34,000 requests; the last dropped none. In its third run, latency rose again later without a pause. The two changes were not separated on real processes.
+
+The reports alone, in the simulated 2 s pause of `TestPauseOfAHotRecipientCausesNoRetryStorm`, for three seeds:
+
+| Datagrams a second | Redundant copies without; with | p99 without; with, s |
+|---|---|---|
+| 300 | 143, 204, 212; 47, 64, 68 | 1.8, 2.1, 2.1; 0.8, 1.5, 1.7 |
+| 250 | 250, 417, 369; 137, 180, 170 | 1.6, 2.8, 2.7; 1.4, 3.0, 2.3 |
