@@ -68,3 +68,6 @@ Nothing was built, because each estimate from the profile was small:
 
 Half of the time is the kernel's, and equals the whole floor. Cryptography is 10% and Go's scheduler 7%. The changes in
 [sparse-latency](sparse-latency.md) do not move it: 128 relays, side by side, took 1,755 and 1,642 µs before, and 1,733 and 1,647 after.
+
+The ratio to the floor fell from 2.3 to 1.8 with a run of 60 s instead of 20 s, and a floor that was 14% higher at that hour, not with any
+change to the relay. `floor` itself now uses `recvmmsg` and `sendmmsg`, as the relay does. Alternating, that gave 1,046, 1,017 and 1,024 µs against 980, 1,027 and 971.

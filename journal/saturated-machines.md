@@ -62,5 +62,15 @@ hand-written cryptographic assembly.
 ## A series that was repeated
 
 The first alternating series at 30,000 messages/s gave p99s of 360, 1,851 and 2,130 ms, against a timeout, 8,192 and 1,999 ms for `durable`, on a busy host.
-Its script added refusals, failures and violations into one count, which was 17 in one run and cannot be split. The docs have a second series, at `24c9c1f`,
+Its script added refusals, failures and violations into one count, which was 17 in one run and cannot be split. There is a second series, at `24c9c1f`,
 in which each of them was 0.
+
+That series, on Linux 6.18. A dash is a run that did not finish within 130 s.
+
+| Version | Messages/s | Length | p50, ms | p99, ms | CPU, µs |
+|---|---|---|---|---|---|
+| `baseline` | 8,000 | 10 s | 2,523, -, 3,015 | 6,226, -, 6,947 | 4,009, -, 4,984 |
+| `durable` | 8,000 | 10 s | 89, 57, 137 | 176, 283, 319 | 2,139, 2,068, 2,392 |
+| `24c9c1f` | 8,000 | 10 s | 56, 81, 59 | 745, 252, 164 | 1,880, 2,119, 2,174 |
+| `durable` | 30,000 | 20 s | 746, 207, 238 | 2,392, 397, 664 | 887, 841, 850 |
+| `24c9c1f` | 30,000 | 20 s | 121, 115, 184 | 467, 365, 967 | 809, 819, 754 |
