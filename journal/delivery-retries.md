@@ -67,3 +67,6 @@ when their window is full, so the queue forms where this package cannot see it.
 An independent check ran one transit relay in 32 that acknowledged and dropped. With a 60 s deadline, 43 to 470 of 155,000 messages between
 live relays failed. Retries avoided that relay, but every first attempt took the shortest path again. Now a retry that is answered after a
 timeout sets the path of first attempts for 10 s. A fast retransmission does not, or random loss would keep changing the path and reorder the pipeline.
+
+**That is only a partial fix.** The same check on `0c2ee35`, one run each: no message failed with a relay that only drops, but the slowest took 49 s. With one that also
+replies "queued", 138 of 157,000 failed. By the code, messages that were already attempted keep their own variations, and the shortest path is tried again every 10 s.
