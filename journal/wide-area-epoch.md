@@ -14,7 +14,8 @@ These are single runs on one guest, some beside other work. Each row includes th
 | Not kept: links end after 60 s of silence instead of 10 | 500 | 578 | 1,589 | 18 |
 | It takes no delay samples; the hot relay is exempt from `--relay-niceness` | 500 | 630 | 770 | 0 |
 
-`docs/performance.md` has the alternating series.
+`docs/performance.md` has the alternating series at `19098ae`, and the last runs, at `0c2ee35`. Those were on different guests, so I cannot
+say how much of the difference is due to the code.
 
 ## Relinking
 
