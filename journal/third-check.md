@@ -31,7 +31,7 @@ The documents make these further promises:
 | Overload after an upgrade from 720b947 | passed | 690,984 | findings 5 and 6 |
 | Recent image, failover images, `rsync` | passed | 66,325 | passed |
 | No replica, three variants; two survivors of 4 and 11 | passed | 9; 6 | passed |
-| Clean images, with a later start that reached five or four | passed | 83,440 | passed; one start was scripted wrongly and blocked as documented |
+| Clean images, with a later start that reached five or four | passed | 83,440 | passed; one start was scripted wrongly and blocked as documented, and passed once corrected |
 | The state after `init`; `rsync` after a failover; a clock that steps back | passed | 46,030 | passed |
 | Two hot recipients paused; eight relays paused for 35 s | passed | 131,899 | passed |
 | From 1e01e7e: restore from old replicas, mixed versions, `--resume`, clean reboot of all | passed | 176,720 | finding 5 |
@@ -45,7 +45,7 @@ The documents make these further promises:
 | A dropping relay; one that also replies "queued" | **failed** (4) | 449,626; 126,889 | **failed** |
 
 No run lost a message without a notice, or gave a false `delivered` or `"no"`. The hot recipient caused no refusal in other conversations,
-against about 500 before.
+against about 500 before. Later phases of the overloaded full run did refuse ordinary sends.
 
 The failover image used to count any ready relay as a violation. That was wrong: in the runs in which it was ready, it had saved nothing in the
 partition. The scenario now counts those sends.
@@ -67,10 +67,12 @@ partition. The scenario now counts those sends.
    |---|---|---|---|
    | drops | 131 | 470 | 0 |
    | drops and replies "queued" | | 43 | 138, 10 |
-5. **Recovery is slow without spare CPU.** The last pass overloaded its cores (load average over 200). Restarted relays were still linking to ring
+5. **Open: recovery is slow without spare CPU.** The last pass overloaded its cores (load average over 200). Restarted relays were still linking to ring
    neighbours after 60 s, and 56,950 messages of the full run failed with a notice and were settled. In the retention run, 2,261 outcomes stayed unknown, with a settlement period of only 60 s.
    Nothing was lost, repeated or reordered. For 69 and 67 accounts a second read differed from the first. Notices that overtake uncommitted
    events would explain that, as `delivery.md` describes, but those records were not kept, so it is **not established**.
+   With four clusters instead of ten, shorter runs of e69e95d passed: a hot recipient and a restart of all (184,698 saved), an upgrade and a clean reboot
+   of all (67,227), and retention (179,127). The last allowed notices to differ between reads, and those of one account did. The full scenario was not repeated.
 6. **Open: a restart under a burst of large messages can take a minute.** Relays with logs of 52 and 37 MB were not ready for 53 s and over 60 s. The
    second was waiting for a replica to catch up, on links with 20 ms and 1% loss.
 
@@ -81,7 +83,7 @@ No existing limit or timing was loosened. `faulttest` only gained a scenario.
 | Test | Change | Verdict |
 |---|---|---|
 | `TestRelayWithoutMembersAndWitnessesCommitsAndAnnouncesLater`, `TestFirstStartAfterARebootNeedsNoOperator` | inverted | Changed requirements: stricter for P7, weaker for availability. |
-| The successor of the first, in 74bf699 | its witness may now hold the log | A changed workload, for the new design. `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows` keeps the witness without room. |
+| The successor of the first, in 74bf699 | its witness may now hold the log | A changed workload. Its earlier form still passes. |
 | `TestRebootNeedsOnlyAReadQuorum`, `TestWitnessThatLostItsDiskDoesNotVote` | a shutdown and six answers replace `reboot_quorum` and five; 3 s instead of 5 s; also a file copy | Follows the removed option. |
 | `TestOldKeysWaitForSuccessorsThatNoFormerMemberKnows`, `TestRolledBackImageIsDetectedWithoutThePrimary` | the quorum and checkpoint cases are deleted; an `rsync` case is added | The same. |
 | `TestCommitMarkOnAnotherDeviceSurvivesAPowerLoss` | expects a wait and a restore without loss, instead of a synced mark | As strict for P7. |
