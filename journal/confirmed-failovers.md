@@ -69,6 +69,15 @@ reveal a file system snapshot, but not a memory snapshot, and containers lose it
   The check confirmed both, and that wiping both confirming witnesses, with no other named relay reachable meanwhile, also gives an old log (1,393 duplicates).
 - **A witness that was restored from a file copy voted** in the read quorum: 157 duplicates. Its entries now count as evidence, but not as votes.
 
+## New relays
+
+`TestPartitionSidesKeepWorkingAndMerge` failed once in its quick form, although its 12 relays can each name ten. The partition began about 2 s after
+their first start. One relay had selected witnesses when it had no candidate, and the next selection was due 3 s later. It named only its
+two replicas, both on the other side, and committed nothing for the test's 2 minutes. Repeating the selection after 200 ms was not enough:
+2 of about 28 runs still blocked, with four and five established relays. By the code, an earlier review discarded the scheduled selection, and
+confirmations by witnesses were limited to one in 3 s. Now each new link fills a vacancy at once, and a relay with fewer than eight established
+relays asks for confirmation at once. `TestNewRelayCommitsWithoutItsFirstReplicas` covers the first of these.
+
 ## Telling clients
 
 A late tail now causes `data_loss` even if no operator accepted a loss. Making older cursors fail with `cursor_expired` was rejected: every

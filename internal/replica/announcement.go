@@ -30,7 +30,8 @@ type confirmation struct {
 }
 
 // announceMembership sends the membership to every witness that lacks it. They are asked to confirm
-// it only if the members may not suffice, and at once only if a start or a commit may be waiting.
+// it only if the members may not suffice, and at once only if a start or a commit may be waiting, or if
+// few relays are established.
 func (o *owner) announceMembership(now clock.Instant) {
 	healthyCount := 0
 	for _, r := range o.remotes {
@@ -39,8 +40,10 @@ func (o *owner) announceMembership(now clock.Instant) {
 		}
 	}
 	kind, hasNewcomers := kindAnnounceLazily, len(o.membership.newcomers) > 0
-	isUrgent := o.phase == phaseFencing || hasNewcomers && (o.isConfirmationAwaited || healthyCount == 0)
-	if isUrgent || hasNewcomers && healthyCount < confirmationCount {
+	needsWitnesses := hasNewcomers && healthyCount < confirmationCount
+	isUrgent := o.phase == phaseFencing || hasNewcomers && o.isConfirmationAwaited ||
+		needsWitnesses && (healthyCount == 0 || len(o.membership.listEstablished()) < witnessCount)
+	if isUrgent || needsWitnesses {
 		kind = kindAnnounce
 	}
 	for _, w := range o.witnesses {

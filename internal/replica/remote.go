@@ -106,10 +106,10 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 	if o.recovery.firstPeerAt == 0 {
 		o.recovery.firstPeerAt = now
 	}
-	if o.needsPeers() {
+	// Until a relay has its witnesses, a partition from its two replicas stops its commits.
+	if o.needsPeers() || len(o.witnesses) < witnessCount {
+		o.selectionAt = now
 		o.requestReview()
-	} else if len(o.witnesses) < witnessCount {
-		o.scheduleReview(o.selectionAt)
 	}
 }
 

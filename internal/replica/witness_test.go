@@ -288,3 +288,15 @@ func TestWitnessTableIsBounded(t *testing.T) {
 		t.Error("the entry of a linked owner or the latest entry was evicted")
 	}
 }
+
+func TestNewRelayCommitsWithoutItsFirstReplicas(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addNodes(3)
+	owner := c.nodes[0]
+	owner.waitUntilRecovered()
+	owner.commitRecords(1)
+	c.addNodes(5)
+	c.RunFor(1500 * time.Millisecond)
+	applyToNodes((*node).stop, c.nodes[1:3])
+	owner.commitRecords(1)
+}
