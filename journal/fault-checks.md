@@ -107,10 +107,17 @@ accepted:** both tests had found real defects, and both have their original limi
 
 At 1,000 requests/s, deliveries fell from 30,685 to 29,702. Timeouts are unchanged while the mean receipt time is below 600 ms.
 
+## The full forms after confirmed failovers
+
+At e69e95d every full form but `ThreeTimes` ran, with a real full disk. Two of the four hub scenarios **failed**, with 99.4% and 98.6% first attempts, although
+every message arrived. Other clusters and a build had then raised the machine's load to 421, and these forms need idle cores. One more run of the same
+program on a quiet machine had 100% in all eight windows. The rest passed the first time.
+
+`ThreeTimes` passes with little slack. Its first 10 s need 50% of capacity: 0c2ee35 had 54%, 58% and, on a busy machine, **43%**; d5734f2 had 52%.
+
 ## Open
 
 - On overloaded cores the share of first attempts fell to 98.6%, before the change of the next-hop rule.
 - A dropping relay is avoided by chance on each retry. It is not identified, so first attempts keep using it.
 - False reports that a recipient is absent are covered in [first-attempts.md](first-attempts.md). The partition, hub
   and deadline figures above were measured before probes depended on such reports.
-- Healing takes 9 to 11 s of the 15 s allowed, even after a 10 s partition.

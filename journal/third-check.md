@@ -50,6 +50,10 @@ against about 500 before. Later phases of the overloaded full run did refuse ord
 The failover image used to count any ready relay as a violation. That was wrong: in the runs in which it was ready, it had saved nothing in the
 partition. The scenario now counts those sends.
 
+The partition, wipe, restart, clean image, rsync and failover image phases ran again on d5734f2, which changes how a
+[new relay](confirmed-failovers.md#new-relays) names its witnesses. All passed, with 286,730 saved messages. That review noted that no test covers the
+commit's change to announcements, and that a new relay's witnesses are now its first peers, which may be its nearest.
+
 ## Findings
 
 1. **Fixed in 1127a57: `rsync` of a backup from before the upgrade served an old log.** State of version 1 has no identity of its own, so no
