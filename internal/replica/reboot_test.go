@@ -63,15 +63,12 @@ func TestImageFromBeforeAFailoverWaitsForTheNewPrimary(t *testing.T) {
 
 func TestRecentImageWaitsForBothReplicas(t *testing.T) {
 	_, owner, _ := startClusterWithWitnesses(t, 14)
-	keys, data, members := owner.keys.TakeBackup(), owner.data.TakeBackup(), owner.listMembers()
+	keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
 	owner.commitRecords(2)
-	applyToNodes((*node).stop, members)
-	owner.keys.RestoreImage(keys)
-	owner.data.RestoreImage(data)
-	owner.start()
-	owner.expectBlocked("its disk may be an older image")
-	applyToNodes((*node).start, members)
-	owner.expectRecoveryWithoutLoss(7)
+	owner.expectRestoreWaitsForMembers("its disk may be an older image", 7, func() {
+		owner.keys.RestoreImage(keys)
+		owner.data.RestoreImage(data)
+	})
 }
 
 func TestRebootDoesNotWaitForRelaysThatLeftEarlier(t *testing.T) {
@@ -103,14 +100,10 @@ func TestImageFromBeforeTheFirstCommitWaitsForAReplica(t *testing.T) {
 			owner.start()
 			c.waitUntilStable()
 			owner.commitRecords(5)
-			members := owner.listMembers()
-			applyToNodes((*node).stop, members)
-			owner.keys.RestoreImage(keys)
-			owner.data.RestoreImage(data)
-			owner.start()
-			owner.expectBlocked("a replica to make contact")
-			applyToNodes((*node).start, members)
-			owner.expectRecoveryWithoutLoss(5)
+			owner.expectRestoreWaitsForMembers("a replica to make contact", 5, func() {
+				owner.keys.RestoreImage(keys)
+				owner.data.RestoreImage(data)
+			})
 		})
 	}
 }

@@ -40,6 +40,19 @@ func (n *node) expectRecoveryWithoutLoss(recordCount int) {
 	}
 }
 
+// expectRestoreWaitsForMembers calls restore while n's members are stopped. n must then block for
+// reason, and recover recordCount records once they return.
+func (n *node) expectRestoreWaitsForMembers(reason string, recordCount int, restore func()) {
+	n.cluster.t.Helper()
+	members := n.listMembers()
+	applyToNodes((*node).stop, members)
+	restore()
+	n.start()
+	n.expectBlocked(reason)
+	applyToNodes((*node).start, members)
+	n.expectRecoveryWithoutLoss(recordCount)
+}
+
 var restoreMethods = map[string]func(*disk.Memory, disk.Backup){
 	"file copy":     (*disk.Memory).RestoreFiles,
 	"changed files": (*disk.Memory).RestoreChangedFiles,
@@ -198,14 +211,10 @@ func TestKeysFromBeforeTheFirstStartWaitForAReplica(t *testing.T) {
 			owner.start()
 			c.waitUntilStable()
 			owner.commitRecords(5)
-			members := owner.listMembers()
-			applyToNodes((*node).stop, members)
-			owner.keys.RestoreFiles(keys)
-			owner.data.Erase()
-			owner.start()
-			owner.expectBlocked("a replica to make contact")
-			applyToNodes((*node).start, members)
-			owner.expectRecoveryWithoutLoss(5)
+			owner.expectRestoreWaitsForMembers("a replica to make contact", 5, func() {
+				owner.keys.RestoreFiles(keys)
+				owner.data.Erase()
+			})
 		})
 	}
 }
