@@ -9,10 +9,10 @@ import (
 
 // Values of Request.Command and Request.Flags.
 const (
-	CommandWrite    = 1
-	commandSync     = 2
-	commandSyncData = 3
-	FlagEventFD     = 1
+	commandSync        = 2
+	commandSyncData    = 3
+	CommandWriteVector = 8
+	FlagEventFD        = 1
 )
 
 // Request is the kernel's struct iocb on a little-endian machine.

@@ -32,6 +32,7 @@ type writeQueue struct {
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	request    aio.Request
+	vectors    [MaxWriteParts]unix.Iovec
 }
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
@@ -53,13 +54,13 @@ func (q *writeQueue) start(post Post) {
 		q.eventFile.Close()
 		return
 	}
-	q.request = aio.Request{Command: aio.CommandWrite, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor)}
+	q.request = aio.Request{Command: aio.CommandWriteVector, Flags: aio.FlagEventFD, EventDescriptor: uint32(descriptor)}
 	go q.collectEvents(q.context, post)
 }
 
 // submit reports whether the kernel has taken write.
 func (q *writeQueue) submit(write pendingWrite) bool {
-	if write.file.direct == nil || write.file.isClosed || len(write.data) > aioMaxWriteSize {
+	if write.file.direct == nil || write.file.isClosed || write.data.getSize() > aioMaxWriteSize {
 		return false
 	}
 	if !q.hasStarted && write.file.info.Size >= aioMinFileSize {
@@ -71,7 +72,12 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	}
 	request := &q.request
 	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
-	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.data)))), uint64(len(write.data))
+	for index, part := range write.data {
+		q.vectors[index].Base = unsafe.SliceData(part)
+		q.vectors[index].SetLen(len(part))
+	}
+	defer clear(q.vectors[:])
+	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(&q.vectors))), MaxWriteParts
 	if request.WriteFlags = write.chooseFlags(); !q.context.Submit(request) {
 		return false
 	}
@@ -112,7 +118,7 @@ func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	q.slots[event.Tag] = pendingWrite{}
 	errno := unix.Errno(-event.Result)
 	switch {
-	case event.Result == int64(len(write.data)):
+	case event.Result == int64(write.data.getSize()):
 		write.done(now, nil)
 	case event.Result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
 		go write.run() // it was short, would have blocked, or is not supported

@@ -19,6 +19,8 @@ const (
 	BlockSize = 4096
 	// SectorSize is the unit that a power loss leaves either wholly old or wholly new.
 	SectorSize = 512
+	// MaxWriteParts is the limit on the number of buffers in one write.
+	MaxWriteParts = 4
 )
 
 // ErrFull reports that the device or the quota has no space. The operation may be repeated.
@@ -48,9 +50,9 @@ type Directory interface {
 // File is an open file. At most one Write may be in progress.
 type File interface {
 	io.ReaderAt
-	// Write durably writes data, which comes from NewBuffer, at offset. The offset and the length
-	// are multiples of BlockSize. The caller must not modify data until done runs.
-	Write(data []byte, offset int64, done Completion)
+	// Write durably writes the concatenation of at most MaxWriteParts parts at offset. Each consists of
+	// whole blocks of a result of NewBuffer, whose bytes the caller must not modify until done runs.
+	Write(parts [][]byte, offset int64, done Completion)
 	// WriteUnsynced overwrites the start of the file's first block, which must exist, without a
 	// system call. The data survives the process. A power loss or an I/O error may undo it.
 	WriteUnsynced(data []byte)
@@ -76,6 +78,30 @@ func NewBuffer(size int) []byte {
 	}
 	buffer := make([]byte, size+BlockSize)
 	return buffer[BlockSize-getMisalignment(buffer):][:size:size]
+}
+
+// vector is the data of one write. Unused parts are nil.
+type vector [MaxWriteParts][]byte
+
+func newVector(parts [][]byte) (data vector) {
+	copy(data[:len(parts)], parts)
+	return data
+}
+
+func (v *vector) getSize() (size int) {
+	for _, part := range v {
+		size += len(part)
+	}
+	return size
+}
+
+// joinParts returns an aligned copy of the data.
+func (v *vector) joinParts() []byte {
+	joined := NewBuffer(v.getSize())[:0]
+	for _, part := range v {
+		joined = append(joined, part...)
+	}
+	return joined
 }
 
 func getMisalignment(buffer []byte) int {

@@ -49,7 +49,7 @@ func (d *driver) createFile(name string, size int64) (file File, err error) {
 
 func (d *driver) writeFile(file File, data []byte, offset int64) {
 	isDone := false
-	file.Write(data, offset, func(_ clock.Instant, err error) {
+	file.Write(slices.Collect(slices.Chunk(data, BlockSize)), offset, func(_ clock.Instant, err error) {
 		if isDone = true; err != nil {
 			d.t.Error(err)
 		}
@@ -130,7 +130,7 @@ func TestPowerLossKeepsAnySubsetOfUnsyncedSectors(t *testing.T) {
 		d, memory := newMemoryDriver(t, seed)
 		file, _ := d.createFile("a", BlockSize)
 		d.writeFile(file, fillBuffer(BlockSize, 1), 0)
-		file.Write(fillBuffer(BlockSize, 2), 0, func(clock.Instant, error) { t.Error("a completion ran after the power loss") })
+		file.Write([][]byte{fillBuffer(BlockSize, 2)}, 0, func(clock.Instant, error) { t.Error("a completion ran after the power loss") })
 		memory.LosePower()
 		(<-d.completions)(1)
 		content := readFile(t, file, BlockSize)

@@ -123,8 +123,8 @@ func (m *Memory) scheduleCompletion(completion func(now clock.Instant)) {
 // prefix of its blocks.
 func (m *Memory) Crash() {
 	for _, write := range m.writes {
-		blockCount := m.random.IntN(len(write.data)/BlockSize + 1)
-		write.file.storeBytes(write.data[:blockCount*BlockSize], write.offset)
+		blockCount := m.random.IntN(write.data.getSize()/BlockSize + 1)
+		write.file.storeBytes(write.data.joinParts()[:blockCount*BlockSize], write.offset)
 	}
 	m.writes = nil
 	m.process++
@@ -134,9 +134,9 @@ func (m *Memory) Crash() {
 // of its sectors, and a random subset of the recently removed files returns.
 func (m *Memory) LosePower() {
 	for _, write := range m.writes {
-		for start := 0; start < len(write.data); start += SectorSize {
+		for start, data := 0, write.data.joinParts(); start < len(data); start += SectorSize {
 			if m.random.IntN(2) == 0 {
-				write.file.storeBytes(write.data[start:start+SectorSize], write.offset+int64(start))
+				write.file.storeBytes(data[start:start+SectorSize], write.offset+int64(start))
 			}
 		}
 	}

@@ -22,7 +22,7 @@ type memoryFile struct {
 
 type memoryWrite struct {
 	file   *memoryFile
-	data   []byte
+	data   vector
 	offset int64
 }
 
@@ -39,20 +39,25 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, nil
 }
 
-func (f *memoryFile) Write(data []byte, offset int64, done Completion) {
-	if offset%BlockSize != 0 || len(data)%BlockSize != 0 || getMisalignment(data) != 0 {
-		panic(fmt.Sprintf("disk: write of %d bytes at offset %d is not aligned", len(data), offset))
+func (f *memoryFile) Write(parts [][]byte, offset int64, done Completion) {
+	for _, part := range parts {
+		if offset%BlockSize != 0 || len(part)%BlockSize != 0 || getMisalignment(part) != 0 {
+			panic(fmt.Sprintf("disk: write of %d bytes at offset %d is not aligned", len(part), offset))
+		}
 	}
-	m, write := f.directory, &memoryWrite{f, data, offset}
+	m, write := f.directory, &memoryWrite{f, newVector(parts), offset}
 	m.writes = append(m.writes, write)
 	m.scheduleCompletion(func(now clock.Instant) {
 		m.writes = slices.DeleteFunc(m.writes, func(other *memoryWrite) bool { return other == write })
 		err := m.WriteError
-		if growth := offset + int64(len(data)) - f.info.Size; growth > 0 && growth > m.countFreeBytes() {
+		if growth := offset + int64(write.data.getSize()) - f.info.Size; growth > 0 && growth > m.countFreeBytes() {
 			err = ErrFull
 		}
 		if err == nil {
-			f.storeBytes(data, offset)
+			for _, part := range write.data {
+				f.storeBytes(part, offset)
+				offset += int64(len(part))
+			}
 			m.WriteCount++
 		}
 		done(now, err)

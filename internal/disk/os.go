@@ -128,8 +128,8 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.file.ReadAt(buffer, offset)
 }
 
-func (f *osFile) Write(data []byte, offset int64, done Completion) {
-	write := pendingWrite{f, data, offset, done}
+func (f *osFile) Write(parts [][]byte, offset int64, done Completion) {
+	write := pendingWrite{f, newVector(parts), offset, done}
 	if !f.directory.queue.submit(write) {
 		go write.run()
 	}
@@ -175,16 +175,16 @@ func (f *osFile) Close() {
 
 type pendingWrite struct {
 	file   *osFile
-	data   []byte
+	data   vector
 	offset int64
 	done   Completion
 }
 
-func (w pendingWrite) getEnd() int64 { return w.offset + int64(len(w.data)) }
+func (w pendingWrite) getEnd() int64 { return w.offset + int64(w.data.getSize()) }
 
 // run performs the write with blocking system calls.
 func (w pendingWrite) run() {
-	err := classifyError(w.file.writeDurably(w.data, w.offset))
+	err := classifyError(w.file.writeDurably(w.data.joinParts(), w.offset))
 	w.file.directory.post(func(now clock.Instant) { w.done(now, err) })
 }
 

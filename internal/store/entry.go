@@ -44,11 +44,12 @@ func hashHeader(position Position, recordSize int) (check byte, checksumSeed uin
 	return byte(hash >> 32), uint32(hash)
 }
 
-func appendEntry(buffer []byte, position Position, record []byte) []byte {
+func encodeHeader(position Position, record []byte) [headerSize]byte {
 	check, seed := hashHeader(position, len(record))
-	buffer = binary.LittleEndian.AppendUint16(append(buffer, kindPlain, check), uint16(len(record)))
-	buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Update(seed, checksumTable, record))
-	return append(append(buffer, record...), trailer)
+	header := [headerSize]byte{kindPlain, check}
+	binary.LittleEndian.PutUint16(header[2:], uint16(len(record)))
+	binary.LittleEndian.PutUint32(header[4:], crc32.Update(seed, checksumTable, record))
+	return header
 }
 
 // getEntrySize returns the size of the entry that data starts with, or 0 if it has no valid header.

@@ -3,11 +3,13 @@ package store
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 )
 
 func FuzzParseBatch(f *testing.F) {
-	f.Add(appendEntry(appendEntry(nil, 0, []byte("a")), 1+EntryOverhead, nil))
+	first, second := encodeHeader(0, []byte("a")), encodeHeader(1+EntryOverhead, nil)
+	f.Add(slices.Concat(first[:], []byte{'a', trailer}, second[:], []byte{trailer}))
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		batch, isValid := ParseBatch(0, entries)
 		end := Position(0)

@@ -43,9 +43,8 @@ type Log struct {
 	err     error
 
 	start, synced, end Position
-	tail               window       // ends at end; starts at a block boundary at or before synced
-	recent             []formerTail // in ascending order; each reaches the start of the next
-	cache              window       // the last range that was read from the disk
+	tail               ring   // ends at end; starts at or before synced
+	cache              window // the last range that was read from the disk
 
 	writer    writer
 	allocator allocator
@@ -87,7 +86,8 @@ func (l *Log) Append(record []byte) Position {
 	}
 	position := l.end
 	l.extendTail(len(record) + EntryOverhead)
-	l.tail.data = appendEntry(l.tail.data, position, record)
+	header := encodeHeader(position, record)
+	l.tail.putBytes(l.tail.putBytes(l.tail.putBytes(position, header[:]), record), []byte{trailer})
 	return position
 }
 
@@ -97,9 +97,9 @@ func (l *Log) AppendBatch(batch Batch) {
 		panic(fmt.Sprintf("store: batch starts at %d, but the log ends at %d", batch.start, l.end))
 	}
 	l.extendTail(len(batch.entries))
-	l.tail.data = append(l.tail.data, batch.entries...)
+	l.tail.putBytes(batch.start, batch.entries)
 	for position := range batch.All() {
-		l.tail.data[position-l.tail.start] = kindPlain // the source's syncs say nothing about this log
+		l.tail.getSpan(position, l.end)[0] = kindPlain // the source's syncs say nothing about this log
 	}
 }
 
@@ -130,15 +130,14 @@ func (l *Log) Truncate(end Position) error {
 		return err
 	}
 	if end < l.tail.start {
-		tail := window{disk.AlignDown(end), make([]byte, end%disk.BlockSize)}
-		if end > l.start && l.readSegments(tail.data, tail.start) < len(tail.data) {
+		tail := newTail(end)
+		if block := tail.getSpan(tail.start, end); end > l.start && l.readSegments(block, tail.start) < len(block) {
 			return l.describeDamage(tail.start)
 		}
 		l.tail = tail
 	}
-	l.tail.data = l.tail.data[:end-l.tail.start]
-	l.cache, l.recent = window{}, nil
-	l.end, l.synced = end, min(l.synced, end)
+	l.end, l.synced, l.cache = end, min(l.synced, end), window{}
+	l.replaceTail(l.getRequiredTailStart(), 0) // the next records must not overwrite a write in progress
 	l.writer.written, l.writer.issued = min(l.writer.written, end), min(l.writer.issued, end)
 	l.scheduleErasure()
 	l.requestAdvance()
@@ -149,7 +148,7 @@ func (l *Log) Truncate(end Position) error {
 func (l *Log) Reset(start Position) {
 	l.discardSegments(0, len(l.segments))
 	l.start, l.synced, l.end = start, start, start
-	l.tail, l.cache, l.recent = window{disk.AlignDown(start), make([]byte, start%disk.BlockSize)}, window{}, nil
+	l.tail, l.cache = newTail(start), window{}
 	l.writer.resetPositions(start)
 	l.manifest.truncation = noTruncation
 	l.allocator.isEnabled, l.allocator.isLow = false, false

@@ -108,7 +108,7 @@ func TestEveryBitFlipIsDamageAndNeverATornTail(t *testing.T) {
 func TestLostDataIsDamage(t *testing.T) {
 	cases := map[string]func(f *fixture){
 		"zeroed block before later writes": func(f *fixture) {
-			f.segments[0].file.Write(disk.NewBuffer(disk.BlockSize), disk.BlockSize, func(clock.Instant, error) {})
+			f.segments[0].file.Write([][]byte{disk.NewBuffer(disk.BlockSize)}, disk.BlockSize, func(clock.Instant, error) {})
 			f.network.RunFor(time.Second)
 		},
 		"missing first segment": func(f *fixture) { f.removeSegmentAt(0) },

@@ -35,7 +35,7 @@ func Open(name string, options Options, visit func(position Position, record []b
 	}
 	l := &Log{options: options, name: name, health: Missing, retryAt: clock.Never}
 	l.manifest = manifestState{register: register, truncation: noTruncation, savedTruncation: noTruncation, isDirty: register.isDegraded}
-	l.writer = writer{complete: l.completeWrite, syncAt: clock.Never, shrinkAt: clock.Never}
+	l.writer = writer{lastBlock: disk.NewBuffer(disk.BlockSize), complete: l.completeWrite, syncAt: clock.Never, shrinkAt: clock.Never}
 	l.allocator.segmentSize = options.MinSegmentBytes
 	if encoded != nil {
 		err = l.load(encoded, visit)

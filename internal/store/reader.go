@@ -88,7 +88,7 @@ func (l *Log) describeDamage(position Position) error {
 
 // loadBytes returns the bytes from position on: at least size of them, if that many are readable.
 func (l *Log) loadBytes(position Position, size int) []byte {
-	if data := l.getBufferedBytes(position); data != nil {
+	if data := l.tail.getSpan(position, l.end); len(data) >= size {
 		return data
 	}
 	if data := l.cache.getBytesFrom(position); len(data) >= size {
@@ -106,15 +106,12 @@ func (l *Log) loadBytes(position Position, size int) []byte {
 
 // copyBytes fills destination from the disk and from memory, and returns how many bytes were readable.
 func (l *Log) copyBytes(destination []byte, position Position) int {
-	size, bufferedStart := 0, l.tail.start
-	if len(l.recent) > 0 {
-		bufferedStart = l.recent[0].start
-	}
-	if position < bufferedStart {
-		size = l.readSegments(destination[:min(Position(len(destination)), bufferedStart-position)], position)
+	size := 0
+	if position < l.tail.start {
+		size = l.readSegments(destination[:min(Position(len(destination)), l.tail.start-position)], position)
 	}
 	for {
-		count := copy(destination[size:], l.getBufferedBytes(position+Position(size)))
+		count := copy(destination[size:], l.tail.getSpan(position+Position(size), l.end))
 		if size += count; count == 0 {
 			return size
 		}

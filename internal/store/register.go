@@ -81,7 +81,7 @@ func (r *Register) Write(value []byte, done disk.Completion) {
 
 func (r *Register) writeCopy(index int, content []byte, done disk.Completion) {
 	if r.files[index] != nil {
-		r.files[index].Write(content, 0, done)
+		r.files[index].Write([][]byte{content}, 0, done)
 		return
 	}
 	r.directory.Create(r.names[index], int64(len(content)), func(now clock.Instant, file disk.File, err error) {
@@ -90,7 +90,7 @@ func (r *Register) writeCopy(index int, content []byte, done disk.Completion) {
 			return
 		}
 		r.files[index] = file
-		file.Write(content, 0, done)
+		file.Write([][]byte{content}, 0, done)
 	})
 }
 

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"math/bits"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -9,24 +9,48 @@ import (
 )
 
 const (
-	// Direct writes leave nothing in the page cache, so records stay in memory for recentLifetime.
-	recentLifetime = time.Second
+	// Direct writes leave nothing in the page cache, so the tail grows until it holds the records of
+	// recentLifetime, or has maxRecentSize.
+	recentLifetime = 500 * time.Millisecond
 	maxRecentSize  = 16 << 20
-	// recentSizeDivisor sets the size of a tail relative to that of all recent records.
-	recentSizeDivisor = 16
+	// A tail above idleTailSize is released if it does not wrap around within shrinkDelay.
+	idleTailSize = 512 << 10
+	shrinkDelay  = 5 * time.Second
 )
 
-// formerTail is a full buffer that stays readable.
-type formerTail struct {
-	window
-	rotatedAt clock.Instant
+// ring is a circular buffer of the log's bytes from start on. Its blocks are aligned in memory, so
+// they are written without a copy.
+type ring struct {
+	start Position // a block boundary
+	data  []byte   // its length is a power of two
 }
 
-// extendTail moves the log's end by size bytes, which the caller then appends to the tail.
-func (l *Log) extendTail(size int) {
-	if len(l.tail.data)+size > cap(l.tail.data) {
-		l.rotateTail(size)
+// getSpan returns the longest prefix of [from, to) that is contiguous in memory.
+func (r *ring) getSpan(from, to Position) []byte {
+	if from < r.start || from >= to {
+		return nil
 	}
+	span := r.data[from&Position(len(r.data)-1):]
+	return span[:min(Position(len(span)), to-from)]
+}
+
+// putBytes stores data at position, and returns the position after it.
+func (r *ring) putBytes(position Position, data []byte) Position {
+	copy(r.data, data[copy(r.data[position&Position(len(r.data)-1):], data):])
+	return position + Position(len(data))
+}
+
+func (l *Log) getRequiredTailStart() Position {
+	return max(l.tail.start, disk.AlignDown(l.synced-min(l.synced, Position(l.options.MinRecentBytes))))
+}
+
+// extendTail moves the log's end by size bytes, which the caller then puts into the tail.
+func (l *Log) extendTail(size int) {
+	from, limit := l.getRequiredTailStart(), disk.AlignUp(l.end+Position(size))
+	if int(limit-from) >= len(l.tail.data) {
+		l.replaceTail(l.tail.start, max(2*len(l.tail.data), int(limit-from)))
+	}
+	l.tail.start = max(l.tail.start, limit-min(limit, Position(len(l.tail.data))))
 	l.end += Position(size)
 	if !l.allocator.isEnabled || l.needsSegment() {
 		l.allocator.isEnabled = true
@@ -34,69 +58,29 @@ func (l *Log) extendTail(size int) {
 	}
 }
 
-// rotateTail moves the records that are not synced to a buffer with room for size more bytes. That
-// is normally the buffer of an expired formerTail.
-func (l *Log) rotateTail(size int) {
-	from, buffer, recentSize := disk.AlignDown(l.synced), l.tail.data, l.options.MinRecentBytes
-	if recentSize > 0 && from > l.tail.start {
-		l.recent = append(l.recent, formerTail{l.tail, l.writer.startedAt})
-		buffer = l.expireFormerTails()
-		recentSize = max(recentSize, int64(from-l.recent[0].start))
-	}
-	kept := l.tail.getBytesFrom(from)
-	needed := len(kept) + size + int(recentSize/recentSizeDivisor)
-	// A log with one buffer needs little just after a sync, and all of it again before the next.
-	isOversized := cap(buffer)/8 > needed && (recentSize > 0 || cap(buffer) > idleBufferSize)
-	if cap(buffer) < 2*needed || isOversized {
-		buffer = make([]byte, 0, 3*needed)
-	}
-	l.tail = window{from, append(buffer[:0], kept...)}
+// replaceTail moves the bytes from the block boundary start on to a new ring of at least capacity
+// bytes. A write in progress keeps the former one.
+func (l *Log) replaceTail(start Position, capacity int) {
+	capacity = max(capacity, int(l.end-start), disk.BlockSize)
+	replacement := ring{start, disk.NewBuffer(1 << bits.Len(uint(capacity-1)))}
+	wrap := replacement.putBytes(start, l.tail.getSpan(start, l.end))
+	replacement.putBytes(wrap, l.tail.getSpan(wrap, l.end))
+	l.tail = replacement
 }
 
-// expireFormerTails returns the buffer of the last one that it removes, or nil.
-func (l *Log) expireFormerTails() (buffer []byte) {
-	for len(l.recent) > 1 {
-		requiredSize := l.options.MinRecentBytes
-		if l.writer.startedAt.Sub(l.recent[0].rotatedAt) < recentLifetime {
-			requiredSize = maxRecentSize
+// newTail returns a ring of one block of zeros, for a log that ends at end.
+func newTail(end Position) ring { return ring{disk.AlignDown(end), disk.NewBuffer(disk.BlockSize)} }
+
+// adaptTail follows the write rate. It is called for each write.
+func (l *Log) adaptTail(now clock.Instant) {
+	w, capacity := &l.writer, len(l.tail.data)
+	if l.end-w.wrapPosition >= Position(capacity) {
+		if l.options.MinRecentBytes > 0 && now.Sub(w.wrappedAt) < recentLifetime && capacity < maxRecentSize {
+			l.replaceTail(l.tail.start, 2*capacity)
 		}
-		if int64(l.synced-l.recent[1].start) < requiredSize {
-			break
-		}
-		buffer = l.recent[0].data
-		l.recent = slices.Delete(l.recent, 0, 1)
+		w.wrapPosition, w.wrappedAt, w.shrinkAt = l.end, now, clock.Never
 	}
-	return buffer
-}
-
-// releaseTail keeps only the records that are not synced.
-func (l *Log) releaseTail() {
-	from := disk.AlignDown(l.synced)
-	l.tail, l.recent = window{from, slices.Clone(l.tail.getBytesFrom(from))}, nil
-}
-
-// hasOversizedTail reports whether the buffers were sized for a higher write rate.
-func (l *Log) hasOversizedTail(now clock.Instant) bool {
-	return len(l.recent) > 0 && now.Sub(l.recent[len(l.recent)-1].rotatedAt) >= shrinkDelay && l.getBufferedCapacity() > idleBufferSize
-}
-
-// getBufferedBytes returns the bytes in memory from position on. They end with a whole entry.
-func (l *Log) getBufferedBytes(position Position) []byte {
-	if position >= l.tail.start {
-		return l.tail.getBytesFrom(position)
+	if len(l.tail.data) > idleTailSize {
+		w.shrinkAt = min(w.shrinkAt, now.Add(shrinkDelay))
 	}
-	for _, former := range slices.Backward(l.recent) {
-		if position >= former.start {
-			return former.getBytesFrom(position)
-		}
-	}
-	return nil
-}
-
-func (l *Log) getBufferedCapacity() int {
-	capacity := cap(l.tail.data)
-	for _, former := range l.recent {
-		capacity += cap(former.data)
-	}
-	return capacity
 }

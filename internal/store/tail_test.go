@@ -15,7 +15,7 @@ func TestRecentRecordsAreReadFromBoundedMemory(t *testing.T) {
 		f.appendAndSync(1, 1000)
 		f.network.RunFor(20 * time.Millisecond)
 	}
-	if capacity := f.getBufferedCapacity(); capacity > 2*recentSize {
+	if capacity := len(f.tail.data); capacity > 2*recentSize {
 		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, 2*recentSize)
 	}
 	for _, record := range f.records {
@@ -38,14 +38,14 @@ func TestRecentRecordsFollowTheWriteRate(t *testing.T) {
 	f.options.MinRecentBytes, f.options.MinSegmentBytes, f.options.MaxSegmentBytes = 1, 8<<20, 8<<20
 	f.reopen()
 	f.appendAndSync(100, 20<<10)
-	f.flipBit(f.Start(), 0) // a read from the disk would fail
+	f.flipBit(f.records[50].position, 0) // a read from the disk would fail
 	f.checkReads()
 	for range shrinkDelay/time.Second + 2 {
 		f.appendAndSync(1, 100)
 		f.network.RunFor(time.Second)
 	}
-	if capacity := f.getBufferedCapacity(); capacity > idleBufferSize {
-		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, idleBufferSize)
+	if capacity := len(f.tail.data); capacity > idleTailSize {
+		t.Errorf("the buffers have %d bytes, expected at most %d", capacity, idleTailSize)
 	}
 }
 
@@ -62,5 +62,25 @@ func TestSeldomSyncedLogReusesItsTail(t *testing.T) {
 	}
 	if len(buffers) > 8 {
 		t.Errorf("the log used %d tail buffers, expected at most 8", len(buffers))
+	}
+}
+
+func TestRecordsAfterATruncationStayOutOfTheWriteInProgress(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFixture(t, seed)
+		f.options.MinSegmentBytes, f.options.MaxSegmentBytes = 1<<20, 1<<20
+		f.reopen()
+		f.appendAndSync(1, 100)
+		synced := f.End()
+		for range 5 {
+			f.appendRandom(3000)
+		}
+		f.ScheduleSync(0)
+		f.Advance(f.network.Now())
+		if err := f.Truncate(f.records[2].position); err != nil {
+			t.Fatal(err)
+		}
+		f.Append(make([]byte, 2000))
+		f.crashAndCheck(f.records, synced)
 	}
 }

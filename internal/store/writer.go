@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -16,11 +15,10 @@ const (
 	// block is then written twice, which a busy log cannot afford.
 	maxFilledWriteSize = 2 * disk.BlockSize
 	zeroFillSize       = 64 << 10
-
-	// Buffers that exceed idleBufferSize are released after shrinkDelay without a write that needs them.
-	idleBufferSize = 512 << 10
-	shrinkDelay    = 5 * time.Second
 )
+
+// zeroFill is never modified.
+var zeroFill = disk.NewBuffer(zeroFillSize)
 
 // writer is the state of group commit: each write takes everything appended since the last began.
 type writer struct {
@@ -29,17 +27,19 @@ type writer struct {
 	dirtyEnd Position // the segments hold only zeros from here on
 	zeroEnd  Position // the blocks before it have been written at least once
 
-	buffer       []byte
+	lastBlock    []byte // a copy of the block in which a write ends, since appends change the original
+	parts        [disk.MaxWriteParts][]byte
 	segment      *segment        // the target of the write in progress
 	complete     disk.Completion // Log.completeWrite, bound once
 	endsAtRecord bool            // issued is a record boundary
 	isBusy       bool
-	isBlocked    bool          // by a full disk
-	startedAt    clock.Instant // of the latest write of records
+	isBlocked    bool // by a full disk
 	syncAt       clock.Instant
-	shrinkAt     clock.Instant
-	filledAt     clock.Instant // when a write last used over an eighth of buffer
 	pacer        pacer
+
+	wrapPosition Position      // the log's end at wrappedAt
+	wrappedAt    clock.Instant // when the tail last completed a cycle
+	shrinkAt     clock.Instant
 }
 
 func (w *writer) resetPositions(end Position) {
@@ -50,8 +50,8 @@ func (w *writer) resetPositions(end Position) {
 func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
 	if now >= w.shrinkAt {
-		w.buffer, w.shrinkAt = nil, clock.Never
-		l.releaseTail()
+		w.shrinkAt = clock.Never
+		l.replaceTail(l.getRequiredTailStart(), 0)
 	}
 	switch {
 	case w.isBusy || w.isBlocked:
@@ -74,20 +74,14 @@ func (l *Log) canWriteRecords() bool {
 
 func (l *Log) writeRecords(now clock.Instant) {
 	w := &l.writer
-	if len(w.buffer) > idleBufferSize && now.Sub(w.filledAt) >= shrinkDelay {
-		w.buffer = nil
-		l.rotateTail(0)
-	}
-	if w.startedAt = now; l.hasOversizedTail(now) {
-		l.releaseTail()
-	}
+	l.adaptTail(now)
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
 	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
 	if w.endsAtRecord = w.issued == l.end; w.endsAtRecord {
 		w.syncAt = clock.Never
 	}
 	if w.written == l.synced {
-		l.tail.data[l.synced-l.tail.start] = kindAfterSync
+		l.tail.getSpan(l.synced, l.end)[0] = kindAfterSync
 	}
 	to := disk.AlignUp(w.issued)
 	if to > w.zeroEnd && to-from <= maxFilledWriteSize {
@@ -95,25 +89,29 @@ func (l *Log) writeRecords(now clock.Instant) {
 	}
 	w.pacer.beginWrite(now, int(w.issued-w.written))
 	w.dirtyEnd, w.zeroEnd = max(w.dirtyEnd, w.issued), max(w.zeroEnd, to)
-	l.writeBlocks(now, from, to, l.tail.getBytesFrom(from)[:w.issued-from], w.complete)
+	l.writeBlocks(from, w.issued, to, w.complete)
 }
 
-// writeBlocks writes data, padded with zeros, to the blocks [from, to) of one segment.
-func (l *Log) writeBlocks(now clock.Instant, from, to Position, data []byte, done disk.Completion) {
-	w, size := &l.writer, int(to-from)
-	if size > len(w.buffer) {
-		w.buffer = disk.NewBuffer(min(disk.AlignUp(size+size/4), maxWriteSize))
+// writeBlocks writes the blocks [from, to) of one segment: the tail's bytes before end, and then zeros.
+func (l *Log) writeBlocks(from, end, to Position, done disk.Completion) {
+	w := &l.writer
+	parts := w.parts[:0]
+	for position := from; position < to; position += Position(len(parts[len(parts)-1])) {
+		switch {
+		case position < disk.AlignDown(end):
+			parts = append(parts, l.tail.getSpan(position, disk.AlignDown(end)))
+		case position < end:
+			clear(w.lastBlock[copy(w.lastBlock, l.tail.getSpan(position, end)):])
+			parts = append(parts, w.lastBlock)
+		case to-position <= zeroFillSize:
+			parts = append(parts, zeroFill[:to-position])
+		default:
+			parts = append(parts, disk.NewBuffer(int(to-position)))
+		}
 	}
-	if size > len(w.buffer)/8 {
-		w.filledAt = now
-	}
-	if max(len(w.buffer), l.getBufferedCapacity()) > idleBufferSize {
-		w.shrinkAt = now.Add(shrinkDelay)
-	}
-	clear(w.buffer[copy(w.buffer, data):size])
-	w.isBusy = true
-	w.segment = l.findSegment(from)
-	w.segment.file.Write(w.buffer[:size], int64(from-w.segment.start), done)
+	w.isBusy, w.segment = true, l.findSegment(from)
+	w.segment.file.Write(parts, int64(from-w.segment.start), done)
+	clear(parts) // they would retain a released tail
 }
 
 func (l *Log) completeWrite(now clock.Instant, err error) {
@@ -130,7 +128,7 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 		l.synced = w.written
 	}
 	for l.synced < w.written {
-		next := l.synced + Position(getEntrySize(l.tail.getBytesFrom(l.synced), l.synced))
+		next := l.synced + Position(getEntrySize(l.loadBytes(l.synced, headerSize), l.synced))
 		if next > w.written {
 			break
 		}
@@ -163,11 +161,10 @@ func (l *Log) advanceErasure(now clock.Instant) {
 		return
 	}
 	from, to := disk.AlignDown(truncation), disk.AlignUp(w.dirtyEnd)
-	kept := l.tail.getBytesFrom(from)[:truncation-from]
 	if to-from > maxWriteSize {
-		from, kept = to-maxWriteSize, nil
+		from = to - maxWriteSize
 	}
-	l.writeBlocks(now, from, to, kept, func(now clock.Instant, err error) {
+	l.writeBlocks(from, truncation, to, func(now clock.Instant, err error) {
 		w.isBusy = false
 		if l.checkResult(now, err, &w.isBlocked) {
 			w.dirtyEnd = min(w.dirtyEnd, max(from, truncation))

@@ -16,8 +16,8 @@ func TestBuffersOfABurstAreReleasedWhileSmallWritesContinue(t *testing.T) {
 		f.appendAndSync(1, 100)
 		f.network.RunFor(time.Second)
 	}
-	if size := len(f.writer.buffer) + f.getBufferedCapacity(); size > idleBufferSize {
-		t.Fatalf("the buffers have %d bytes, expected at most %d", size, idleBufferSize)
+	if size := len(f.tail.data); size > idleTailSize {
+		t.Fatalf("the buffers have %d bytes, expected at most %d", size, idleTailSize)
 	}
 	f.checkReads()
 	f.records = f.reopen()
