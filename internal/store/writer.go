@@ -56,7 +56,7 @@ func (l *Log) advanceWriter(now clock.Instant) {
 	switch {
 	case w.isBusy || w.isBlocked:
 	case l.manifest.truncation != noTruncation:
-		l.advanceErasure(now)
+		l.advanceErasure()
 	case now >= w.syncAt && l.canWriteRecords():
 		l.writeRecords(now)
 	}
@@ -151,7 +151,7 @@ func (l *Log) scheduleErasure() {
 }
 
 // advanceErasure zeroes the last dirty blocks, or ends the truncation if there are none.
-func (l *Log) advanceErasure(now clock.Instant) {
+func (l *Log) advanceErasure() {
 	w, truncation := &l.writer, l.manifest.truncation
 	if l.manifest.savedTruncation != truncation || !l.IsManifestSaved() {
 		return
