@@ -37,6 +37,13 @@ func (a *Admin) TraceRoute(ctx context.Context, target string) (Trace, error) {
 	return callJSON[Trace](ctx, a.client, a.newRequest(http.MethodGet, "/v1/traces/"+escapeSegment(target)), nil)
 }
 
+// ConfirmFirstStart tells a relay whose keys could be an early backup that it has never been ready.
+// It fails if the relay knows of an earlier commit.
+func (a *Admin) ConfirmFirstStart(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/confirm-first-start"), nil)
+	return err
+}
+
 // AcceptDataLoss lets a relay whose restore is blocked continue without the replicas that it
 // waits for. The affected accounts get an EventDataLoss.
 func (a *Admin) AcceptDataLoss(ctx context.Context) error {

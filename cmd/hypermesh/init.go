@@ -10,7 +10,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/relay"
-	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 type initOptions struct {
@@ -23,7 +22,7 @@ func newInitCommand() *cobra.Command {
 	var options initOptions
 	command := &cobra.Command{
 		Use:     "init --network FILE",
-		Short:   "Create a relay's keys and settings",
+		Short:   "Create a relay's keys directory and settings",
 		Example: "  hypermesh init --network network.json --advertise relay.example.org:7400\n  hypermesh relay",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return initializeRelay(command, options) },
@@ -65,17 +64,10 @@ func initializeRelay(command *cobra.Command, options initOptions) error {
 	if err := directory.Create(*settings, network.EncodeFile()); err != nil {
 		return err
 	}
-	if err := replica.InitializeKeysDirectory(options.directory); err != nil {
-		return err
-	}
-	key, err := directory.ReadKey()
-	if err != nil {
-		return err
-	}
-	result := map[string]string{"relay_id": key.Public().String(), "dir": options.directory, "data_dir": settings.DataDirectory}
+	result := map[string]string{"dir": options.directory, "data_dir": settings.DataDirectory}
 	return cli.PrintResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "Created relay %s of network %q.\n", key.Public(), network.Name)
-		fmt.Fprintf(output, "Open %s to UDP and TCP. Before you reboot or image this machine, run:\n\n  hypermesh relay --dir %s\n\n", settings.Listen, directory)
-		fmt.Fprintf(output, "Back up %s now, and again once the relay is ready.\n", directory)
+		fmt.Fprintf(output, "Created a relay of network %q. Open %s to UDP and TCP, and run:\n\n", network.Name, settings.Listen)
+		fmt.Fprintf(output, "  hypermesh relay --dir %s\n\n", directory)
+		fmt.Fprintf(output, "That generates the relay's key. Back up %s once the relay is ready.\n", directory)
 	})
 }

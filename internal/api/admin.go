@@ -11,6 +11,7 @@ import (
 // Administration changes a relay for its operator. client.Admin has the same methods, and
 // documents them. An account is named by its handle or its hexadecimal ID.
 type Administration interface {
+	ConfirmFirstStart(ctx context.Context) error
 	AcceptDataLoss(ctx context.Context) error
 	ListAccounts(ctx context.Context) ([]client.HostedAccount, error)
 	CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error)
@@ -33,7 +34,8 @@ func (h *Handler) listAdminRoutes() []route {
 		return nil
 	}
 	routes := []route{
-		{http.MethodPost, "/v1/admin/accept-data-loss", h.acceptDataLoss},
+		{http.MethodPost, "/v1/admin/confirm-first-start", serveOverride(admin.ConfirmFirstStart)},
+		{http.MethodPost, "/v1/admin/accept-data-loss", serveOverride(admin.AcceptDataLoss)},
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
 		{http.MethodPost, "/v1/admin/accounts", h.createAccount},
 		{http.MethodDelete, accountPath, h.discardAccount},
@@ -58,8 +60,10 @@ func serveAccountCall[T any](call func(ctx context.Context, account string) (T, 
 	}
 }
 
-func (h *Handler) acceptDataLoss(w http.ResponseWriter, r *http.Request) error {
-	return writeResult(w, struct{}{}, h.config.Administration.AcceptDataLoss(r.Context()))
+func serveOverride(call func(ctx context.Context) error) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		return writeResult(w, struct{}{}, call(r.Context()))
+	}
 }
 
 func (h *Handler) listAccounts(w http.ResponseWriter, r *http.Request) error {

@@ -402,6 +402,18 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/HostedAccount'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/confirm-first-start:
+    post:
+      operationId: confirmFirstStart
+      tags: [operator]
+      summary: Tell a waiting relay that it has never been ready
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The relay starts with an empty log.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/accept-data-loss:
     post:
       operationId: acceptDataLoss

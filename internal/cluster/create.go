@@ -186,6 +186,9 @@ func (p *relayPlan) write(relay *Relay, network []byte, conditions config.Condit
 	if err := keys.Create(p.settings, network); err != nil {
 		return err
 	}
+	if _, err := keys.GenerateKey(); err != nil {
+		return err
+	}
 	relay.AdminToken, err = keys.ReadAdminToken()
 	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions), replica.InitializeKeysDirectory(string(keys)))
 }

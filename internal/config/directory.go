@@ -63,11 +63,13 @@ type keyFile struct {
 	Seed    SecretSeed `json:"seed"`
 }
 
-// Create initialises the directory with a new relay key and admin token. network is the content
-// of the network file. Create refuses a directory that already holds a key.
+// Create initialises the directory with a new admin token, but no relay key. network is the content
+// of the network file. Create refuses a directory that already holds a relay.
 func (d Directory) Create(settings Settings, network []byte) error {
-	if _, err := os.Stat(d.Resolve(KeyFile)); err == nil {
-		return fmt.Errorf("%s already holds a relay key; edit %s to change the relay's settings", d, SettingsFile)
+	for _, name := range []string{KeyFile, SettingsFile} {
+		if _, err := os.Stat(d.Resolve(name)); err == nil {
+			return fmt.Errorf("%s already holds a relay; edit %s to change its settings", d, SettingsFile)
+		}
 	}
 	if err := settings.Validate(); err != nil {
 		return err
@@ -76,14 +78,23 @@ func (d Directory) Create(settings Settings, network []byte) error {
 		return err
 	}
 	if err := errors.Join(
-		d.WriteSettings(settings),
 		atomicfile.WriteBytes(d.Resolve(NetworkFile), network, privateMode),
 		atomicfile.WriteBytes(d.Resolve(AdminTokenFile), []byte(GenerateToken()+"\n"), privateMode),
 	); err != nil {
 		return err
 	}
-	// The key comes last, so that an interrupted Create can be repeated.
-	return d.writeJSON(KeyFile, keyFile{formatVersion, SecretSeed(identity.GeneratePrivateKey().Seed())})
+	// The settings come last, so that an interrupted Create can be repeated.
+	return d.WriteSettings(settings)
+}
+
+// GenerateKey durably writes a new relay key, unless the directory has one. Only the holder of the
+// directory's lock may call it.
+func (d Directory) GenerateKey() (*identity.PrivateKey, error) {
+	if _, err := os.Lstat(d.Resolve(KeyFile)); err == nil {
+		return nil, fmt.Errorf("generate %s: %w", d.Resolve(KeyFile), fs.ErrExist)
+	}
+	key := identity.GeneratePrivateKey()
+	return key, d.writeJSON(KeyFile, keyFile{formatVersion, SecretSeed(key.Seed())})
 }
 
 // ReadKey returns the relay's private key.

@@ -20,6 +20,9 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 		return client.Enrolment{}, err
 	}
 	defer lock.Close()
+	if _, err := EnsureKey(directory); err != nil {
+		return client.Enrolment{}, err
+	}
 	record, token, err := createRecord(directory, account.Account, deriveAccountID(account))
 	if err != nil {
 		return client.Enrolment{}, err

@@ -25,8 +25,16 @@ type administration struct {
 	changeMutex sync.Mutex
 }
 
-func (a *administration) AcceptDataLoss(context.Context) (err error) {
-	a.relay.run(func(now clock.Instant) { err = a.relay.node.Replicator.AcceptDataLoss(now) })
+func (a *administration) ConfirmFirstStart(context.Context) error {
+	return a.applyOverride(a.relay.node.Replicator.ConfirmFirstStart)
+}
+
+func (a *administration) AcceptDataLoss(context.Context) error {
+	return a.applyOverride(a.relay.node.Replicator.AcceptDataLoss)
+}
+
+func (a *administration) applyOverride(override func(clock.Instant) error) (err error) {
+	a.relay.run(func(now clock.Instant) { err = override(now) })
 	if err != nil {
 		return message.Refuse(message.CodeConflict, "%v", err)
 	}

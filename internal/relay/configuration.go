@@ -58,7 +58,7 @@ type configuration struct {
 	settings   config.Settings
 	limits     Limits
 	network    epoch.Network
-	key        *identity.PrivateKey
+	key        *identity.PrivateKey // nil until the directory is locked
 	adminToken string
 }
 
@@ -71,9 +71,6 @@ func loadConfiguration(directory config.Directory) (loaded configuration, err er
 		return loaded, fmt.Errorf("%s: %w", directory.Resolve(config.SettingsFile), err)
 	}
 	if loaded.network, err = ReadNetwork(directory.Resolve(config.NetworkFile)); err != nil {
-		return loaded, err
-	}
-	if loaded.key, err = directory.ReadKey(); err != nil {
 		return loaded, err
 	}
 	loaded.adminToken, err = directory.ReadAdminToken()

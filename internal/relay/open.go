@@ -50,6 +50,9 @@ func (r *Relay) open(ctx context.Context) (err error) {
 	if err := os.MkdirAll(r.getDataDirectory(), 0o700); err != nil {
 		return err
 	}
+	if r.key, err = EnsureKey(r.directory); err != nil {
+		return err
+	}
 	if r.timer, err = rawio.NewTimer(r.handleTimer); err != nil {
 		return err
 	}

@@ -35,8 +35,11 @@ func (o *owner) isMembershipMissing() bool {
 // isHistoryUnknown reports whether the keys may date from before the first commit, and no replica
 // has shown what followed. Silence does not prove that the relay never ran.
 func (o *owner) isHistoryUnknown() bool {
-	return o.mayMembershipBeStale() && o.membership.primary == noRelay
+	return o.mayMembershipBeStale() && o.membership.primary == noRelay && !o.recovery.isFirstStartConfirmed
 }
+
+// mayBeFirstStart reports whether the history is unknown, and the local log shows no commit either.
+func (o *owner) mayBeFirstStart() bool { return o.isHistoryUnknown() && o.log.committed == 0 }
 
 func (o *owner) isBlocked() bool {
 	if required, lineage := o.recovery.requiredEnd, o.recovery.lineage; required > 0 {

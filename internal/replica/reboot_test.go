@@ -108,15 +108,52 @@ func TestImageFromBeforeTheFirstCommitWaitsForAReplica(t *testing.T) {
 	}
 }
 
-func TestFirstStartAfterARebootNeedsTheOperator(t *testing.T) {
-	n := startCluster(t, 2).addNode()
-	n.losePower()
-	n.start()
-	n.expectBlocked(`if this relay has never run, run "hypermesh accept-data-loss --yes"`)
-	if err := n.replicator.AcceptDataLoss(n.Now()); err != nil {
-		t.Fatal(err)
+func (n *node) confirmFirstStart() {
+	n.cluster.t.Helper()
+	n.expectBlocked("hypermesh confirm-first-start")
+	if err := n.replicator.ConfirmFirstStart(n.Now()); err != nil {
+		n.failTest("ConfirmFirstStart: %v", err)
 	}
-	n.waitUntilRecovered()
+}
+
+func TestFirstStartAfterARebootOrACopyNeedsAConfirmation(t *testing.T) {
+	for name, interrupt := range map[string]func(*node){
+		"reboot": (*node).losePower,
+		"copy":   func(n *node) { n.keys.RestoreFiles(n.keys.TakeBackup()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startCluster(t, 2).addNode()
+			interrupt(n)
+			n.start()
+			n.confirmFirstStart()
+			n.expectRecoveryWithoutLoss(0)
+		})
+	}
+}
+
+func TestFalseConfirmationOfAFirstStartIsRefusedOrReported(t *testing.T) {
+	c := startCluster(t, 4)
+	owner := c.addNode()
+	keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
+	owner.start()
+	c.waitUntilStable()
+	owner.commitRecords(5)
+	applyToNodes((*node).stop, c.nodes)
+	c.addNode().start()
+	owner.keys.RestoreImage(keys)
+	owner.start()
+	if owner.expectBlocked("the replicas of the last run"); owner.replicator.ConfirmFirstStart(c.Now()) == nil {
+		t.Fatal("ConfirmFirstStart succeeded beside a log with commits")
+	}
+
+	owner.keys.RestoreImage(keys)
+	owner.data.RestoreImage(data)
+	owner.committed = nil
+	owner.start()
+	owner.confirmFirstStart()
+	owner.expectRecoveryWithoutLoss(0)
+	applyToNodes((*node).start, c.nodes[:4])
+	c.waitUntil("the late tail is reported", time.Minute, func() bool { return owner.replicator.Log().DataLossGeneration() != 0 })
 }
 
 // In each case the primary is down, and only one source shows the rollback.

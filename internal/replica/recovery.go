@@ -19,11 +19,12 @@ type recovery struct {
 	// areKeysCurrent means that the keys directory is the original, and no later membership is known.
 	areKeysCurrent bool
 	// dataProblem says why the local log may lack committed records. It is empty if it has them all.
-	dataProblem    string
-	bootID         uint64 // of the last run that finished recovery
-	hasRebooted    bool   // since then, and no read quorum has shown the keys directory to be current
-	closedTerm     term   // of a run that shut down cleanly, until another has finished recovery
-	isLossAccepted bool
+	dataProblem string
+	bootID      uint64 // of the last run that finished recovery
+	hasRebooted bool   // since then, and no read quorum has shown the keys directory to be current
+	closedTerm  term   // of a run that shut down cleanly, until another has finished recovery
+
+	isLossAccepted, isFirstStartConfirmed bool // by the operator
 
 	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
 	fencedAt    clock.Instant // when the members were first sent the new term
@@ -76,7 +77,7 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 // record of the last one is lost or unreachable; nothing else depends on it.
 func (o *owner) beginTerm(now clock.Instant) {
 	generation := max(o.membership.term, o.log.history.getLastTerm()).getGeneration() + 1
-	if generation > 1 || !o.recovery.areKeysCurrent {
+	if generation > 1 || o.mayMembershipBeStale() {
 		seconds := o.Wall(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
 	}
@@ -166,6 +167,17 @@ func (o *owner) beginRunning() {
 	}
 	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.Data.BootID()}
 	o.saveMembership(next)
+}
+
+// ConfirmFirstStart ends the wait of a relay that cannot tell whether it has ever committed. If it has,
+// its replicas' records are restored if they make contact during recovery, and are a late tail otherwise.
+func (r *Replicator) ConfirmFirstStart(clock.Instant) error {
+	if r.opening != nil || !r.owner.mayBeFirstStart() {
+		return errors.New("the relay is not waiting for a confirmation of its first start")
+	}
+	r.owner.recovery.isFirstStartConfirmed = true
+	r.owner.requestReview()
+	return nil
 }
 
 // AcceptDataLoss ends a wait for relays that are gone for good. A recovery that may lack records

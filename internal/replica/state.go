@@ -13,9 +13,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
+// StampName is the file that identifies a directory. Every directory that has been in use has one.
+const StampName = "replication.stamp"
+
 const (
 	stateName    = "replication.state"
-	stampName    = "replication.stamp"
 	stateVersion = 2
 
 	fullRetryInterval = time.Second
@@ -67,7 +69,7 @@ type stamp struct {
 }
 
 func openStamp(directory disk.Directory) (stamp, error) {
-	file, err := directory.Open(stampName)
+	file, err := directory.Open(StampName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return stamp{directory: directory}, nil
 	} else if err != nil {
@@ -83,7 +85,7 @@ func (s *stamp) create(now clock.Instant, done func(err error)) {
 		return
 	}
 	s.createAt = clock.Never
-	s.directory.Create(stampName, 0, func(now clock.Instant, file disk.File, err error) {
+	s.directory.Create(StampName, 0, func(now clock.Instant, file disk.File, err error) {
 		if errors.Is(err, disk.ErrFull) {
 			s.createAt = now.Add(fullRetryInterval)
 			return
@@ -111,7 +113,7 @@ func InitializeKeysDirectory(path string) error {
 
 // InitializeKeys is InitializeKeysDirectory for any disk.Directory.
 func InitializeKeys(directory disk.Directory, done disk.Completion) {
-	directory.Create(stampName, 0, func(now clock.Instant, file disk.File, err error) {
+	directory.Create(StampName, 0, func(now clock.Instant, file disk.File, err error) {
 		if err != nil {
 			done(now, err)
 			return

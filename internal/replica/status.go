@@ -123,6 +123,9 @@ func (o *owner) describeRunning(caughtUpCount int) string {
 func (o *owner) describeBlockage() string {
 	const format = "nothing can be saved until %s is recorded by any %d of %v; only accepting data loss overrides this"
 	switch unfenced := o.listUnfencedRelays(); {
+	case o.mayBeFirstStart():
+		return `the keys directory could be an early backup, because it was copied or the machine restarted; waiting for a replica to make contact; ` +
+			`if this relay is new and has never been ready, run "hypermesh confirm-first-start"`
 	case o.phase <= phaseFencing && o.isBlocked():
 		return o.describeAwaitedAnswers()
 	case unfenced != nil:
@@ -153,10 +156,8 @@ func (o *owner) describeAwaitedAnswers() string {
 		reason = "the keys directory may be out of date"
 	}
 	var awaited []string
-	if o.isMembershipMissing() {
+	if o.isMembershipMissing() || o.isHistoryUnknown() {
 		awaited = append(awaited, "the replicas of the last run to make contact")
-	} else if o.isHistoryUnknown() {
-		awaited = append(awaited, `a replica to make contact (if this relay has never run, run "hypermesh accept-data-loss --yes": there is no data to lose)`)
 	}
 	for _, r := range o.remotes {
 		switch {

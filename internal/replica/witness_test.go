@@ -233,18 +233,6 @@ func TestFirstCommitCanBeRestoredWithoutTheOperator(t *testing.T) {
 	owner.expectRecoveryWithoutLoss(0)
 }
 
-func TestFirstStartAfterACopyNeedsTheOperator(t *testing.T) {
-	c := startCluster(t, 2)
-	n := c.addNode()
-	n.keys.RestoreFiles(n.keys.TakeBackup())
-	n.start()
-	n.expectBlocked("if this relay has never run")
-	if err := n.replicator.AcceptDataLoss(c.Now()); err != nil {
-		t.Fatal(err)
-	}
-	n.waitUntilRecovered()
-}
-
 func TestMovedRelayDoesNotWaitForAWitnessThatLeftEarlier(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 6)
 	witnesses[0].stop()

@@ -128,8 +128,10 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = admin.ImportAccount(ctx, &export)
 	_ = admin.ExportAccount(ctx, "newcomer", client.Move{To: status.RelayID}, io.Discard)
 	_ = admin.DiscardAccount(ctx, "newcomer", true)
+	_ = admin.ConfirmFirstStart(ctx)
 	_ = admin.AcceptDataLoss(ctx)
-	delete(transport.untested, "acceptDataLoss") // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
+	delete(transport.untested, "acceptDataLoss")    // a healthy relay refuses it; see TestOperatorAcceptsDataLoss
+	delete(transport.untested, "confirmFirstStart") // likewise; see installation_test.go
 	if len(transport.untested) > 0 {
 		t.Errorf("these operations had no successful response: %v", transport.untested)
 	}
