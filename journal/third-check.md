@@ -63,7 +63,7 @@ commit's change to announcements, and that a new relay's witnesses are now its f
    and then a restore of the owner gave 689 duplicates. Two confirmations survive one wipe. An old log is still served if the only named relay that
    was reached is wiped and not refilled (215 and 160 duplicates), or if both are wiped in turn (1,393 in one of two runs). Every account got
    `data_loss`, and every outcome became final.
-4. **Open, now documented: one dropping relay fails messages of busy conversations.** With the real deadline, 302 of 504,182 failed with a
+4. **[Fixed later](dropping-relays.md): one dropping relay fails messages of busy conversations.** With the real deadline, 302 of 504,182 failed with a
    notice, and 126 of 449,626 after de4df80, on overloaded cores. 1e01e7e has the same defect. The table shows failures with a 60 s deadline. Each run had its own graph,
    so it does not show that "queued" replies add anything.
 

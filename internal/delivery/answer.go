@@ -89,8 +89,9 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	sentAt := answered.sentAt // the times of intermediate attempts are not kept
 	if answer.Attempt == 1 {
 		sentAt = answered.firstSentAt
-	} else if c.timeoutCount > 0 {
-		c.path.keepVariation(now, answer.Attempt)
+	}
+	if answer.Attempt == answered.attempts && !answered.isHeld {
+		e.recordPathAnswer(now, c.destination, answered.variation, sentAt)
 	}
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:

@@ -19,7 +19,6 @@ type conversation struct {
 	token           uint64 // see tokenSlotBits
 	recipientHandle []byte // in the epoch of the newest message
 	channel         channel
-	path            pathChoice
 	timer           clock.Timer
 
 	// queue is in order of sequence, and its front is pending. The first sentCount messages have

@@ -7,6 +7,7 @@ type counters struct {
 	deliveredFirstAttempt                                              *counter.Counter
 	firstAttempts, retransmissions, probes, cancels                    *counter.Counter
 	retriesOverBudget, probesOverBudget, paced, reportedQueued         *counter.Counter
+	pathsAvoided, pathsRestored                                        *counter.Counter
 	received, held, earlyExpired                                       *counter.Counter
 	agreements, compactedBytes, readErrors, lateRecords                *counter.Counter
 	refusedInvalid, refusedNotReady, refusedBacklog, refusedCongestion *counter.Counter
@@ -48,6 +49,8 @@ func registerCounters(set *counter.Set) counters {
 		probesOverBudget:  set.RegisterCause("delivery_attempts_deferred", "probe_budget"),
 		reportedQueued:    set.RegisterCause("delivery_attempts_deferred", "queue_report"),
 		paced:             set.RegisterCause("delivery_attempts_deferred", "pacing"),
+		pathsAvoided:      set.RegisterCause("delivery_path_changes", "dropped"),
+		pathsRestored:     set.RegisterCause("delivery_path_changes", "restored"),
 
 		refusedInvalid:     registerRefusal("invalid"),
 		refusedNotReady:    registerRefusal("not_ready"),

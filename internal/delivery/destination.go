@@ -15,6 +15,7 @@ type destination struct {
 	firstConversation *conversation // see registry.conversations
 	conversationCount int
 	pending           pendingCounts
+	path              pathChoice
 	roundTrip         roundTripEstimator
 	sampledAt         clock.Instant // when it last contributed to the relay-wide estimates
 

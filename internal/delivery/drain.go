@@ -86,5 +86,7 @@ func (e *Engine) setCredit(now clock.Instant, target *destination, credit float6
 	}
 	if d.queue.Len() > 0 {
 		e.scheduleProbe(now, target)
+	} else {
+		e.scheduler.timers.StopTimer(&target.timer)
 	}
 }

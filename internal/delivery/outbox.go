@@ -31,7 +31,8 @@ type outgoing struct {
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
 	firstSentAt, sentAt clock.Instant
 	attempts            uint32
-	size                uint16 // of the record
+	size                uint16    // of the record
+	variation           variation // of the latest attempt or cancel request
 	outcome             record.Outcome
 	reason              record.Reason
 

@@ -151,9 +151,11 @@ func (e *Engine) transmitCancels(now clock.Instant, c *conversation) sendResult 
 		e.receiveCancels(now, &source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}, cancels)
 		return sendStarted
 	}
-	c.cancelCount++
+	if c.cancelCount++; c.cancelCount > 1 {
+		c.destination.path.recordTimeout(c.unsettled[0].variation)
+	}
 	e.buffers.plaintext = protocol.AppendCancels(e.buffers.plaintext[:0], cancels)
-	if !e.sendRequest(now, c, e.epochs.active, c.cancelCount) {
+	if !e.sendRequest(now, c, e.epochs.active, c.unsettled[0], c.cancelCount > 1) {
 		return sendRejected
 	}
 	return sendStarted
@@ -167,6 +169,9 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 		return
 	}
 	settled := c.unsettled[index]
+	if index == 0 && c.cancelCount > 0 {
+		e.recordPathAnswer(now, c.destination, settled.variation, c.cancelledAt)
+	}
 	e.stopSettling(settled)
 	e.markResponsive(now, c, cmp.Or(c.cancelledAt, now))
 	e.scheduler.probeBudget.creditSuccess(now)

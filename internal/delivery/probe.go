@@ -77,6 +77,7 @@ func (e *Engine) sendProbe(now clock.Instant, target *destination) {
 	if target.isExpedited || target.probeCount < initialProbeCount {
 		class = classRepair
 	}
+	target.path.recordTimeout(c.queue.Front().variation)
 	// A delayed probe joins the backlog. Otherwise all of them would be sent when congestion ends.
 	if target.isExpedited = false; e.transmitPaced(now, c, 0, class) == sendDelayed {
 		return

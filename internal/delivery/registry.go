@@ -9,6 +9,8 @@ import (
 // on the path can send hints.
 const tokenSlotBits = 28
 
+const maxVariedPaths = 1024
+
 // registry indexes the open conversations and their destinations. Most conversations carry one
 // message, so opening and closing one costs one map entry and no allocation.
 //
@@ -19,6 +21,7 @@ type registry struct {
 	conversations map[conversationKey]*conversation // except each destination.firstConversation
 	slots         []*conversation
 	freeSlots     []uint32
+	variedPaths   map[identity.AccountID]pathChoice // of closed destinations
 
 	spareConversations freeList[conversation]
 	spareDestinations  freeList[destination]
@@ -62,7 +65,8 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	target := r.destinations[recipient]
 	if target == nil {
 		target = r.spareDestinations.get()
-		*target = destination{id: recipient}
+		*target = destination{id: recipient, path: r.variedPaths[recipient]}
+		delete(r.variedPaths, recipient)
 		r.destinations[recipient] = target
 	} else if existing := r.findConversation(sender, target); existing != nil {
 		return existing
@@ -100,6 +104,17 @@ func (e *Engine) closeIfFinished(c *conversation) {
 	if target.conversationCount--; target.conversationCount == 0 {
 		e.scheduler.timers.StopTimer(&target.timer)
 		delete(r.destinations, target.id)
+		r.rememberPath(target)
 		r.spareDestinations.put(target)
 	}
+}
+
+func (r *registry) rememberPath(closed *destination) {
+	if closed.path.current == shortestPath {
+		return
+	}
+	if r.variedPaths == nil || len(r.variedPaths) == maxVariedPaths {
+		r.variedPaths = map[identity.AccountID]pathChoice{}
+	}
+	r.variedPaths[closed.id] = closed.path
 }

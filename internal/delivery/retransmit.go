@@ -93,6 +93,7 @@ func (e *Engine) handleRetryTimer(now clock.Instant, c *conversation) {
 		e.retransmitOverdue(now, c, timeout, 0, false)
 		return
 	}
+	c.destination.path.recordTimeout(front.variation)
 	if c.timeoutCount++; c.timeoutCount >= maxTimeouts || c.timeoutCount > 1 && (!isHinted || c.destination.isWatched) {
 		e.markUnreachable(now, c)
 		return
@@ -149,6 +150,7 @@ func (e *Engine) retransmitMessage(now clock.Instant, c *conversation, index int
 		e.counters.retriesOverBudget.Increment()
 		return false
 	}
+	c.destination.path.recordLoss(c.queue.At(index).variation)
 	result := e.transmitPaced(now, c, index, classRepair)
 	backlog.chargeRequest(result)
 	if result == sendRejected {

@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
@@ -174,7 +173,7 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 			recipient: c.channel.local, sender: c.sender.id, senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
 			epochNumber: pinned.Number, route: replyRoute{local: c},
 		}, &attempt)
-	} else if e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0]); !e.sendRequest(now, c, pinned, sent.attempts) {
+	} else if e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0]); !e.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
 		if index == c.sentCount && c.flightBytes > 0 {
 			sent.attempts-- // backpressure on a working path is no reason to vary the path
 		}
@@ -189,13 +188,13 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 	return sendStarted
 }
 
-// sendRequest seals and sends buffers.plaintext. Every second attempt starts at a random peer.
-func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, attempt uint32) bool {
-	variation, isVaried := c.path.chooseVariation(now, attempt, c.destination.usesShortestPath)
-	c.destination.isWatched, c.destination.usesShortestPath = false, false
+// sendRequest seals and sends buffers.plaintext, which is about subject.
+func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
+	chosen := e.chooseVariation(now, c.destination, isRetry)
+	subject.variation, c.destination.isWatched = chosen, false
 	return e.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,
-		Scatter: isVaried && attempt%2 == 0, VaryPath: isVaried, Variation: uint16(2*fixed.Hash(c.token)) + variation,
+		Scatter: chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
 		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
 	})
 }

@@ -14,10 +14,10 @@ func (f Failure) String() string {
 }
 
 type counters struct {
-	originated, transits                          [serviceLimit]*counter.Counter
-	arrivals                                      [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
-	failures                                      [failureLimit]*counter.Counter
-	detours, busyNotices, revisits, watchListFull *counter.Counter
+	originated, transits                                       [serviceLimit]*counter.Counter
+	arrivals                                                   [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
+	failures                                                   [failureLimit]*counter.Counter
+	detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
@@ -25,6 +25,7 @@ type counters struct {
 func registerCounters(set *counter.Set) counters {
 	registered := counters{
 		detours:            set.Register("forward_detours"),
+		deflections:        set.Register("forward_deflections"),
 		busyNotices:        set.Register("forward_busy_notices"),
 		revisits:           set.Register("forward_revisits"),
 		watchListFull:      set.RegisterCause("forward_dropped", "watch_list_full"),

@@ -82,6 +82,27 @@ func TestVariedPathsAvoidARelayThatEveryGreedyPathCrosses(t *testing.T) {
 	}
 }
 
+// Relay 0 is further from the target than the origin, so only a deflection leads to it.
+func TestDeflectionAvoidsTheOnlyRelayThatMakesProgress(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{1, 5}, [2]int{5, 7}, [2]int{1, 0}, [2]int{0, 7})
+	countBypasses := func(variation uint16) uint64 {
+		initial := mesh.getCount(0, "forward_transits.delivery")
+		for range 3 {
+			mesh.relays[1].forwarder.Send(mesh.Now(), Request{Epoch: mesh.epoch, Target: 7, VaryPath: true, Variation: variation})
+		}
+		mesh.RunFor(200 * time.Millisecond)
+		return mesh.getCount(0, "forward_transits.delivery") - initial
+	}
+	var plain, deflected []uint64
+	for variation := range uint16(20) {
+		plain, deflected = append(plain, countBypasses(variation)), append(deflected, countBypasses(variation|VariationDeflects))
+	}
+	slices.Sort(deflected)
+	assertEqual(t, "bypasses of three equal attempts", slices.Compact(plain), 0)
+	assertEqual(t, "the same with deflection", slices.Compact(deflected), 0, 3)
+	assertEqual(t, "replies", []int{len(mesh.relays[1].replies)}, 120)
+}
+
 func TestPairedVariationsAvoidComplementaryHalves(t *testing.T) {
 	for index, relay := range newTestMesh(t, DefaultLimits()).relays {
 		for variation := uint64(0); variation < 64; variation += 2 {

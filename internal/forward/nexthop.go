@@ -3,8 +3,6 @@ package forward
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/fixed"
-	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -51,6 +49,10 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 		if exists {
 			return alternative, alternativeProgress, true
 		}
+		if deflection, exists := f.findDeflection(now, held, packet, entry.Peer); exists {
+			f.counters.deflections.Increment()
+			return deflection, route.Start(packet.progress.Mode), true
+		}
 	}
 	if !found && packet.service != ServiceLookup {
 		host, exists := table.Get(target)
@@ -65,14 +67,7 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 // avoids. Paths to one target converge, so a relay near it that drops requests is on nearly all of
 // them, wherever they start.
 func (f *Forwarder) isLastChoice(now clock.Instant, peer link.Peer, packet *requestPacket) bool {
-	return f.isBusy(now, peer) ||
-		packet.flags&flagVaried != 0 && peer != link.NoPeer && packet.isInAvoidedHalf(f.links.Info(peer))
-}
-
-// isInAvoidedHalf gives the same result at every hop. See Request.Variation.
-func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
-	variation := p.attempt & variationMask
-	return fixed.Hash(variation/2^uint64(peer.Relay.Tag()))%2 == variation%2
+	return f.isBusy(now, peer) || f.isAvoided(peer, packet)
 }
 
 func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
@@ -85,14 +80,4 @@ func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
 
 func (p *requestPacket) excludesPeer(peer link.Info) bool {
 	return p.path.contains(peer.Relay.Tag()) || p.excluded.contains(peer.Relay.Tag())
-}
-
-// pickRandomPeer returns the first usable peer from a random angle onwards, or link.NoPeer.
-func (f *Forwarder) pickRandomPeer(now clock.Instant, held *epoch.Epoch, packet *requestPacket) link.Peer {
-	for entry := range f.topology.Table(held).Clockwise(geometry.Angle(f.config.Random.Uint64())) {
-		if entry.Peer != link.NoPeer && f.isUsable(entry.Peer, packet) && !f.isBusy(now, entry.Peer) {
-			return entry.Peer
-		}
-	}
-	return link.NoPeer
 }

@@ -39,7 +39,8 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		return f.transmit(now, request.Via, &packet)
 	}
 	if request.Scatter {
-		if peer := f.pickRandomPeer(now, request.Epoch, &packet); peer != link.NoPeer && f.transmit(now, peer, &packet) {
+		first, found := f.pickRandomEntry(request.Epoch, &packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
+		if found && f.transmit(now, first.Peer, &packet) {
 			return true
 		}
 	}

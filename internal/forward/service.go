@@ -47,7 +47,8 @@ type Request struct {
 	Payload  []byte              // copied by Send
 
 	// Variation selects the half for VaryPath. Values 2n and 2n+1 select complementary halves, so
-	// one of those two attempts passes over any given relay.
+	// one of those two attempts passes over any given relay. Equal values take the same path, with
+	// Scatter too.
 	Variation uint16
 
 	// Unreliable saves the acknowledgement of each hop of a small request. The attempt is then

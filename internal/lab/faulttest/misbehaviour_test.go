@@ -2,7 +2,7 @@ package faulttest
 
 import (
 	"bytes"
-	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/forward/forwardtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
@@ -23,41 +24,15 @@ import (
 var (
 	prefixAdvertisement = []byte{byte(link.ProtocolOverlay), 6}
 	prefixManifest      = []byte{byte(link.ProtocolEpoch), 3, 0, 1} // of age 0, with its snapshot available
-	prefixMessage       = []byte{byte(link.ProtocolForward), 1, byte(forward.ServiceDelivery)}
-	prefixReceipt       = []byte{byte(link.ProtocolForward), 2, byte(forward.ServiceDelivery), 0}
 )
-
-const (
-	tagSize                                                  = 8
-	targetOffset, attemptOffset, tokenOffset, excludedOffset = 21, 25, 33, 41 // in a request
-	returnPathOffset                                         = 12             // in a response
-)
-
-func splitTagList(fields []byte) (tags, rest []byte) {
-	end := 1 + tagSize*int(fields[0])
-	return fields[1:end], fields[end:]
-}
-
-// splitRequest returns parts of frame, not copies.
-func splitRequest(frame []byte) (path, payload []byte) {
-	_, rest := splitTagList(frame[excludedOffset:])
-	return splitTagList(rest)
-}
 
 // changeMessages makes the peer edit each message that it forwards.
 func (p *testPeer) changeMessages(change func(destination link.Peer, frame []byte)) {
 	p.changeOutgoing = func(destination link.Peer, frame []byte) {
-		if bytes.HasPrefix(frame, prefixMessage) {
+		if forwardtest.IsMessage(frame) {
 			change(destination, frame)
 		}
 	}
-}
-
-// answerRequest sends a response with prefix and payload to the origin of request.
-func (p *testPeer) answerRequest(source link.Peer, request, prefix, payload []byte) {
-	path, _ := splitRequest(request)
-	path = path[:len(path)-tagSize]
-	p.sendFrame(source, slices.Concat(prefix, request[tokenOffset:excludedOffset], []byte{byte(len(path) / tagSize)}, path, payload))
 }
 
 // sendToEveryContact makes the peer answer each forwarding frame with the result of buildFrame too.
@@ -107,11 +82,11 @@ func alterMessages(p *testPeer) {
 func forgeMessages(p *testPeer) {
 	sealer, key := sealing.NewSealer(p.random), p.deriveUnsharedKey()
 	p.changeMessages(func(destination link.Peer, frame []byte) {
-		_, payload := splitRequest(frame)
-		sender, _, _ := sealing.ParseRequest(payload)
-		binding := sealing.Binding{Epoch: p.epoch.Tag, Sender: sender, Recipient: graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))}
-		forged := slices.Concat(frame[:len(frame)-len(payload)], sealer.SealRequest(key, binding, make([]byte, 200)))
-		forged[attemptOffset]++
+		request := forwardtest.ParseRequest(frame)
+		sender, _, _ := sealing.ParseRequest(request.Payload)
+		binding := sealing.Binding{Epoch: p.epoch.Tag, Sender: sender, Recipient: request.Target}
+		forged := slices.Concat(frame[:len(frame)-len(request.Payload)], sealer.SealRequest(key, binding, make([]byte, 200)))
+		forwardtest.ParseRequest(forged).Attempt[0]++
 		p.sendFrame(destination, forged)
 	})
 }
@@ -123,14 +98,14 @@ func replayMessages(p *testPeer) {
 		p.sendFrame(destination, frame)
 		recorded[destination] = append(recorded[destination], bytes.Clone(frame))
 		earlier := recorded[destination][len(recorded[destination])/2]
-		earlier[attemptOffset]++
+		forwardtest.ParseRequest(earlier).Attempt[0]++
 		p.sendFrame(destination, earlier)
 	})
 }
 
 func forgePaths(p *testPeer) {
 	p.changeMessages(func(_ link.Peer, frame []byte) {
-		path, _ := splitRequest(frame)
+		path := forwardtest.ParseRequest(frame).Path
 		path[len(path)-1] ^= 1
 	})
 }
@@ -138,9 +113,10 @@ func forgePaths(p *testPeer) {
 func dropMessagesAndForgeReceipts(p *testPeer) {
 	sealer, key := sealing.NewSealer(p.random), p.deriveUnsharedKey()
 	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
-		isMessage := bytes.HasPrefix(frame, prefixMessage)
+		isMessage := forwardtest.IsMessage(frame)
 		if isMessage {
-			p.answerRequest(source, frame, prefixReceipt, sealer.SealReply(key, sealing.Binding{Epoch: p.epoch.Tag}, make([]byte, 60)))
+			receipt := sealer.SealReply(key, sealing.Binding{Epoch: p.epoch.Tag}, make([]byte, 60))
+			p.sendFrame(source, forwardtest.ParseRequest(frame).BuildResponse(0, receipt))
 		}
 		return !isMessage
 	}
@@ -151,18 +127,18 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 	const sealedHeaderSize = 5 // the version and the sender
 	pairsByToken, receiptsByPair := map[string]string{}, map[string][]byte{}
 	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
-		if bytes.HasPrefix(frame, prefixReceipt) {
-			_, receipt := splitTagList(frame[returnPathOffset:])
-			receiptsByPair[pairsByToken[string(frame[len(prefixReceipt):returnPathOffset])]] = bytes.Clone(receipt)
+		if forwardtest.IsReceipt(frame) {
+			token, receipt := forwardtest.ParseResponse(frame)
+			receiptsByPair[pairsByToken[string(token)]] = bytes.Clone(receipt)
 		}
-		if !bytes.HasPrefix(frame, prefixMessage) {
+		if !forwardtest.IsMessage(frame) {
 			return true
 		}
-		_, payload := splitRequest(frame)
-		pair := string(frame[targetOffset:attemptOffset]) + string(payload[:sealedHeaderSize])
-		pairsByToken[string(frame[tokenOffset:excludedOffset])] = pair
+		request := forwardtest.ParseRequest(frame)
+		pair := fmt.Sprint(request.Target, request.Payload[:sealedHeaderSize])
+		pairsByToken[string(request.Token)] = pair
 		if receiptsByPair[pair] != nil {
-			p.answerRequest(source, frame, prefixReceipt, receiptsByPair[pair])
+			p.sendFrame(source, request.BuildResponse(0, receiptsByPair[pair]))
 		}
 		return receiptsByPair[pair] == nil
 	}
@@ -170,15 +146,16 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 
 func dropMessagesAndReportNoRoute(p *testPeer) { p.failMessages(forward.FailureNoRoute) }
 
+func dropMessagesAndReportQueue(p *testPeer) { p.failMessages(0) }
+
 // dropMessagesAndReportAbsence never follows its reports with a hint.
 func dropMessagesAndReportAbsence(p *testPeer) { p.failMessages(forward.FailureTargetAbsent) }
 
 func (p *testPeer) failMessages(failure forward.Failure) {
-	prefix := append(bytes.Clone(prefixReceipt[:3]), byte(failure))
 	p.interceptIncoming = func(source link.Peer, frame []byte) bool {
-		isMessage := bytes.HasPrefix(frame, prefixMessage)
+		isMessage := forwardtest.IsMessage(frame)
 		if isMessage {
-			p.answerRequest(source, frame, prefix, nil)
+			p.sendFrame(source, forwardtest.ParseRequest(frame).BuildResponse(failure, nil))
 		}
 		return !isMessage
 	}
@@ -186,7 +163,7 @@ func (p *testPeer) failMessages(failure forward.Failure) {
 
 // acknowledgeAndDrop drops lookups too. It accepts responses, which it needs to join.
 func acknowledgeAndDrop(p *testPeer) {
-	p.interceptIncoming = func(_ link.Peer, frame []byte) bool { return !bytes.HasPrefix(frame, prefixMessage[:2]) }
+	p.interceptIncoming = func(_ link.Peer, frame []byte) bool { return !forwardtest.IsRequest(frame) }
 }
 
 func forgeManifest(p *testPeer) {
@@ -232,6 +209,7 @@ var misbehaviours = []struct {
 	{"replayed receipts", dropMessagesAndReplayReceipts, 1, []string{"delivery_packets_rejected.stale_answer"}},
 	{"false failures", dropMessagesAndReportNoRoute, 20, []string{"delivery_attempts.retransmission"}},
 	{"false absence", dropMessagesAndReportAbsence, 20, []string{"delivery_attempts.retransmission"}},
+	{"false queue reports", dropMessagesAndReportQueue, 20, []string{"delivery_attempts.retransmission"}},
 	{"random frames", sendRandomFrames, 5, []string{"forward_dropped.malformed", "replica_frames_rejected.malformed", "epoch_frames_rejected.malformed"}},
 }
 

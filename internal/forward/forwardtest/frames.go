@@ -1,0 +1,65 @@
+// Package forwardtest reads and builds forwarding frames for misbehaving test peers. It follows
+// docs/forwarding.md instead of the encoders of package forward.
+package forwardtest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	tagSize                                                  = 8
+	targetOffset, attemptOffset, tokenOffset, excludedOffset = 21, 25, 33, 41 // in a request
+	responseTokenOffset, returnPathOffset                    = 4, 12          // in a response
+)
+
+var (
+	prefixMessage = []byte{byte(link.ProtocolForward), 1, byte(forward.ServiceDelivery)}
+	prefixReceipt = []byte{byte(link.ProtocolForward), 2, byte(forward.ServiceDelivery), 0}
+)
+
+// IsRequest reports whether frame is a request of any service.
+func IsRequest(frame []byte) bool { return bytes.HasPrefix(frame, prefixMessage[:2]) }
+
+// IsMessage reports whether frame is a request of forward.ServiceDelivery.
+func IsMessage(frame []byte) bool { return bytes.HasPrefix(frame, prefixMessage) }
+
+// IsReceipt reports whether frame is a reply of forward.ServiceDelivery.
+func IsReceipt(frame []byte) bool { return bytes.HasPrefix(frame, prefixReceipt) }
+
+// Request holds the fields of a request. Its slices alias the frame.
+type Request struct {
+	Target                        graph.Index
+	Attempt, Token, Path, Payload []byte
+}
+
+// ParseRequest requires a valid frame.
+func ParseRequest(frame []byte) Request {
+	_, rest := splitTagList(frame[excludedOffset:])
+	path, payload := splitTagList(rest)
+	target := graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))
+	return Request{target, frame[attemptOffset:tokenOffset], frame[tokenOffset:excludedOffset], path, payload}
+}
+
+// ParseResponse requires a valid frame. The results alias it.
+func ParseResponse(frame []byte) (token, payload []byte) {
+	_, payload = splitTagList(frame[returnPathOffset:])
+	return frame[responseTokenOffset:returnPathOffset], payload
+}
+
+// BuildResponse returns the frame with which the receiver of a message reports failure to its
+// origin or, if failure is 0, replies with payload.
+func (r Request) BuildResponse(failure forward.Failure, payload []byte) []byte {
+	path := r.Path[:len(r.Path)-tagSize]
+	return slices.Concat(prefixReceipt[:3], []byte{byte(failure)}, r.Token, []byte{byte(len(path) / tagSize)}, path, payload)
+}
+
+func splitTagList(fields []byte) (tags, rest []byte) {
+	end := 1 + tagSize*int(fields[0])
+	return fields[1:end], fields[end:]
+}

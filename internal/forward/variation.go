@@ -1,0 +1,50 @@
+package forward
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// VariationDeflects is a bit of Request.Variation. Where only the avoided half of the relays makes
+// progress, such an attempt goes on from a pseudorandom peer in the other half.
+const VariationDeflects = 1 << 15
+
+// maxDeflectedHops is the path length from which an attempt is no longer deflected.
+const maxDeflectedHops = 12
+
+// isInAvoidedHalf gives the same result at every hop. See Request.Variation.
+func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
+	variation := p.attempt & variationMask
+	return fixed.Hash(variation/2^uint64(peer.Relay.Tag()))%2 == variation%2
+}
+
+func (f *Forwarder) isAvoided(peer link.Peer, packet *requestPacket) bool {
+	return packet.flags&flagVaried != 0 && peer != link.NoPeer && packet.isInAvoidedHalf(f.links.Info(peer))
+}
+
+// findDeflection returns the next hop of a packet that can make progress only through bestPeer.
+func (f *Forwarder) findDeflection(now clock.Instant, held *epoch.Epoch, packet *requestPacket, bestPeer link.Peer) (route.Entry, bool) {
+	if packet.attempt&VariationDeflects == 0 || packet.path.count() >= maxDeflectedHops || !f.isAvoided(bestPeer, packet) {
+		return route.Entry{}, false
+	}
+	return f.pickRandomEntry(held, packet, func(peer link.Peer) bool { return f.isLastChoice(now, peer, packet) })
+}
+
+// pickRandomEntry returns the first entry of a usable peer from a pseudorandom angle onwards. Attempts
+// with the same variation get the same angle.
+func (f *Forwarder) pickRandomEntry(held *epoch.Epoch, packet *requestPacket, isExcluded func(link.Peer) bool) (route.Entry, bool) {
+	seed := packet.attempt
+	if packet.flags&flagVaried != 0 {
+		seed &= variationMask
+	}
+	for entry := range f.topology.Table(held).Clockwise(geometry.Angle(fixed.Hash(seed ^ uint64(f.selfTag)))) {
+		if entry.Peer != link.NoPeer && f.isUsable(entry.Peer, packet) && !isExcluded(entry.Peer) {
+			return entry, true
+		}
+	}
+	return route.Entry{}, false
+}
