@@ -31,11 +31,12 @@ type run struct {
 	workers   sync.WaitGroup
 	abort     context.CancelCauseFunc
 
-	start           atomic.Pointer[time.Time] // of the trace; nil until it is known
-	dueRowCount     atomic.Int64              // rows that replayTrace has sent or is about to
-	isTraceComplete bool
-	maxDispatchLag  time.Duration // owned by replayTrace
-	epochTimeline   epochTimeline
+	start             atomic.Pointer[time.Time] // of the trace; nil until it is known
+	dueRowCount       atomic.Int64              // rows that replayTrace has sent or is about to
+	isTraceComplete   bool
+	maxDispatchLag    time.Duration // owned by replayTrace
+	recentDispatchLag atomic.Int64  // the maximum since the last MachineSample, in nanoseconds
+	epochTimeline     epochTimeline
 
 	mutex    sync.Mutex
 	recorder *history.Recorder
@@ -130,6 +131,7 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	r.reportProgress("replaying %d messages and %d faults over %v", len(r.load.Trace), len(r.load.Faults), r.load.Duration().Round(time.Second))
 	r.monitor.takeBaseline(ctx, resumedAt > 0)
 	r.workers.Go(func() { r.monitor.sampleResources(ctx) })
+	r.workers.Go(func() { r.monitor.sampleMachine(ctx) })
 	r.workers.Go(func() { r.monitor.sampleRouting(ctx) })
 	r.workers.Go(func() { r.sampleIsolatedRelay(ctx) })
 	r.workers.Go(func() { r.commitPeriodically(ctx) })

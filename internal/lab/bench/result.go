@@ -77,6 +77,7 @@ type Result struct {
 	Counters     map[string]uint64   `json:"counters"`
 	Faults       []FaultSummary      `json:"faults"`
 	Resources    []ResourceSample    `json:"resources"`
+	Machine      []MachineSample     `json:"machine"`
 }
 
 // Spread summarises a set of values.
@@ -150,6 +151,7 @@ func (r *Result) addShard(summary *ShardSummary) {
 	r.MaxDispatchLagMillis = max(r.MaxDispatchLagMillis, float64(summary.MaxDispatchLag)/float64(time.Millisecond))
 	r.BenchCPUSeconds += summary.BenchCPU.Seconds()
 	r.EpochChanges = append(r.EpochChanges, summary.EpochChanges...)
+	r.Machine = append(r.Machine, summary.Machine...)
 	r.Faults = append(r.Faults, summary.Faults...)
 	r.ProblemCount += summary.ProblemCount
 	r.Problems = append(r.Problems, summary.Problems[:min(len(summary.Problems), maxProblems-len(r.Problems))]...)
@@ -234,6 +236,7 @@ func (r *Result) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "routing     %.3f%% greedy, %.3f%% first attempt, %.2f%% through the busiest relay\n", 100*r.GreedySuccess, 100*r.FirstAttemptSuccess, 100*r.BusiestTransitShare)
 	fmt.Fprintf(output, "relays      %d, ready in %.1f s; median and maximum: %.1f and %.1f MiB private, %.1f and %.1f MiB disk, %.0f and %.0f peers, %.0f and %.0f route entries\n",
 		r.Relays, r.StartupSeconds, r.PrivateMiB.Median, r.PrivateMiB.Max, r.DiskMiB.Median, r.DiskMiB.Max, r.Peers.Median, r.Peers.Max, r.RouteEntries.Median, r.RouteEntries.Max)
+	r.writeMachineText(output)
 	if r.RestartSeconds.Max > 0 {
 		fmt.Fprintf(output, "restarts    ready in a median of %.2f s, at most %.2f s\n", r.RestartSeconds.Median, r.RestartSeconds.Max)
 	}

@@ -54,6 +54,9 @@ func (r *run) dispatchRow(ctx context.Context, number history.Number, now, skipB
 		refuse(causeBenchDown)
 	default:
 		r.maxDispatchLag = max(r.maxDispatchLag, now-send.Offset())
+		if lag := int64(now - send.Offset()); lag > r.recentDispatchLag.Load() {
+			r.recentDispatchLag.Store(lag)
+		}
 		r.relays[home].submit(ctx, number)
 	}
 }

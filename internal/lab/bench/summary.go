@@ -37,6 +37,7 @@ type ShardSummary struct {
 	Counters       map[string]uint64
 	CounterChanges map[int]map[string]uint64 // see sampleRouting
 	Resources      []ResourceSample
+	Machine        []MachineSample
 	Digests        map[uint64][]string
 	HeldSeconds    map[uint64]float64 // by epoch: when a relay was first seen to hold it; empty if IsResumed
 	StreamErrors   map[string]int

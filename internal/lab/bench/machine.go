@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/lab/history"
+)
+
+// MachineSample describes a whole machine, other programs included, during one second of the trace.
+// It separates a stall of the relays from one of the disk, the host, the memory or the bench.
+// A figure is 0 where /proc does not report it.
+type MachineSample struct {
+	Shard      int     `json:"shard"`
+	Second     int     `json:"second"`
+	IdleCores  float64 `json:"idle_cores"`
+	StealCores float64 `json:"steal_cores"` // taken by the host of a virtual machine
+	// MemoryPressure is the share of the time in which some task waited for reclaim or compaction.
+	MemoryPressure    float64 `json:"memory_pressure"`
+	DiskWrites        float64 `json:"disk_writes"`   // a second, on the device of the cluster's directory
+	DiskWriteMillis   float64 `json:"disk_write_ms"` // their mean duration
+	DispatchLagMillis float64 `json:"dispatch_lag_ms"`
+}
+
+// machineReading holds the cumulative figures of a MachineSample.
+type machineReading struct {
+	takenAt            time.Time
+	cpu                procfs.CPUStat
+	memoryStallSeconds float64
+	disk               blockdevice.IOStats
+}
+
+func readMachine(directory string) machineReading {
+	reading := machineReading{takenAt: time.Now(), disk: readDiskStats(directory)}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return reading
+	}
+	if stat, err := proc.Stat(); err == nil {
+		reading.cpu = stat.CPUTotal
+	}
+	if pressure, err := proc.PSIStatsForResource("memory"); err == nil && pressure.Some != nil {
+		reading.memoryStallSeconds = float64(pressure.Some.Total) / 1e6
+	}
+	return reading
+}
+
+// readDiskStats returns zeros unless directory is on a block device.
+func readDiskStats(directory string) blockdevice.IOStats {
+	var status unix.Stat_t
+	if devices, err := blockdevice.NewDefaultFS(); err == nil && unix.Stat(directory, &status) == nil {
+		disks, _ := devices.ProcDiskstats()
+		for _, disk := range disks {
+			if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) == uint64(status.Dev) { //nolint:unconvert // its type depends on the platform
+				return disk.IOStats
+			}
+		}
+	}
+	return blockdevice.IOStats{}
+}
+
+func (r machineReading) computeSample(previous machineReading) MachineSample {
+	seconds, writeCount := r.takenAt.Sub(previous.takenAt).Seconds(), r.disk.WriteIOs-previous.disk.WriteIOs
+	return MachineSample{
+		IdleCores:       divide(r.cpu.Idle+r.cpu.Iowait-previous.cpu.Idle-previous.cpu.Iowait, seconds),
+		StealCores:      divide(r.cpu.Steal-previous.cpu.Steal, seconds),
+		MemoryPressure:  divide(r.memoryStallSeconds-previous.memoryStallSeconds, seconds),
+		DiskWrites:      divide(writeCount, seconds),
+		DiskWriteMillis: divide(r.disk.WriteTicks-previous.disk.WriteTicks, writeCount),
+	}
+}
+
+// sampleMachine records a MachineSample for each second until ctx ends.
+func (m *monitor) sampleMachine(ctx context.Context) {
+	r := m.run
+	for previous := readMachine(r.options.Cluster.Directory); ; {
+		start := max(r.getOffset(), 0).Truncate(time.Second)
+		if !r.sleepUntil(ctx, start+time.Second) {
+			return
+		}
+		current := readMachine(r.options.Cluster.Directory)
+		sample := current.computeSample(previous)
+		sample.Shard, sample.Second, previous = r.load.Shard.Index, int(start/time.Second), current
+		sample.DispatchLagMillis = float64(r.recentDispatchLag.Swap(0)) / float64(time.Millisecond)
+		m.update(func(s *ShardSummary) { s.Machine = append(s.Machine, sample) })
+	}
+}
+
+// writeMachineText compares the machine in the seconds with the median and the highest p99.
+func (r *Result) writeMachineText(output io.Writer) {
+	points := slices.SortedFunc(slices.Values(r.Timeline), func(a, b history.TimelinePoint) int { return cmp.Compare(a.P99, b.P99) })
+	if len(points) < 3 || r.Shards > 1 {
+		return
+	}
+	for _, point := range []history.TimelinePoint{points[len(points)/2], points[len(points)-1]} {
+		for _, s := range r.Machine {
+			if s.Second == point.Second {
+				fmt.Fprintf(output, "second %-4d p99 %.0f ms; %.1f cores idle, %.1f stolen; %.0f disk writes of %.1f ms; memory pressure %.0f%%; bench %.0f ms late\n",
+					s.Second, float64(point.P99), s.IdleCores, s.StealCores, s.DiskWrites, s.DiskWriteMillis, 100*s.MemoryPressure, s.DispatchLagMillis)
+			}
+		}
+	}
+}
