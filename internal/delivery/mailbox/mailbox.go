@@ -81,8 +81,10 @@ func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
 		m.Freed = entry.Stamp
 		release(entry)
 	}
+	// While events remain, a later acknowledgement can still free the array.
+	isBusy := len(remaining) > 0 && len(remaining) <= len(m.entries)/2 && cap(m.entries) <= 4*len(m.entries)
 	switch {
-	case cap(m.entries) <= retainedCapacity:
+	case isBusy || cap(m.entries) <= retainedCapacity:
 		m.entries = append(m.entries[:0], remaining...)
 	case len(remaining) <= max(retainedCapacity, len(m.entries)/2):
 		m.entries = append([]Entry(nil), remaining...)
