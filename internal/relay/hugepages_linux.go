@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// maxCollapsedSize applies to each mapping. It covers the code and a quiet relay's heap, whose
-	// lowest addresses the runtime uses first and releases last.
-	maxCollapsedSize = 16 << 20
+	// maxCollapsedSize applies to each mapping. It covers the code and the start of the heap, whose
+	// addresses the runtime uses first and releases last.
+	maxCollapsedSize = 64 << 20
 
-	firstCollapseInterval = 8 * time.Second
+	firstCollapseInterval = time.Second
 	maxCollapseInterval   = 5 * time.Minute
+	// One region can take 5 ms, for which a relay with one processor handles no input.
+	regionInterval = 50 * time.Millisecond
 )
 
 // maintainHugePages moves the process's code and heap into huge pages until ctx ends. A relay
@@ -31,6 +33,9 @@ func maintainHugePages(ctx context.Context) {
 		for _, address := range listDenseRegions() {
 			// Unlike MADV_HUGEPAGE, this lets the runtime release the memory again. It fails before Linux 6.1.
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, mmap.HugePageSize, unix.MADV_COLLAPSE)
+			if !clock.Sleep(ctx, regionInterval) {
+				return
+			}
 		}
 	}
 }
