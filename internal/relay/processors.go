@@ -16,6 +16,7 @@ const (
 	highUsageShare = 0.85
 	lowUsageShare  = 0.42
 	// Once offloaded jobs have overlapped for backlogDelay, each gets a processor for backlogHoldTime.
+	// One more stays free, even above the limit: the runtime polls for input only every 10 ms without one.
 	// The jobs of a relay that batches also overlap because it sleeps between batches.
 	backlogDelay         = 10 * time.Millisecond
 	batchingBacklogDelay = 200 * time.Millisecond
@@ -59,7 +60,7 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 		return
 	}
 	if share := cores / float64(s.count); share > highUsageShare {
-		s.setCount(2 * s.count)
+		s.setCount(max(s.count, min(2*s.count, s.limit)))
 	} else if share < lowUsageShare && now >= s.heldUntil {
 		s.setCount(s.count / 2)
 	}
@@ -75,13 +76,13 @@ func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	if s.jobCount++; s.jobCount == 1 {
 		s.jobsSince = now
 	} else if s.limit > 1 && now.Sub(s.jobsSince) >= delay {
-		s.setCount(max(s.count, s.jobCount))
+		s.setCount(max(s.count, min(s.jobCount, s.limit)+1))
 		s.heldUntil = now.Add(backlogHoldTime)
 	}
 }
 
 func (s *processorScaler) setCount(count int) {
-	if count = max(1, min(count, s.limit)); count != s.count {
+	if count = max(1, count); count != s.count {
 		s.count = count
 		runtime.GOMAXPROCS(count)
 	}
