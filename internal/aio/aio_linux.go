@@ -2,6 +2,7 @@ package aio
 
 import (
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,12 +50,12 @@ func (c Context) Submit(request *Request) bool {
 	return count == 1
 }
 
-// PollEvents fills a prefix of events without blocking, and returns it. It makes a raw system call.
-func (c Context) PollEvents(events []Event) []Event {
+// PollEvents waits up to timeout for an event, and returns the filled prefix of events. It makes a raw system call.
+func (c Context) PollEvents(events []Event, timeout time.Duration) []Event {
 	for {
-		var timeout unix.Timespec
-		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(c), 0, uintptr(len(events)),
-			uintptr(unsafe.Pointer(&events[0])), uintptr(unsafe.Pointer(&timeout)), 0)
+		limit := unix.NsecToTimespec(int64(max(timeout, 0)))
+		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(c), 1, uintptr(len(events)),
+			uintptr(unsafe.Pointer(&events[0])), uintptr(unsafe.Pointer(&limit)), 0)
 		if errno != unix.EINTR {
 			return events[:max(int(count), 0)]
 		}

@@ -2,8 +2,11 @@ package disk
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 func TestOnlyAWriteAcrossTheWrittenEndOmitsNowait(t *testing.T) {
@@ -13,5 +16,26 @@ func TestOnlyAWriteAcrossTheWrittenEndOmitsNowait(t *testing.T) {
 		if hasNowait := write.chooseFlags()&unix.RWF_NOWAIT != 0; hasNowait != expected {
 			t.Errorf("2 blocks from block %d: RWF_NOWAIT is %t, expected %t", blockIndex, hasNowait, expected)
 		}
+	}
+}
+
+func TestEachWriteCompletesOnceWhetherAwaitedOrPosted(t *testing.T) {
+	d := newOSDriver(t, t.TempDir())
+	file, err := d.createFile("a", aioMinFileSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	awaitCompletions := func() bool {
+		return d.Directory.(*OS).AwaitCompletions(time.Millisecond, func() clock.Instant { return 1 })
+	}
+	completionCount := 0
+	for index := range 100 {
+		file.Write([][]byte{fillBuffer(BlockSize, 1)}, 0, func(clock.Instant, error) { completionCount++ })
+		for awaitCompletions(); completionCount == index; {
+			(<-d.completions)(1)
+		}
+	}
+	if awaitCompletions() || completionCount != 100 {
+		t.Errorf("100 writes had %d completions, or a further event", completionCount)
 	}
 }

@@ -46,6 +46,15 @@ func (b *batcher) getInterval() time.Duration {
 	return max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
 }
 
+// getLargeCommitInterval makes every second batch commit, or every one if the interval has grown. A
+// commit is half of the fixed cost of a batch, but only one of a message's four waits.
+func (b *batcher) getLargeCommitInterval() time.Duration {
+	if !b.active {
+		return 0
+	}
+	return b.limits.BatchInterval.Duration * 3 / 2
+}
+
 // recordLateness samples each expiry once, when the relay first runs after it. Samples are
 // capped, so that one stall does not lengthen the interval for long.
 func (b *batcher) recordLateness(now clock.Instant) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
@@ -22,6 +23,7 @@ type driver struct {
 	mutex      sync.Mutex
 	node       *node.Node
 	output     *conditionedOutput
+	data       *disk.OS
 	timer      *rawio.Timer
 	deadline   clock.Instant // that timer is set to
 	stopped    bool
@@ -73,24 +75,29 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 	}()
 }
 
-func (d *driver) advance(now clock.Instant) {
-	if d.stopped {
-		return
-	}
+// advanceNode reports whether the relay is still running.
+func (d *driver) advanceNode(now clock.Instant) bool {
 	d.output.now = now
 	d.node.Advance(now)
 	d.output.flush()
-	d.processors.adjustCount(now, d.batcher.active)
 	if err := d.node.Err(); err != nil {
 		d.stopped = true
 		d.fail(err)
+	}
+	return !d.stopped
+}
+
+func (d *driver) advance(now clock.Instant) {
+	if d.stopped || !d.advanceNode(now) {
 		return
 	}
+	d.processors.adjustCount(now, d.batcher.active)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	_, d.batcher.hasHotRecipient = d.node.Forwarder.FindHotRecipient(now)
 	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
 	}
+	d.node.Replicator.SetLargeCommitInterval(d.batcher.getLargeCommitInterval())
 	if deadline != d.deadline {
 		now = d.readClock()
 		d.deadline, d.batcher.expiry = deadline, max(deadline, now)
@@ -102,10 +109,26 @@ func (d *driver) advance(now clock.Instant) {
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	d.deadline = clock.Never
 	now := d.readClock()
 	d.batcher.recordLateness(now)
 	d.advance(now)
-	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
+	suspend = d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
+	awaitsDisk := suspend && d.node.Replicator.IsWritingLargeCommit()
+	if d.mutex.Unlock(); awaitsDisk {
+		runtime.Gosched() // to the goroutines that write to clients
+		d.post(d.acknowledgeLargeCommits)
+	}
+	return suspend
+}
+
+// acknowledgeLargeCommits spends the start of a suspension waiting for the disk, which saves the
+// owners of those commits one batch interval.
+func (d *driver) acknowledgeLargeCommits(now clock.Instant) {
+	deadline := now.Add(d.batcher.getInterval() / 3)
+	for d.node.Replicator.IsWritingLargeCommit() && d.data.AwaitCompletions(deadline.Sub(now), d.readClock) {
+		if now = d.readClock(); !d.advanceNode(now) {
+			return
+		}
+	}
 }

@@ -121,11 +121,10 @@ func (r *Relay) openNode(ctx context.Context) error {
 		return err
 	}
 	r.cleanups = append(r.cleanups, keys.Close)
-	data, err := disk.OpenOS(r.getDataDirectory(), r.post)
-	if err != nil {
+	if r.data, err = disk.OpenOS(r.getDataDirectory(), r.post); err != nil {
 		return err
 	}
-	r.cleanups = append(r.cleanups, data.Close)
+	r.cleanups = append(r.cleanups, r.data.Close)
 	// Each worker that has no processor of its own delays every step of a commit by a time slice.
 	r.limits.Delivery.AgreementWorkers = min(r.limits.Delivery.AgreementWorkers, runtime.NumCPU())
 	var seed [32]byte
@@ -133,7 +132,7 @@ func (r *Relay) openNode(ctx context.Context) error {
 	r.node, err = node.New(r.readClock(), node.Config{
 		Key: r.key, Network: r.network, Accounts: expandAccounts(accounts), Limits: r.limits.Limits,
 		Advertise: r.resolveAdvertised(ctx), Bootstrap: r.resolveBootstrap(ctx), Remembered: r.readRememberedEndpoints(),
-		Output: r.output, Keys: keys, Data: data, Offload: r.offload,
+		Output: r.output, Keys: keys, Data: r.data, Offload: r.offload,
 		Loader:     conditionedLoader{r.distribution, &r.driver},
 		EpochState: r.distribution.State(), SaveEpochState: r.distribution.SaveState,
 		Wall: r.readWallClock, Random: rand.NewChaCha8(seed), Counters: &r.counters, Logger: r.logger,

@@ -82,6 +82,7 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram) {
 				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
 			}
 		}
+		r.node.Replicator.StartLargeCommits(now)
 	})
 }
 

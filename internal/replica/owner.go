@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -59,6 +60,9 @@ type owner struct {
 	requestedTrim   store.Position
 	stagedTrim      store.Position // the requestedTrim that is applied next
 	areReplicasFull bool
+
+	largeCommitAt       clock.Instant // when the latest one started
+	largeCommitInterval time.Duration
 
 	flushAt, streamAt, reviewAt clock.Instant
 	blockageLogAt               clock.Instant // zero while there is none

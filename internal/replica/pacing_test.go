@@ -48,3 +48,29 @@ func TestSlowLocalDiskExtendsThePrimaryTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLargeCommitsAreSpacedAndReportedByThePrimary(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for maxRecordSize, isLarge := range map[int]bool{100: false, 2000: true} {
+		c := newCluster(t, 1)
+		c.limits.MinSegmentBytes, c.limits.MaxSegmentBytes = 4<<20, 4<<20
+		c.addNodes(2)
+		c.waitUntilStable()
+		owner, primary := c.nodes[0], c.nodes[1].replicator
+		owner.maxRecordSize = maxRecordSize
+		owner.replicator.SetLargeCommitInterval(interval)
+		wasReported, elapsed := false, time.Duration(0)
+		for range 2 {
+			for range 20 {
+				owner.appendRecord(true)
+			}
+			elapsed = c.waitUntil("the records are committed", time.Second, func() bool {
+				wasReported = wasReported || primary.IsWritingLargeCommit()
+				return len(owner.pending) == 0
+			})
+		}
+		if (elapsed > interval/2) != isLarge || wasReported != isLarge || primary.IsWritingLargeCommit() {
+			t.Errorf("records of up to %d bytes: the second commit took %v; reported as large: %t", maxRecordSize, elapsed, wasReported)
+		}
+	}
+}

@@ -68,13 +68,17 @@ func (o *owner) isRecordBoundary(position store.Position) bool {
 }
 
 // getFlushDeadline paces whole commits, so that the primary syncs when the owner does, and no more often.
-func (o *owner) getFlushDeadline() clock.Instant { return max(o.flushAt, o.log.NextSyncTime()) }
+func (o *owner) getFlushDeadline() clock.Instant {
+	return max(o.flushAt, o.log.NextSyncTime(), o.largeCommitAt.Add(o.largeCommitInterval))
+}
 
 // advanceStreams is the data path.
 func (o *owner) advanceStreams(now clock.Instant) {
 	o.streamAt = clock.Never
 	if now >= o.getFlushDeadline() {
-		o.sealBundle(now)
+		if o.sealBundle(now); o.log.End()-o.flushed >= largeCommitSize {
+			o.largeCommitAt = now
+		}
 		o.flushed, o.flushAt = o.log.End(), clock.Never
 		o.log.ScheduleSync(now)
 	}
