@@ -89,13 +89,16 @@ func runModel(t *testing.T, seed uint64) *model {
 	})
 	m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
 	m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2
-	for range 1200 {
+	for step := range 1200 {
 		m.injectFault()
 		m.repeatUnconfirmed()
 		m.actAsClient()
 		m.runFor(time.Duration(m.random.ExpFloat64() * float64(150*time.Millisecond)))
 		m.readAllEvents()
 		m.checkDeadlines()
+		if reader := m.users[step/5%len(m.users)]; step%5 == 0 && reader.home.engine != nil {
+			reader.checkSecondRead()
+		}
 	}
 	m.healAndCheckOutcomes()
 	return m

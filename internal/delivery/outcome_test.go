@@ -198,6 +198,26 @@ func TestNoticeOvertakesUncommittedEventsAndTheCursorSkipsNothing(t *testing.T) 
 	}
 }
 
+func TestSecondReadDiffersOnlyInNoticesThatOvertookUncommittedEvents(t *testing.T) {
+	w, sender, dead := newPair(t, nil)
+	blocking := w.users[2]
+	w.check(w.await(func(done func(error)) {
+		blocking.home.engine.SetBlocked(w.now, blocking.session, sender.handle, true, done)
+	}))
+	dead.home.crash()
+	sender.send(dead, "committed")
+	w.runFor(time.Minute)
+	sender.home.log.isReplicaStalled = true
+	sender.send(blocking, "uncommitted")
+	w.runFor(defaultTimeout - time.Minute)
+	sender.expectEvents("sent committed", "failed blocked unknown", "failed no_route unknown")
+	sender.home.log.resumeReplica()
+	w.runFor(time.Second)
+	sender.expectEvents("sent uncommitted", "settled no")
+	sender.cursor = ""
+	sender.expectEvents("sent committed", "sent uncommitted", "failed blocked no", "failed no_route unknown")
+}
+
 func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
 	w.dropReplies = true

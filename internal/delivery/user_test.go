@@ -95,6 +95,40 @@ func (u *user) readNewEvents() []message.Event {
 	return page.Events
 }
 
+// checkSecondRead reads the unacknowledged events again. Those with content must be the last ones of the
+// first read, in the same order, and the first read must have had every outcome.
+func (u *user) checkSecondRead() {
+	u.world.t.Helper()
+	second := user{world: u.world, session: u.session, home: u.home}
+	firstMessages, firstOutcomes := splitEvents(u.events)
+	messages, outcomes := splitEvents(second.readNewEvents())
+	if !slices.Equal(messages, firstMessages[max(0, len(firstMessages)-len(messages)):]) {
+		u.world.t.Fatalf("the second read of %s has other messages than the end of the first", u.handle)
+	}
+	for _, outcome := range outcomes {
+		if !slices.Contains(firstOutcomes, outcome) {
+			u.world.t.Fatalf("only the second read of %s has the outcome %v", u.handle, outcome)
+		}
+	}
+}
+
+// eventSummary is the ID of an event, with its type if it has a body and otherwise its outcome.
+type eventSummary struct {
+	id    message.ID
+	label string
+}
+
+func splitEvents(events []message.Event) (messages, outcomes []eventSummary) {
+	for _, event := range events {
+		if len(event.Body) > 0 {
+			messages = append(messages, eventSummary{event.ID, string(event.Type)})
+		} else {
+			outcomes = append(outcomes, eventSummary{event.ID, string(cmp.Or(event.Outcome, message.OutcomeYes))})
+		}
+	}
+	return messages, outcomes
+}
+
 func (u *user) acknowledge() {
 	u.world.t.Helper()
 	u.world.check(u.world.await(func(done func(error)) { u.home.engine.Acknowledge(u.world.now, u.session, u.cursor, done) }))

@@ -14,6 +14,15 @@ import (
 
 var screenshotPath = flag.String("screenshot", "", "write the picture of the console for the docs to this file")
 
+func TestConsoleKeepsADeliveryThatIsReportedOutOfOrder(t *testing.T) {
+	page := startBrowser(t, startCluster(t, 3).findHome("alice").APIURL)
+	page.evaluateExpression(`import("./conversations.js").then(({ Conversations }) => {
+		const conversations = new Conversations();
+		for (const type of ["delivered", "sent", "failed"]) conversations.handleEvent({ type, id: "1", to: "bob", body: "a" });
+	})`)
+	page.waitForExpression(`document.querySelector(".outgoing .delivered")`)
+}
+
 func TestConsole(t *testing.T) {
 	const markup = `<img src=x onerror="document.title='injected'"><b>bold</b>`
 	c := startCluster(t, 3)

@@ -9,6 +9,16 @@ const getText = (message) => message.body ?? `(${atob(message.body_base64).lengt
 const getPreview = (message) => getText(message).slice(0, 120);
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+function setBounded(map, key, value) {
+  if (map.set(key, value).size > maxRetainedMessages) map.delete(map.keys().next().value);
+}
+
+// A delivery is final, even if a restarted relay then reports the message as failed.
+function mergeOutcome(earlier, { type, delivery, reason }) {
+  const isDelivered = earlier?.state === "delivered" || type === "delivered" || delivery === "yes";
+  return isDelivered ? { state: "delivered", reason: "" } : { state: "failed", delivery, reason };
+}
+
 function createAvatar(handle) {
   const avatar = createElement("span", { class: "avatar", "aria-hidden": true }, [...handle][0]);
   avatar.style.setProperty("--hue", [...handle].reduce((hash, character) => (hash * 31 + character.codePointAt(0)) % 360, 0));
@@ -17,6 +27,7 @@ function createAvatar(handle) {
 
 export class Conversations {
   #messages = new Map(); // by "TYPE ID" in arrival order; a message to oneself is both sent and received
+  #earlyOutcomes = new Map(); // by ID; a notice can overtake its sent event
   #peer = null;
   #replyTo = null;
   #cursor = "";
@@ -43,16 +54,15 @@ export class Conversations {
     this.#cursor = event.cursor;
     const key = `${event.type === "message" ? "message" : "sent"} ${event.id}`;
     if (event.type === "message" || event.type === "sent") {
-      this.#messages.set(key, { ...event, peer: event.from ?? event.to, state: "pending" });
-      if (this.#messages.size > maxRetainedMessages) this.#messages.delete(this.#messages.keys().next().value);
+      setBounded(this.#messages, key, { ...event, peer: event.from ?? event.to, state: "pending", ...this.#earlyOutcomes.get(event.id) });
       this.#peer ??= event.from ?? event.to;
     } else if (event.type === "data_loss") {
       showAlert("The operator restarted this relay without its newest data. Recent messages may be missing.");
     } else if (this.#messages.has(key)) {
-      const state = event.type === "delivered" || event.delivery === "yes" ? "delivered" : "failed";
-      this.#updateMessage(this.#messages.get(key), { state, delivery: event.delivery, reason: event.reason });
-    } else if (event.type === "failed") {
-      showAlert(`Message ${event.id} to ${event.to} failed: ${event.reason}.`);
+      this.#updateMessage(this.#messages.get(key), mergeOutcome(this.#messages.get(key), event));
+    } else {
+      setBounded(this.#earlyOutcomes, event.id, mergeOutcome(this.#earlyOutcomes.get(event.id), event));
+      if (event.type === "failed") showAlert(`Message ${event.id} to ${event.to} failed: ${event.reason}.`);
     }
     this.#scheduleRender();
   }
