@@ -22,15 +22,21 @@ const (
 	firstCollapseInterval = time.Second
 	maxCollapseInterval   = 5 * time.Minute
 	// One region can take 5 ms, for which a relay with one processor handles no input.
-	regionInterval = 50 * time.Millisecond
+	regionInterval         = 50 * time.Millisecond
+	congestionPollInterval = 2 * time.Second
 )
 
 // maintainHugePages moves the process's code and heap into huge pages until ctx ends. A relay
 // starts every wake-up with an empty TLB, and under virtualization each miss walks two cold page
 // tables (journal/quiet-relay-cpu.md).
-func maintainHugePages(ctx context.Context) {
+func (d *driver) maintainHugePages(ctx context.Context) {
 	for interval := firstCollapseInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(2*interval, maxCollapseInterval) {
 		for _, address := range listDenseRegions() {
+			for d.isCongested() {
+				if !clock.Sleep(ctx, congestionPollInterval) {
+					return
+				}
+			}
 			// Unlike MADV_HUGEPAGE, this lets the runtime release the memory again. It fails before Linux 6.1.
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, mmap.HugePageSize, unix.MADV_COLLAPSE)
 			if !clock.Sleep(ctx, regionInterval) {
@@ -38,6 +44,12 @@ func maintainHugePages(ctx context.Context) {
 			}
 		}
 	}
+}
+
+func (d *driver) isCongested() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.node.Transport.GetCongestion(d.readClock()).IsPresent()
 }
 
 // listDenseRegions returns the addresses of the aligned regions of mmap.HugePageSize bytes, near the

@@ -5,4 +5,4 @@ package relay
 import "context"
 
 // maintainHugePages does nothing. Only Linux has transparent huge pages.
-func maintainHugePages(context.Context) {}
+func (*driver) maintainHugePages(context.Context) {}

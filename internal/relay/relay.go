@@ -56,7 +56,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen)
 	relay.background.Go(func() { fail(relay.output.Receive(relay.handleDatagrams)) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
-	relay.background.Go(func() { maintainHugePages(running) })
+	relay.background.Go(func() { relay.maintainHugePages(running) })
 
 	serving, stopServing := context.WithCancel(running)
 	defer stopServing()
