@@ -88,6 +88,18 @@ func FuzzAppendEvent(f *testing.F) {
 	})
 }
 
+func TestAppendRefusedMatchesTheJSONTags(t *testing.T) {
+	for _, refusal := range []*client.Error{
+		{Code: client.CodeOverloaded, Message: "a \"b\"\n", Status: 429, RetryAfterMillis: 1000},
+		{Code: client.CodeNotFound, Status: 404},
+	} {
+		actual, expected := appendRefused(nil, 7, refusal), appendValue(nil, client.SendResult{Index: 7, Error: refusal})
+		if !bytes.Equal(actual, expected) {
+			t.Errorf("appendRefused returned %s, expected %s", actual, expected)
+		}
+	}
+}
+
 func FuzzOpenTicket(f *testing.F) {
 	sealer, err := newTicketSealer()
 	if err != nil {

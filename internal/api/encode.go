@@ -10,6 +10,7 @@ import (
 
 	fastjson "github.com/segmentio/encoding/json"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -58,7 +59,19 @@ func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	return append(appendTime(output, `,"deadline":`, saved.Deadline), '}')
 }
 
-// appendValue appends an infrequent line, such as an error, by reflection.
+// appendRefused appends the JSON of a client.SendResult with an error, as most are in overload.
+func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
+	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
+	output = append(append(output, `,"error":{"code":"`...), refusal.Code...)
+	output = fastjson.AppendEscape(append(output, `","message":`...), refusal.Message, 0)
+	output = strconv.AppendInt(append(output, `,"status":`...), int64(refusal.Status), 10)
+	if refusal.RetryAfterMillis != 0 {
+		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), refusal.RetryAfterMillis, 10)
+	}
+	return append(output, "}}"...)
+}
+
+// appendValue appends an infrequent line by reflection.
 func appendValue(output []byte, value any) []byte {
 	encoded, _ := json.Marshal(value) // the stream types hold only strings and integers
 	return append(output, encoded...)

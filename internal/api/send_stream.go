@@ -103,7 +103,7 @@ func (h *Handler) appendResults(output []byte, firstIndex uint64, batch *resultB
 		if result, index := &batch.results[offset], firstIndex+uint64(offset); result.err == nil {
 			output = appendSaved(output, index, &result.saved)
 		} else {
-			output = appendValue(output, client.SendResult{Index: index, Error: h.reportError(result.err)})
+			output = appendRefused(output, index, h.reportError(result.err))
 		}
 		output = append(output, '\n')
 	}
