@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -47,7 +48,7 @@ func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient ident
 	case target != nil && e.isDestinationFull(sender, target, c.getCounts(), isStalled):
 		e.counters.refusedDestination.Increment()
 		return errDestination
-	case isStalled && e.isWaitingQueueFull(now, target), !isStalled && e.isActiveQueueFull(now, sender, target):
+	case isStalled && e.isWaitingQueueFull(now, target), !isStalled && (e.hasStandingQueue(now, sender, target, recipient) || e.isActiveQueueFull(now, sender, target)):
 		e.counters.refusedBacklog.Increment()
 		return errBacklog
 	}
@@ -61,32 +62,59 @@ func (e *Engine) isDestinationFull(sender *account, target *destination, pair pe
 		isStalled && exceedsShare(ownCount, e.outbox.pending.getTotal(), stalledLimit)
 }
 
-// isActiveQueueFull decides on a message that would be active. target is nil if it has no conversation.
+// isActiveQueueFull applies the fixed limits to a message that would be active. target is nil if it
+// has no conversation. A sender's share is larger than a destination's, so that one cannot fill it.
 func (e *Engine) isActiveQueueFull(now clock.Instant, sender *account, target *destination) bool {
-	load, total := &e.outbox.load, e.outbox.pending
-	throughput, congestion := e.outbox.measureThroughput(now), e.getCongestion(now)
-	ownCount := sender.state.pending.active
-	isStanding := load.all.hasStandingQueue(now, total, throughput, congestion)
-	areOthersStanding := load.others.hasStandingQueue(now, load.excludeLargest(total), throughput, congestion)
-	if target != load.mostActive {
-		isStanding = areOthersStanding
-		ownCount -= e.scheduler.findConversation(sender, load.mostActive).getCounts().active
+	total, ownCount := e.outbox.pending, max(sender.state.pending.active/3, target.getCounts().active)
+	return total.getTotal() >= e.limits.PendingMessages ||
+		exceedsShare(ownCount, total.active, e.limits.ActiveMessages+2*e.outbox.measureThroughput(now))
+}
+
+// hasStandingQueue reports whether a message would join seconds of work that are not a burst. On a
+// slow relay Limits.ActiveMessages is far more than that: its messages would time out in queues, and
+// their retries would displace first attempts.
+func (e *Engine) hasStandingQueue(now clock.Instant, sender *account, target *destination, recipient identity.AccountID) bool {
+	shared, congestion := &e.outbox.shared, e.getCongestion(now)
+	e.updateSharedQueue(now)
+	exceedsLimit := func(length int) bool {
+		seconds := length / shared.shortCount
+		return seconds >= maxActiveSeconds || seconds >= maxNewPairSeconds && e.needsAgreement(sender, recipient)
 	}
-	ownCount = max(ownCount, target.getCounts().active)
-	return total.getTotal() >= e.limits.PendingMessages || isStanding && ownCount > 0 && now >= load.burstUntil ||
-		exceedsShare(ownCount, total.active, e.limits.ActiveMessages+2*throughput)
+	length := shared.active
+	switch {
+	case now < shared.burstUntil:
+		return false
+	case e.hasLongQueue(target) && !isBurst(now, target.shortAt, congestion) && exceedsLimit(e.outbox.pending.active):
+		return true
+	case sender.state.pending.active == 0:
+		return false
+	case congestion.IsPresent() && now < shared.overloadedUntil:
+		length *= 2 // the limits allow for a stall, but this overload lasts
+	case isBurst(now, shared.shortAt, congestion) && e.measureCommitWait(now) < maxBurstCommitWait:
+		return false
+	}
+	if !exceedsLimit(length) {
+		return false
+	}
+	shared.overloadedUntil = now.Add(burstDuration)
+	return true
+}
+
+// needsAgreement reports whether a message in the active epoch would cause a key agreement.
+func (e *Engine) needsAgreement(sender *account, recipient identity.AccountID) bool {
+	active := e.epochs.active
+	index, _ := active.Snapshot.FindID(recipient)
+	return !e.accounts.byID[recipient].isServed() &&
+		!e.keyring.HasKey(sealing.Pair{Local: sender.locate(active).key, Remote: active.Snapshot.PublicKey(index)})
 }
 
 // isWaitingQueueFull decides on a message for a stalled destination. One that is probably down, and
 // not only slow, adds nothing to the congestion.
 func (e *Engine) isWaitingQueueFull(now clock.Instant, target *destination) bool {
 	isOffline := target.isUnreachable && (target.isWatched || now.Sub(target.unreachableAt) > e.limits.MaxProbeInterval.Duration)
-	switch load := &e.outbox.load; {
-	case isOffline || now < load.burstUntil || !e.getCongestion(now).IsPresent():
+	shared := &e.outbox.shared
+	if isOffline || now < shared.burstUntil || !e.getCongestion(now).IsPresent() {
 		return false
-	case target == load.mostWaiting:
-		return load.all.hasStalledQueue(now, e.outbox.pending)
-	default:
-		return load.others.hasStalledQueue(now, load.excludeLargest(e.outbox.pending))
 	}
+	return max(shared.countStalled(now), target.pending.getTotal()) >= maxStalledSeconds*shared.shortCount
 }

@@ -107,7 +107,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		if answer.Attempt == 1 {
 			e.counters.deliveredFirstAttempt.Increment()
 		}
-		if answer.Attempt < answered.attempts && !e.outbox.load.isLargest(c.destination) {
+		if answer.Attempt < answered.attempts && !e.hasLongQueue(c.destination) {
 			e.chargeSpuriousRetry(now)
 		}
 		e.completeMessage(now, c, index)

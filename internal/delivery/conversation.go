@@ -124,6 +124,9 @@ func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgo
 		}
 	}
 	added.conversation, added.isWaiting = c, added.isWaiting || c.isStalled()
+	if added.isShared = !e.hasLongQueue(c.destination); added.isShared {
+		c.destination.shortAt = now
+	}
 	c.queue.PushBack(added)
 	e.countPending(added, 1)
 	e.scheduler.markReady(c)

@@ -16,6 +16,7 @@ type destination struct {
 	conversationCount int
 	pending           pendingCounts
 	path              pathChoice
+	shortAt           clock.Instant // when a message last found no long queue
 	roundTrip         roundTripEstimator
 	sampledAt         clock.Instant // when it last contributed to the relay-wide estimates
 

@@ -7,8 +7,26 @@ import (
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
-// minSustainedCount is the number of active messages that even an idle relay admits.
-const minSustainedCount = 128
+const (
+	// A queue is short below one second of deliveries plus minShortCount, plus one message for every
+	// accountsPerShortMessage hosted accounts: after a partition, deliveries understate a large relay's load.
+	minShortCount           = 64
+	accountsPerShortMessage = 8
+
+	// Limits on a queue, as multiples of that length. A pair without a cached key costs an agreement
+	// at each end, so overload refuses it first. See journal/overload-goodput.md.
+	maxNewPairSeconds, maxActiveSeconds, maxStalledSeconds = 2, 3, 6
+
+	// A burst may exceed those limits while the links and the log keep up with it.
+	burstDuration      = time.Second
+	maxBurstCongestion = 2
+	maxBurstCommitWait = 200 * time.Millisecond
+)
+
+// isBurst reports whether a queue that was short at shortAt may have any length.
+func isBurst(now, shortAt clock.Instant, congestion ratelimit.Congestion) bool {
+	return now.Sub(shortAt) <= burstDuration && congestion <= maxBurstCongestion
+}
 
 // pendingCounts counts pending messages. One is active until its conversation stalls, and waiting from
 // then on. The two are limited separately: a long active queue means overload, and calls for prompt
@@ -16,6 +34,14 @@ const minSustainedCount = 128
 type pendingCounts struct{ active, waiting int }
 
 func (p *pendingCounts) getTotal() int { return p.active + p.waiting }
+
+func (p *pendingCounts) addMessage(counted *outgoing, sign int) {
+	if counted.isWaiting {
+		p.waiting += sign
+	} else {
+		p.active += sign
+	}
+}
 
 // getCounts accepts a nil receiver.
 func (c *conversation) getCounts() pendingCounts {
@@ -38,88 +64,61 @@ func (d *destination) getCounts() pendingCounts {
 func (e *Engine) countPending(counted *outgoing, sign int) {
 	c := counted.conversation
 	for _, counts := range [...]*pendingCounts{&e.outbox.pending, &c.sender.state.pending, &c.destination.pending, &c.pending} {
-		if counted.isWaiting {
-			counts.waiting += sign
-		} else {
-			counts.active += sign
-		}
+		counts.addMessage(counted, sign)
+	}
+	if counted.isShared {
+		e.outbox.shared.addMessage(counted, sign)
 	}
 	if counted.IsRetry() {
 		c.floor.retryCount += sign
 	}
-	e.outbox.load.updateLargest(c.destination)
 }
 
-// sendLoad tells an overloaded relay from one slow recipient. The destination with the most messages
-// is judged by the whole queue, and every other one by the queue without them.
+// sharedQueue counts the pending messages that found no long queue at their destination. It is long
+// when the relay is overloaded, but not when a few recipients are slow.
 // See journal/admission-isolation.md.
-type sendLoad struct {
-	mostActive, mostWaiting *destination  // either may be nil, or closed and empty
-	burstUntil              clock.Instant // see HandleResume
-	all, others             overloadDetector
+type sharedQueue struct {
+	pendingCounts
+	shortCount      int           // about one second of work
+	shortAt         clock.Instant // when active was last below shortCount
+	overloadedUntil clock.Instant // burstDuration after active last caused a refusal
+	burstUntil      clock.Instant // see HandleResume
+
+	congestedUntil      clock.Instant // congestion before it continues the previous one
+	earlierWaitingCount int           // when that congestion began
 }
 
 // HandleResume must be called when the relay runs again after a long pause. It then gets the sends
 // of that pause at once, and has to replace its links first. That queue is not overload.
 func (e *Engine) HandleResume(now clock.Instant) {
 	const resumeDuration = 5 * time.Second
-	e.outbox.load.burstUntil = now.Add(resumeDuration)
+	e.outbox.shared.burstUntil = now.Add(resumeDuration)
 }
 
-func (l *sendLoad) updateLargest(changed *destination) {
-	if changed.pending.active > l.mostActive.getCounts().active {
-		l.mostActive = changed
+// hasLongQueue reports whether new messages for target, which may be nil, stay out of the shared queue.
+func (e *Engine) hasLongQueue(target *destination) bool {
+	return target != nil && target.pending.getTotal() >= e.outbox.shared.shortCount/2
+}
+
+// updateSharedQueue sets shortCount and shortAt. Behind a long queue receipts come in bursts, which
+// overstate the throughput. The discount makes a queue at its limit shrink once the receipt time
+// exceeds maxActiveSeconds.
+func (e *Engine) updateSharedQueue(now clock.Instant) {
+	shared, receiptSeconds := &e.outbox.shared, e.scheduler.roundTrip.getMean().Seconds()
+	throughput := float64(e.outbox.measureThroughput(now)) / max(1, receiptSeconds*receiptSeconds/maxActiveSeconds)
+	shared.shortCount = minShortCount + e.accounts.hostedCount/accountsPerShortMessage + int(throughput)
+	if shared.active < shared.shortCount {
+		shared.shortAt = now
 	}
-	if changed.pending.waiting > l.mostWaiting.getCounts().waiting {
-		l.mostWaiting = changed
-	}
 }
 
-func (l *sendLoad) isLargest(target *destination) bool {
-	return target == l.mostActive || target == l.mostWaiting
-}
-
-func (l *sendLoad) excludeLargest(total pendingCounts) pendingCounts {
-	return pendingCounts{total.active - l.mostActive.getCounts().active, total.waiting - l.mostWaiting.getCounts().waiting}
-}
-
-// overloadDetector follows the length of one queue.
-type overloadDetector struct {
-	shortQueueAt   clock.Instant // when the active messages were last under one second of work
-	sustainedCount int           // the limit on active messages beyond a burst
-	wasCongested   bool          // since shortQueueAt
-
-	congestedUntil      clock.Instant // congestion before it continues the previous one
-	earlierWaitingCount int           // when that congestion began
-}
-
-// hasStandingQueue reports whether the active messages are over three seconds of work, and have been
-// over one second of work for longer than a burst. On a slow relay Limits.ActiveMessages is far more
-// than that: its messages would time out in queues, and their retries would displace first attempts.
-func (d *overloadDetector) hasStandingQueue(now clock.Instant, queue pendingCounts, throughput int, congestion ratelimit.Congestion) bool {
-	const burstDuration, toleratedCongestion = time.Second, 2
-	sustainedCount := minSustainedCount + 2*throughput
-	if queue.active < sustainedCount/2 {
-		d.shortQueueAt, d.sustainedCount, d.wasCongested = now, sustainedCount*3/2, false
-	}
-	// Behind a long queue, receipts pause and then come in bursts. Neither is the capacity, so after
-	// congestion the limit does not grow until the queue has been short. On a long path it must grow.
-	if d.wasCongested = d.wasCongested || congestion.IsPresent(); !d.wasCongested {
-		d.sustainedCount = max(d.sustainedCount, sustainedCount)
-	}
-	if congestion > toleratedCongestion { // a burst would only add to the links' queues
-		return queue.active >= d.sustainedCount*2/3
-	}
-	return queue.active >= d.sustainedCount && now.Sub(d.shortQueueAt) > burstDuration
-}
-
-// hasStalledQueue reports whether the present congestion has stalled too many messages. Those that
-// waited before it began, as for offline recipients, do not count.
-func (d *overloadDetector) hasStalledQueue(now clock.Instant, queue pendingCounts) bool {
+// countStalled returns the number of messages without those that waited before the present
+// congestion began, as for offline recipients.
+func (q *sharedQueue) countStalled(now clock.Instant) int {
 	const maxCongestionGap = 30 * time.Second
-	if now >= d.congestedUntil || queue.waiting < d.earlierWaitingCount {
-		d.earlierWaitingCount = queue.waiting
+	if now >= q.congestedUntil || q.waiting < q.earlierWaitingCount {
+		q.earlierWaitingCount = q.waiting
 	}
-	d.congestedUntil = now.Add(maxCongestionGap)
-	return queue.getTotal()-d.earlierWaitingCount >= 2*max(d.sustainedCount, minSustainedCount)
+	q.congestedUntil = now.Add(maxCongestionGap)
+	return q.getTotal() - q.earlierWaitingCount
 }

@@ -39,6 +39,7 @@ type outgoing struct {
 	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
 	awaitsCommit   bool // it must not be sent before its record is committed
 	isWaiting      bool // see pendingCounts
+	isShared       bool // see sharedQueue
 	isHeld         bool // the recipient has it in the early buffer
 	isRetained     bool // it is in outbox.messages
 }
@@ -70,7 +71,7 @@ type outbox struct {
 	spareMessages freeList[outgoing]
 
 	pending                     pendingCounts
-	load                        sendLoad
+	shared                      sharedQueue
 	failedCount, unsettledCount int
 	recordBytes                 int64
 
@@ -84,7 +85,7 @@ type outbox struct {
 }
 
 func newOutbox(salt uint64) outbox {
-	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt)}
+	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt), shared: sharedQueue{shortCount: minShortCount}}
 }
 
 // findMessage returns the pending or failed message with that ID, or nil.

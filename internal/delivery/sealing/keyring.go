@@ -104,6 +104,9 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 // Len returns the number of cache entries.
 func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
 
+// HasKey reports whether the pair's key is cached.
+func (k *Keyring) HasKey(pair Pair) bool { return k.current[pair] != nil || k.previous[pair] != nil }
+
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
