@@ -29,7 +29,9 @@ const (
 	// or if the round trip shows a queue.
 	toleratedLossRatio = 32
 	lossSampleSize     = 512 << 10
-	minTimerMargin     = 10 * time.Millisecond
+	// batchingMargin is how much a round trip varies because busy relays read their sockets in batches.
+	batchingMargin = 20 * time.Millisecond
+	minTimerMargin = 10 * time.Millisecond
 	// maxRoundTrip caps samples, which include the time for which either process was paused.
 	maxRoundTrip = 2 * time.Second
 )
@@ -37,12 +39,13 @@ const (
 // roundTripEstimator smooths samples with the gains of RFC 6298.
 type roundTripEstimator struct {
 	smoothed, deviation, minimum time.Duration
-	hasSample                    bool // the estimate no longer comes from the handshake
+	baseline                     time.Duration // the lowest value of smoothed since the window last shrank
+	hasSample                    bool          // the estimate no longer comes from the handshake
 }
 
 func newRoundTripEstimator(sample time.Duration) roundTripEstimator {
 	sample = min(max(sample, time.Microsecond), maxRoundTrip)
-	return roundTripEstimator{smoothed: sample, deviation: sample / 16, minimum: sample}
+	return roundTripEstimator{smoothed: sample, deviation: sample / 16, minimum: sample, baseline: sample}
 }
 
 func (e *roundTripEstimator) addSample(sample time.Duration) {
@@ -55,12 +58,13 @@ func (e *roundTripEstimator) addSample(sample time.Duration) {
 	difference := fresh.smoothed - e.smoothed
 	e.deviation += (difference.Abs() - e.deviation) / 4
 	e.smoothed += difference / 8
-	e.minimum = min(e.minimum, fresh.minimum)
+	e.minimum, e.baseline = min(e.minimum, fresh.minimum), min(e.baseline, e.smoothed)
 }
 
-// showsQueue reports whether the round trip is clearly above its minimum.
+// showsQueue reports whether the round trip has clearly risen. A delay that a smaller window did not
+// remove is no queue of this link, but the time that a busy relay takes to read its socket.
 func (e *roundTripEstimator) showsQueue() bool {
-	return e.smoothed > e.minimum+e.minimum/4+time.Millisecond
+	return e.smoothed > e.baseline+e.baseline/4+batchingMargin
 }
 
 func (e *roundTripEstimator) getUpperBound() time.Duration {

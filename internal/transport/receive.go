@@ -118,6 +118,7 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 		s.congestion.recordOutcome(outcome)
 		if outcome.lostNumber > s.congestion.recoveryNumber && (s.congestion.isLossHeavy() || s.roundTrip.showsQueue()) {
 			s.congestion.shrink(s.sentNumber)
+			s.roundTrip.baseline = s.roundTrip.smoothed
 			w.isProbeQueued = true // the first retransmission does not wait for the smaller window
 			t.counters.congestionEvents.Increment()
 		} else if int(s.congestion.size) < 2*w.peakFlightBytes && ack.packetNumber > s.congestion.recoveryNumber {

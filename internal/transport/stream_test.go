@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/transport"
@@ -112,6 +113,30 @@ func TestGoodputInVirtualTime(t *testing.T) {
 		t.Logf("round trip %v, loss %v: %d bytes/s", test.roundTrip, test.lossRate, goodput)
 		if goodput < test.minBytesPerSecond {
 			t.Errorf("expected at least %d bytes/s", test.minBytesPerSecond)
+		}
+	}
+}
+
+// A busy relay reads its socket once a batch interval. That delay is no queue that a smaller window would drain.
+func TestBatchingPeersKeepTheirGoodputUnderRandomLoss(t *testing.T) {
+	const latency = 10 * time.Millisecond
+	for _, batchInterval := range []time.Duration{7 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+		network, a, b := newLinkedPair(t, 1, 2*latency)
+		expectExchange(t, network, a, b)
+		network.RunFor(time.Second)
+		network.Conditions.LossRate = 0.01
+		readTimes := map[*simnet.Host]clock.Instant{a.Host: network.Now(), b.Host: network.Now()}
+		network.Filter = func(from *simnet.Host, _ netip.AddrPort, _ []byte) bool {
+			for readTimes[from] < network.Now().Add(latency) {
+				readTimes[from] = readTimes[from].Add(batchInterval + time.Duration(network.Random.Int64N(int64(batchInterval/2))))
+			}
+			network.Conditions.Latency = readTimes[from].Sub(network.Now())
+			return true
+		}
+		goodput := measureGoodput(network, a, b)
+		t.Logf("batch interval %v: %d bytes/s", batchInterval, goodput)
+		if goodput < 3e6 {
+			t.Error("expected at least 3 MB/s")
 		}
 	}
 }
