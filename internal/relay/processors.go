@@ -15,10 +15,9 @@ const (
 	// The same load uses less CPU on fewer processors, so the count does not oscillate.
 	highUsageShare = 0.85
 	lowUsageShare  = 0.42
-	// Once offloaded jobs have overlapped for backlogDelay, each gets a processor for backlogHoldTime.
-	// One more stays free, even above the limit: the runtime polls for input only every 10 ms without one.
-	// The jobs of a relay that batches also overlap because it sleeps between batches.
-	backlogDelay         = 10 * time.Millisecond
+	// When offloaded jobs overlap, each gets a processor for backlogHoldTime. One more stays free, even above
+	// the limit, because the runtime otherwise polls for input only every 10 ms. The jobs of a relay
+	// that batches also overlap because it sleeps, so they must do so for batchingBacklogDelay.
 	batchingBacklogDelay = 200 * time.Millisecond
 	backlogHoldTime      = time.Second
 )
@@ -69,13 +68,9 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 // addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated
 // machine, where each thread gets a small share of a core.
 func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
-	delay := backlogDelay
-	if isBatching {
-		delay = batchingBacklogDelay
-	}
 	if s.jobCount++; s.jobCount == 1 {
 		s.jobsSince = now
-	} else if s.limit > 1 && now.Sub(s.jobsSince) >= delay {
+	} else if s.limit > 1 && (!isBatching || now.Sub(s.jobsSince) >= batchingBacklogDelay) {
 		s.setCount(max(s.count, min(s.jobCount, s.limit)+1))
 		s.heldUntil = now.Add(backlogHoldTime)
 	}

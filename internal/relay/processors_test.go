@@ -8,10 +8,13 @@ import (
 
 func TestBacklogOfJobsAddsProcessorsAndLeavesOneFree(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	scaler := processorScaler{count: 1, limit: 4}
-	for index, expected := range []int{1, 1, 4, 5, 5} {
-		if scaler.addJob(startInstant.Add(time.Duration(index)*backlogDelay/2), false); runtime.GOMAXPROCS(0) != expected {
-			t.Errorf("with %d jobs GOMAXPROCS = %d, expected %d", index+1, runtime.GOMAXPROCS(0), expected)
+	for isBatching, expectedCounts := range map[bool][]int{false: {1, 3, 4, 5, 5}, true: {1, 1, 4, 5, 5}} {
+		scaler := processorScaler{count: 1, limit: 4}
+		runtime.GOMAXPROCS(1)
+		for index, expected := range expectedCounts {
+			if scaler.addJob(startInstant.Add(time.Duration(index)*batchingBacklogDelay/2), isBatching); runtime.GOMAXPROCS(0) != expected {
+				t.Errorf("isBatching %t, %d jobs: GOMAXPROCS = %d, expected %d", isBatching, index+1, runtime.GOMAXPROCS(0), expected)
+			}
 		}
 	}
 }
