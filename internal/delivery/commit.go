@@ -16,8 +16,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// hotCommitDelay is how long a message for a hot recipient waits for others to share its commit.
-const hotCommitDelay = 20 * time.Millisecond
+// hotCommitDelays is how long a message for a hot recipient waits for others to share its commit. At the
+// sender's relay that delays only the client's confirmation.
+var hotCommitDelays = [...]time.Duration{record.TypeMessage: 20 * time.Millisecond, record.TypeSent: 40 * time.Millisecond}
 
 // commitQueues holds, in log order, what waits for records to be committed.
 type commitQueues struct {
@@ -126,7 +127,7 @@ func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Ev
 	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered && !isHot)
 	if isHot {
 		e.commits.urgentEnd = position + 1
-		e.log.ScheduleCommit(now.Add(hotCommitDelay))
+		e.log.ScheduleCommit(now.Add(hotCommitDelays[event.Type]))
 	}
 	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)
 	if event.Roles&record.RoleMailbox == 0 {

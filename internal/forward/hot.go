@@ -12,7 +12,7 @@ import (
 const (
 	// voteLifetime makes an account hot if it has 50 messages a second more than all others together.
 	voteLifetime = 20 * time.Millisecond
-	minHotLead   = 8 * voteLifetime
+	minHotLead   = 4 * voteLifetime
 	maxLead      = 48 * voteLifetime
 	// otherTrafficTimeout is how long after a message for another account a hot one is told apart.
 	otherTrafficTimeout = time.Minute
@@ -35,6 +35,9 @@ func (d *hotDetector) countRequest(now clock.Instant, held *epoch.Epoch, packet 
 	case d.leadUntil > now:
 		d.leadUntil, d.otherTrafficUntil = d.leadUntil.Add(-voteLifetime), now.Add(otherTrafficTimeout)
 	default:
+		if d.leadUntil != 0 { // the former candidate was other traffic
+			d.otherTrafficUntil = d.leadUntil.Add(otherTrafficTimeout)
+		}
 		d.candidate, d.leadUntil = packet.target, now.Add(voteLifetime)
 	}
 }

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,13 +17,16 @@ func TestRecipientIsHotOnlyWithAFastMajorityBesideOtherTraffic(t *testing.T) {
 	}{
 		{"fast majority", []graph.Index{7, 7, 5, 7, 7}, 5 * time.Millisecond, true},
 		{"slow majority", []graph.Index{7, 7, 5, 7, 7}, 20 * time.Millisecond, false},
+		{"earlier other traffic", append([]graph.Index{5}, slices.Repeat([]graph.Index{7}, 499)...), 5 * time.Millisecond, true},
 		{"half", []graph.Index{7, 7, 5, 4}, time.Millisecond, false},
 		{"no other traffic", []graph.Index{7}, time.Millisecond, false},
 	} {
 		mesh := newTestMesh(t, DefaultLimits())
 		forwarder, now := mesh.relays[0].forwarder, mesh.Now()
 		for index := range 500 {
-			now = now.Add(testCase.interval)
+			if now = now.Add(testCase.interval); index == 1 {
+				now = now.Add(time.Second)
+			}
 			forwarder.Send(now, Request{Epoch: mesh.epoch, Target: testCase.targets[index%len(testCase.targets)]})
 			forwarder.Send(now, Request{Epoch: mesh.epoch, Service: ServiceLookup, Target: 3})
 		}
