@@ -53,7 +53,7 @@ func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
 		return
 	}
 	held := e.epochs.findByTag(tag)
-	if c == nil || held == nil || e.openChannel(now, c, held) != sendStarted || c.channel.key == nil {
+	if c == nil || held == nil || e.openChannel(now, c, held) != sendStarted || c.channel.key.IsZero() {
 		e.counters.lateReplies.Increment()
 		return
 	}

@@ -107,7 +107,7 @@ func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair
 }
 
 func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sealed) {
-	if from.route.key == nil {
+	if from.route.key.IsZero() {
 		e.counters.unauthentic.Increment()
 		return
 	}

@@ -24,7 +24,7 @@ const (
 // channel is how a conversation reaches its recipient in one epoch.
 type channel struct {
 	binding sealing.Binding
-	key     sealing.Key // nil if the recipient is local
+	key     sealing.Key // zero if the recipient is local
 	local   *account    // the recipient if this relay hosts it, in which case nothing is sealed
 }
 
@@ -45,7 +45,7 @@ func (e *Engine) openChannel(now clock.Instant, c *conversation, held *epoch.Epo
 		c.reason = record.ReasonEpochUnavailable
 		return sendBlocked
 	}
-	if c.channel.binding.Epoch == held.Tag && (c.channel.key != nil || c.channel.local.isServed()) {
+	if c.channel.binding.Epoch == held.Tag && (!c.channel.key.IsZero() || c.channel.local.isServed()) {
 		return sendStarted
 	}
 	own := c.sender.locate(held)
@@ -65,7 +65,7 @@ func (e *Engine) openChannel(now clock.Instant, c *conversation, held *epoch.Epo
 	case !ready:
 		e.awaitChannel(c, binding, pair)
 		return sendAwaited
-	case key == nil:
+	case key.IsZero():
 		c.reason = record.ReasonKeyUnusable
 		return sendBlocked
 	}

@@ -40,9 +40,10 @@ type Key struct {
 type Pair struct {
 	Key
 	State
-	Slot        Slot           // 0 while the slot is free
-	Position    store.Position // State can be rebuilt from the log records from here on
-	UnreadBytes int64          // the pair's use of the mailbox; a pair with any is never dropped
+	inlineAccepted [1]Accepted    // backs Accepted while that is enough, which saves an allocation
+	Slot           Slot           // 0 while the slot is free
+	Position       store.Position // State can be rebuilt from the log records from here on
+	UnreadBytes    int64          // the pair's use of the mailbox; a pair with any is never dropped
 
 	usedAt clock.Instant
 	// The IDs from before incarnation expire one retention after incarnatedAt.
@@ -99,10 +100,10 @@ func (p *Pair) releaseAccepted(start, limit protocol.Sequence) {
 	first, _ := p.searchAccepted(start)
 	end, _ := p.searchAccepted(limit)
 	switch remaining := len(p.Accepted) - end; {
-	case first > 0 || cap(p.Accepted) <= maxMoved:
+	case first > 0 || remaining > 0 && cap(p.Accepted) <= maxMoved:
 		p.Accepted = slices.Delete(p.Accepted, first, end)
 	case remaining <= maxMoved: // frees the array that a burst left behind
-		p.Accepted = append([]Accepted(nil), p.Accepted[end:]...)
+		p.Accepted = append(p.inlineAccepted[:0], p.Accepted[end:]...)
 	default:
 		p.Accepted = p.Accepted[end:]
 	}

@@ -90,6 +90,7 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 	t.slots[key] = slot
 	pair := t.At(slot)
 	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
+	pair.Accepted = pair.inlineAccepted[:0]
 	return pair
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gammazero/deque"
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -15,16 +14,18 @@ import (
 )
 
 const (
-	// An agreement takes about 30 µs, so inline ones occupy the state machine for 3% of the time
+	// An agreement takes about 30 µs, so inline ones occupy the state machine for 12% of the time
 	// at most. Below this rate, waking a worker would cost more than it saves.
-	inlinePerSecond = 1000
-	inlineBurst     = 8
+	inlinePerSecond = 4000
+	inlineBurst     = 32
 	batchSize       = 32
 	// A local key that finds the inline budget empty leaves it to the others for inlineExclusionTime.
 	inlineExclusionTime = time.Second
 	// A further worker starts when backlogPerWorker agreements wait for each busy one. While one keeps
 	// up, more would only take processors from the state machine.
 	backlogPerWorker = 4 * batchSize
+	// The last worker may share a core with the state machine, whose every step then waits for a time slice.
+	lastWorkerBacklog = 32 * batchSize
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -38,12 +39,12 @@ type Pair struct {
 	Remote identity.PublicKey
 }
 
-// DeriveKey computes the pair's key, or returns nil if Remote is a point of low order. The key
+// DeriveKey computes the pair's key, or returns zero if Remote is a point of low order. The key
 // derivation is the one-step function of NIST SP 800-56C over the X25519 secret and both public keys.
 func (p Pair) DeriveKey() Key {
 	secret, err := p.Local.AgreeSecret(p.Remote)
 	if err != nil {
-		return nil
+		return Key{}
 	}
 	lower, higher := p.Local.Public(), p.Remote
 	if bytes.Compare(lower[:], higher[:]) > 0 {
@@ -51,9 +52,22 @@ func (p Pair) DeriveKey() Key {
 	}
 	input := append(append(make([]byte, 0, 128), 0, 0, 0, 1), secret[:]...)
 	input = append(append(append(input, "hypermesh pair key v1\x00"...), lower[:]...), higher[:]...)
-	digest := sha256.Sum256(input)
-	key, _ := chacha20poly1305.NewX(digest[:]) // nil only in FIPS 140-only mode
+	key := Key(sha256.Sum256(input))
+	if key.newCipher() == nil { // FIPS 140-only mode
+		return Key{}
+	}
 	return key
+}
+
+// pairName is a Pair without a pointer.
+type pairName struct {
+	local  [16]byte // a prefix of the public key
+	remote identity.PublicKey
+}
+
+func (p Pair) getName() pairName {
+	local := p.Local.Public()
+	return pairName{[16]byte(local[:]), p.Remote}
 }
 
 // Keyring caches pair keys and schedules key agreements. The agreements that it cannot afford
@@ -62,7 +76,7 @@ func (p Pair) DeriveKey() Key {
 type Keyring struct {
 	offload           Offload
 	capacity          int
-	current, previous map[Pair]Key // a hit in previous is promoted; rotation drops previous
+	current, previous map[pairName]Key // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
 	inlineBudget      ratelimit.Bucket
 	excludedKey       *identity.PrivateKey // gets no inline agreement before excludedUntil
@@ -92,7 +106,7 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 	return &Keyring{
 		offload:      offload,
 		capacity:     capacity,
-		current:      map[Pair]Key{},
+		current:      map[pairName]Key{},
 		inlineBudget: ratelimit.NewBucket(inlinePerSecond, inlineBurst),
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
@@ -105,18 +119,20 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
 
 // HasKey reports whether the pair's key is cached.
-func (k *Keyring) HasKey(pair Pair) bool { return k.current[pair] != nil || k.previous[pair] != nil }
+func (k *Keyring) HasKey(pair Pair) bool {
+	return !k.current[pair.getName()].IsZero() || !k.previous[pair.getName()].IsZero()
+}
 
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
-	if key, ready = k.current[pair]; ready {
+	if key, ready = k.current[pair.getName()]; ready {
 		return key, true
 	}
-	if key, ready = k.previous[pair]; !ready {
+	if key, ready = k.previous[pair.getName()]; !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
 		if k.jobs[pair] != nil || !k.admitInline(now, pair.Local) {
-			return nil, false
+			return Key{}, false
 		}
 		key = pair.DeriveKey()
 		k.agreements.Increment()
@@ -157,6 +173,9 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 
 // CanStartBatch reports whether StartBatches has work to do.
 func (k *Keyring) CanStartBatch() bool {
+	if k.busyWorkers > 0 && k.busyWorkers == k.workerCount-1 {
+		return k.queuedCount > lastWorkerBacklog
+	}
 	return k.queuedCount > k.busyWorkers*backlogPerWorker && k.busyWorkers < k.workerCount
 }
 
@@ -203,7 +222,7 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
 
 func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
 	if len(k.current) >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
-		k.current, k.previous, k.rotatedAt = map[Pair]Key{}, k.current, now
+		k.current, k.previous, k.rotatedAt = map[pairName]Key{}, k.current, now
 	}
-	k.current[pair] = key
+	k.current[pair.getName()] = key
 }

@@ -30,8 +30,17 @@ const (
 	directionReply
 )
 
-// Key is the XChaCha20-Poly1305 key that two accounts share.
-type Key cipher.AEAD
+// Key is the XChaCha20-Poly1305 key that two accounts share, or zero if they have none. It holds no pointer, so
+// the garbage collector does not scan a Keyring.
+type Key [chacha20poly1305.KeySize]byte
+
+// IsZero reports whether k is absent.
+func (k Key) IsZero() bool { return k == Key{} }
+
+func (k *Key) newCipher() cipher.AEAD {
+	aead, _ := chacha20poly1305.NewX(k[:]) // DeriveKey has checked that it succeeds
+	return aead
+}
 
 // Binding is the context in which a packet is valid. It is authenticated, so a packet cannot be
 // replayed in another epoch, between other accounts or back to its sender.
@@ -103,12 +112,12 @@ func (s *Sealer) appendSealed(key Key, associated, plaintext []byte) []byte {
 	for range nonceSize / 8 {
 		s.sealed = binary.LittleEndian.AppendUint64(s.sealed, s.random.Uint64())
 	}
-	s.sealed = key.Seal(s.sealed, s.sealed[len(s.sealed)-nonceSize:], plaintext, associated)
+	s.sealed = key.newCipher().Seal(s.sealed, s.sealed[len(s.sealed)-nonceSize:], plaintext, associated)
 	return s.sealed
 }
 
 func (s *Sealer) openSealed(key Key, associated []byte, sealed Sealed) ([]byte, error) {
-	plaintext, err := key.Open(s.plaintext[:0], sealed[:nonceSize], sealed[nonceSize:], associated)
+	plaintext, err := key.newCipher().Open(s.plaintext[:0], sealed[:nonceSize], sealed[nonceSize:], associated)
 	if err == nil {
 		s.plaintext = plaintext
 	}

@@ -40,7 +40,7 @@ func TestPacketOpensOnlyWithItsKeyBindingAndDirection(t *testing.T) {
 }
 
 func TestLowOrderKeyGivesNoPairKey(t *testing.T) {
-	if key := (Pair{identity.NewPrivateKey(identity.Seed{}), identity.PublicKey{1}}).DeriveKey(); key != nil {
+	if key := (Pair{identity.NewPrivateKey(identity.Seed{}), identity.PublicKey{1}}).DeriveKey(); !key.IsZero() {
 		t.Fatal("the neutral element gave a key")
 	}
 }
@@ -84,7 +84,7 @@ func FuzzOpenPacket(f *testing.F) {
 }
 
 func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
-	const pairCount, workerCount = 5*batchSize + 1, 2
+	const pairCount, workerCount = 5*batchSize + 1, 3
 	var agreements counter.Counter
 	var batches []func()
 	keyring := NewKeyring(2*pairCount, workerCount, func(work func(), done func(clock.Instant)) {
@@ -94,8 +94,8 @@ func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
 		keyring.AwaitKey(newTestPair(0, remote), func(clock.Instant, Key) {})
 	}
 	for keyring.StartBatches(); len(batches) > 0; batches = batches[1:] {
-		if len(batches) > workerCount {
-			t.Fatalf("%d batches are in progress, expected at most %d", len(batches), workerCount)
+		if len(batches) >= workerCount {
+			t.Fatalf("%d batches are in progress, expected fewer than %d below lastWorkerBacklog", len(batches), workerCount)
 		}
 		batches[0]()
 	}

@@ -43,12 +43,7 @@ func (p *testPeer) sendToEveryContact(buildFrame func() []byte) {
 	}
 }
 
-func (p *testPeer) deriveUnsharedKey() sealing.Key {
-	seed := p.key.Seed()
-	key, err := chacha20poly1305.NewX(seed[:])
-	requireNoError(p.mesh.t, err)
-	return key
-}
+func (p *testPeer) deriveUnsharedKey() sealing.Key { return sealing.Key(p.key.Seed()) }
 
 func claimWrongAddresses(p *testPeer) {
 	p.changeOutgoing = func(_ link.Peer, frame []byte) {
