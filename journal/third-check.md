@@ -77,7 +77,7 @@ commit's change to announcements, and that a new relay's witnesses are now its f
    events would explain that, as `delivery.md` describes, but those records were not kept, so it is **not established**.
    With four clusters instead of ten, shorter runs of e69e95d passed: a hot recipient and a restart of all (184,698 saved), an upgrade and a clean reboot
    of all (67,227), and retention (179,127). The last allowed notices to differ between reads, and those of one account did. The full scenario was not repeated.
-6. **Open: a restart under a burst of large messages can take a minute.** Relays with logs of 52 and 37 MB were not ready for 53 s and over 60 s. The
+6. **[Fixed in 845dd98](batching-and-loss.md): a restart under a burst of large messages could take a minute.** Relays with logs of 52 and 37 MB were not ready for 53 s and over 60 s. The
    second was waiting for a replica to catch up, on links with 20 ms and 1% loss.
 
 ## Changed tests
