@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 // A conversation's token has its slot in the low bits. The others are random, so that only relays
@@ -33,8 +34,10 @@ type conversationKey struct {
 }
 
 func (r *registry) findByToken(token uint64) *conversation {
-	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].token == token {
-		return r.slots[slot]
+	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil {
+		if prefetch.StartLoad(r.slots[slot]); r.slots[slot].token == token {
+			return r.slots[slot]
+		}
 	}
 	return nil
 }
@@ -74,9 +77,10 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	c := r.spareConversations.get()
 	*c = conversation{
 		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
-		retryAt: clock.Never, queue: c.queue, recipientHandle: c.recipientHandle[:0],
+		retryAt: clock.Never, queue: c.queue,
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
+	c.recipientHandle = c.inlineHandle[:0]
 	if target.conversationCount++; target.firstConversation == nil {
 		target.firstConversation = c
 	} else {

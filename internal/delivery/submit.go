@@ -46,7 +46,7 @@ func (e *Engine) saveSubmission(now clock.Instant, session message.Session, subm
 		return history.Entry{}, err
 	}
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: recipient}
-	event.ID, event.Content = e.encodeSubmission(sender.id, recipient, submission)
+	event.ID, event.Content = e.encodeSubmission(sender, recipient, submission)
 	if submission.IdempotencyKey != "" {
 		if earlier, found := e.outbox.findSaved(sender, event.ID); found && earlier.ID == event.ID {
 			e.counters.repeated.Increment()
@@ -99,8 +99,8 @@ func (e *Engine) checkEnrolment(sender *account, recipient graph.Index) error {
 
 // encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
 // only on the sender and the idempotency key, so one index finds a message by either.
-func (e *Engine) encodeSubmission(sender, recipient identity.AccountID, submission *message.Submission) (id message.ID, content []byte) {
-	input := append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender[:]...)
+func (e *Engine) encodeSubmission(sender *account, recipient identity.AccountID, submission *message.Submission) (id message.ID, content []byte) {
+	input := append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender.id[:]...)
 	input = wire.AppendBytes(input, submission.IdempotencyKey)
 	keyEnd := len(input)
 	input = protocol.AppendContent(append(input, recipient[:]...), &submission.Content)
@@ -109,8 +109,10 @@ func (e *Engine) encodeSubmission(sender, recipient identity.AccountID, submissi
 		binary.LittleEndian.PutUint64(id[:], e.random.Uint64())
 		binary.LittleEndian.PutUint64(id[8:], e.random.Uint64())
 	} else {
-		keyDigest, fullDigest := sha256.Sum256(input[:keyEnd]), sha256.Sum256(input)
+		keyDigest := sha256.Sum256(input[:keyEnd])
 		copy(id[:history.KeyPrefixSize], keyDigest[:])
+		e.prefetchForSubmission(e.outbox.history.GetKey(sender.index, id))
+		fullDigest := sha256.Sum256(input)
 		copy(id[history.KeyPrefixSize:], fullDigest[:])
 	}
 	return id, input[keyEnd+len(recipient):]

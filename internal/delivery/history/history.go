@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -42,18 +43,21 @@ type Chunk struct {
 
 // History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
 type History struct {
-	salt       uint64
-	serials    map[Key]uint64 // chunk number * ChunkSize + index in the chunk
+	salt uint64
+	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With several
+	// indexes, growing one takes little time.
+	indexes    [16]index
+	entryCount int
 	chunks     deque.Deque[*Chunk]
 	firstChunk uint64
 	addedAge   time.Duration // every stored instant includes its value at the time
 }
 
 // New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
-func New(salt uint64) *History { return &History{salt: salt, serials: map[Key]uint64{}} }
+func New(salt uint64) *History { return &History{salt: salt} }
 
 // Len returns the number of entries.
-func (h *History) Len() int { return len(h.serials) }
+func (h *History) Len() int { return h.entryCount }
 
 // GetKey returns the Key of a message of account.
 func (h *History) GetKey(account uint32, id message.ID) Key {
@@ -62,11 +66,43 @@ func (h *History) GetKey(account uint32, id message.ID) Key {
 
 // Find returns the entry for key, or nil.
 func (h *History) Find(key Key) *Entry {
-	serial, found := h.serials[key]
-	if !found {
-		return nil
+	if selected, offset, found := h.findSlot(key); found {
+		return h.getEntry(selected.slots[offset].serial)
 	}
-	return &h.GetChunk(serial / ChunkSize).Entries[serial%ChunkSize]
+	return nil
+}
+
+// PrefetchSlot prepares for a Find or Add of key.
+func (h *History) PrefetchSlot(key Key) {
+	if selected, hash := h.selectIndex(key); selected.count > 0 {
+		prefetch.StartLoad(&selected.slots[selected.getHome(hash)])
+	}
+}
+
+func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
+	mixed := fixed.Hash(uint64(key))
+	return &h.indexes[mixed%uint64(len(h.indexes))], uint32(mixed>>32) | 1
+}
+
+func (h *History) findSlot(key Key) (selected *index, offset int, found bool) {
+	selected, hash := h.selectIndex(key)
+	offset, found = selected.findOffset(hash, func(serial uint32) bool {
+		entry := h.getEntry(serial)
+		return h.GetKey(entry.Account, entry.ID) == key
+	})
+	return selected, offset, found
+}
+
+func (h *History) getEntry(serial uint32) *Entry {
+	return &h.chunks.At(int((serial - uint32(h.firstChunk)*ChunkSize) / ChunkSize)).Entries[serial%ChunkSize]
+}
+
+func (h *History) removeEntry(entry *Entry) {
+	if selected, offset, found := h.findSlot(h.GetKey(entry.Account, entry.ID)); found {
+		selected.deleteSlot(offset)
+		h.entryCount--
+	}
+	entry.ID = message.ID{}
 }
 
 // Add inserts entry, whose log record is at position, unless it is present.
@@ -76,14 +112,16 @@ func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
 		if *existing == entry {
 			return
 		}
-		existing.ID = message.ID{}
+		h.removeEntry(existing)
 	}
 	if h.chunks.Len() == 0 || len(h.chunks.Back().Entries) == ChunkSize {
 		h.chunks.PushBack(&Chunk{Entries: make([]Entry, 0, ChunkSize), Position: position})
 	}
 	_, end := h.GetChunkRange()
 	chunk := h.chunks.Back()
-	h.serials[key] = (end-1)*ChunkSize + uint64(len(chunk.Entries))
+	selected, hash := h.selectIndex(key)
+	selected.insertSlot(slot{hash, uint32(end-1)*ChunkSize + uint32(len(chunk.Entries))})
+	h.entryCount++
 	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now.Add(h.addedAge)
 }
 
@@ -103,11 +141,10 @@ func (h *History) ExpireChunk(cutoff clock.Instant) (hasExpired bool) {
 	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff.Add(h.addedAge) {
 		return false
 	}
-	for _, entry := range h.chunks.PopFront().Entries {
-		if !entry.ID.IsZero() {
-			delete(h.serials, h.GetKey(entry.Account, entry.ID))
-		}
+	for _, entry := range h.chunks.Front().Entries {
+		h.removeEntry(&entry)
 	}
+	h.chunks.PopFront()
 	h.firstChunk++
 	return true
 }

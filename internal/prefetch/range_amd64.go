@@ -1,0 +1,3 @@
+package prefetch
+
+func loadRange(address, size uintptr)
