@@ -16,6 +16,8 @@ const (
 	maxLead      = 48 * voteLifetime
 	// otherTrafficTimeout is how long after a message for another account a hot one is told apart.
 	otherTrafficTimeout = time.Minute
+	// Other traffic is presumed at first, or its first message would wait for a batch.
+	presumedTrafficTimeout = 400 * time.Millisecond
 )
 
 // hotDetector finds the recipient of most of the messages that a relay sends, forwards and
@@ -35,9 +37,7 @@ func (d *hotDetector) countRequest(now clock.Instant, held *epoch.Epoch, packet 
 	case d.leadUntil > now:
 		d.leadUntil, d.otherTrafficUntil = d.leadUntil.Add(-voteLifetime), now.Add(otherTrafficTimeout)
 	default:
-		if d.leadUntil != 0 { // the former candidate was other traffic
-			d.otherTrafficUntil = d.leadUntil.Add(otherTrafficTimeout)
-		}
+		d.otherTrafficUntil = max(d.otherTrafficUntil, now.Add(presumedTrafficTimeout))
 		d.candidate, d.leadUntil = packet.target, now.Add(voteLifetime)
 	}
 }

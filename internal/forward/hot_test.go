@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -17,16 +16,14 @@ func TestRecipientIsHotOnlyWithAFastMajorityBesideOtherTraffic(t *testing.T) {
 	}{
 		{"fast majority", []graph.Index{7, 7, 5, 7, 7}, 5 * time.Millisecond, true},
 		{"slow majority", []graph.Index{7, 7, 5, 7, 7}, 20 * time.Millisecond, false},
-		{"earlier other traffic", append([]graph.Index{5}, slices.Repeat([]graph.Index{7}, 499)...), 5 * time.Millisecond, true},
 		{"half", []graph.Index{7, 7, 5, 4}, time.Millisecond, false},
+		{"no other traffic yet", []graph.Index{7}, 100 * time.Microsecond, true},
 		{"no other traffic", []graph.Index{7}, time.Millisecond, false},
 	} {
 		mesh := newTestMesh(t, DefaultLimits())
 		forwarder, now := mesh.relays[0].forwarder, mesh.Now()
 		for index := range 500 {
-			if now = now.Add(testCase.interval); index == 1 {
-				now = now.Add(time.Second)
-			}
+			now = now.Add(testCase.interval)
 			forwarder.Send(now, Request{Epoch: mesh.epoch, Target: testCase.targets[index%len(testCase.targets)]})
 			forwarder.Send(now, Request{Epoch: mesh.epoch, Service: ServiceLookup, Target: 3})
 		}

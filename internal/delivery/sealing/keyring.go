@@ -25,7 +25,7 @@ const (
 	// up, more would only take processors from the state machine.
 	backlogPerWorker = 4 * batchSize
 	// The last worker may share a core with the state machine, whose every step then waits for a time slice.
-	lastWorkerBacklog = 32 * batchSize
+	lastWorkerBacklog = 12 * batchSize
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -209,6 +209,7 @@ func (k *Keyring) takeBatch() []*job {
 
 func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
 	k.busyWorkers--
+	k.StartBatches() // the next one overlaps the callbacks, and does not wait for a driver that batches
 	k.agreements.Add(len(batch))
 	for _, finished := range batch {
 		delete(k.jobs, finished.pair)
@@ -217,7 +218,6 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
 			done(now, finished.key)
 		}
 	}
-	k.StartBatches() // a driver that batches would otherwise allow each worker one batch an interval
 }
 
 func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
