@@ -130,7 +130,7 @@ func dropMessagesAndReplayReceipts(p *testPeer) {
 			return true
 		}
 		request := forwardtest.ParseRequest(frame)
-		pair := fmt.Sprint(request.Target, request.Payload[:sealedHeaderSize])
+		pair := fmt.Sprintf("%d %x", request.Target, request.Payload[:sealedHeaderSize])
 		pairsByToken[string(request.Token)] = pair
 		if receiptsByPair[pair] != nil {
 			p.sendFrame(source, request.BuildResponse(0, receiptsByPair[pair]))
