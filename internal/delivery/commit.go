@@ -16,9 +16,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// hotCommitDelays is how long a message for a hot recipient waits for others to share its commit. At the
-// sender's relay that delays only the client's confirmation.
-var hotCommitDelays = [...]time.Duration{record.TypeMessage: 20 * time.Millisecond, record.TypeSent: 40 * time.Millisecond}
+// hotCommitDelays is how long a message for a hot recipient waits for others to share its commit. At its
+// home, another account's commit also writes and answers those that wait. At the sender's relay, only the confirmation waits.
+var hotCommitDelays = [...]time.Duration{record.TypeMessage: 5 * time.Millisecond, record.TypeSent: 40 * time.Millisecond}
 
 // commitQueues holds, in log order, what waits for records to be committed.
 type commitQueues struct {

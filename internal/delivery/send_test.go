@@ -319,7 +319,7 @@ func TestOnlyMessagesForTheHotRecipientWaitForASharedCommit(t *testing.T) {
 	usual := measureLatency(hot)
 	sender.home.hotRecipient, hot.home.hotRecipient = hot.account.ID, hot.account.ID
 	expectBetween(t, "latency for the quiet account", measureLatency(quiet), 0, usual)
-	expectBetween(t, "latency for the hot account", measureLatency(hot), usual+15*time.Millisecond, usual+20*time.Millisecond)
+	expectBetween(t, "latency for the hot account", measureLatency(hot), usual+time.Millisecond, usual+5*time.Millisecond)
 }
 
 func TestKeyAndHandleChangesTakeEffectPerEpoch(t *testing.T) {

@@ -65,7 +65,7 @@ func (d *driver) post(completion func(now clock.Instant)) {
 }
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
-	d.processors.addJob(d.readClock(), d.batcher.active)
+	d.processors.addJob(d.readClock(), &d.batcher)
 	go func() {
 		work()
 		d.post(func(now clock.Instant) {

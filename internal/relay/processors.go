@@ -15,9 +15,10 @@ const (
 	// The same load uses less CPU on fewer processors, so the count does not oscillate.
 	highUsageShare = 0.85
 	lowUsageShare  = 0.42
-	// When offloaded jobs overlap, each gets a processor for backlogHoldTime. One more stays free, even above
-	// the limit, because the runtime otherwise polls for input only every 10 ms. The jobs of a relay
-	// that batches also overlap because it sleeps, so they must do so for batchingBacklogDelay.
+	// Once offloaded jobs have overlapped for backlogDelay, each gets a processor for backlogHoldTime. One more
+	// stays free, even above the limit, because the runtime otherwise polls for input only every 10 ms.
+	// The jobs of a relay that batches also overlap because it sleeps between batches.
+	backlogDelay         = 10 * time.Millisecond
 	batchingBacklogDelay = 200 * time.Millisecond
 	backlogHoldTime      = time.Second
 )
@@ -67,10 +68,17 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 
 // addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated
 // machine, where each thread gets a small share of a core.
-func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
+func (s *processorScaler) addJob(now clock.Instant, mode *batcher) {
+	delay := backlogDelay
+	if mode.active {
+		delay = batchingBacklogDelay
+	} else if mode.hasHotRecipient {
+		delay = 0
+	}
 	if s.jobCount++; s.jobCount == 1 {
 		s.jobsSince = now
-	} else if s.limit > 1 && (!isBatching || now.Sub(s.jobsSince) >= batchingBacklogDelay) {
+	}
+	if s.limit > 1 && now.Sub(s.jobsSince) >= delay {
 		s.setCount(max(s.count, min(s.jobCount, s.limit)+1))
 		s.heldUntil = now.Add(backlogHoldTime)
 	}
