@@ -3,13 +3,26 @@ package distribution
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 )
 
-const saveRetryDelay = 30 * time.Second
+const (
+	saveRetryDelay = 30 * time.Second
+	// All relays learn of an epoch within a second, and their saves would stall a disk that they share.
+	// So each waits for a random time in proportion to its peers, one of which still saves almost at once.
+	saveDelayPerPeer = 20 * time.Millisecond
+	maxSaveDelay     = 10 * time.Second
+)
+
+type pendingState struct {
+	content []byte
+	delay   time.Duration
+}
 
 // State returns the value for epoch.Config.State.
 func (s *Service) State() []byte {
@@ -26,23 +39,41 @@ func (s *Service) SaveState(state []byte) {
 	case <-s.unsavedState:
 	default:
 	}
-	s.unsavedState <- state // the driver's mutex excludes other senders
+	pending := pendingState{content: state}
+	if s.links != nil {
+		peerCount := len(slices.Collect(s.links.Peers()))
+		pending.delay = rand.N(min(time.Duration(peerCount)*saveDelayPerPeer, maxSaveDelay) + 1)
+	}
+	s.unsavedState <- pending // the driver's mutex excludes other senders
 }
 
 func (s *Service) writeStates() {
-	var unsaved []byte
-	var retry <-chan time.Time
-	for s.ctx.Err() == nil || len(s.unsavedState) > 0 {
+	var unsaved pendingState
+	var due <-chan time.Time // nil unless there is an unsaved state
+	for s.ctx.Err() == nil {
 		select {
 		case unsaved = <-s.unsavedState:
-		case <-retry:
+			if due == nil {
+				due = time.After(unsaved.delay)
+			}
+		case <-due:
+			if due = nil; !s.writeState(unsaved.content) {
+				due = time.After(saveRetryDelay)
+			}
 		case <-s.ctx.Done():
-			continue
-		}
-		retry = nil
-		if err := atomicfile.WriteBytes(s.config.StatePath, unsaved, 0o600); err != nil {
-			s.config.Logger.Warn("cannot save manifests", "error", err)
-			retry = time.After(saveRetryDelay)
 		}
 	}
+	if len(s.unsavedState) > 0 {
+		s.writeState((<-s.unsavedState).content)
+	} else if due != nil {
+		s.writeState(unsaved.content)
+	}
+}
+
+func (s *Service) writeState(content []byte) (isSaved bool) {
+	err := atomicfile.WriteBytes(s.config.StatePath, content, 0o600)
+	if err != nil {
+		s.config.Logger.Warn("cannot save manifests", "error", err)
+	}
+	return err == nil
 }
