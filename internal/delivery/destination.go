@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -32,9 +33,10 @@ type destination struct {
 	isWatched     bool // the latest attempt ended with forward.FailureTargetAbsent
 	isProbeDue    bool // the next probe waits only for its timer or the pacer
 	isExpedited   bool // the next probe stands in for a new message's first attempt
-	// The first route change of an outage explains the failures, so one attempt need not vary its path.
+	// The first route change of an outage explains the failures, so the next attempts need not vary their path.
 	// Later ones do not, or a relay could attract every attempt with false reports.
-	hasRouteChanged, usesShortestPath bool
+	hasRouteChanged   bool
+	shortestPathUntil clock.Instant
 }
 
 // markUnreachable starts an outage of c's destination, unless one has begun, and parks c.
@@ -57,6 +59,18 @@ func (e *Engine) parkConversation(now clock.Instant, c *conversation) {
 	if !target.timer.IsRunning() {
 		e.setProbeTimer(now, target, target.probedAt.Add(e.computeProbeInterval(now, target)))
 	}
+}
+
+// releaseNewMessages unparks the conversations that have a recent message and no more backlog than
+// that message expedites. They then precede the other backlogs by the round trip of a probe.
+func (e *Engine) releaseNewMessages(now clock.Instant, target *destination) {
+	target.parked = slices.DeleteFunc(target.parked, func(c *conversation) bool {
+		if c.isParked = now >= c.expeditedUntil || c.queue.Len() > int(c.expeditedCount); !c.isParked {
+			c.rewindWindow()
+			e.scheduler.markReady(c)
+		}
+		return !c.isParked
+	})
 }
 
 // resumeDestination unparks the conversations of a destination that has answered the attempt of

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -11,6 +12,8 @@ import (
 const (
 	// An answer that takes longer than maxDrainRoundTrip shows a queue in front of the recipient.
 	maxDrainRoundTrip = 2 * time.Second
+	// New messages wait in the same queues, so a backlog stops growing once it adds maxDrainQueueDelay.
+	maxDrainQueueDelay = 150 * time.Millisecond
 
 	creditPerTimelyAnswer = 2
 	creditPerLateAnswer   = 1
@@ -21,10 +24,11 @@ const (
 // it. So each request for a waiting message costs one credit, and only answers earn credit.
 // See journal/overload-recovery.md.
 type drain struct {
-	credit     float64
-	queue      deque.Deque[uint64] // tokens of the conversations that wait for credit; some have closed
-	answeredAt clock.Instant
-	isLate     bool // that answer took over maxDrainRoundTrip
+	credit       float64
+	queue        deque.Deque[uint64] // tokens of the conversations that wait for credit; some have closed
+	minRoundTrip time.Duration
+	answeredAt   clock.Instant
+	isLate       bool // that answer took over maxDrainRoundTrip
 }
 
 // sendBacklog is sendPaced for a request that also needs credit. Without any, c waits for it.
@@ -61,13 +65,16 @@ func (e *Engine) creditAnswer(now clock.Instant, c *conversation, roundTrip time
 	if d == nil {
 		return
 	}
-	if d.answeredAt, d.isLate = now, roundTrip > maxDrainRoundTrip; d.isLate {
-		e.setCredit(now, target, d.credit+creditPerLateAnswer)
-	} else if target.pending.waiting > 0 || d.queue.Len() > 0 || len(c.unsettled) > 0 {
-		e.setCredit(now, target, d.credit+creditPerTimelyAnswer)
-	} else {
+	d.answeredAt, d.isLate = now, roundTrip > maxDrainRoundTrip
+	d.minRoundTrip = min(cmp.Or(d.minRoundTrip, roundTrip), roundTrip)
+	switch {
+	case !d.isLate && target.pending.waiting == 0 && d.queue.Len() == 0 && len(c.unsettled) == 0:
 		target.drain = nil
 		e.scheduler.timers.StopTimer(&target.timer)
+	case d.isLate || roundTrip > d.minRoundTrip+maxDrainQueueDelay:
+		e.setCredit(now, target, d.credit+creditPerLateAnswer)
+	default:
+		e.setCredit(now, target, d.credit+creditPerTimelyAnswer)
 	}
 }
 

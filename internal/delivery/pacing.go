@@ -15,7 +15,7 @@ const (
 
 	// A new message cannot overtake its pair's backlog. So for expeditedDuration, the pair may send
 	// expeditedPerMessage messages as repairs.
-	expeditedPerMessage = 4
+	expeditedPerMessage = 8
 	expeditedDuration   = 2 * time.Second
 )
 

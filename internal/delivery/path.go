@@ -36,8 +36,7 @@ type pathChoice struct {
 // chooseVariation returns the path of the next attempt to reach target.
 func (e *Engine) chooseVariation(now clock.Instant, target *destination, isRetry bool) variation {
 	switch p := &target.path; {
-	case target.usesShortestPath:
-		target.usesShortestPath = false
+	case now < target.shortestPathUntil:
 		return shortestPath
 	case isRetry && p.lossScore >= failedScore:
 		return e.drawVariation(p, target.isWatched)

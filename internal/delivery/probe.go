@@ -44,7 +44,10 @@ func (e *Engine) expediteProbe(now clock.Instant, c *conversation) {
 func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
 	if target := e.scheduler.destinations[held.Snapshot.ID(recipient)]; target != nil {
 		if target.isWatched = false; target.isUnreachable {
-			target.usesShortestPath, target.hasRouteChanged = target.usesShortestPath || !target.hasRouteChanged, true
+			if !target.hasRouteChanged {
+				target.hasRouteChanged, target.shortestPathUntil, target.path.drawCount = true, now.Add(2*minProbeInterval), 0
+				e.releaseNewMessages(now, target)
+			}
 			e.requestProbe(now, target)
 		}
 	}

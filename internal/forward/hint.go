@@ -20,9 +20,8 @@ const (
 	// accounts, whose relay cannot slow this one down.
 	maxSentHints = 5000
 	// The pacer would take ten round trips to reach a thousand origins of one popular account. So
-	// one in originsPerInitialHint gets its hint at once.
-	originsPerInitialHint = 4
-	maxInitialHints       = 256
+	// up to maxInitialHints of them get their hints at once.
+	maxInitialHints = 1024
 )
 
 // hint tells the relay that hosts sender that target may have a route again. It is routed by

@@ -1,0 +1,52 @@
+package delivery_test
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/forward"
+)
+
+// newOutage returns a world in which a backlog for recipient has waited for 20 s, and another account of the same relay
+// has just sent it a message.
+func newOutage(t *testing.T) (w *world, recipient *user, backlog []string) {
+	w, sender, recipient := newPair(t, nil)
+	w.latency, w.jitter, w.dropRequest = 100*time.Millisecond, 0, func(forward.Request) bool { return true }
+	backlog = sender.sendNumbered(recipient, "old", 500)
+	w.runFor(20 * time.Second)
+	w.users[3].send(recipient, "new")
+	w.runFor(500 * time.Millisecond)
+	return w, recipient, backlog
+}
+
+func (w *world) reportRouteChange(recipient *user) {
+	index, _ := w.epochs[0].Snapshot.FindHandle(recipient.handle)
+	w.users[0].home.engine.HandleRouteChange(w.now, w.epochs[0], index)
+}
+
+func TestNewMessagePrecedesTheBacklogOnTheShortestPath(t *testing.T) {
+	w, recipient, backlog := newOutage(t)
+	w.dropRequest = func(request forward.Request) bool { return request.VaryPath }
+	w.reportRouteChange(recipient)
+	w.runFor(190 * time.Millisecond) // less than a round trip
+	recipient.expectBodies(backlog[0], "new")
+}
+
+func TestMessagesReleasedByAFalseRouteChangeArriveLater(t *testing.T) {
+	w, recipient, backlog := newOutage(t)
+	w.reportRouteChange(recipient)
+	w.runFor(10 * time.Second)
+	w.dropRequest = nil
+	w.runFor(15 * time.Second)
+	expectEqual(t, "messages", len(recipient.readNewEvents()), len(backlog)+1)
+}
+
+func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
+	w, recipient, _ := newOutage(t)
+	w.dropRequest = nil
+	w.reportRouteChange(recipient)
+	w.runFor(250 * time.Millisecond)
+	w.latency *= 2
+	w.runFor(4 * time.Second)
+	expectBetween(t, "messages in 10 round trips with about 8 in flight", len(recipient.readNewEvents()), 40, 100)
+}
