@@ -123,12 +123,10 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 			f.failLocked(command.Account, message.Refuse(message.CodeInvalid, "ack needs a subscription of the account on this stream"))
 			return
 		}
-		service.Acknowledge(now, existing.session, message.Cursor(command.Cursor), func(err error) {
-			// A commit timeout needs no report: the next acknowledgement includes this one.
-			if err != nil && !isTemporary(err) {
-				existing.failure = err
-				f.enqueueLocked(existing)
-			}
-		})
+		// A temporary refusal needs no report: the next acknowledgement includes this one.
+		if err := service.AcknowledgeLazily(now, existing.session, message.Cursor(command.Cursor)); err != nil && !isTemporary(err) {
+			existing.failure = err
+			f.enqueueLocked(existing)
+		}
 	}
 }

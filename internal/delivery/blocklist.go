@@ -41,7 +41,7 @@ func (e *Engine) SetBlocked(now clock.Instant, session message.Session, handle s
 		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", e.limits.BlockedPerAccount))
 	default:
 		owner.state.setBlocked(peer, blocked)
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked})
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
 		e.awaitCommit(now, completion{done: done})
 	}
 }

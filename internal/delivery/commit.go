@@ -20,13 +20,22 @@ import (
 // home, another account's commit also writes and answers those that wait. At the sender's relay, only the confirmation waits.
 var hotCommitDelays = [...]time.Duration{record.TypeMessage: 5 * time.Millisecond, record.TypeSent: 40 * time.Millisecond}
 
+const (
+	// A send waits for pausesPerSend times Log.CommitPause, if a message arrived within maxArrivalGap.
+	pausesPerSend      = 4
+	maxSendCommitDelay = 100 * time.Millisecond
+	maxArrivalGap      = 250 * time.Millisecond
+)
+
 // commitQueues holds, in log order, what waits for records to be committed.
 type commitQueues struct {
-	urgentEnd    store.Position // every urgent record is committed once Log.Committed reaches it
-	completions  deque.Deque[completion]
-	publications deque.Deque[publication]
-	overdueAt    clock.Instant // no later than that of any publication
-	unnotified   []*account
+	urgentEnd       store.Position // every urgent record is committed once Log.Committed reaches it
+	acknowledgedEnd store.Position // likewise for every acknowledgement of a client
+	receivedAt      clock.Instant  // of the latest message
+	completions     deque.Deque[completion]
+	publications    deque.Deque[publication]
+	overdueAt       clock.Instant // no later than that of any publication
+	unnotified      []*account
 }
 
 // completion is a client's callback. It has either done, or doneSaving and saved.
@@ -111,11 +120,13 @@ func (e *Engine) appendRecord(now clock.Instant, appended *record.Record, urgent
 	return e.appendEncoded(now, e.buffers.write, urgent)
 }
 
-// appendSetting appends an urgent record about owner's tokens, block list or home.
-func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *record.Record) {
+// appendSetting appends a record about owner's tokens, block list or home.
+func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *record.Record, urgent bool) store.Position {
 	setting.Account = owner.id
 	state := owner.getState()
-	state.settingsPosition = min(state.settingsPosition, e.appendRecord(now, setting, true))
+	position := e.appendRecord(now, setting, urgent)
+	state.settingsPosition = min(state.settingsPosition, position)
+	return position
 }
 
 // appendEvent appends an event of owner and, if it has the mailbox role, indexes it. pair is the
@@ -123,11 +134,14 @@ func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *recor
 func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
 	e.appendTickIfDue(now)
 	e.buffers.write = event.Append(e.buffers.write[:0], owner.id)
-	isHot := e.isForHotRecipient(now, owner, event)
-	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered && !isHot)
-	if isHot {
+	delay := e.chooseCommitDelay(now, owner, event)
+	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered && delay == 0)
+	if delay > 0 {
 		e.commits.urgentEnd = position + 1
-		e.log.ScheduleCommit(now.Add(hotCommitDelays[event.Type]))
+		e.log.ScheduleCommit(now.Add(delay))
+	}
+	if event.Type == record.TypeMessage {
+		e.commits.receivedAt = now
 	}
 	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)
 	if event.Roles&record.RoleMailbox == 0 {
@@ -137,6 +151,18 @@ func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Ev
 	e.chargeEntry(owner, entry, 1)
 	e.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
 	return entry
+}
+
+// chooseCommitDelay returns how long an urgent event may wait for another to start its commit. When commits
+// are scarce, sends leave them to received messages: a send is forwarded without waiting for its own.
+func (e *Engine) chooseCommitDelay(now clock.Instant, owner *account, event *record.Event) time.Duration {
+	switch {
+	case e.isForHotRecipient(now, owner, event):
+		return hotCommitDelays[event.Type]
+	case event.Type == record.TypeSent && now.Sub(e.commits.receivedAt) < maxArrivalGap:
+		return min(pausesPerSend*e.log.CommitPause(), maxSendCommitDelay)
+	}
+	return 0
 }
 
 func (e *Engine) isForHotRecipient(now clock.Instant, owner *account, event *record.Event) bool {

@@ -39,7 +39,7 @@ func (e *Engine) markSurvivors(now clock.Instant, owner *account) {
 		}
 	}
 	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk})
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
 	}
 }
 
@@ -93,7 +93,7 @@ func (e *Engine) absorbEvent(now clock.Instant, owner *account, event *record.Ev
 		} else {
 			e.absorbReceived(now, owner, event)
 		}
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}})
+		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 	}
 }
 

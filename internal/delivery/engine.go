@@ -25,6 +25,8 @@ type Log interface {
 	Append(now clock.Instant, record []byte, urgent bool) store.Position
 	// ScheduleCommit starts to commit the records appended so far at deadline, or earlier.
 	ScheduleCommit(deadline clock.Instant)
+	// CommitPause is the time by which a saturated machine spaces commits, and otherwise 0.
+	CommitPause() time.Duration
 	// Read appends the record at position to buffer[:0].
 	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
 	// Trim discards the records that precede before.

@@ -179,23 +179,31 @@ func (a *stringArena) copyString(text []byte) string {
 
 // Acknowledge implements message.Service. Acknowledging an earlier cursor changes nothing.
 func (e *Engine) Acknowledge(now clock.Instant, session message.Session, text message.Cursor, done func(error)) {
-	owner, err := e.checkSession(session)
-	if err != nil {
+	if err := e.AcknowledgeLazily(now, session, text); err != nil {
 		done(err)
 		return
+	}
+	e.commits.urgentEnd = max(e.commits.urgentEnd, e.commits.acknowledgedEnd)
+	e.log.ScheduleCommit(now)
+	e.awaitCommit(now, completion{done: done})
+}
+
+// AcknowledgeLazily implements message.Service.
+func (e *Engine) AcknowledgeLazily(now clock.Instant, session message.Session, text message.Cursor) error {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		return err
 	}
 	cursor, err := e.parseCursor(owner, session.Token, text)
 	if err != nil {
-		done(err)
-		return
+		return err
 	}
 	token := owner.getToken(session.Token)
-	if cursor.RaiseTo(token.Acknowledged); cursor == token.Acknowledged {
-		e.awaitCommit(now, completion{done: done})
-		return
+	if cursor.RaiseTo(token.Acknowledged); cursor != token.Acknowledged {
+		token.Acknowledged = cursor
+		e.commits.acknowledgedEnd = e.appendToken(now, owner, token, false) + 1
 	}
-	token.Acknowledged = cursor
-	e.saveToken(now, owner, token, done)
+	return nil
 }
 
 // freeAcknowledged deletes the events that every token has acknowledged. An account without

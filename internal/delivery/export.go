@@ -80,7 +80,7 @@ func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move me
 
 func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase) {
 	owner.home.Phase = phase
-	e.appendSetting(now, owner, newHomeRecord(owner))
+	e.appendSetting(now, owner, newHomeRecord(owner), true)
 	owner.state.move = nil
 }
 
@@ -181,7 +181,7 @@ func (e *Engine) deleteAccountData(now clock.Instant, owner *account) {
 	for _, entry := range owner.state.mailbox.Entries() {
 		e.chargeEntry(owner, entry, -1)
 	}
-	e.appendSetting(now, owner, &record.Record{Kind: record.KindPurge})
+	e.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
 	e.purgeAccount(owner)
 }
 

@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 func (t *accountTable) indexToken(owner *account, hash message.TokenHash) {
@@ -63,13 +64,17 @@ func (e *Engine) setToken(owner *account, token record.Token) {
 	}
 }
 
-// saveToken changes a token, frees the events that all tokens have acknowledged, and calls done
-// once the change is committed.
+// saveToken is appendToken, and calls done once the change is committed.
 func (e *Engine) saveToken(now clock.Instant, owner *account, token record.Token, done func(error)) {
+	e.appendToken(now, owner, token, true)
+	e.awaitCommit(now, completion{done: done})
+}
+
+// appendToken changes a token, and frees the events that all tokens have acknowledged.
+func (e *Engine) appendToken(now clock.Instant, owner *account, token record.Token, urgent bool) store.Position {
 	e.setToken(owner, token)
 	e.freeAcknowledged(owner)
-	e.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed})
-	e.awaitCommit(now, completion{done: done})
+	return e.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed}, urgent)
 }
 
 // Authenticate implements message.Service.

@@ -44,6 +44,8 @@ type Service interface {
 	Watch(session Session, notify func()) (cancel func(), err error)
 	// Acknowledge records that the session's token has processed every event up to cursor.
 	Acknowledge(now clock.Instant, session Session, cursor Cursor, done func(error))
+	// AcknowledgeLazily is Acknowledge without a commit of its own. It is durable within about a second.
+	AcknowledgeLazily(now clock.Instant, session Session, cursor Cursor) error
 
 	// SetBlocked adds the account with that handle to the session's block list, or removes it.
 	SetBlocked(now clock.Instant, session Session, handle string, blocked bool, done func(error))

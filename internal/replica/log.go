@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -67,6 +68,9 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 
 // ScheduleCommit has the records appended so far committed from deadline on, or earlier.
 func (l *Log) ScheduleCommit(deadline clock.Instant) { l.flushAt = min(l.flushAt, deadline) }
+
+// CommitPause returns the usual pause between commits, which is 0 unless the machine is saturated.
+func (l *Log) CommitPause() time.Duration { return l.log.SyncPause() }
 
 // Read returns the record at position in buffer's memory, and the position of the next record.
 // An error that matches store.ErrDamaged also stops the relay: see Replicator.Err.

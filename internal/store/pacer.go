@@ -41,8 +41,15 @@ func (p *pacer) completeWrite(now clock.Instant) {
 	sample := now.Sub(p.startedAt)
 	p.latency += (min(sample, 2*p.lastSample+unpacedLatency) - p.latency) / latencySampleCount
 	p.startedAt, p.lastSample = 0, sample
-	p.nextWriteAt = now.Add(min(pauseFactor*(p.latency-unpacedLatency), maxPause, maxSyncPeriod-sample))
+	p.nextWriteAt = now.Add(min(p.getPause(), maxSyncPeriod-sample))
 }
+
+func (p *pacer) getPause() time.Duration {
+	return min(pauseFactor*(p.latency-unpacedLatency), maxPause)
+}
+
+// SyncPause returns the usual pause between small writes, which is 0 unless the machine is saturated.
+func (l *Log) SyncPause() time.Duration { return max(l.writer.pacer.getPause(), 0) }
 
 // NextSyncTime returns the earliest time at which ScheduleSync is advisable. It is in the past
 // unless the machine is saturated, and Never until the paced write in progress completes.

@@ -207,3 +207,8 @@ func (s service) Acknowledge(_ clock.Instant, session message.Session, cursor me
 	owner.acknowledged = max(owner.acknowledged, index)
 	done(err)
 }
+
+func (s service) AcknowledgeLazily(now clock.Instant, session message.Session, cursor message.Cursor) (err error) {
+	s.Acknowledge(now, session, cursor, func(result error) { err = result })
+	return err
+}
