@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	// A relay batches while it averages at least minInputsPerBatch over batchesPerWindow intervals.
+	// A relay starts to batch when it averages minInputsPerBatch over batchesPerWindow intervals. While
+	// it waits for a CPU it stops only at a rate that is hysteresisFactor times lower.
+	hysteresisFactor  = 4
 	minInputsPerBatch = 3
 	batchesPerWindow  = 8
 
@@ -66,9 +68,14 @@ func (b *batcher) recordLateness(now clock.Instant) {
 
 // updateMode ends the current window if it is over, or if it already has enough inputs.
 func (b *batcher) updateMode(now clock.Instant) {
+	const inputsPerWindow = batchesPerWindow * minInputsPerBatch
 	interval, elapsed := b.getInterval(), now.Sub(b.windowStart)
-	if elapsed >= batchesPerWindow*interval || b.inputCount >= batchesPerWindow*minInputsPerBatch {
-		b.active = interval > 0 && time.Duration(b.inputCount) >= minInputsPerBatch*elapsed/interval
+	window := batchesPerWindow * interval
+	if b.active && interval > b.limits.BatchInterval.Duration {
+		window *= hysteresisFactor
+	}
+	if elapsed >= window || b.inputCount >= inputsPerWindow {
+		b.active = window > 0 && time.Duration(b.inputCount) >= inputsPerWindow*elapsed/window
 		b.windowStart, b.inputCount = now, 0
 	}
 }

@@ -61,3 +61,21 @@ func TestHotRecipientEndsBatchingUnlessTheRelayWaitsForACPU(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatWaitsForACPUKeepsBatchingAtALowerRate(t *testing.T) {
+	limits := ProcessLimits{BatchInterval: clock.Duration{Duration: 5 * time.Millisecond}, MaxBatchInterval: clock.Duration{Duration: 10 * time.Millisecond}}
+	state, now := batcher{limits: limits, lateness: time.Millisecond}, startInstant
+	for _, step := range []struct {
+		inputsPerSecond int
+		expected        bool
+	}{{100, false}, {400, true}, {100, true}, {50, false}} {
+		for range step.inputsPerSecond {
+			now = now.Add(time.Second / time.Duration(step.inputsPerSecond))
+			state.inputCount++
+			state.updateMode(now)
+		}
+		if state.active != step.expected {
+			t.Errorf("%d inputs a second: active = %t, expected %t", step.inputsPerSecond, state.active, step.expected)
+		}
+	}
+}
