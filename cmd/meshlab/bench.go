@@ -58,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&options.LateEpochDelay, "late-by", options.LateEpochDelay, "how late they are")
 	flags.IntVar(&options.RelayNiceness, "relay-niceness", 0, "lower the relays' priority, so that on a saturated machine they do not delay the clients")
 	flags.StringVar(&options.RelayCPUs, "relay-cpus", "", "confine the relays to this taskset `LIST`, such as 0-27")
+	flags.BoolVar(&options.ExemptHotRelay, "exempt-hot-relay", false, "exempt the relay that receives the most messages from --relay-niceness")
 	flags.StringVar(&options.HotRelayCPUs, "hot-relay-cpus", "", "confine the relay that receives the most messages to this `LIST`, and exempt it from --relay-niceness")
 	flags.StringVar(&options.IsolatedRelayCPUs, "isolated-relay-cpus", "", "confine the last relay to this `LIST`, give it a private cache and measure its epoch changes")
 	flags.StringVar(&options.ProfileDirectory, "profile", "", "write CPU and heap profiles to this `DIRECTORY`")

@@ -21,6 +21,7 @@ import (
 type MachineSample struct {
 	Shard      int     `json:"shard"`
 	Second     int     `json:"second"`
+	BusyCores  float64 `json:"busy_cores"`
 	IdleCores  float64 `json:"idle_cores"`
 	StealCores float64 `json:"steal_cores"` // taken by the host of a virtual machine
 	// MemoryPressure is the share of the time in which some task waited for reclaim or compaction.
@@ -67,9 +68,14 @@ func readDiskStats(directory string) blockdevice.IOStats {
 	return blockdevice.IOStats{}
 }
 
+func (r machineReading) getBusySeconds() float64 {
+	return r.cpu.User + r.cpu.Nice + r.cpu.System + r.cpu.IRQ + r.cpu.SoftIRQ
+}
+
 func (r machineReading) computeSample(previous machineReading) MachineSample {
 	seconds, writeCount := r.takenAt.Sub(previous.takenAt).Seconds(), r.disk.WriteIOs-previous.disk.WriteIOs
 	return MachineSample{
+		BusyCores:       divide(r.getBusySeconds()-previous.getBusySeconds(), seconds),
 		IdleCores:       divide(r.cpu.Idle+r.cpu.Iowait-previous.cpu.Idle-previous.cpu.Iowait, seconds),
 		StealCores:      divide(r.cpu.Steal-previous.cpu.Steal, seconds),
 		MemoryPressure:  divide(r.memoryStallSeconds-previous.memoryStallSeconds, seconds),
@@ -94,12 +100,21 @@ func (m *monitor) sampleMachine(ctx context.Context) {
 	}
 }
 
+// computeOtherCores returns the mean use of one machine by anything but the relays and the bench.
+func (r *Result) computeOtherCores() (cores float64) {
+	for _, sample := range r.Machine {
+		cores += sample.BusyCores / float64(len(r.Machine))
+	}
+	return max(cores-divide(r.RelayCPUSeconds+r.EmbeddingCPUSeconds+r.BenchCPUSeconds, len(r.Machine)), 0)
+}
+
 // writeMachineText compares the machine in the seconds with the median and the highest p99.
 func (r *Result) writeMachineText(output io.Writer) {
 	points := slices.SortedFunc(slices.Values(r.Timeline), func(a, b history.TimelinePoint) int { return cmp.Compare(a.P99, b.P99) })
 	if len(points) < 3 || r.Shards > 1 {
 		return
 	}
+	fmt.Fprintf(output, "machine     kernel threads and other programs used %.1f cores\n", r.OtherCores)
 	for _, point := range []history.TimelinePoint{points[len(points)/2], points[len(points)-1]} {
 		for _, s := range r.Machine {
 			if s.Second == point.Second {

@@ -38,9 +38,10 @@ type Options struct {
 	LateRelayShare float64       // of relays that take LateEpochDelay longer to load each new epoch
 	LateEpochDelay time.Duration
 
-	RelayNiceness int
-	RelayCPUs     string // for taskset; empty means all
-	HotRelayCPUs  string // likewise, for the relay that receives the most messages
+	RelayNiceness  int
+	ExemptHotRelay bool   // from RelayNiceness
+	RelayCPUs      string // for taskset; empty means all
+	HotRelayCPUs   string // likewise, for the relay that receives the most messages
 	// IsolatedRelayCPUs, if not empty, gives the last relay these CPUs and a private cache, and
 	// measures its epoch changes.
 	IsolatedRelayCPUs string

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -106,8 +107,8 @@ func (r *run) pinRelays() {
 	hot := r.findHotRelay()
 	for _, process := range r.cluster.Processes {
 		process.CPUs, process.Niceness = r.options.RelayCPUs, r.options.RelayNiceness
-		if process == hot && r.options.HotRelayCPUs != "" {
-			process.CPUs, process.Niceness = r.options.HotRelayCPUs, 0
+		if process == hot && (r.options.ExemptHotRelay || r.options.HotRelayCPUs != "") {
+			process.CPUs, process.Niceness = cmp.Or(r.options.HotRelayCPUs, process.CPUs), 0
 		}
 	}
 	if isolated := r.getIsolatedRelay(); isolated != nil {

@@ -47,6 +47,7 @@ type Result struct {
 	EmbeddingCPUSeconds  float64 `json:"embedding_cpu_seconds"`
 	CPUMicrosPerMessage  float64 `json:"cpu_us_per_message"` // without embedding
 	BenchCPUSeconds      float64 `json:"bench_cpu_seconds"`
+	OtherCores           float64 `json:"other_cores"`         // kernel threads and other programs
 	MaxDispatchLagMillis float64 `json:"max_dispatch_lag_ms"` // how late the bench itself was
 
 	// Per relay.
@@ -194,6 +195,7 @@ func (r *Result) deriveRatios() {
 	r.PacketsPerMessage, r.BytesPerMessage = divide(counters[counterDatagrams], r.Delivered), divide(counters[counterBytes], r.Delivered)
 	r.SyncsPerMessage = divide(counters[counterOwnSyncs]+counters[counterReplicaSyncs], r.Delivered)
 	r.AttemptsPerMessage = divide(counters[counterAttempts], r.Delivered)
+	r.OtherCores = r.computeOtherCores()
 	r.Routing = deriveRouting(counters)
 }
 
