@@ -30,14 +30,20 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 	return advanced
 }
 
+// DetectResume reports whether the process has just run again after a pause, and tells the machines.
+func (n *Node) DetectResume(now clock.Instant) bool {
+	isResuming := n.Transport.IsResuming(now)
+	if isResuming {
+		n.progress.waitingSince = now // the pause says nothing about the replicas
+		n.Delivery.HandleResume(now)
+	}
+	return isResuming
+}
+
 // Advance runs due timers and queued work. The transport comes last, so that all frames of one
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
-	if now.Sub(n.advancedAt) > isolationTimeout {
-		n.progress.waitingSince = now // this relay was paused, which says nothing about its replicas
-		n.Delivery.HandleResume(now)
-	}
-	n.advancedAt = now
+	n.DetectResume(now)
 	advanceDue(now, n.Epochs, n.Overlay, n.Tracer)
 	for range maxRounds {
 		n.reportLogProgress(now)

@@ -68,7 +68,6 @@ type Node struct {
 
 	initialAccounts []identity.AccountID // until recovery
 	progress        logProgress
-	advancedAt      clock.Instant
 	refusal         *message.Refusal // why sends are refused, as of the last Advance
 	recovered       bool
 	draining        bool

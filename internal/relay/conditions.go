@@ -25,11 +25,13 @@ type conditionedOutput struct {
 	blocked    map[netip.AddrPort]bool
 	now        clock.Instant
 	delayed    deque.Deque[delayedDatagram]
+	payloads   bytes.Buffer // of delayed, back to back
 }
 
 type delayedDatagram struct {
-	udp.Datagram
-	due clock.Instant
+	destination netip.AddrPort
+	size        int
+	due         clock.Instant
 }
 
 // Commit implements transport.Output.
@@ -37,8 +39,8 @@ func (o *conditionedOutput) Commit(destination netip.AddrPort, size int) {
 	switch delay := o.conditions.RoundTrip.Duration / 2; {
 	case o.blocked[destination], o.conditions.Loss > 0 && rand.Float64() < o.conditions.Loss:
 	case delay > 0:
-		datagram := udp.Datagram{Endpoint: destination, Payload: bytes.Clone(o.Reserve()[:size])}
-		o.delayed.PushBack(delayedDatagram{datagram, o.now.Add(delay)})
+		o.payloads.Write(o.Reserve()[:size])
+		o.delayed.PushBack(delayedDatagram{destination, size, o.now.Add(delay)})
 	default:
 		o.Socket.Commit(destination, size)
 	}
@@ -54,7 +56,7 @@ func (o *conditionedOutput) getDeadline() clock.Instant {
 func (o *conditionedOutput) flush() {
 	for o.getDeadline() <= o.now {
 		datagram := o.delayed.PopFront()
-		o.Socket.Commit(datagram.Endpoint, copy(o.Reserve(), datagram.Payload))
+		o.Socket.Commit(datagram.destination, copy(o.Reserve(), o.payloads.Next(datagram.size)))
 	}
 	o.Flush()
 }

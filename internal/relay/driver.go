@@ -29,6 +29,8 @@ type driver struct {
 	stopped    bool
 	processors processorScaler
 	batcher    batcher
+
+	fullBatchCount int // of datagrams, since the socket was last empty
 }
 
 // startInstant leaves room for state machines to treat the zero Instant as long past.
@@ -87,9 +89,34 @@ func (d *driver) advanceNode(now clock.Instant) bool {
 	return !d.stopped
 }
 
+// isReadingOldDatagrams reports whether the socket still holds datagrams that arrived during a pause.
+// The node does not advance meanwhile: the last of them end most links that it would answer on.
+func (d *driver) isReadingOldDatagrams(now clock.Instant) bool {
+	const maxBatchCount = 512 // more than the socket's buffer holds
+	return d.fullBatchCount > 0 && d.fullBatchCount < maxBatchCount && d.node.DetectResume(now)
+}
+
+// maxWriteWait is how long a quiet relay leaves other input waiting while it waits for its disk.
+const maxWriteWait = 2 * time.Millisecond
+
+// shouldAwaitWrites reports whether a write will probably complete before the next input. Waiting
+// for it here costs less than a round trip through the runtime's scheduler and poller.
+func (d *driver) shouldAwaitWrites() bool {
+	return d.data.HasQueuedWrites() && !d.batcher.active && d.batcher.getInterval() > 0 && d.node.Replicator.GetSyncLatency() < maxWriteWait
+}
+
 func (d *driver) advance(now clock.Instant) {
+	if d.isReadingOldDatagrams(now) {
+		d.batcher.active = false // so that the last datagrams call advance again
+		return
+	}
 	if d.stopped || !d.advanceNode(now) {
 		return
+	}
+	if d.shouldAwaitWrites() && d.data.AwaitCompletions(maxWriteWait, d.readClock) {
+		if now = d.readClock(); !d.advanceNode(now) {
+			return
+		}
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())

@@ -72,8 +72,11 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	return errors.Join(context.Cause(running), err)
 }
 
-func (r *Relay) handleDatagrams(batch []udp.Datagram) {
+func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 	r.post(func(now clock.Instant) {
+		if r.fullBatchCount++; !hasMore {
+			r.fullBatchCount = 0
+		}
 		for index, datagram := range batch {
 			if index > 0 && datagram.Endpoint != batch[index-1].Endpoint {
 				r.batcher.inputCount++ // a burst from one peer is one input, since that peer has batched it already

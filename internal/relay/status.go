@@ -20,7 +20,10 @@ func ReadVersion() string {
 
 // Do implements api.Backend.
 func (r *Relay) Do(work func(now clock.Instant, service message.Service)) {
-	r.run(func(now clock.Instant) { work(now, r.node.Delivery) })
+	r.run(func(now clock.Instant) {
+		r.node.DetectResume(now) // before the sends of the pause are admitted
+		work(now, r.node.Delivery)
+	})
 }
 
 // CheckReady implements api.Backend.

@@ -56,6 +56,10 @@ func (d *dialer) find(relay identity.RelayID) *session {
 	return nil
 }
 
+func (d *dialer) isDialing(endpoint netip.AddrPort) bool {
+	return slices.ContainsFunc(d.running, func(s *session) bool { return s.endpoint == endpoint })
+}
+
 func (d *dialer) remove(s *session) {
 	index := slices.Index(d.running, s)
 	d.running = slices.Delete(d.running, index, index+1)

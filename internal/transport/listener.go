@@ -90,9 +90,9 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	t.detectPause(now)
+	isUnexpected := t.IsResuming(now) && !t.dialer.isDialing(from)
 	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1 ||
-		t.isResuming(now)
+		isUnexpected
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()
@@ -100,6 +100,8 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 		t.counters.rejectedRecipient.Increment()
 	case l.unconfirmed[key] != nil:
 		t.sendResponse(now, l.unconfirmed[key], attempt)
+	case isUnexpected && t.resumingUntil.Sub(now) > resumeDuration-redialDuration:
+		t.counters.rejectedHandshakeLimit.Increment()
 	case isLoaded && !l.isValidCookie(now, from, cookie):
 		t.sendCookie(now, from, index)
 	case len(l.unconfirmed) >= t.limits.MaxHandshakes || !l.rate.Take(now, 1):

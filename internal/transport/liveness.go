@@ -31,15 +31,16 @@ const (
 
 // A timer that is minPause late means that the process was paused. For up to resumeDuration it then
 // reads old datagrams: their handshakes are abandoned, and new acknowledgements wait behind them.
-const minPause, resumeDuration = 2 * time.Second, 2 * time.Second
+// Hundreds of former peers are redialling it. For redialDuration it answers only those that it dials itself.
+const minPause, resumeDuration, redialDuration = 2 * time.Second, 2 * time.Second, 350 * time.Millisecond
 
-func (t *Transport) detectPause(now clock.Instant) {
+// IsResuming reports whether the process has just run again after a pause.
+func (t *Transport) IsResuming(now clock.Instant) bool {
 	if t.timers.Deadline() < now.Add(-minPause) {
 		t.resumingUntil = now.Add(resumeDuration)
 	}
+	return now < t.resumingUntil
 }
-
-func (t *Transport) isResuming(now clock.Instant) bool { return now < t.resumingUntil }
 
 // scheduleLink sets the timer of an open link to its earliest deadline.
 func (t *Transport) scheduleLink(s *session) {
@@ -96,7 +97,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
-		if t.postponeDecay(now); !t.isResuming(now) {
+		if t.postponeDecay(now); !t.IsResuming(now) {
 			t.loss.addTimeout()
 		}
 	}

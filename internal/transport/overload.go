@@ -38,7 +38,7 @@ func (e *queueDelayEstimator) addSample(now clock.Instant, delay time.Duration) 
 // probe has replaced that packet. Every acknowledgement is like that once the delay exceeds the
 // timeout, so the length of the wait stands in for the round trip.
 func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Instant, ackDelay time.Duration) {
-	if t.isResuming(now) {
+	if t.IsResuming(now) {
 		return
 	}
 	t.postponeDecay(now)

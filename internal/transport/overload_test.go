@@ -62,8 +62,7 @@ func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	if current.ConnectTo(paused.Relay) == link.NoPeer {
 		t.Error("the handshake after the pause failed")
 	}
-	const initiationsPerHandshake = 5
-	paused.expectCount(t, "cookies_sent", initiationsPerHandshake+1)
+	paused.expectCount(t, "cookies_sent", 1)
 }
 
 func TestTimeoutsAloneCauseOnlyMildCongestion(t *testing.T) {

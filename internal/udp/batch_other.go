@@ -25,8 +25,8 @@ func (s *batchSender) send(datagrams []Datagram) (refusedCount int) {
 }
 
 // Receive passes batches of datagrams to handle until the socket is closed.
-// A batch is valid only during the call.
-func (s *Socket) Receive(handle func([]Datagram)) error {
+// A batch is valid only during the call. hasMore is always false.
+func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 	buffer, batch := make([]byte, MaxDatagramSize), make([]Datagram, 1)
 	for {
 		size, source, err := s.connection.ReadFromUDPAddrPort(buffer)
@@ -34,7 +34,7 @@ func (s *Socket) Receive(handle func([]Datagram)) error {
 			return err
 		}
 		batch[0] = Datagram{wire.UnmapEndpoint(source), buffer[:size]}
-		handle(batch)
+		handle(batch, false)
 	}
 }
 

@@ -23,8 +23,8 @@ type batchReceiver struct {
 }
 
 // Receive passes batches of datagrams to handle until the socket is closed.
-// A batch is valid only during the call.
-func (s *Socket) Receive(handle func([]Datagram)) error {
+// A batch is valid only during the call. If hasMore is true, another call follows without a wait.
+func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 	// Mapped outside the heap, the buffers cost only the pages that datagrams touch.
 	memory, err := unix.Mmap(-1, 0, receiveBatchSize*maxCoalescedSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
@@ -39,14 +39,20 @@ func (s *Socket) Receive(handle func([]Datagram)) error {
 	var errno unix.Errno
 	// Returning false waits for the poller. A short batch emptied the socket, so no further call
 	// is spent on learning that.
-	receiveBatch := func(descriptor uintptr) (more bool) {
+	hasMore := false
+	receiveBatch := func(descriptor uintptr) bool {
 		var count int
 		if count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, receiver.headers[:]); errno != 0 {
+			if hasMore {
+				hasMore = false
+				handle(nil, false)
+			}
 			return errno != unix.EAGAIN
 		}
-		handle(receiver.splitMessages(count))
+		hasMore = count == receiveBatchSize
+		handle(receiver.splitMessages(count), hasMore)
 		receiver.prepareHeaders(count)
-		return count == receiveBatchSize
+		return hasMore
 	}
 	for err == nil {
 		if err = s.sender.raw.Read(receiveBatch); err == nil && errno != 0 {

@@ -21,7 +21,7 @@ func startSocket(t *testing.T, address string) (*Socket, netip.AddrPort, <-chan 
 	}
 	received, result := make(chan Datagram, 1024), make(chan error)
 	go func() {
-		result <- socket.Receive(func(batch []Datagram) {
+		result <- socket.Receive(func(batch []Datagram, _ bool) {
 			for _, datagram := range batch {
 				received <- Datagram{datagram.Endpoint, bytes.Clone(datagram.Payload)}
 			}
