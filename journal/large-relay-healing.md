@@ -48,7 +48,30 @@ The larger budget helps the cold start, and not the healing at 13,000 accounts. 
 - The pacing debt ([overlay-traffic](overlay-traffic.md)) delays only far entries, on which delivery does not depend.
 - I expected the throttle to be the cause, since it cuts the task window to 1/16. It was at level 0 or 1 throughout the stall.
 
+## Remembering valid claims
+
+With 200,000 accounts the merge changes about 250,000 neighbours, and each needed a signature check on the relay's one protocol thread.
+Nearly all of them had been neighbours before the partition. So a relay now keeps the SHA-256 digests of valid claims, in two generations of two for
+each hosted account. Checking on other cores would have made every use of a claim asynchronous.
+
+These are real processes on 8 or 10 cores of a busy machine, with the command of `docs/performance.md`. The rows are in the order of the runs.
+
+| Version | p50; p99; maximum, s |
+|---|---|
+| Before; one large relay reached no replica during the cut | 8.4; 28.6; 38.9 |
+| **With the digests** | 5.6; 16.3; 20.7 |
+| The same | 7.4; 19.4; 24.1 |
+| The same | 6.8; 19.2; 24.1 |
+| Also 4,096 concurrent tasks instead of 1,024 (dropped) | 8.1; 19.2; 25.1 |
+| Before | 11.5; 25.9; 39.8 |
+
 ## What remains
 
-With 200,000 accounts the merge changes about 250,000 neighbours, and each needs a signature check on the relay's one protocol thread. That is
-most of the 22 s. Checking them on other cores, or repairing first the slots for which messages wait, would shorten it; neither is built.
+The target of 15 s is still missed at that size, and the cause is not established. It is no longer the large relays' CPU: they used 16 and 25% of a core
+during the merge, and a third of the machine was idle. Nor is it the task window. Nine tenths of the messages for a large relay arrive within 15 s, and all of those for
+small ones. Repairing first the slots for which messages wait is not built.
+
+## Joining on a starved machine
+
+The [third check](third-check.md) saw restarted relays that were still linking after 60 s. With three clusters of 32 relays and their clients on one core,
+a restart of every relay took 29, 29 and 52 s, which is at most half a CPU-second a relay. One such cluster alone took 17 s. We found no sign of a livelock, and changed nothing.

@@ -1,7 +1,10 @@
 package overlay
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -20,6 +23,7 @@ const (
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 	maxMoves                = 4096 // per generation
+	validClaimsPerAccount   = 2
 
 	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
 	distrustStrikeCount = 8
@@ -31,6 +35,8 @@ type claimState struct {
 	timeouts deque.Deque[claimTimer]
 	// The highest move counters seen, except 0, in two generations of bounded size.
 	moves, olderMoves map[accountKey]homeProof
+	// The digests of valid claims, also in two generations. See verifyProof.
+	valid, olderValid map[[sha256.Size]byte]bool
 }
 
 type claimKey struct {
@@ -57,7 +63,7 @@ type homeProof struct {
 }
 
 func newClaimState() claimState {
-	return claimState{pending: map[claimKey]struct{}{}, moves: map[accountKey]homeProof{}}
+	return claimState{pending: map[claimKey]struct{}{}, moves: map[accountKey]homeProof{}, valid: map[[sha256.Size]byte]bool{}}
 }
 
 // isDistrusted reports whether the peer gets entries only with a verified claim.
@@ -191,6 +197,25 @@ func (o *Overlay) handleDenial(v *view, peer *peerState, account graph.Index, is
 	return true
 }
 
+// verifyProof checks a claim's signature, unless the same statement was recently found valid. The
+// end of a partition brings back most nearest neighbours at once, so each generation holds them all.
+func (o *Overlay) verifyProof(key accountKey, proof homeProof) bool {
+	claims := &o.claims
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint32(
+		slices.Concat(key.id[:], key.key[:], proof.home[:], proof.claim.Signature[:]), proof.claim.MoveCounter))
+	if !claims.valid[digest] && !claims.olderValid[digest] {
+		if !proof.claim.Verify(key.id, key.key, proof.home) {
+			return false
+		}
+		o.counters.claimsVerified.Increment()
+	}
+	if len(claims.valid) > validClaimsPerAccount*len(o.accounts.ids) {
+		claims.valid, claims.olderValid = map[[sha256.Size]byte]bool{}, claims.valid
+	}
+	claims.valid[digest] = true
+	return true
+}
+
 // acceptClaim checks peer's claim to account. If the result is true, the account has a verified
 // entry for peer in v, and no entry for another peer in any epoch with the same key.
 func (o *Overlay) acceptClaim(v *view, peer *peerState, account graph.Index, claim identity.HostingClaim) bool {
@@ -200,11 +225,10 @@ func (o *Overlay) acceptClaim(v *view, peer *peerState, account graph.Index, cla
 		return true
 	}
 	proof := homeProof{o.links.Info(peer.handle).Relay, claim}
-	if !claim.Verify(key.id, key.key, proof.home) {
+	if !o.verifyProof(key, proof) {
 		o.banPeer(peer, o.counters.invalidClaim)
 		return false
 	}
-	o.counters.claimsVerified.Increment()
 	if !o.resolveConflict(v, peer, account, key, proof) {
 		return false
 	}

@@ -231,3 +231,24 @@ func FuzzHandleFrame(f *testing.F) {
 		sender.Kill()
 	})
 }
+
+func TestOnlyAnIdenticalClaimSkipsTheSignatureCheck(t *testing.T) {
+	t.Parallel()
+	p := newFaultyPeer(t)
+	o, key := p.subject.overlay, p.view.getAccountKey(p.unhosted)
+	valid := homeProof{p.ID, epochtest.Account(p.view.epoch, p.unhosted).SignHostingClaim(p.ID)}
+	expectedCount := o.counters.claimsVerified.Value + 1
+	for range 2 {
+		if !o.verifyProof(key, valid) || o.counters.claimsVerified.Value != expectedCount {
+			t.Fatalf("a valid claim was rejected, or %d signatures were checked instead of %d", o.counters.claimsVerified.Value, expectedCount)
+		}
+	}
+	otherHome, otherCounter, otherSignature := valid, valid, valid
+	otherHome.home = p.subject.ID
+	otherCounter.claim.MoveCounter++
+	otherSignature.claim.Signature[0]++
+	if o.verifyProof(key, otherHome) || o.verifyProof(key, otherCounter) || o.verifyProof(key, otherSignature) ||
+		o.verifyProof(p.view.getAccountKey(p.neighbour), valid) {
+		t.Error("an altered claim was accepted")
+	}
+}
