@@ -42,3 +42,29 @@ Both changes were dropped. In the first row, 10 of the 14 slowest messages were 
 
 The second guest's host was busy during two other runs. The baseline had 19 ms while its CPUs waited 99 s for the host, so the earlier 5.1 ms remains the reference.
 In one `hot-recipient` run they waited 558 s: p50 was 6.8 s and 49 sends were refused. It was stopped 15 s after the trace with notices outstanding, and has no result.
+
+## Tracing the wait
+
+The guess about the shared log was mostly wrong. Timestamps inside the hot relay, and a separate process that synced a block every 4 ms, showed
+that a slow message waited for its relay to *notice* a write's completion, or was among the first.
+
+| Cause | Change |
+|---|---|
+| With a worker on each of its 2 processors, the runtime polled for input only every 10 ms | One processor more than jobs (3a48cd2), from a hot recipient's first job on (ec8baff) |
+| Two workers and the state machine shared 2 cores in time slices of 3 ms | The last worker needs a backlog of 384, and a batch overlaps the callbacks of the previous one (6aa1c76, 204783f) |
+| For 120 ms the senders had not detected the account. They batched, and asked the shared disk for 30,000 syncs/s (computed) | Detection after half as many messages, and without other traffic at first; senders share commits for 40 ms |
+| A garbage collection marked for up to 21 ms | Keys and accepted IDs are no separate objects (6aa1c76): up to 14 ms |
+| Another account's commit carried up to 300 of the hot account's messages | Its home commits them every 5 ms (ec8baff) |
+
+Each row is one run with the tracing on, and adds to the one above. In ms:
+
+| Version | Other accounts' p99 | Hot account's p50 |
+|---|---|---|
+| 0fa4a26 | 33 | 13 |
+| A free processor | 26 | 16 |
+| Earlier detection; senders share commits for 80 ms. Other work probably ran on the hot relay's cores, so it moved to others after this run. | 38 | 21 |
+| The last worker from a backlog of 1,024; fewer objects. The disk stalled for 41 ms. | 20 | 11 |
+| The same, on a slower host, where that backlog became a standing queue | 15 | 78 |
+| 204783f | 12 | 14 |
+
+The senders' wait went back to 40 ms, because a client with a fixed number of requests in flight is limited by it.
