@@ -14,8 +14,10 @@ const (
 	batchesPerWindow  = 8
 
 	// The interval is intervalPerLateness times the mean lateness of the driver's timer.
-	intervalPerLateness = 24
+	intervalPerLateness = 12
 	latenessSampleCount = 32
+	// When the disk sets the latency, more than batchesPerCommitPause batches cost CPU and save little.
+	batchesPerCommitPause = 7
 
 	// A relay that is busy only with one recipient batches from this lateness on. Below it, the
 	// delivery engine batches that account's commits, and the other accounts do not wait.
@@ -32,6 +34,7 @@ const (
 type batcher struct {
 	limits          ProcessLimits
 	lateness        time.Duration // moving average
+	commitPause     time.Duration
 	expiry          clock.Instant // of the driver's timer; clock.Never once lateness includes it
 	windowStart     clock.Instant
 	inputCount      int
@@ -45,7 +48,7 @@ func (b *batcher) getInterval() time.Duration {
 	if shortest == 0 || b.hasHotRecipient && b.lateness < minHotLateness {
 		return 0
 	}
-	return max(shortest, min(intervalPerLateness*b.lateness, b.limits.MaxBatchInterval.Duration))
+	return max(shortest, min(max(intervalPerLateness*b.lateness, b.commitPause/batchesPerCommitPause), b.limits.MaxBatchInterval.Duration))
 }
 
 // getLargeCommitInterval makes every second batch commit, or every one if the interval has grown. A

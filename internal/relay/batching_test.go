@@ -35,7 +35,7 @@ func TestBatchIntervalFollowsTimerLateness(t *testing.T) {
 	}{
 		{300, 100 * time.Microsecond, defaultBatchInterval},
 		{1, time.Minute, defaultBatchInterval},
-		{300, 500 * time.Microsecond, 12 * time.Millisecond},
+		{300, time.Millisecond, 12 * time.Millisecond},
 		{300, time.Second, defaultMaxBatchInterval},
 		{300, 0, defaultBatchInterval},
 	} {
@@ -47,6 +47,9 @@ func TestBatchIntervalFollowsTimerLateness(t *testing.T) {
 		if actual := state.getInterval().Round(time.Millisecond); actual != step.expected {
 			t.Errorf("after %d samples of %v: interval = %v, expected %v", step.sampleCount, step.lateness, actual, step.expected)
 		}
+	}
+	if state.commitPause = 70 * time.Millisecond; state.getInterval() != 10*time.Millisecond {
+		t.Errorf("commit pause %v: interval = %v, expected 10ms", state.commitPause, state.getInterval())
 	}
 }
 

@@ -121,6 +121,9 @@ func (d *driver) advance(now clock.Instant) {
 	d.processors.adjustCount(now, d.batcher.active)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	_, d.batcher.hasHotRecipient = d.node.Forwarder.FindHotRecipient(now)
+	if d.node.IsRecovered() {
+		d.batcher.commitPause = d.node.Replicator.Log().CommitPause()
+	}
 	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
 	}
