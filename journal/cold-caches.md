@@ -53,3 +53,6 @@ back. Both apply only from 8 KiB a commit, so quiet relays get no further wake-u
 | Shorter `delivered` records | 0.7 | Each record must stand alone after a trim. |
 
 What remains is flat: after key agreements (9%), the socket (6%) and the links' cipher (7%), no entry of the profile is above 5%.
+
+At 40,000 messages/s with both systems at once on 6 cores, `dense` took 31 µs at a p99 of 121 ms, and the NATS run ended without a result; its error
+was not kept. The documented run was made in turn.
