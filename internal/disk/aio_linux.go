@@ -28,7 +28,6 @@ const (
 // most of the cost of a sync on a quiet relay (journal/durable-writes.md).
 type writeQueue struct {
 	hasStarted bool
-	writeCount int // slots in use
 	context    aio.Context
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
@@ -83,7 +82,6 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 		return false
 	}
 	q.slots[index] = write
-	q.writeCount++
 	return true
 }
 
@@ -115,9 +113,6 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 	q.eventFile.Close()
 }
 
-// HasQueuedWrites reports whether AwaitCompletions has a write to wait for.
-func (d *OS) HasQueuedWrites() bool { return d.queue.writeCount > 0 }
-
 // AwaitCompletions runs the next completions of writes itself, instead of posting them, and reports
 // whether there was one before timeout. It blocks the processor, and the caller holds the driver's mutex.
 func (d *OS) AwaitCompletions(timeout time.Duration, readClock func() clock.Instant) bool {
@@ -132,7 +127,6 @@ func (d *OS) AwaitCompletions(timeout time.Duration, readClock func() clock.Inst
 func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	write := q.slots[event.Tag]
 	q.slots[event.Tag] = pendingWrite{}
-	q.writeCount--
 	errno := unix.Errno(-event.Result)
 	switch {
 	case event.Result == int64(write.data.getSize()):

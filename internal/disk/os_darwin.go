@@ -32,8 +32,5 @@ func (writeQueue) submit(pendingWrite) bool { return false }
 
 func (writeQueue) close() {}
 
-// HasQueuedWrites returns false, because every completion is posted.
-func (d *OS) HasQueuedWrites() bool { return false }
-
 // AwaitCompletions returns false, because every completion is posted.
 func (d *OS) AwaitCompletions(time.Duration, func() clock.Instant) bool { return false }

@@ -96,15 +96,6 @@ func (d *driver) isReadingOldDatagrams(now clock.Instant) bool {
 	return d.fullBatchCount > 0 && d.fullBatchCount < maxBatchCount && d.node.DetectResume(now)
 }
 
-// maxWriteWait is how long a quiet relay leaves other input waiting while it waits for its disk.
-const maxWriteWait = 2 * time.Millisecond
-
-// shouldAwaitWrites reports whether a write will probably complete before the next input. Waiting
-// for it here costs less than a round trip through the runtime's scheduler and poller.
-func (d *driver) shouldAwaitWrites() bool {
-	return d.data.HasQueuedWrites() && !d.batcher.active && d.batcher.getInterval() > 0 && d.node.Replicator.GetSyncLatency() < maxWriteWait
-}
-
 func (d *driver) advance(now clock.Instant) {
 	if d.isReadingOldDatagrams(now) {
 		d.batcher.active = false // so that the last datagrams call advance again
@@ -112,11 +103,6 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	if d.stopped || !d.advanceNode(now) {
 		return
-	}
-	if d.shouldAwaitWrites() && d.data.AwaitCompletions(maxWriteWait, d.readClock) {
-		if now = d.readClock(); !d.advanceNode(now) {
-			return
-		}
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())

@@ -114,14 +114,6 @@ func (r *Replicator) StartLargeCommits(now clock.Instant) {
 	}
 }
 
-// GetSyncLatency returns the mean duration of the own log's recent small writes.
-func (r *Replicator) GetSyncLatency() time.Duration {
-	if r.opening != nil {
-		return 0
-	}
-	return r.owner.log.SyncLatency()
-}
-
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	if r.opening != nil {
