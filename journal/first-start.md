@@ -27,5 +27,5 @@ network, before a second exists. `confirm-first-start` ends that wait without an
 in a configuration. It is refused if the log or a replica shows a commit. If it was false anyway, the returning replicas cause `data_loss` and a late tail
 (`TestFalseConfirmationOfAFirstStartIsRefusedOrReported`). For that, such a start now takes its generation from the calendar after a reboot too.
 
-The price: `init` no longer prints a relay ID, and a backup from before the first start is only the settings. A used directory whose key is missing is
-an error, and never gets a new one.
+The price: `init` no longer prints a relay ID, and a backup from before the first start is only the settings. A missing key is an error if either directory
+has been used. An independent check found that the data directory was ignored at first, and that a kill in the milliseconds between the key and its stamp also needs the confirmation.

@@ -5,22 +5,28 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
-// EnsureKey returns the relay's key, and generates it if directory has never been used. A directory
+// EnsureKey returns the relay's key, and generates it if the relay has never been used. A directory
 // without a key has no log and no account, so no copy or image of it can be out of date.
 // The caller has exclusive access to directory.
 func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 	if key, err := directory.ReadKey(); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	for _, name := range []string{config.AccountsFile, replica.StampName} {
+	settings, err := directory.ReadSettings()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{config.AccountsFile, replica.StampName, filepath.Join(settings.DataDirectory, replica.StampName)} {
 		if _, err := os.Stat(directory.Resolve(name)); !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s has %s but no %s; restore the directory from a backup", directory, name, config.KeyFile)
+			return nil, fmt.Errorf("%s has no %s, but %s shows that the relay had one; restore the directory from a backup that has it",
+				directory, config.KeyFile, directory.Resolve(name))
 		}
 	}
 	key, err := directory.GenerateKey()

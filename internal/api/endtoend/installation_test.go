@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // installCopy replaces a relay by a new one. It runs "init" and commands in another directory,
@@ -46,7 +47,7 @@ func TestMissingKeyOfAUsedDirectoryIsNotReplaced(t *testing.T) {
 	c := startCluster(t, 2)
 	c.killRelay(1)
 	directory := c.Processes[1].KeysDirectory
-	for _, name := range []string{config.KeyFile, config.AccountsFile} {
+	for _, name := range []string{config.KeyFile, config.AccountsFile, replica.StampName} {
 		apitest.RequireNoError(t, os.Remove(directory.Resolve(name)))
 		c.expectFailure("restore the directory from a backup", "relay --dir", string(directory))
 	}
