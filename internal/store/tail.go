@@ -10,9 +10,9 @@ import (
 
 const (
 	// Direct writes leave nothing in the page cache, so the tail grows until it holds the records of
-	// recentLifetime, or has maxRecentSize.
+	// recentLifetime, or maxRecentSize of them.
 	recentLifetime = 500 * time.Millisecond
-	maxRecentSize  = 16 << 20
+	maxRecentSize  = 8 << 20
 	// A tail above idleTailSize is released if it does not wrap around within shrinkDelay.
 	idleTailSize = 512 << 10
 	shrinkDelay  = 5 * time.Second
@@ -41,7 +41,11 @@ func (r *ring) putBytes(position Position, data []byte) Position {
 }
 
 func (l *Log) getRequiredTailStart() Position {
-	return max(l.tail.start, disk.AlignDown(l.synced-min(l.synced, Position(l.options.MinRecentBytes))))
+	size := l.options.MinRecentBytes
+	if size > 0 {
+		size = max(size, min(int64(l.synced)-int64(l.writer.recentStart), maxRecentSize))
+	}
+	return max(l.tail.start, disk.AlignDown(l.synced-min(l.synced, Position(size))))
 }
 
 // extendTail moves the log's end by size bytes, which the caller then puts into the tail.
@@ -73,11 +77,11 @@ func newTail(end Position) ring { return ring{disk.AlignDown(end), disk.NewBuffe
 
 // adaptTail follows the write rate. It is called for each write.
 func (l *Log) adaptTail(now clock.Instant) {
-	w, capacity := &l.writer, len(l.tail.data)
-	if l.end-w.wrapPosition >= Position(capacity) {
-		if l.options.MinRecentBytes > 0 && now.Sub(w.wrappedAt) < recentLifetime && capacity < maxRecentSize {
-			l.replaceTail(l.tail.start, 2*capacity)
-		}
+	w := &l.writer
+	if now.Sub(w.recentSince) >= recentLifetime {
+		w.recentStart, w.recentSince = l.synced, now
+	}
+	if l.end-w.wrapPosition >= Position(len(l.tail.data)) {
 		w.wrapPosition, w.wrappedAt, w.shrinkAt = l.end, now, clock.Never
 	}
 	if len(l.tail.data) > idleTailSize {

@@ -38,7 +38,7 @@ func TestRecentRecordsFollowTheWriteRate(t *testing.T) {
 	f.options.MinRecentBytes, f.options.MinSegmentBytes, f.options.MaxSegmentBytes = 1, 8<<20, 8<<20
 	f.reopen()
 	f.appendAndSync(100, 20<<10)
-	f.flipBit(f.records[50].position, 0) // a read from the disk would fail
+	f.flipBit(f.Start(), 0) // a read from the disk would fail
 	f.checkReads()
 	for range shrinkDelay/time.Second + 2 {
 		f.appendAndSync(1, 100)

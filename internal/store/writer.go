@@ -37,6 +37,8 @@ type writer struct {
 	syncAt       clock.Instant
 	pacer        pacer
 
+	recentStart  Position // of the records written from recentSince on
+	recentSince  clock.Instant
 	wrapPosition Position      // the log's end at wrappedAt
 	wrappedAt    clock.Instant // when the tail last completed a cycle
 	shrinkAt     clock.Instant
@@ -50,7 +52,7 @@ func (w *writer) resetPositions(end Position) {
 func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
 	if now >= w.shrinkAt {
-		w.shrinkAt = clock.Never
+		w.shrinkAt, w.recentStart = clock.Never, l.synced
 		l.replaceTail(l.getRequiredTailStart(), 0)
 	}
 	switch {
