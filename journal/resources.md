@@ -75,6 +75,28 @@ drifts from 930 to 1,012 MiB between minutes 10 and 50.
 
 Copies of departed owners, retired logs and witness entries are bounded by `max_held_logs`, 32 logs and 4 MiB.
 
+## The remaining drift
+
+Samples of that third run's files show two parts. The copies varied between 635 and 718 MiB with no trend, as churn left 17 to 19 of them. The relays' own logs
+rose from 282 to 317 MiB. A log is twice its live records plus the slack, and a pair lives until its epoch is retired, which is up to 15 minutes
+whatever the retention. A restarted sender's IDs stay for up to two retentions more. So that run probably converged slowly, but the live records were not counted.
+
+Two runs with `retention` 5m and an epoch every 3 minutes do not show the drift. Means in MiB:
+
+| Minutes from | 10 | 15 | 20 | 25 | 30 | 35 | 40 |
+|---|---|---|---|---|---|---|---|
+| 9817667 with the transport change of 845dd98: own logs | 273 | 281 | 285 | 287 | 280 | | |
+| Copies | 665 | 654 | 607 | 632 | 630 | | |
+| Memory | 311 | 268 | 282 | 273 | 282 | | |
+| 845dd98: own logs | 272 | 278 | 287 | 286 | 283 | 289 | 290 |
+| Copies | 629 | 628 | 611 | 636 | 636 | 645 | 638 |
+| Memory | 234 | 237 | 240 | 274 | 254 | 271 | 267 |
+
+The second run's memory rose by 12% at minute 25 and then stayed there, below the first run's. That step is not explained.
+
+With the default retention, the rise of the first hour is expected: this trace has 63,104 distinct pairs after 10 minutes, and 123,958 after 45. The 70-minute
+run of 17fe012 was flat from minute 55, at 411 to 414 MiB of memory and 1,068 to 1,088 MiB of disk.
+
 ## Not fixed
 
 - A start reads every log, its preallocated space and other relays' copies included, before the relay answers anything. With a
