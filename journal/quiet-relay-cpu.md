@@ -71,3 +71,18 @@ Half of the time is the kernel's, and equals the whole floor. Cryptography is 10
 
 The ratio to the floor fell from 2.3 to 1.8 with a run of 60 s instead of 20 s, and a floor that was 14% higher at that hour, not with any
 change to the relay. `floor` itself now uses `recvmmsg` and `sendmmsg`, as the relay does. Alternating, that gave 1,046, 1,017 and 1,024 µs against 980, 1,027 and 971.
+
+## A third attempt
+
+Meshes of 60 relays ran side by side on 6 cores, while the machine's speed varied by 40%.
+
+| Change | µs a message without; with | Decision |
+|---|---|---|
+| An acknowledgement on a stream shares the next commit: 4.04 syncs a message instead of 4.29 | 1,727; 1,679, with other changes of that hour | Kept |
+| Wait up to 2 ms for a write in `io_getevents`, instead of in Go's poller (ad779ab) | 1,679, 2,333, 2,438; 1,665, 2,325, 2,446 | Reverted (714b669) |
+| Verify claims with curve25519-voi | 63; 41 for one signature, so an estimated 2% | Not adopted: its latest version is from 2023 |
+| An own event loop that keeps its processor | An estimated 6%, and only on short links | Not built: it would delay every other goroutine and timer |
+
+I expected 5% from the second. So a wake-up's cost is the switch and the cold caches, and not the route through the runtime.
+As a whole, 714b669 is no cheaper than 0fa4a26: 2,333, 2,438 and 2,488 µs against 2,308, 2,385 and 2,467. In a profile, more frequent huge page
+passes and one more scan of the held logs had taken about half of the first gain.
