@@ -42,6 +42,12 @@ it starts early and overlaps real work: the history's lookups fell from 1.0 to 0
 The earlier attempts at rarer commits and at prompt acknowledgements each failed alone. One saves CPU and costs an interval, and the other gives that interval
 back. Both apply only from 8 KiB a commit, so quiet relays get no further wake-up.
 
+The ring first grew only after it had wrapped around, so the start of a burst was read from the disk, and e2d245b loosened a test for that.
+376a27d restores both; it took 36.2 µs beside 36.4. The ring holds up to 0.5 s and 8 MiB of synced records, where the former buffers held twice that.
+
+On 6 cores, 12 relays with 34,000 messages/s took 84 and 86 µs at 0fa4a26, with a p99 of 57 ms. In turn with that, this version took 79 and 85 µs, with 50 and 51 ms.
+With the machine to itself, 9fc0d50 took 45.7, 45.3 and 41.9 µs in `dense`, and NATS 73.8, 80.6 and 74.0.
+
 ## Not built
 
 | Idea | Estimated gain, µs | Why not |

@@ -68,3 +68,7 @@ Each row is one run with the tracing on, and adds to the one above. In ms:
 | 204783f | 12 | 14 |
 
 The senders' wait went back to 40 ms, because a client with a fixed number of requests in flight is limited by it.
+
+Two runs of the benchmark itself at 9fc0d50 gave 16 and 32 ms, so **the aim is still missed**. The relay then used 1.35 cores, and the hot
+account's p50 was 30 ms: when one worker cannot keep up, the backlog of 384 is a standing queue. `no-hot-recipient` gave 13 ms, which would meet the
+aim in one run. But the p99 of all its messages had risen from 3.8 to 13 ms too, for a cause that was not established, so 5.1 ms remains the reference.
