@@ -31,7 +31,8 @@ The proxy is 190 relays on 6 cores, whose hub gets the same 840 messages a secon
 | For 350 ms, answer only relays that the hub dials. 200 former peers had taken an estimated 50 ms of CPU, and cookies cost neighbours a round trip. | ad779ab | Full size 1,901 and 2,614; most neighbours linked after 0.5 s instead of 1.0 in the first |
 | The hot relay is exempt from niceness | 4e507f7 | Full size 1,218 |
 
-**These runs establish no gain of the code at equal priority.** The proxy cannot judge the two changes to the backlog: its senders have 14 waiting
+**These runs establish no gain of the code at equal priority.** One later run of 086609c, on an otherwise idle guest, had a worst window of 926 ms.
+The proxy cannot judge the two changes to the backlog: its senders have 14 waiting
 messages each instead of 3, and a new message cannot overtake its own pair's. They stay because tests show what they do: a new message arrives one
 round trip earlier, and a backlog no longer builds a queue of 2 s.
 
