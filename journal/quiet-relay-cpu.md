@@ -86,3 +86,5 @@ Meshes of 60 relays ran side by side on 6 cores, while the machine's speed varie
 I expected 5% from the second. So a wake-up's cost is the switch and the cold caches, and not the route through the runtime.
 As a whole, 714b669 is no cheaper than 0fa4a26: 2,333, 2,438 and 2,488 µs against 2,308, 2,385 and 2,467. In a profile, more frequent huge page
 passes and one more scan of the held logs had taken about half of the first gain.
+
+Three runs of `floor` with the 0.9 syncs of the last `sparse` run were void: the disk fell behind, and they completed 9,191 to 112,620 of 90,000 messages.
