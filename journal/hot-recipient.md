@@ -71,5 +71,6 @@ The senders' wait went back to 40 ms, because a client with a fixed number of re
 
 Two runs of the benchmark itself at 9fc0d50 gave 16 and 32 ms, so **the aim is still missed**. The relay then used 1.35 cores, and the hot
 account's p50 was 30 ms: when one worker cannot keep up, the backlog of 384 is a standing queue. `no-hot-recipient` gave 13 ms, which would meet the
-aim in one run. But the p99 of all its messages had risen from 3.8 to 13 ms too, in nearly every second and on an idle machine. That is probably a
-regression, whose cause was not established, so 5.1 ms remains the reference.
+aim in one run. But the p99 of all its messages had risen from 3.8 to 13 ms too, in nearly every second and on an idle machine. That looked like a
+regression. But runs of 8 s on the same guest gave 14.6, 14.6, 14.0 and 14.6 ms for 0fa4a26, 5c579b6, 7e8181e and ec8baff. The cause is
+the guest or older code, and is not established, so 5.1 ms remains the reference.
