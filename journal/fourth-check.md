@@ -53,7 +53,7 @@ The full run took 265 s to drain. The record shows why: a send to an unhosted ac
 1. **Fixed in 086609c: a backup without a key got a new key beside a used data directory.** The relay then exited with an error about the log, which was intact.
 2. **Documented in 086609c: a kill while the key is generated makes the next start wait for `confirm-first-start`.** That took 4 of 12 kills that aimed at this window. Each confirmation worked.
 3. **Outside the fault model: a false confirmation costs what `accept-data-loss` does.** In a further run of 23,091 messages, with the replicas paused, all 50 accounts got
-   `data_loss`. Clients saw 34 duplicates, 7 messages out of order, 31 missing `sent` events, 404 for saved IDs, and 245 failures as `forgotten`. `durability.md` does not say that a late tail can repeat messages.
+   `data_loss`. Clients saw 34 duplicates, 7 messages out of order, 31 missing `sent` events, 404 for saved IDs, and 245 failures as `forgotten`. `durability.md` now says that messages can then be repeated.
 4. **Open, and costs only time: a restarted relay is reached later in an epoch that it has not activated.** All 66 failures came from the two relays whose clocks were 5 minutes fast,
    in an epoch that only they had activated. Their recipients' relays were killed repeatedly, and received from other senders up to about 10 s earlier. Every outcome was settled.
    The paced construction of a future epoch's ring would explain it, but that is **not established**.
