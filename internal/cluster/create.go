@@ -15,7 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 const (
@@ -181,16 +181,16 @@ func (c *Cluster) choosePorts(count int) ([]int, error) {
 	return ports, nil
 }
 
-func (p *relayPlan) write(relay *Relay, network []byte, conditions config.Conditions) (err error) {
-	keys := relay.KeysDirectory
+func (p *relayPlan) write(written *Relay, network []byte, conditions config.Conditions) (err error) {
+	keys := written.KeysDirectory
 	if err := keys.Create(p.settings, network); err != nil {
 		return err
 	}
-	if _, err := keys.GenerateKey(); err != nil {
+	if _, err := relay.EnsureKey(keys); err != nil {
 		return err
 	}
-	relay.AdminToken, err = keys.ReadAdminToken()
-	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions), replica.InitializeKeysDirectory(string(keys)))
+	written.AdminToken, err = keys.ReadAdminToken()
+	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions))
 }
 
 func (c *Cluster) getPath(elements ...string) string {
