@@ -34,11 +34,15 @@ const (
 // Hundreds of former peers are redialling it. For redialDuration it answers only those that it dials itself.
 const minPause, resumeDuration, redialDuration = 2 * time.Second, 2 * time.Second, 350 * time.Millisecond
 
-// IsResuming reports whether the process has just run again after a pause.
-func (t *Transport) IsResuming(now clock.Instant) bool {
+func (t *Transport) detectPause(now clock.Instant) {
 	if t.timers.Deadline() < now.Add(-minPause) {
 		t.resumingUntil = now.Add(resumeDuration)
 	}
+}
+
+// IsResuming reports whether the process has just run again after a pause.
+func (t *Transport) IsResuming(now clock.Instant) bool {
+	t.detectPause(now)
 	return now < t.resumingUntil
 }
 

@@ -110,7 +110,7 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 // Advance runs due timers, sends queued frames and acknowledgements, and starts queued handshakes.
 func (t *Transport) Advance(now clock.Instant) {
 	t.buffers.releaseLargeBuffers(now)
-	t.IsResuming(now) // detects a pause before its timers run
+	t.detectPause(now) // before the late timers run
 	for t.timers.Deadline() <= now {
 		s := t.timers.PopEarliest()
 		switch s.state {
