@@ -34,7 +34,7 @@ const (
 // stops before then, the neighbour on the target's other side keeps a backup of each watch.
 type watchList struct {
 	id         uint64           // random and not 0, so that a restarted relay does not release its earlier backups
-	targets    []*watchedTarget // in order of insertion
+	targets    []*watchedTarget // each has a watch between calls, so maxWatches bounds them too
 	byKey      map[watchKey]*watchedTarget
 	watchCount int
 	checkedAt  clock.Instant
@@ -54,6 +54,7 @@ func (k watchKey) isBackup() bool { return k.owner != 0 }
 
 type watchedTarget struct {
 	watchKey
+	index    int                         // in watchList.targets
 	gap      geometry.Angle              // from the target to the account at which deliveries end
 	backup   identity.RelayTag           // the relay that was last sent a backup
 	notifyAt clock.Instant               // of a backup whose target has a route; otherwise 0
@@ -122,7 +123,7 @@ func (f *Forwarder) receiveWatch(now clock.Instant, kind frameKind, body []byte)
 		f.addWatch(now, &packet)
 	default:
 		if released := f.watchList.byKey[packet.watchKey]; released != nil {
-			f.watchList.clearWatches(released)
+			f.watchList.removeTarget(released)
 		}
 	}
 }
@@ -158,15 +159,23 @@ func (l *watchList) addTarget(key watchKey) *watchedTarget {
 	if l.byKey == nil {
 		l.byKey = map[watchKey]*watchedTarget{}
 	}
-	added := &watchedTarget{watchKey: key, watches: map[identity.RelayTag]watch{}}
+	added := &watchedTarget{watchKey: key, index: len(l.targets), watches: map[identity.RelayTag]watch{}}
 	l.byKey[key], l.targets = added, append(l.targets, added)
 	return added
 }
 
-func (l *watchList) clearWatches(watched *watchedTarget) {
-	l.watchCount -= len(watched.watches)
-	watched.notifyAt = 0
-	clear(watched.watches)
+// removeTarget removes a target with its watches. The last target takes its index.
+func (l *watchList) removeTarget(removed *watchedTarget) {
+	lastIndex := len(l.targets) - 1
+	moved := l.targets[lastIndex]
+	moved.index = removed.index
+	l.targets[moved.index] = moved
+	l.targets = slices.Delete(l.targets, lastIndex, lastIndex+1)
+	delete(l.byKey, removed.watchKey)
+	l.watchCount -= len(removed.watches)
+	if lastIndex == 0 {
+		l.targets, l.byKey = nil, nil
+	}
 }
 
 func (l *watchList) isExpiryDue(now clock.Instant) bool {
@@ -201,22 +210,15 @@ func (f *Forwarder) checkWatches(now clock.Instant) {
 	if list.isExpiryDue(now) {
 		list.expireWatches(now)
 	}
-	list.targets = slices.DeleteFunc(list.targets, func(watched *watchedTarget) bool {
-		if f.checkTarget(now, watched); len(watched.watches) > 0 {
-			return false
-		}
-		delete(list.byKey, watched.watchKey)
-		return true
-	})
-	if len(list.targets) == 0 {
-		list.targets, list.byKey = nil, nil
+	for index := len(list.targets) - 1; index >= 0; index-- { // backward, because of removeTarget
+		f.checkTarget(now, list.targets[index])
 	}
 }
 
 func (f *Forwarder) checkTarget(now clock.Instant, watched *watchedTarget) {
 	list, held := &f.watchList, f.findEpoch(watched.epochTag)
-	if held == nil {
-		list.clearWatches(watched)
+	if held == nil || len(watched.watches) == 0 {
+		list.removeTarget(watched)
 		return
 	}
 	angle := held.Addresses.Address(watched.target).Angle
@@ -235,7 +237,7 @@ func (f *Forwarder) checkTarget(now clock.Instant, watched *watchedTarget) {
 		f.hints.unsent.PushBack(hint{epochTag: watched.epochTag, target: watched.target, sender: watched.watches[origin].sender})
 	}
 	f.hints.getPacer(now).AllowBurst(min(len(watched.watches), maxInitialHints))
-	list.clearWatches(watched)
+	list.removeTarget(watched)
 	if peer := f.links.FindByTag(watched.backup); peer != link.NoPeer {
 		release := watchPacket{watchKey: watchKey{watched.epochTag, watched.target, list.id}}
 		f.links.Send(now, peer, release.appendFrame(nil, kindRelease))

@@ -88,3 +88,26 @@ func TestBackupsAreGroupedByTargetAndLeaveRoomForOwnWatches(t *testing.T) {
 	mesh.sendRequest(0, Request{Target: 5})
 	assertEqual(t, "failures", mesh.relays[0].failures, FailureTargetAbsent)
 }
+
+func TestReleasedBackupLeavesNoTarget(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [2]int{0, 4})
+	watcher := mesh.relays[4]
+	receiveFrame := func(kind frameKind, owner uint64) {
+		packet := watchPacket{watchKey: watchKey{mesh.epoch.Tag, 5, owner}}
+		watcher.forwarder.HandleFrame(mesh.Now(), watcher.FindPeer(mesh.relays[0].Relay), packet.appendFrame(nil, kind))
+	}
+	const keptCount, ownerCount = 10, 1000
+	for owner := uint64(1); owner <= ownerCount; owner++ {
+		receiveFrame(kindWatch, owner)
+		if owner > keptCount {
+			receiveFrame(kindRelease, owner-keptCount)
+		}
+	}
+	list := &watcher.forwarder.watchList
+	assertEqual(t, "targets, keys and watches", []int{len(list.targets), len(list.byKey), list.watchCount}, keptCount, keptCount, keptCount)
+	for _, watched := range list.targets {
+		if watched.owner <= ownerCount-keptCount {
+			t.Errorf("the backup of owner %d remains after its release", watched.owner)
+		}
+	}
+}
