@@ -6,7 +6,8 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
+
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 // loadRootCertificates trusts the certificates in path, or those of the system if path is empty.
@@ -14,7 +15,7 @@ func loadRootCertificates(path string) (*tls.Config, error) {
 	if path == "" {
 		return &tls.Config{}, nil
 	}
-	encoded, err := os.ReadFile(path)
+	encoded, err := smallfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func loadRootCertificates(path string) (*tls.Config, error) {
 // pinCertificate trusts only a server that presents a certificate in path. The operator connects by
 // a local address, which the certificate does not name, so this replaces the usual verification.
 func pinCertificate(path string) (*tls.Config, error) {
-	encoded, err := os.ReadFile(path)
+	encoded, err := smallfile.Read(path)
 	verifyConnection := func(state tls.ConnectionState) error {
 		for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
 			if bytes.Equal(block.Bytes, state.PeerCertificates[0].Raw) {

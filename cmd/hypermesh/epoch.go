@@ -2,11 +2,11 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 func newEpochCommand() *cobra.Command {
@@ -16,7 +16,7 @@ func newEpochCommand() *cobra.Command {
 }
 
 func readManifest(path string) (*epoch.SignedManifest, error) {
-	data, err := os.ReadFile(path)
+	data, err := smallfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"strings"
@@ -51,6 +52,37 @@ func TestPublishersCosignAKeylessLaunch(t *testing.T) {
 		_, err := runPublisherCommand(t, commandLine)
 		if after, _ := os.ReadFile(path); err == nil || !bytes.Equal(before, after) {
 			t.Errorf("%q did not refuse to overwrite %s", commandLine, path)
+		}
+	}
+}
+
+func TestHugeFilesAreRefusedAsSmallInputs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, commandLine := range []string{
+		"network init --name commons --bootstrap relay.invalid:7400",
+		"graph import --follows - --out graph.snapshot",
+		"epoch sign --snapshot graph.snapshot",
+	} {
+		if _, err := runPublisherCommand(t, commandLine); err != nil {
+			t.Fatalf("%s: %v", commandLine, err)
+		}
+	}
+	if err := errors.Join(os.WriteFile("huge", nil, 0o600), os.Truncate("huge", 2<<30)); err != nil {
+		t.Fatal(err)
+	}
+	for _, commandLine := range []string{
+		"init --dir relay --network huge",
+		"epoch sign --snapshot graph.snapshot --network huge",
+		"epoch sign --snapshot graph.snapshot --key huge",
+		"epoch sign --snapshot graph.snapshot --previous huge",
+		"epoch sign --snapshot graph.snapshot --out huge",
+		"epoch sign huge --snapshot graph.snapshot --out cosigned.json",
+		"epoch publish huge",
+		"epoch publish epoch.json --network huge",
+		"status --url https://127.0.0.1:1 --token token --ca-file huge",
+	} {
+		if _, err := runPublisherCommand(t, commandLine); err == nil || !strings.Contains(err.Error(), "huge: file exceeds the size limit") {
+			t.Errorf("%q gave %v, expected the size limit", commandLine, err)
 		}
 	}
 }

@@ -2,9 +2,12 @@ package api
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const certificateReloadInterval = time.Minute
@@ -23,7 +26,7 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 	if time.Since(l.loadedAt) < certificateReloadInterval {
 		return l.certificate, nil
 	}
-	loaded, err := tls.LoadX509KeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
+	loaded, err := readKeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
 	switch {
 	case err == nil:
 		l.certificate = &loaded
@@ -34,4 +37,13 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 	}
 	l.loadedAt = time.Now()
 	return l.certificate, nil
+}
+
+func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := smallfile.Read(certificatePath)
+	key, keyErr := smallfile.Read(keyPath)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }

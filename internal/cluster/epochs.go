@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
@@ -15,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/publisher"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const (
@@ -61,7 +61,7 @@ func (c *Cluster) createNetwork(ctx context.Context, snapshot *graph.Snapshot, b
 // other relays learn of it from their peers. Repeating the call publishes the same manifest.
 func (c *Cluster) PublishEpoch(ctx context.Context, number uint64, snapshotPath string, leadTime time.Duration, candidates []*Process) error {
 	var seed identity.Seed
-	stored, err := os.ReadFile(c.GetScratchPath(publisherSeedFile))
+	stored, err := smallfile.Read(c.GetScratchPath(publisherSeedFile))
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *Cluster) PublishEpoch(ctx context.Context, number uint64, snapshotPath 
 }
 
 func (c *Cluster) readManifest(number uint64) (*epoch.SignedManifest, error) {
-	text, err := os.ReadFile(c.getManifestPath(number))
+	text, err := smallfile.Read(c.getManifestPath(number))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 // formatVersion is the "version" member of every JSON file that this package writes.
@@ -118,8 +119,15 @@ func (d Directory) ReadAdminToken() (string, error) {
 // GenerateToken returns a new bearer token with at least 128 random bits.
 func GenerateToken() string { return "hm_" + rand.Text() }
 
+// maxAccountsFileSize allows several million accounts.
+const maxAccountsFileSize = 1 << 30
+
 func (d Directory) readText(name string) ([]byte, error) {
-	data, err := os.ReadFile(d.Resolve(name))
+	maxSize := int64(smallfile.MaxSize)
+	if name == AccountsFile {
+		maxSize = maxAccountsFileSize
+	}
+	data, err := smallfile.ReadAtMost(d.Resolve(name), maxSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w (\"hypermesh init\" creates a relay directory)", err)
 	} else if err != nil {

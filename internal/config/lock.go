@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mosaiccommons.example/hypermesh/internal/filelock"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 // ErrLocked reports that another process, normally the running relay, holds a keys directory.
@@ -32,7 +33,7 @@ func (d Directory) Lock() (io.Closer, error) {
 
 // FindLockHolder returns the ID of the process that holds the directory, or 0 if none does.
 func (d Directory) FindLockHolder() int {
-	text, _ := os.ReadFile(d.Resolve(LockFile)) // a missing file has no process ID
+	text, _ := smallfile.Read(d.Resolve(LockFile)) // a missing file has no process ID
 	// A probe holds the lock briefly, which would fail a starting relay, so a stale ID skips it.
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	if err != nil || pid <= 0 || errors.Is(unix.Kill(pid, 0), unix.ESRCH) {

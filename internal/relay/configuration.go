@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -11,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const (
@@ -79,7 +79,7 @@ func loadConfiguration(directory config.Directory) (loaded configuration, err er
 
 // ReadNetwork reads a network file.
 func ReadNetwork(path string) (epoch.Network, error) {
-	data, err := os.ReadFile(path)
+	data, err := smallfile.Read(path)
 	if err != nil {
 		return epoch.Network{}, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -117,7 +118,7 @@ type rememberedEndpoints struct {
 // readRememberedEndpoints ignores a missing or damaged file, because the endpoints are only hints.
 func (r *Relay) readRememberedEndpoints() []netip.AddrPort {
 	var file rememberedEndpoints
-	data, err := os.ReadFile(filepath.Join(r.getDataDirectory(), endpointsFile))
+	data, err := smallfile.Read(filepath.Join(r.getDataDirectory(), endpointsFile))
 	if err != nil || json.Unmarshal(data, &file) != nil || file.Version != endpointsFileVersion {
 		return nil
 	}

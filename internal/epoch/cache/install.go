@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 // Install stores a snapshot, its addresses and its manifest, so that relays that use the cache hold
@@ -34,7 +34,7 @@ func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epo
 
 // ReadInstalledManifest returns the manifest of the last Install for network, or nil.
 func (c Cache) ReadInstalledManifest(network epoch.Network) (*epoch.SignedManifest, error) {
-	data, err := os.ReadFile(c.getManifestPath(network))
+	data, err := smallfile.Read(c.getManifestPath(network))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {

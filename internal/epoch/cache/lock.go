@@ -13,6 +13,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/filelock"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const (
@@ -100,7 +101,7 @@ func isVerified(path string) bool {
 	if err != nil || time.Since(marker.ModTime()).Abs() > markerLifetime {
 		return false
 	}
-	description, _ := os.ReadFile(path + markerSuffix)
+	description, _ := smallfile.Read(path + markerSuffix)
 	return len(description) > 0 && string(description) == describeFile(path)
 }
 

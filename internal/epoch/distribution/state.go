@@ -4,14 +4,16 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const (
+	// maxStateSize allows over 10,000 manifests of the largest size.
+	maxStateSize   = 64 << 20
 	saveRetryDelay = 30 * time.Second
 	// All relays learn of an epoch within a second, and their saves would stall a disk that they share.
 	// So each waits for a random time in proportion to its peers, one of which still saves almost at once.
@@ -26,7 +28,7 @@ type pendingState struct {
 
 // State returns the value for epoch.Config.State.
 func (s *Service) State() []byte {
-	state, err := os.ReadFile(s.config.StatePath)
+	state, err := smallfile.ReadAtMost(s.config.StatePath, maxStateSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.config.Logger.Warn("cannot read saved manifests; requesting them from peers", "error", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 // formatVersion is the version of key files and ledgers.
@@ -40,7 +41,7 @@ func CreateKey(path string) (identity.PublicKey, error) {
 
 // ReadKey returns the publisher key in the file at path.
 func ReadKey(path string) (*identity.PrivateKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := smallfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,10 @@ package publisher
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 const (
@@ -33,7 +33,7 @@ type ledgerEntry struct {
 func newLedger() ledger { return ledger{formatVersion, map[epoch.Hash]ledgerEntry{}} }
 
 func readLedger(path string) (ledger, error) {
-	data, err := os.ReadFile(path)
+	data, err := smallfile.Read(path)
 	if err != nil {
 		return ledger{}, err
 	}
