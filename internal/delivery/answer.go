@@ -57,7 +57,6 @@ func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
 		e.counters.lateReplies.Increment()
 		return
 	}
-	e.prefetchForAnswer(c)
 	plaintext, err := e.sealer.OpenReply(c.channel.key, c.channel.binding, sealed)
 	if err != nil {
 		e.counters.unauthentic.Increment()

@@ -47,8 +47,6 @@ func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {
 	return position
 }
 
-func (l *ringLog) CommitPause() time.Duration { return 0 }
-
 func (l *ringLog) ScheduleCommit(clock.Instant) {}
 
 func (l *ringLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {

@@ -16,22 +16,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// hotCommitDelays is how long a message for a hot recipient waits for others to share its commit. At its
-// home, another account's commit also writes and answers those that wait. At the sender's relay, only the confirmation waits.
-var hotCommitDelays = [...]time.Duration{record.TypeMessage: 5 * time.Millisecond, record.TypeSent: 40 * time.Millisecond}
-
-const (
-	// A send waits for pausesPerSend times Log.CommitPause, if a message arrived within maxArrivalGap.
-	pausesPerSend      = 4
-	maxSendCommitDelay = 100 * time.Millisecond
-	maxArrivalGap      = 250 * time.Millisecond
-)
-
 // commitQueues holds, in log order, what waits for records to be committed.
 type commitQueues struct {
 	urgentEnd       store.Position // every urgent record is committed once Log.Committed reaches it
 	acknowledgedEnd store.Position // likewise for every acknowledgement of a client
-	receivedAt      clock.Instant  // of the latest message
 	completions     deque.Deque[completion]
 	publications    deque.Deque[publication]
 	overdueAt       clock.Instant // no later than that of any publication
@@ -134,15 +122,7 @@ func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *recor
 func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
 	e.appendTickIfDue(now)
 	e.buffers.write = event.Append(e.buffers.write[:0], owner.id)
-	delay := e.chooseCommitDelay(now, owner, event)
-	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered && delay == 0)
-	if delay > 0 {
-		e.commits.urgentEnd = position + 1
-		e.log.ScheduleCommit(now.Add(delay))
-	}
-	if event.Type == record.TypeMessage {
-		e.commits.receivedAt = now
-	}
+	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered)
 	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)
 	if event.Roles&record.RoleMailbox == 0 {
 		return entry
@@ -151,26 +131,6 @@ func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Ev
 	e.chargeEntry(owner, entry, 1)
 	e.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
 	return entry
-}
-
-// chooseCommitDelay returns how long an urgent event may wait for another to start its commit. When commits
-// are scarce, sends leave them to received messages: a send is forwarded without waiting for its own.
-func (e *Engine) chooseCommitDelay(now clock.Instant, owner *account, event *record.Event) time.Duration {
-	switch {
-	case e.isForHotRecipient(now, owner, event):
-		return hotCommitDelays[event.Type]
-	case event.Type == record.TypeSent && now.Sub(e.commits.receivedAt) < maxArrivalGap:
-		return min(pausesPerSend*e.log.CommitPause(), maxSendCommitDelay)
-	}
-	return 0
-}
-
-func (e *Engine) isForHotRecipient(now clock.Instant, owner *account, event *record.Event) bool {
-	if e.findHotRecipient == nil {
-		return false
-	}
-	hot, found := e.findHotRecipient(now)
-	return found && (event.Type == record.TypeMessage && owner.id == hot || event.Type == record.TypeSent && event.Peer == hot)
 }
 
 // readEvent reads the event at position. The result is valid until the next read.

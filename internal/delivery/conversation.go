@@ -7,7 +7,6 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -17,10 +16,9 @@ import (
 // unsettled one, or an outcome that is not committed.
 type conversation struct {
 	conversationKey
-	token           uint64      // see tokenSlotBits
-	recipientHandle []byte      // in the epoch of the newest message
-	inlineHandle    [24]byte    // backs a short recipientHandle
-	newestKey       history.Key // of that message
+	token           uint64   // see tokenSlotBits
+	recipientHandle []byte   // in the epoch of the newest message
+	inlineHandle    [24]byte // backs a short recipientHandle
 	channel         channel
 	timer           clock.Timer
 
@@ -131,7 +129,6 @@ func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgo
 		c.destination.shortAt = now
 	}
 	c.queue.PushBack(added)
-	c.newestKey = e.outbox.history.GetKey(added.sender.index, added.ID)
 	e.countPending(added, 1)
 	e.scheduler.markReady(c)
 }

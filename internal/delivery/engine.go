@@ -12,7 +12,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -25,8 +24,6 @@ type Log interface {
 	Append(now clock.Instant, record []byte, urgent bool) store.Position
 	// ScheduleCommit starts to commit the records appended so far at deadline, or earlier.
 	ScheduleCommit(deadline clock.Instant)
-	// CommitPause is the time by which a saturated machine spaces commits, and otherwise 0.
-	CommitPause() time.Duration
 	// Read appends the record at position to buffer[:0].
 	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
 	// Trim discards the records that precede before.
@@ -59,8 +56,6 @@ type Dependencies struct {
 	Offload  func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion, if set, returns the congestion that the transport measures.
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
-	// FindHotRecipient, if set, returns the account whose messages wait for a shared commit.
-	FindHotRecipient func(now clock.Instant) (identity.AccountID, bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
 	Limits         Limits
@@ -74,7 +69,6 @@ type Engine struct {
 	wall              clock.Wall
 	logger            *slog.Logger
 	getLinkCongestion func(clock.Instant) ratelimit.Congestion
-	findHotRecipient  func(now clock.Instant) (identity.AccountID, bool)
 	checkAdmission    func() *message.Refusal
 	limits            Limits
 	counters          counters
@@ -127,7 +121,6 @@ func New(dependencies Dependencies) *Engine {
 		logger:            dependencies.Logger,
 		checkAdmission:    dependencies.CheckAdmission,
 		getLinkCongestion: dependencies.GetLinkCongestion,
-		findHotRecipient:  dependencies.FindHotRecipient,
 		limits:            limits,
 		counters:          counters,
 		sealer:            sealing.NewSealer(dependencies.Random),

@@ -12,7 +12,6 @@ const fakeRecordOverhead = 40
 
 // fakeLog is a delivery.Log that can lose what is not committed, and can stall.
 type fakeLog struct {
-	commitPause                    time.Duration
 	relay                          *testRelay
 	positions                      []store.Position
 	records                        [][]byte
@@ -42,8 +41,6 @@ func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Positi
 	}
 	return position
 }
-
-func (l *fakeLog) CommitPause() time.Duration { return l.commitPause }
 
 func (l *fakeLog) ScheduleCommit(deadline clock.Instant) {
 	l.scheduleFlush(deadline.Sub(l.relay.world.now))

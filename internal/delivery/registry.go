@@ -3,7 +3,6 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 // A conversation's token has its slot in the low bits. The others are random, so that only relays
@@ -34,10 +33,8 @@ type conversationKey struct {
 }
 
 func (r *registry) findByToken(token uint64) *conversation {
-	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil {
-		if prefetch.StartLoad(r.slots[slot]); r.slots[slot].token == token {
-			return r.slots[slot]
-		}
+	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].token == token {
+		return r.slots[slot]
 	}
 	return nil
 }

@@ -305,23 +305,6 @@ func TestHotRecipientDoesNotDelayAnotherAccountsAgreement(t *testing.T) {
 	expectEqual(t, "messages of the hot recipient", len(hot.events), 600)
 }
 
-func TestOnlyMessagesForTheHotRecipientWaitForASharedCommit(t *testing.T) {
-	w := newWorld(t, 1, 2, 4, nil)
-	sender, hot, quiet := w.users[0], w.users[1], w.users[3]
-	measureLatency := func(recipient *user) time.Duration {
-		start := w.now
-		for sender.send(recipient, ""); len(recipient.readNewEvents()) == 0 && w.now.Sub(start) < time.Second; {
-			w.runFor(time.Millisecond)
-		}
-		defer w.runFor(2 * time.Second)
-		return w.now.Sub(start)
-	}
-	usual := measureLatency(hot)
-	sender.home.hotRecipient, hot.home.hotRecipient = hot.account.ID, hot.account.ID
-	expectBetween(t, "latency for the quiet account", measureLatency(quiet), 0, usual)
-	expectBetween(t, "latency for the hot account", measureLatency(hot), usual+time.Millisecond, usual+5*time.Millisecond)
-}
-
 func TestKeyAndHandleChangesTakeEffectPerEpoch(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.isCutOff = true

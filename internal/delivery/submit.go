@@ -111,7 +111,6 @@ func (e *Engine) encodeSubmission(sender *account, recipient identity.AccountID,
 	} else {
 		keyDigest := sha256.Sum256(input[:keyEnd])
 		copy(id[:history.KeyPrefixSize], keyDigest[:])
-		e.prefetchForSubmission(e.outbox.history.GetKey(sender.index, id))
 		fullDigest := sha256.Sum256(input)
 		copy(id[history.KeyPrefixSize:], fullDigest[:])
 	}

@@ -16,7 +16,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
@@ -65,7 +64,6 @@ type testRelay struct {
 	isCutOff     bool
 	refusal      *message.Refusal
 	congestion   ratelimit.Congestion
-	hotRecipient identity.AccountID
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -251,7 +249,6 @@ func (r *testRelay) startWithoutRecovery() {
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		CheckAdmission:    func() *message.Refusal { return r.refusal },
 		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion },
-		FindHotRecipient:  func(clock.Instant) (identity.AccountID, bool) { return r.hotRecipient, true },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},

@@ -151,7 +151,6 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		GetLinkCongestion: n.Transport.GetCongestion,
-		FindHotRecipient:  n.Forwarder.FindHotRecipient,
 		CheckAdmission:    func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {

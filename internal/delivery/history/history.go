@@ -11,7 +11,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -70,13 +69,6 @@ func (h *History) Find(key Key) *Entry {
 		return h.getEntry(selected.slots[offset].serial)
 	}
 	return nil
-}
-
-// PrefetchSlot prepares for a Find or Add of key.
-func (h *History) PrefetchSlot(key Key) {
-	if selected, hash := h.selectIndex(key); selected.count > 0 {
-		prefetch.StartLoad(&selected.slots[selected.getHome(hash)])
-	}
 }
 
 func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
