@@ -2,7 +2,6 @@ package aio
 
 import (
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -50,12 +49,12 @@ func (c Context) Submit(request *Request) bool {
 	return count == 1
 }
 
-// PollEvents waits up to timeout for an event, and returns the filled prefix of events. It makes a raw system call.
-func (c Context) PollEvents(events []Event, timeout time.Duration) []Event {
+// PollEvents returns the prefix of events that it has filled, and never waits. It makes a raw system call.
+func (c Context) PollEvents(events []Event) []Event {
 	for {
-		limit := unix.NsecToTimespec(int64(max(timeout, 0)))
+		var timeout unix.Timespec
 		count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, uintptr(c), 1, uintptr(len(events)),
-			uintptr(unsafe.Pointer(&events[0])), uintptr(unsafe.Pointer(&limit)), 0)
+			uintptr(unsafe.Pointer(&events[0])), uintptr(unsafe.Pointer(&timeout)), 0)
 		if errno != unix.EINTR {
 			return events[:max(int(count), 0)]
 		}

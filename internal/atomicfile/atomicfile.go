@@ -53,6 +53,21 @@ func SyncDirectory(directory string) error {
 	return aio.SyncFile(handle)
 }
 
+// CreateDirectory is os.MkdirAll, but makes each directory that it creates durable.
+func CreateDirectory(path string, mode os.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return os.MkdirAll(path, mode) // fails unless path is a directory
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := CreateDirectory(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
 // WriteJSON is Write for an indented JSON value.
 func WriteJSON(path string, value any, mode os.FileMode) error {
 	return Write(path, mode, func(file *os.File) error {

@@ -31,10 +31,14 @@ func NewRoot(name, summary string) *cobra.Command {
 	return root
 }
 
-// Execute runs root with a context that SIGINT and SIGTERM cancel, and returns the exit status.
+// Execute runs root with a context that SIGINT, SIGTERM and SIGHUP cancel, and returns the exit status.
 // Under --json, a command that fails before it prints a result prints {"error": {"message"}}.
 func Execute(root *cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal terminates the process
 	command, err := root.ExecuteContextC(ctx)

@@ -104,24 +104,13 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 	}
 	connection, _ := q.eventFile.SyscallConn() // fails only for a nil file
 	_ = connection.Read(func(uintptr) bool {   // returns when close sets the deadline
-		if events = context.PollEvents(events[:aioSlotCount], 0); len(events) > 0 {
+		if events = context.PollEvents(events[:aioSlotCount]); len(events) > 0 {
 			post(complete)
 		}
 		return false
 	})
 	context.Close()
 	q.eventFile.Close()
-}
-
-// AwaitCompletions runs the next completions of writes itself, instead of posting them, and reports
-// whether there was one before timeout. It blocks the processor, and the caller holds the driver's mutex.
-func (d *OS) AwaitCompletions(timeout time.Duration, readClock func() clock.Instant) bool {
-	var buffer [aioSlotCount]aio.Event
-	events := d.queue.context.PollEvents(buffer[:], timeout)
-	for _, event := range events {
-		d.queue.completeWrite(readClock(), event)
-	}
-	return len(events) > 0
 }
 
 func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,23 +18,20 @@ func TestOnlyAWriteAcrossTheWrittenEndOmitsNowait(t *testing.T) {
 	}
 }
 
-func TestEachWriteCompletesOnceWhetherAwaitedOrPosted(t *testing.T) {
+func TestEachWriteCompletesOnce(t *testing.T) {
 	d := newOSDriver(t, t.TempDir())
 	file, err := d.createFile("a", aioMinFileSize)
 	if err != nil {
 		t.Fatal(err)
 	}
-	awaitCompletions := func() bool {
-		return d.Directory.(*OS).AwaitCompletions(time.Millisecond, func() clock.Instant { return 1 })
-	}
 	completionCount := 0
 	for index := range 100 {
 		file.Write([][]byte{fillBuffer(BlockSize, 1)}, 0, func(clock.Instant, error) { completionCount++ })
-		for awaitCompletions(); completionCount == index; {
+		for completionCount == index {
 			(<-d.completions)(1)
 		}
 	}
-	if awaitCompletions() || completionCount != 100 {
+	if len(d.completions) > 0 || completionCount != 100 {
 		t.Errorf("100 writes had %d completions, or a further event", completionCount)
 	}
 }

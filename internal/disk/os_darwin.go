@@ -2,11 +2,8 @@ package disk
 
 import (
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 func allocateSpace(file *os.File, size int64) error { return writeZeros(file, size) }
@@ -31,6 +28,3 @@ type writeQueue struct{}
 func (writeQueue) submit(pendingWrite) bool { return false }
 
 func (writeQueue) close() {}
-
-// AwaitCompletions returns false, because every completion is posted.
-func (d *OS) AwaitCompletions(time.Duration, func() clock.Instant) bool { return false }

@@ -14,7 +14,8 @@ const (
 	maxSuspension = 50 * time.Millisecond
 )
 
-// Timer calls a function on its own goroutine after a delay. Reset and Close must be serialised.
+// Timer calls a function on its own goroutine after a delay, which includes any time that the
+// machine is suspended. Reset and Close must be serialised.
 type Timer struct {
 	file       *os.File
 	descriptor int
@@ -29,7 +30,7 @@ type Timer struct {
 // run, and sleeps until it expires without releasing its processor. With GOMAXPROCS 1 that
 // suspends the whole program, so the delay must be short.
 func NewTimer(expire func() (suspend bool)) (*Timer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}

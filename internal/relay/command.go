@@ -36,7 +36,7 @@ func newRelayCommand() *cobra.Command {
 		Use:   "relay",
 		Short: "Run a relay",
 		Long: "Run the relay whose directory \"init\" created, and log to standard error.\n" +
-			"On SIGTERM or SIGINT it refuses new sends, lets messages in flight finish, and exits.",
+			"On SIGTERM, SIGINT or SIGHUP it refuses new sends, lets messages in flight finish, and exits.",
 		Example: "  hypermesh relay --dir /var/lib/hypermesh/keys",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

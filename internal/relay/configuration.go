@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	defaultBatchInterval    = 7 * time.Millisecond
-	defaultMaxBatchInterval = 20 * time.Millisecond
+	defaultBatchInterval = 7 * time.Millisecond
 	// batchIntervalLimit keeps the delay of two batching relays below a link's first probe timeout.
 	batchIntervalLimit = 32 * time.Millisecond
 )
@@ -31,23 +30,18 @@ type Limits struct {
 type ProcessLimits struct {
 	// BatchInterval is how long a busy relay delays work in order to batch it; 0 never delays.
 	BatchInterval clock.Duration `json:"batch_interval"`
-	// MaxBatchInterval is what that interval may grow to while the relay has to wait for a CPU.
-	MaxBatchInterval clock.Duration `json:"max_batch_interval"`
 }
 
 // ParseLimits applies overrides, a JSON object or nothing, to the default limits.
 func ParseLimits(overrides []byte) (Limits, error) {
-	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{
-		BatchInterval: clock.Duration{Duration: defaultBatchInterval}, MaxBatchInterval: clock.Duration{Duration: defaultMaxBatchInterval},
-	}}
+	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{BatchInterval: clock.Duration{Duration: defaultBatchInterval}}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {
 			return limits, fmt.Errorf("limits: %w", err)
 		}
 	}
-	shortest, longest := limits.Process.BatchInterval.Duration, limits.Process.MaxBatchInterval.Duration
-	if min(shortest, longest) < 0 || max(shortest, longest) > batchIntervalLimit {
-		return limits, fmt.Errorf("limits.process: batch_interval is %v and max_batch_interval is %v, expected 0s to %v", shortest, longest, batchIntervalLimit)
+	if interval := limits.Process.BatchInterval.Duration; interval < 0 || interval > batchIntervalLimit {
+		return limits, fmt.Errorf("limits.process: batch_interval is %v, expected 0s to %v", interval, batchIntervalLimit)
 	}
 	return limits, limits.Validate()
 }

@@ -2,12 +2,12 @@ package relay
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
@@ -17,13 +17,13 @@ import (
 // There is no event-loop goroutine. Whichever goroutine has input takes the mutex and runs the
 // state machines itself, because a hand-off to another goroutine can cost a thread wake-up.
 type driver struct {
-	started time.Time
-	fail    context.CancelCauseFunc // stops the relay
+	*systemClock
+	fail context.CancelCauseFunc // stops the relay
 
 	mutex      sync.Mutex
 	node       *node.Node
 	output     *conditionedOutput
-	data       *disk.OS
+	random     rand.ChaCha8
 	timer      *rawio.Timer
 	deadline   clock.Instant // that timer is set to
 	stopped    bool
@@ -33,26 +33,28 @@ type driver struct {
 	fullBatchCount int // of datagrams, since the socket was last empty
 }
 
-// startInstant leaves room for state machines to treat the zero Instant as long past.
-const startInstant = clock.Instant(time.Hour)
-
-func (d *driver) readClock() clock.Instant { return startInstant.Add(time.Since(d.started)) }
-
 // readWallClock is the node's clock.Wall.
 func (d *driver) readWallClock(instant clock.Instant) time.Time {
-	now := time.Now()
-	return now.Add(instant.Sub(startInstant) - now.Sub(d.started) + d.output.conditions.ClockOffset.Duration).Round(0)
+	now, wall := d.readClocks()
+	return wall.Add(instant.Sub(now) + d.output.conditions.ClockOffset.Duration)
+}
+
+// beginStep returns the time of a step, which is one hold of the mutex. It reseeds the node's
+// generator, so that a VM restored with its memory repeats none of the keys and nonces drawn from it.
+func (d *driver) beginStep() clock.Instant {
+	d.random.Seed(rawio.ReadSeed())
+	d.output.now = d.readClock()
+	return d.output.now
 }
 
 // run calls input under the mutex. The work that it causes follows at once, or with the next batch.
 func (d *driver) run(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := d.readClock()
-	d.output.now = now
-	d.batcher.recordLateness(now)
+	now := d.beginStep()
 	input(now)
-	if d.batcher.inputCount++; !d.batcher.active {
+	d.batcher.inputCount++
+	if !d.batcher.active {
 		d.advance(now)
 	}
 }
@@ -67,7 +69,7 @@ func (d *driver) post(completion func(now clock.Instant)) {
 }
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
-	d.processors.addJob(d.readClock(), &d.batcher)
+	d.processors.addJob(d.readClock(), d.batcher.active)
 	go func() {
 		work()
 		d.post(func(now clock.Instant) {
@@ -79,7 +81,6 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 
 // advanceNode reports whether the relay is still running.
 func (d *driver) advanceNode(now clock.Instant) bool {
-	d.output.now = now
 	d.node.Advance(now)
 	d.output.flush()
 	if err := d.node.Err(); err != nil {
@@ -106,18 +107,13 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
-	_, d.batcher.hasHotRecipient = d.node.Forwarder.FindHotRecipient(now)
-	if d.node.IsRecovered() {
-		d.batcher.commitPause = d.node.Replicator.Log().CommitPause()
+	d.batcher.updateMode(now)
+	if d.batcher.active && deadline > now {
+		deadline = now.Add(d.batcher.interval)
 	}
-	if d.batcher.updateMode(now); d.batcher.active && deadline > now {
-		deadline = now.Add(d.batcher.getInterval())
-	}
-	d.node.Replicator.SetLargeCommitInterval(d.batcher.getLargeCommitInterval())
 	if deadline != d.deadline {
-		now = d.readClock()
-		d.deadline, d.batcher.expiry = deadline, max(deadline, now)
-		d.timer.Reset(deadline.Sub(now))
+		d.deadline = deadline
+		d.timer.Reset(deadline.Sub(d.readClock()))
 	}
 }
 
@@ -125,26 +121,8 @@ func (d *driver) advance(now clock.Instant) {
 // input that arrives meanwhile then stays in the kernel and wakes nothing.
 func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.deadline = clock.Never
-	now := d.readClock()
-	d.batcher.recordLateness(now)
-	d.advance(now)
-	suspend = d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
-	awaitsDisk := suspend && d.node.Replicator.IsWritingLargeCommit()
-	if d.mutex.Unlock(); awaitsDisk {
-		runtime.Gosched() // to the goroutines that write to clients
-		d.post(d.acknowledgeLargeCommits)
-	}
-	return suspend
-}
-
-// acknowledgeLargeCommits spends the start of a suspension waiting for the disk, which saves the
-// owners of those commits one batch interval.
-func (d *driver) acknowledgeLargeCommits(now clock.Instant) {
-	deadline := now.Add(d.batcher.getInterval() / 3)
-	for d.node.Replicator.IsWritingLargeCommit() && d.data.AwaitCompletions(deadline.Sub(now), d.readClock) {
-		if now = d.readClock(); !d.advanceNode(now) {
-			return
-		}
-	}
+	d.advance(d.beginStep())
+	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
 }

@@ -2,14 +2,12 @@ package relay
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"io"
-	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
@@ -47,7 +45,7 @@ func (r *Relay) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := os.MkdirAll(r.getDataDirectory(), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(r.getDataDirectory(), 0o700); err != nil {
 		return err
 	}
 	if r.key, err = EnsureKey(r.directory); err != nil {
@@ -83,7 +81,6 @@ func (r *Relay) openSockets() (bulkListener net.Listener, err error) {
 		return nil, err
 	}
 	r.closeLater(r.apiListener)
-	r.apiListener = rawio.WrapListener(r.apiListener)
 	if bulkListener, err = net.Listen("tcp", r.settings.Listen); err != nil {
 		return nil, err
 	}
@@ -121,21 +118,20 @@ func (r *Relay) openNode(ctx context.Context) error {
 		return err
 	}
 	r.cleanups = append(r.cleanups, keys.Close)
-	if r.data, err = disk.OpenOS(r.getDataDirectory(), r.post); err != nil {
+	data, err := disk.OpenOS(r.getDataDirectory(), r.post)
+	if err != nil {
 		return err
 	}
-	r.cleanups = append(r.cleanups, r.data.Close)
+	r.cleanups = append(r.cleanups, data.Close)
 	// Each worker that has no processor of its own delays every step of a commit by a time slice.
 	r.limits.Delivery.AgreementWorkers = min(r.limits.Delivery.AgreementWorkers, runtime.NumCPU())
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	r.node, err = node.New(r.readClock(), node.Config{
+	r.node, err = node.New(r.beginStep(), node.Config{
 		Key: r.key, Network: r.network, Accounts: expandAccounts(accounts), Limits: r.limits.Limits,
 		Advertise: r.resolveAdvertised(ctx), Bootstrap: r.resolveBootstrap(ctx), Remembered: r.readRememberedEndpoints(),
-		Output: r.output, Keys: keys, Data: r.data, Offload: r.offload,
+		Output: r.output, Keys: keys, Data: data, Offload: r.offload,
 		Loader:     conditionedLoader{r.distribution, &r.driver},
 		EpochState: r.distribution.State(), SaveEpochState: r.distribution.SaveState,
-		Wall: r.readWallClock, Random: rand.NewChaCha8(seed), Counters: &r.counters, Logger: r.logger,
+		Wall: r.readWallClock, Random: &r.random, Counters: &r.counters, Logger: r.logger,
 	})
 	return err
 }

@@ -68,12 +68,10 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 
 // addJob reacts to a backlog of key agreements. CPU usage does not reveal one on a saturated
 // machine, where each thread gets a small share of a core.
-func (s *processorScaler) addJob(now clock.Instant, mode *batcher) {
+func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	delay := backlogDelay
-	if mode.active {
+	if isBatching {
 		delay = batchingBacklogDelay
-	} else if mode.hasHotRecipient {
-		delay = 0
 	}
 	if s.jobCount++; s.jobCount == 1 {
 		s.jobsSince = now

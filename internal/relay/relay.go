@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -47,8 +48,8 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := &Relay{driver: driver{started: time.Now(), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
-	relay.batcher = batcher{limits: loaded.limits.Process, expiry: clock.Never}
+	relay := &Relay{driver: driver{systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
+	relay.batcher = batcher{interval: loaded.limits.Process.BatchInterval.Duration}
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -56,7 +57,6 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen)
 	relay.background.Go(func() { fail(relay.output.Receive(relay.handleDatagrams)) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
-	relay.background.Go(func() { relay.maintainHugePages(running) })
 
 	serving, stopServing := context.WithCancel(running)
 	defer stopServing()
@@ -85,7 +85,6 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
 			}
 		}
-		r.node.Replicator.StartLargeCommits(now)
 	})
 }
 

@@ -1,15 +1,25 @@
-//go:build !linux
-
 package rawio
 
 import (
+	"crypto/rand"
 	"math"
-	"net"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// WrapListener returns listener.
-func WrapListener(listener net.Listener) net.Listener { return listener }
+// ReadSuspendedTime returns how long the machine has been suspended since it booted.
+func ReadSuspendedTime() time.Duration {
+	var running, total unix.Timespec
+	_, _ = unix.ClockGettime(unix.CLOCK_UPTIME_RAW, &running), unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &total)
+	return time.Duration(total.Nano() - running.Nano())
+}
+
+// ReadSeed returns random bytes from the kernel.
+func ReadSeed() (seed [32]byte) {
+	_, _ = rand.Read(seed[:]) // documented never to fail
+	return seed
+}
 
 // Timer calls a function on its own goroutine after a delay. Reset and Close must be serialised.
 type Timer struct{ timer *time.Timer }

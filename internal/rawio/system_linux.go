@@ -1,0 +1,25 @@
+package rawio
+
+import (
+	"crypto/rand"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadSuspendedTime returns how long the machine has been suspended since it booted.
+func ReadSuspendedTime() time.Duration {
+	var running, total unix.Timespec // both clocks exist on every kernel that Go supports
+	_, _ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &running), unix.ClockGettime(unix.CLOCK_BOOTTIME, &total)
+	return time.Duration(total.Nano() - running.Nano())
+}
+
+// ReadSeed returns random bytes from the kernel, which reseeds when a VM snapshot is restored.
+func ReadSeed() (seed [32]byte) {
+	size, _, _ := unix.RawSyscall(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&seed)), uintptr(len(seed)), unix.GRND_NONBLOCK)
+	if int(size) != len(seed) {
+		_, _ = rand.Read(seed[:]) // waits for the kernel's entropy, and never fails
+	}
+	return seed
+}
