@@ -22,6 +22,7 @@ type generateOptions struct {
 	outputDirectory string
 	followsPath     string
 	isCompact       bool
+	isSkewed        bool
 }
 
 type generateResult struct {
@@ -54,12 +55,17 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&options.graph.FollowsPerAccount, "follows-per-account", 30, "mean number of follows")
 	flags.StringVar(&options.followsPath, "follows", "", "take the graph from this `FILE` instead of generating --accounts")
 	flags.BoolVar(&options.isCompact, "compact", false, "write a snapshot and a seed instead of CSV files, to copy to many machines")
-	flags.BoolVar(&scenario.Skewed, "skewed", false, "place 80% of the accounts on 1% of the relays")
+	flags.StringVar((*string)(&scenario.Placement), "placement", string(scenario.Placement), "relay sizes: even, zipf as in real networks, or skewed (80% of the accounts on 1% of the relays)")
+	flags.BoolVar(&options.isSkewed, "skewed", false, "the same as --placement skewed")
+	flags.Float64Var(&scenario.LargestShare, "largest-share", scenario.LargestShare, "share of the accounts on relay 0, with zipf placement")
+	flags.IntVar(&scenario.KeptRelayCount, "keep-largest", 0, "run only the `N` largest relays, each at its share of --rate")
+	flags.IntVar(&scenario.FocusRelayCount, "focus", 0, "keep only the messages from or to the `N` largest relays")
 	flags.Float64Var(&scenario.HostedShare, "hosted-share", scenario.HostedShare, "share of accounts that have a relay")
 	flags.Float64Var(&options.singlePhase.Rate, "rate", 1000, "messages a second")
 	flags.DurationVar(&options.singlePhase.Duration, "duration", 30*time.Second, "length of the trace")
 	flags.Func("phase", "`RATE:DURATION`, instead of --rate and --duration; repeat it for consecutive phases", options.addPhase)
 	flags.IntVar(&scenario.BodySize, "body-bytes", scenario.BodySize, "size of every body; -1 is 100 to 400 bytes with a tail to 16 KiB")
+	flags.Float64Var(&scenario.ConversationShare, "conversation-share", 0, "share of messages that continue or answer a message of the last 5 minutes")
 	flags.Float64Var(&scenario.StrangerShare, "stranger-share", scenario.StrangerShare, "share of messages to a random account with no follow either way")
 	flags.Float64Var(&scenario.HotShare, "hot-share", scenario.HotShare, "share of messages to the most followed account")
 	flags.Float64Var(&scenario.BesideHotShare, "beside-hot-share", 0, "share of messages to the other accounts of that account's relay")
@@ -74,6 +80,7 @@ func newGenerateCommand() *cobra.Command {
 	for _, name := range []string{"accounts", "model", "follows-per-account"} {
 		command.MarkFlagsMutuallyExclusive(name, "follows")
 	}
+	command.MarkFlagsMutuallyExclusive("placement", "skewed")
 	command.MarkFlagsMutuallyExclusive("phase", "rate")
 	command.MarkFlagsMutuallyExclusive("phase", "duration")
 	return command
@@ -113,6 +120,9 @@ func (o *generateOptions) run(command *cobra.Command) error {
 	if len(o.scenario.Phases) == 0 {
 		o.scenario.Phases = []workload.Phase{o.singlePhase}
 	}
+	if o.isSkewed {
+		o.scenario.Placement = workload.SkewedPlacement
+	}
 	if err := o.scenario.Validate(); err != nil {
 		return err
 	}
@@ -120,7 +130,7 @@ func (o *generateOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "writing %d follows and %d messages\n", follows.FollowCount(), o.scenario.CountRows())
+	fmt.Fprintf(command.ErrOrStderr(), "writing %d follows and the trace\n", follows.FollowCount())
 	write := o.scenario.WriteDirectory
 	if o.isCompact {
 		write = o.scenario.WriteCompactDirectory
@@ -129,7 +139,7 @@ func (o *generateOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	result := generateResult{o.outputDirectory, follows.AccountCount(), follows.FollowCount(), load.RelayCount, o.scenario.CountRows(), len(load.Faults)}
+	result := generateResult{o.outputDirectory, follows.AccountCount(), follows.FollowCount(), load.RelayCount, o.scenario.CountRows(follows.AccountCount()), len(load.Faults)}
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "Wrote %s: %d accounts, %d follows, %d relays, %d messages, %d faults\n",
 			result.Directory, result.Accounts, result.Follows, result.Relays, result.Messages, result.Faults)

@@ -37,7 +37,29 @@ type Report struct {
 	DeliveredPerSecond float64        `json:"delivered_per_second"` // from the start of the trace to the last delivery
 	LastDeliverySecond float64        `json:"last_delivery_s"`
 
+	Continuations Continuations `json:"continuations"`
+
 	Timeline []TimelinePoint `json:"timeline"`
+}
+
+// Continuations describes the eligible messages between two relays whose accounts had exchanged
+// another in the 5 minutes before.
+type Continuations struct {
+	Count       int          `json:"count"`
+	OneHopShare float64      `json:"one_hop_share"`
+	P50         Milliseconds `json:"p50_ms"`
+	P99         Milliseconds `json:"p99_ms"`
+}
+
+func mergeContinuations(summaries []*Summary) Continuations {
+	var latency Histogram
+	hops := make(Counts, 2)
+	for _, summary := range summaries {
+		latency.merge(&summary.ContinuationLatency)
+		hops.merge(summary.ContinuationHops)
+	}
+	count := latency.Total()
+	return Continuations{count, float64(hops[1]) / float64(max(count, 1)), latency.Quantile(500), latency.Quantile(990)}
 }
 
 // Merge joins the summaries of the shards of a run, given in any order.
@@ -66,6 +88,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 	report.MeanHops, report.StrangerMeanHops = report.Hops.Mean(), report.StrangerHops.Mean()
 	report.DeliveredPerSecond = float64(report.Delivered) / max(report.LastDeliverySecond, time.Millisecond.Seconds())
 	report.addLatency(summaries)
+	report.Continuations = mergeContinuations(summaries)
 	return report, nil
 }
 
@@ -191,5 +214,8 @@ func (r *Report) WriteText(output io.Writer) {
 		r.P50, r.P99, r.P999, r.Eligible, windowSeconds, r.WorstWindowP99, r.WorstWindowStart)
 	fmt.Fprintf(output, "save        p50 %v, p99 %v\n", r.SaveP50, r.SaveP99)
 	fmt.Fprintf(output, "hops        mean %.2f %v; strangers %.2f %v\n", r.MeanHops, r.Hops, r.StrangerMeanHops, r.StrangerHops)
+	if c := r.Continuations; c.Count > 0 {
+		fmt.Fprintf(output, "continued   %d messages, %.1f%% in one hop, p50 %v, p99 %v\n", c.Count, 100*c.OneHopShare, c.P50, c.P99)
+	}
 	fmt.Fprintf(output, "throughput  %.0f delivered/s\n", r.DeliveredPerSecond)
 }

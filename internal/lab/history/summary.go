@@ -43,6 +43,10 @@ type Summary struct {
 	Epochs        map[uint32]int `json:"epochs"`
 	LastReceive   time.Duration  `json:"last_receive_ns"`
 
+	// These cover the messages between two relays that continue a conversation.
+	ContinuationHops    Counts    `json:"continuation_hops"`
+	ContinuationLatency Histogram `json:"continuation_latency"`
+
 	// HotMessages is the number of messages for the shard's busiest recipient, and BesideHot the
 	// latency of the messages for the other accounts of its relay.
 	HotMessages int       `json:"hot_messages"`
@@ -60,7 +64,7 @@ func (l *ledger) summarize() *Summary {
 		summary.describe = func(offset int) string { return l.describe(Number(offset)) }
 	}
 	hot := l.findBusiestRecipient(summary)
-	shardCount := max(l.header.Shard.Count, 1)
+	shardCount, pairs := max(l.header.Shard.Count, 1), workload.PairHistory{}
 	outgoing, incoming := make([]flowBuilder, shardCount), make([]flowBuilder, shardCount)
 	for number := range Number(l.entryCount) {
 		e := l.getEntry(number)
@@ -72,9 +76,13 @@ func (l *ledger) summarize() *Summary {
 				summary.SaveLatency.add(e.replyDelay, true)
 			}
 		}
+		isContinuation := pairs.RecordSend(workload.Send{OffsetMS: e.scheduledMS, Sender: e.sender, Recipient: e.recipient})
 		if l.header.isObserved(e.recipient) {
 			incoming[l.locateShard(e.sender)].add(e, l.selectFlowGroup(e), e.getRecipientState())
 			l.measure(summary, e, hot)
+			if isContinuation {
+				l.measureContinuation(summary, e)
+			}
 		}
 	}
 	for shard := range shardCount {
@@ -141,6 +149,16 @@ func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
 		if homes := l.header.Homes; e.recipient != hot && homes[e.recipient] == homes[hot] {
 			summary.BesideHot.add(e.receiveDelay, e.hasFiniteLatency())
 		}
+	}
+}
+
+func (l *ledger) measureContinuation(summary *Summary, e *entry) {
+	if l.header.Homes[e.sender] == l.header.Homes[e.recipient] || !l.isEligible(e) {
+		return
+	}
+	summary.ContinuationLatency.add(e.receiveDelay, e.hasFiniteLatency())
+	if e.has(flagReceived) {
+		summary.ContinuationHops.add(int(e.hops), 1)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	SnapshotFile = "graph.snapshot"
 
 	deltaExtension  = ".delta"
-	scenarioVersion = 1
+	scenarioVersion = 2
 )
 
 type scenarioFile struct {
@@ -69,11 +69,18 @@ func Open(ctx context.Context, directory string, shard Shard) (*Workload, *graph
 }
 
 func openCompact(directory string, scenarioText []byte, shard Shard) (*Workload, *graph.Snapshot, error) {
-	var file scenarioFile
+	var file struct {
+		scenarioFile
+		Skewed bool `json:"skewed"` // the only placement setting of version 1
+	}
+	file.Placement = EvenPlacement
 	if err := json.Unmarshal(scenarioText, &file); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", filepath.Join(directory, ScenarioFile), err)
-	} else if file.Version != scenarioVersion {
-		return nil, nil, fmt.Errorf("%s has version %d; this program reads version %d", ScenarioFile, file.Version, scenarioVersion)
+	} else if file.Version < 1 || file.Version > scenarioVersion {
+		return nil, nil, fmt.Errorf("%s has version %d; this program reads versions 1 to %d", ScenarioFile, file.Version, scenarioVersion)
+	}
+	if file.Skewed {
+		file.Placement = SkewedPlacement
 	}
 	snapshot, err := graph.OpenValidated(filepath.Join(directory, SnapshotFile))
 	if err != nil {

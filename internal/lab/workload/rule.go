@@ -97,8 +97,8 @@ func (g *generator) generateFaults() error {
 		}
 		fault := Fault{Offset: rule.At, Action: rule.Action}
 		if slices.Contains(relayActions, rule.Action) {
-			if fault.Relays = g.selectRelays(&rule, index); slices.ContainsFunc(fault.Relays, func(relay int) bool { return relay >= g.RelayCount }) {
-				return fmt.Errorf("the %s at %v names relay %d of only %d", rule.Action, rule.At, slices.Max(fault.Relays), g.RelayCount)
+			if fault.Relays = g.selectRelays(&rule, index); slices.ContainsFunc(fault.Relays, func(relay int) bool { return relay >= g.load.RelayCount }) {
+				return fmt.Errorf("the %s at %v names relay %d of only %d", rule.Action, rule.At, slices.Max(fault.Relays), g.load.RelayCount)
 			}
 		}
 		g.load.Faults = append(g.load.Faults, fault)
@@ -116,12 +116,12 @@ func (g *generator) generateFaults() error {
 }
 
 func (g *generator) selectRelays(rule *FaultRule, ruleIndex int) []int {
-	relays := slices.Concat(rule.Relays, g.newRandom(streamFaults, ruleIndex).Perm(g.RelayCount)[:countShare(rule.Share, g.RelayCount)])
+	relays := slices.Concat(rule.Relays, g.newRandom(streamFaults, ruleIndex).Perm(g.load.RelayCount)[:countShare(rule.Share, g.load.RelayCount)])
 	for _, hub := range g.findHubs(rule.Hubs) {
 		relays = append(relays, int(g.load.Homes[hub]))
 	}
 	for _, shard := range rule.Shards {
-		for relay := range g.RelayCount {
+		for relay := range g.load.RelayCount {
 			if shard.Contains(relay) {
 				relays = append(relays, relay)
 			}
@@ -135,7 +135,7 @@ func (g *generator) selectRelays(rule *FaultRule, ruleIndex int) []int {
 // random relay and restarts a random offline one. Churn avoids the relays that another fault
 // stops, and the hot recipient's, without which a run would silently lose its hot spot.
 func (g *generator) generateChurn() {
-	isExempt := make([]bool, g.RelayCount)
+	isExempt := make([]bool, g.load.RelayCount)
 	isExempt[g.load.Homes[g.findHubs(1)[0]]] = g.HotShare > 0
 	for _, fault := range g.load.Faults {
 		for _, relay := range fault.Relays {
@@ -143,8 +143,8 @@ func (g *generator) generateChurn() {
 		}
 	}
 	random := g.newRandom(streamChurn, 0)
-	relays := slices.DeleteFunc(random.Perm(g.RelayCount), func(relay int) bool { return isExempt[relay] })
-	offlineCount := min(countShare(g.OfflineShare, g.RelayCount), len(relays)) // relays[:offlineCount] are offline
+	relays := slices.DeleteFunc(random.Perm(g.load.RelayCount), func(relay int) bool { return isExempt[relay] })
+	offlineCount := min(countShare(g.OfflineShare, g.load.RelayCount), len(relays)) // relays[:offlineCount] are offline
 	add := func(offset time.Duration, action Action, relays ...int) {
 		g.load.Faults = append(g.load.Faults, Fault{Offset: offset, Action: action, Relays: slices.Sorted(slices.Values(relays))})
 	}

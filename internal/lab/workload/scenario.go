@@ -2,7 +2,6 @@ package workload
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -18,17 +17,22 @@ import (
 type Scenario struct {
 	Seed        uint64  `json:"seed"`
 	RelayCount  int     `json:"relays"`
-	Skewed      bool    `json:"skewed"`       // put 80% of the accounts on 1% of the relays
 	HostedShare float64 `json:"hosted_share"` // the other accounts are hosted nowhere
 
-	Phases         []Phase `json:"phases"`
-	StrangerShare  float64 `json:"stranger_share"` // of messages, to an account with no follow either way
-	HotShare       float64 `json:"hot_share"`      // of messages, to the most followed account
-	HotNewSenders  bool    `json:"hot_new_senders"`
-	BesideHotShare float64 `json:"beside_hot_share"` // of messages, to the other accounts of that account's relay
-	UnhostedShare  float64 `json:"unhosted_share"`   // of messages, to accounts that are hosted nowhere
-	OnePair        bool    `json:"one_pair"`         // send everything between two strangers on different relays
-	BodySize       int     `json:"body_bytes"`       // or MixedBodySizes
+	Placement       PlacementModel `json:"placement"`
+	LargestShare    float64        `json:"largest_share"` // of the hosted accounts, on relay 0 of ZipfPlacement
+	KeptRelayCount  int            `json:"keep_largest"`  // if positive, the smaller relays and their traffic are left out
+	FocusRelayCount int            `json:"focus"`         // if positive, every message has an end on this many largest relays
+
+	Phases            []Phase `json:"phases"`
+	StrangerShare     float64 `json:"stranger_share"` // of messages, to an account with no follow either way
+	HotShare          float64 `json:"hot_share"`      // of messages, to the most followed account
+	HotNewSenders     bool    `json:"hot_new_senders"`
+	BesideHotShare    float64 `json:"beside_hot_share"`   // of messages, to the other accounts of that account's relay
+	UnhostedShare     float64 `json:"unhosted_share"`     // of messages, to accounts that are hosted nowhere
+	OnePair           bool    `json:"one_pair"`           // send everything between two strangers on different relays
+	ConversationShare float64 `json:"conversation_share"` // of messages, which continue an earlier one
+	BodySize          int     `json:"body_bytes"`         // or MixedBodySizes
 
 	OfflineShare        float64     `json:"offline_share"` // of relays, killed at the start
 	DeparturesPerSecond float64     `json:"departures_per_second"`
@@ -38,7 +42,7 @@ type Scenario struct {
 // MixedBodySizes selects bodies of 100 to 400 bytes, with a tail of 1% up to 16 KiB.
 const MixedBodySizes = -1
 
-// Phase is a period with a constant mean rate, in messages a second.
+// Phase is a period with a constant mean rate, in messages a second of the whole network.
 type Phase struct {
 	Rate     float64       `json:"rate"`
 	Duration time.Duration `json:"duration_ns"`
@@ -47,7 +51,7 @@ type Phase struct {
 // NewScenario returns the default scenario: even placement, uneven traffic and no faults.
 func NewScenario(seed uint64, relayCount int, phases ...Phase) Scenario {
 	return Scenario{
-		Seed: seed, RelayCount: relayCount, HostedShare: 1, Phases: phases,
+		Seed: seed, RelayCount: relayCount, HostedShare: 1, Placement: EvenPlacement, LargestShare: 0.1, Phases: phases,
 		StrangerShare: 0.36, HotShare: 0.05, BodySize: MixedBodySizes,
 	}
 }
@@ -60,10 +64,13 @@ func (s *Scenario) Validate() error {
 	if s.RelayCount < 1 || s.RelayCount > MaxRelays {
 		return fmt.Errorf("relay count %d is not from 1 to %d", s.RelayCount, MaxRelays)
 	}
-	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.BesideHotShare, s.UnhostedShare, s.OfflineShare} {
+	for _, share := range []float64{s.HostedShare, s.StrangerShare, s.HotShare, s.BesideHotShare, s.UnhostedShare, s.OfflineShare, s.ConversationShare} {
 		if !IsShare(share) {
 			return fmt.Errorf("share %v is not a fraction from 0 to 1", share)
 		}
+	}
+	if err := s.validatePlacement(); err != nil {
+		return err
 	}
 	if s.BodySize < MixedBodySizes || s.BodySize > MaxBodySize {
 		return fmt.Errorf("body size %d is not from 0 to %d", s.BodySize, MaxBodySize)
@@ -99,6 +106,7 @@ const (
 	streamTrace
 	streamFaults
 	streamChurn
+	streamConversations
 )
 
 func (s *Scenario) newRandom(stream, index int) *rand.Rand {
@@ -120,9 +128,8 @@ func (s *Scenario) Generate(snapshot *graph.Snapshot, shard Shard) (*Workload, e
 		return nil, err
 	}
 	g := &generator{Scenario: s, snapshot: snapshot, load: &Workload{Shard: shard}}
-	g.placeAccounts()
-	if len(g.hosted) == 0 {
-		return nil, errors.New("no account is hosted: the graph is empty or the hosted share is 0")
+	if err := g.placeAccounts(); err != nil {
+		return nil, err
 	}
 	if err := g.generateFaults(); err != nil {
 		return nil, err
@@ -137,35 +144,6 @@ func shuffle[T any](random *rand.Rand, values []T) {
 // countShare returns share of total, rounded to the nearest integer but not down to 0.
 func countShare(share float64, total int) int {
 	return max(int(math.Round(share*float64(total))), min(int(math.Ceil(share)), total))
-}
-
-func (g *generator) placeAccounts() {
-	placement := &g.load.Placement
-	placement.RelayCount, placement.byHandle = g.RelayCount, make(map[string]Account, g.snapshot.AccountCount())
-	accounts := make([]Account, g.snapshot.AccountCount())
-	for index := range accounts {
-		accounts[index] = placement.AddAccount(g.snapshot.Handle(graph.Index(index)))
-	}
-	shuffle(g.newRandom(streamPlacement, 0), accounts)
-	hostedCount := countShare(g.HostedShare, len(accounts))
-	g.hosted, g.unhosted = accounts[:hostedCount], accounts[hostedCount:]
-
-	largeRelayCount, concentratedCount := 0, 0
-	if g.Skewed && g.RelayCount > 1 {
-		largeRelayCount, concentratedCount = countShare(0.01, g.RelayCount), countShare(0.8, hostedCount)
-	}
-	for index, account := range g.hosted {
-		if index < concentratedCount {
-			placement.Homes[account] = int32(index % largeRelayCount)
-		} else {
-			placement.Homes[account] = int32(largeRelayCount + index%(g.RelayCount-largeRelayCount))
-		}
-	}
-	// A placement file implies the relay count by its highest index, so the last relay hosts someone.
-	if !slices.Contains(placement.Homes, int32(g.RelayCount-1)) && hostedCount > 0 {
-		placement.Homes[g.hosted[hostedCount-1]] = int32(g.RelayCount - 1)
-	}
-	shuffle(g.newRandom(streamSenders, 0), g.hosted)
 }
 
 // findHubs returns the count hosted accounts with the most followers.
@@ -183,8 +161,8 @@ func (g *generator) findHubs(count int) []Account {
 	return hubs
 }
 
-// CountRows returns the length of the whole trace.
-func (s *Scenario) CountRows() int {
-	_, rowCount := s.planBlocks()
+// CountRows returns the length of the whole trace, for a graph of accountCount accounts.
+func (s *Scenario) CountRows(accountCount int) int {
+	_, rowCount := s.planBlocks(accountCount)
 	return rowCount
 }

@@ -79,12 +79,12 @@ func TestDefaultTrafficIsUneven(t *testing.T) {
 func TestPlacementShares(t *testing.T) {
 	_, snapshot := generateGraph(t)
 	for _, test := range []struct {
-		skewed             bool
+		placement          PlacementModel
 		hostedShare        float64
 		largestTwo, hosted int
-	}{{false, 1, 30, 3000}, {true, 1, 2400, 3000}, {false, 0.01, 2, 30}} {
+	}{{EvenPlacement, 1, 30, 3000}, {SkewedPlacement, 1, 2400, 3000}, {EvenPlacement, 0.01, 2, 30}} {
 		scenario := NewScenario(1, 200, Phase{1000, time.Second})
-		scenario.Skewed, scenario.HostedShare = test.skewed, test.hostedShare
+		scenario.Placement, scenario.HostedShare = test.placement, test.hostedShare
 		load := generateWorkload(t, scenario, snapshot, Shard{})
 		var sizes []int
 		for _, accounts := range load.GroupByRelay() {

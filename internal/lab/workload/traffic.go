@@ -23,13 +23,13 @@ type traceBlock struct {
 	firstRow, rowCount int
 }
 
-func (s *Scenario) planBlocks() (blocks []traceBlock, rowCount int) {
-	startMS := 0
+func (s *Scenario) planBlocks(accountCount int) (blocks []traceBlock, rowCount int) {
+	startMS, trafficShare := 0, s.computeTrafficShare(accountCount)
 	for _, phase := range s.Phases {
 		phaseMS, firstRow := int(phase.Duration.Milliseconds()), rowCount
 		for elapsedMS := 0; elapsedMS < phaseMS; elapsedMS += 1000 {
 			lengthMS := min(1000, phaseMS-elapsedMS)
-			endRow := firstRow + int(math.Round(phase.Rate*float64(elapsedMS+lengthMS)/1000))
+			endRow := firstRow + int(math.Round(phase.Rate*trafficShare*float64(elapsedMS+lengthMS)/1000))
 			blocks = append(blocks, traceBlock{startMS + elapsedMS, lengthMS, rowCount, endRow - rowCount})
 			rowCount = endRow
 		}
@@ -45,12 +45,13 @@ type traffic struct {
 	hotSenders []Account // every hosted account but hot
 	besideHot  []Account // those of them that share its relay
 	pair       [2]Account
+	isHeavy    []bool // by account: it is one of the heavy senders
 	// isSparse says that under 0.1% of random pairs share a follow, so a stranger needs no check.
 	isSparse bool
 }
 
 func (g *generator) generateTrace() error {
-	blocks, rowCount := g.planBlocks()
+	blocks, rowCount := g.planBlocks(len(g.load.Homes))
 	t := &traffic{generator: g, hot: g.findHubs(1)[0]}
 	t.isSparse = 2*(g.snapshot.FollowCount()/len(g.load.Homes)+1) < len(g.load.Homes)/1000
 	if g.HotNewSenders {
@@ -64,13 +65,35 @@ func (g *generator) generateTrace() error {
 			t.besideHot = append(t.besideHot, account)
 		}
 	}
+	t.isHeavy = make([]bool, len(g.load.Homes))
+	for _, account := range g.hosted[:countShare(heavySenderShare, len(g.hosted))] {
+		t.isHeavy[account] = true
+	}
 	t.selectPair()
-	sends, rows := make([][]Send, len(blocks)), make([][]uint32, len(blocks))
-	parallel.ForEachChunk(0, len(blocks), 1, func(_, index, _ int) {
-		sends[index], rows[index] = g.load.selectRows(t.generateBlock(blocks[index], g.newRandom(streamTrace, index)), blocks[index].firstRow)
-	})
-	g.load.Trace, g.load.Rows = slices.Concat(sends...), slices.Concat(rows...)
+	t.generateBlocks(blocks)
 	return nil
+}
+
+// generateBlocks sets the workload's trace. It holds the rows of other shards for only a few blocks at a time.
+func (t *traffic) generateBlocks(blocks []traceBlock) {
+	const groupSize = 32
+	sends, rows := make([][]Send, len(blocks)), make([][]uint32, len(blocks))
+	exchanges := conversations{share: t.ConversationShare / (1 - t.HotShare), hot: NoAccount}
+	if t.HotShare > 0 {
+		exchanges.hot = t.hot
+	}
+	for start := 0; start < len(blocks); start += groupSize {
+		end := min(start+groupSize, len(blocks))
+		forEachBlock := func(visit func(index int)) {
+			parallel.ForEachChunk(0, end-start, 1, func(_, offset, _ int) { visit(start + offset) })
+		}
+		forEachBlock(func(index int) { sends[index] = t.generateBlock(blocks[index], t.newRandom(streamTrace, index)) })
+		for index := start; index < end && t.ConversationShare > 0; index++ {
+			exchanges.rewriteBlock(sends[index], t.newRandom(streamConversations, index))
+		}
+		forEachBlock(func(index int) { sends[index], rows[index] = t.load.selectRows(sends[index], blocks[index].firstRow) })
+	}
+	t.load.Trace, t.load.Rows = slices.Concat(sends...), slices.Concat(rows...)
 }
 
 func (t *traffic) selectPair() {
@@ -88,17 +111,34 @@ func (t *traffic) generateBlock(block traceBlock, random *rand.Rand) []Send {
 		counts[random.IntN(block.lengthMS)]++
 	}
 	sends, batch := make([]Send, 0, block.rowCount), make([]candidates, candidateBatchSize)
+	var unused []candidates
+	drawPair := func() (sender, recipient Account) {
+		if len(unused) == 0 {
+			unused = batch[:min(candidateBatchSize, block.rowCount-len(sends))]
+			t.drawCandidates(unused, random)
+		}
+		first := &unused[0]
+		unused = unused[1:]
+		return t.choosePair(block.firstRow+len(sends), first, random)
+	}
 	for elapsedMS, count := range counts {
 		for range count {
-			if len(sends)%candidateBatchSize == 0 {
-				t.drawCandidates(batch[:min(candidateBatchSize, block.rowCount-len(sends))], random)
-			}
 			send := Send{OffsetMS: uint32(block.startMS + elapsedMS), BodySize: uint32(t.drawBodySize(random))}
-			send.Sender, send.Recipient = t.choosePair(block.firstRow+len(sends), &batch[len(sends)%candidateBatchSize], random)
+			send.Sender, send.Recipient = drawPair()
+			for !t.isInFocus(send) {
+				send.Sender, send.Recipient = drawPair()
+			}
 			sends = append(sends, send)
 		}
 	}
 	return sends
+}
+
+// isInFocus reports whether the trace may have send. Rows whose accounts are fixed always qualify.
+func (t *traffic) isInFocus(send Send) bool {
+	isFocusRelay := func(relay int32) bool { return relay != NoRelay && int(relay) < t.FocusRelayCount }
+	return t.FocusRelayCount == 0 || t.OnePair || (send.Recipient == t.hot && t.HotShare > 0) ||
+		isFocusRelay(t.load.Homes[send.Sender]) || isFocusRelay(t.load.Homes[send.Recipient])
 }
 
 // candidates holds the first draw of each account that a row may need.
@@ -111,7 +151,7 @@ type candidates struct {
 // rows overlap. Every shard draws every row, and those misses are most of the cost.
 func (t *traffic) drawCandidates(batch []candidates, random *rand.Rand) {
 	for index := range batch {
-		batch[index].sender, batch[index].stranger = t.drawSender(random), drawElement(random, t.hosted)
+		batch[index].sender, batch[index].stranger = t.drawSender(random), t.drawStranger(random)
 	}
 	for index := range batch {
 		sender := graph.Index(batch[index].sender)
@@ -169,12 +209,20 @@ func (t *traffic) choosePair(row int, first *candidates, random *rand.Rand) (sen
 		return first.sender, drawElement(random, t.unhosted)
 	}
 	if kind >= t.UnhostedShare+t.StrangerShare && first.neighbour != NoAccount {
-		neighbour := redrawUntil(first.neighbour, func() Account { return first.drawNeighbour(random) }, t.isOrdinaryRecipient)
+		neighbour := t.chooseNeighbour(first, random)
 		if t.isOrdinaryRecipient(neighbour) {
 			return first.sender, neighbour
 		}
 	}
 	return first.sender, t.chooseStranger(first, random)
+}
+
+// chooseNeighbour prefers a recipient as active as the sender if it will reply, so that the heavy
+// senders keep their share of the messages.
+func (t *traffic) chooseNeighbour(first *candidates, random *rand.Rand) Account {
+	return redrawUntil(first.neighbour, func() Account { return first.drawNeighbour(random) }, func(other Account) bool {
+		return t.isOrdinaryRecipient(other) && (t.ConversationShare == 0 || t.isHeavy[other] == t.isHeavy[first.sender])
+	})
 }
 
 // redrawUntil returns account or the first acceptable draw after it, or else the last of sampleAttempts.
@@ -193,13 +241,21 @@ func (t *traffic) drawSender(random *rand.Rand) Account {
 	return drawElement(random, t.hosted[heavyCount:])
 }
 
+// drawStranger draws any hosted account, or one as active as a sender if it will reply.
+func (t *traffic) drawStranger(random *rand.Rand) Account {
+	if t.ConversationShare > 0 {
+		return t.drawSender(random)
+	}
+	return drawElement(random, t.hosted)
+}
+
 // isOrdinaryRecipient excludes the hot recipient, which would otherwise exceed its share.
 func (t *traffic) isOrdinaryRecipient(account Account) bool {
 	return (len(t.unhosted) == 0 || t.load.Homes[account] != NoRelay) && (account != t.hot || t.HotShare == 0)
 }
 
 func (t *traffic) chooseStranger(first *candidates, random *rand.Rand) Account {
-	draw := func() Account { return drawElement(random, t.hosted) }
+	draw := func() Account { return t.drawStranger(random) }
 	stranger := redrawUntil(first.stranger, draw, func(other Account) bool {
 		return t.isOrdinaryRecipient(other) && (t.isSparse || AreStrangers(t.snapshot, graph.Index(first.sender), graph.Index(other)))
 	})
