@@ -48,6 +48,9 @@ type Limits struct {
 	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
+	// MinCommitInterval is the least time from the start of one commit to that of the next. It trades
+	// latency for fewer syncs where many relays share a disk (journal/commit-rule.md).
+	MinCommitInterval clock.Duration `json:"min_commit_interval"`
 	// DiscoveryTimeout is how long a relay whose keys directory is a copy, or names a relay that has lost
 	// the membership, waits at least to be contacted by replicas that the directory does not name.
 	DiscoveryTimeout clock.Duration `json:"discovery_timeout"`
@@ -81,6 +84,8 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("max_held_bytes (%d), max_held_logs (%d) and min_free_bytes (%d) must not be negative", l.MaxHeldBytes, l.MaxHeldLogs, l.MinFreeBytes)
 	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:
 		return fmt.Errorf("min_segment_bytes (%d) and max_segment_bytes (%d) must ascend from %d to at most 1 GiB", l.MinSegmentBytes, l.MaxSegmentBytes, disk.BlockSize)
+	case l.MinCommitInterval.Duration < 0 || l.MinCommitInterval.Duration > time.Second:
+		return fmt.Errorf("min_commit_interval (%v) must be from 0 to 1s", l.MinCommitInterval)
 	case min(l.DiscoveryTimeout.Duration, l.AbandonTimeout.Duration) <= 0:
 		return fmt.Errorf("discovery_timeout (%v) and abandon_timeout (%v) must be positive", l.DiscoveryTimeout, l.AbandonTimeout)
 	}

@@ -63,12 +63,11 @@ type ownerSession struct {
 	reportID          requestID
 	hasEndedTransfers bool // an unrequested report is due as well
 
-	streamID       requestID // zero if no stream is open
-	acknowledged   store.Position
-	isLowOnSpace   bool // as last acknowledged
-	isProbed       bool // an acknowledgement is due even without progress
-	largeCommitEnd store.Position
-	reliableEnd    store.Position // acknowledgements are reliable until one reaches it
+	streamID     requestID // zero if no stream is open
+	acknowledged store.Position
+	isLowOnSpace bool           // as last acknowledged
+	isProbed     bool           // an acknowledgement is due even without progress
+	reliableEnd  store.Position // acknowledgements are reliable until one reaches it
 
 	fetchID               requestID
 	fetchNext, fetchLimit store.Position
@@ -145,7 +144,7 @@ func (h *heldLog) rewind(id requestID, frame rewindFrame) {
 		return
 	}
 	h.streamID, h.acknowledged, h.reliableEnd, h.isLowOnSpace = id, frame.position, 0, false
-	h.metadata.completeAt, h.largeCommitEnd = frame.completeAt, 0
+	h.metadata.completeAt = frame.completeAt
 	h.log.ExpectBacklog(frame.completeAt)
 	h.saveMetadata()
 }
@@ -169,8 +168,6 @@ func (h *heldLog) appendBatch(now clock.Instant, header appendHeader, batch stor
 	h.log.ScheduleSync(syncAt)
 	if header.urgency != urgencyCommit {
 		h.reliableEnd = h.log.End()
-	} else if h.log.End()-h.log.Synced() >= largeCommitSize {
-		h.largeCommitEnd = h.log.End()
 	}
 	h.isProbed = h.isProbed || header.urgency == urgencyProbe && h.acknowledged == h.log.End()
 	h.wakeAt = 0

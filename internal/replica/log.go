@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -54,7 +53,7 @@ func (l *Log) HasRoom() bool {
 // An urgent record is committed at once, with all earlier ones; any other within about a second.
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
 	position := (*owner)(l).appendToBundle(now, record)
-	if urgent || l.log.End()-l.flushed >= lazySyncSize {
+	if urgent || l.End()-l.flushed >= lazyBatchSize {
 		l.flushAt = 0
 	} else if l.flushAt == clock.Never {
 		// An urgent record usually follows within half an interval, and its commit includes this one.
@@ -66,11 +65,11 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 	return position
 }
 
-// ScheduleCommit has the records appended so far committed from deadline on, or earlier.
-func (l *Log) ScheduleCommit(deadline clock.Instant) { l.flushAt = min(l.flushAt, deadline) }
-
-// CommitPause returns the usual pause between commits, which is 0 unless the machine is saturated.
-func (l *Log) CommitPause() time.Duration { return l.log.SyncPause() }
+// IsBacklogged reports whether a record appended now would wait for more than the log has lately
+// committed in backlogDelay. Whatever appends in bulk must then wait, so that other records stay prompt.
+func (l *Log) IsBacklogged(now clock.Instant) bool {
+	return l.End()-l.committed > max(l.throughput.getRecentBytes(now), minBacklogSize)
+}
 
 // Read returns the record at position in buffer's memory, and the position of the next record.
 // An error that matches store.ErrDamaged also stops the relay: see Replicator.Err.
@@ -92,3 +91,6 @@ func (l *Log) Trim(_ clock.Instant, before store.Position) {
 	l.requestedTrim = max(l.requestedTrim, l.log.findEntryStart(before))
 	l.streamAt = 0
 }
+
+// ScheduleCommit has the records appended so far committed from deadline on, or earlier.
+func (l *Log) ScheduleCommit(deadline clock.Instant) { l.flushAt = min(l.flushAt, deadline) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -61,8 +60,8 @@ type owner struct {
 	stagedTrim      store.Position // the requestedTrim that is applied next
 	areReplicasFull bool
 
-	largeCommitAt       clock.Instant // when the latest one started
-	largeCommitInterval time.Duration
+	nextCommitAt clock.Instant // see Limits.MinCommitInterval
+	throughput   throughputMeter
 
 	flushAt, streamAt, reviewAt clock.Instant
 	blockageLogAt               clock.Instant // zero while there is none

@@ -18,7 +18,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -93,25 +92,6 @@ func (r *Replicator) Deadline() clock.Instant {
 		return clock.Never
 	}
 	return min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline(), r.service.getDeadline())
-}
-
-// SetLargeCommitInterval sets the least time from the start of a large commit to that of the next commit.
-func (r *Replicator) SetLargeCommitInterval(interval time.Duration) {
-	r.owner.largeCommitInterval = interval
-}
-
-// IsWritingLargeCommit reports whether another relay's large commit waits for this relay's disk.
-func (r *Replicator) IsWritingLargeCommit() bool {
-	return r.err == nil && r.opening == nil && slices.ContainsFunc(r.service.held, func(h *heldLog) bool {
-		return h.streamID != 0 && h.log.Synced() < h.largeCommitEnd
-	})
-}
-
-// StartLargeCommits starts those writes before the next Advance, so that they overlap its work.
-func (r *Replicator) StartLargeCommits(now clock.Instant) {
-	if r.IsWritingLargeCommit() {
-		r.service.advance(now)
-	}
 }
 
 // HandlePeerUp implements link.Handler.

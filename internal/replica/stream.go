@@ -67,22 +67,25 @@ func (o *owner) isRecordBoundary(position store.Position) bool {
 	return err == nil || position == o.log.End()
 }
 
-// getFlushDeadline paces whole commits, so that the primary syncs when the owner does, and no more often.
+// getFlushDeadline is the rule for when a commit starts. The primary syncs when the owner does, so
+// the records that arrive during one write share the next on both disks.
 func (o *owner) getFlushDeadline() clock.Instant {
-	return max(o.flushAt, o.log.NextSyncTime(), o.largeCommitAt.Add(o.largeCommitInterval))
+	if o.log.IsWriting() {
+		return clock.Never
+	}
+	return max(o.flushAt, o.nextCommitAt)
 }
 
 // advanceStreams is the data path.
 func (o *owner) advanceStreams(now clock.Instant) {
 	o.streamAt = clock.Never
 	if now >= o.getFlushDeadline() {
-		if o.sealBundle(now); o.log.End()-o.flushed >= largeCommitSize {
-			o.largeCommitAt = now
-		}
+		o.sealBundle(now)
+		o.nextCommitAt = now.Add(o.Limits.MinCommitInterval.Duration)
 		o.flushed, o.flushAt = o.log.End(), clock.Never
 		o.log.ScheduleSync(now)
 	}
-	o.advanceCommit()
+	o.advanceCommit(now)
 	o.applyTrim()
 	primary := o.findRemoteByID(o.membership.primary)
 	if primary != nil && primary.stream.id != 0 {
@@ -106,7 +109,7 @@ func (o *owner) isPrimaryResponsive() bool {
 }
 
 // advanceCommit requires both primaries while the register may come to name either.
-func (o *owner) advanceCommit() {
+func (o *owner) advanceCommit(now clock.Instant) {
 	end := min(o.log.Synced(), o.getAcknowledged(o.membership.primary))
 	if o.saving != nil {
 		end = min(end, o.getAcknowledged(o.saving.membership.primary))
@@ -119,6 +122,7 @@ func (o *owner) advanceCommit() {
 		o.requestReview()
 	}
 	if end > o.committed {
+		o.throughput.addBytes(now, end-o.getRequiredEnd())
 		o.committed = end
 		o.commitMark.setPosition(o.header.term, end)
 	}

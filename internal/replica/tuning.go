@@ -15,9 +15,6 @@ const (
 	// Either happens earlier once this many bytes have accumulated.
 	lazyBatchSize = 48 << 10
 	lazySyncSize  = 1 << 20
-	// A relay that batches trades a wake-up for latency in commits of at least largeCommitSize bytes:
-	// it starts them less often, and acknowledges them without waiting for its next batch.
-	largeCommitSize = 8 << 10
 
 	// The primary is overdue after minAckTimeout plus twice its usual commit latency.
 	minAckTimeout = 100 * time.Millisecond

@@ -2,14 +2,14 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
 )
 
 const (
-	maxWriteSize   = 4 << 20
-	smallWriteSize = 32 << 10
+	maxWriteSize = 4 << 20
 	// A write of at most maxFilledWriteSize that reaches unwritten blocks is padded with zeroFillSize
 	// zeros. The next writes then overwrite blocks in place and sync no file system metadata. Every
 	// block is then written twice, which a busy log cannot afford.
@@ -35,7 +35,8 @@ type writer struct {
 	isBusy       bool
 	isBlocked    bool // by a full disk
 	syncAt       clock.Instant
-	pacer        pacer
+	startedAt    clock.Instant // of the write in progress
+	latency      time.Duration // a moving average
 
 	recentStart  Position // of the records written from recentSince on
 	recentSince  clock.Instant
@@ -43,6 +44,12 @@ type writer struct {
 	wrappedAt    clock.Instant // when the tail last completed a cycle
 	shrinkAt     clock.Instant
 }
+
+// IsWriting reports whether a write is in progress. Its completion makes the log due.
+func (l *Log) IsWriting() bool { return l.writer.isBusy }
+
+// SyncLatency returns the mean duration of recent writes of records.
+func (l *Log) SyncLatency() time.Duration { return l.writer.latency }
 
 func (w *writer) resetPositions(end Position) {
 	w.written, w.issued, w.dirtyEnd, w.zeroEnd = end, end, end, end
@@ -89,7 +96,7 @@ func (l *Log) writeRecords(now clock.Instant) {
 	if to > w.zeroEnd && to-from <= maxFilledWriteSize {
 		to = min(to+zeroFillSize, segment.getEnd())
 	}
-	w.pacer.beginWrite(now, int(w.issued-w.written))
+	w.startedAt = now
 	w.dirtyEnd, w.zeroEnd = max(w.dirtyEnd, w.issued), max(w.zeroEnd, to)
 	l.writeBlocks(from, w.issued, to, w.complete)
 }
@@ -119,7 +126,7 @@ func (l *Log) writeBlocks(from, end, to Position, done disk.Completion) {
 func (l *Log) completeWrite(now clock.Instant, err error) {
 	w := &l.writer
 	w.isBusy = false
-	w.pacer.completeWrite(now)
+	w.latency += (now.Sub(w.startedAt) - w.latency) / 4
 	if !l.checkResult(now, err, &w.isBlocked) || l.err != nil {
 		w.issued, w.syncAt = w.written, now
 		return

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+func TestCommitStartsAfterThePreviousWriteAndTheMinimumInterval(t *testing.T) {
+	for _, test := range []struct {
+		diskLatency, interval, maxCommitLatency time.Duration
+		maxSyncsPerSecond                       uint64
+	}{
+		{time.Millisecond, 0, 10 * time.Millisecond, 250},
+		{20 * time.Millisecond, 0, 60 * time.Millisecond, 60},
+		{time.Millisecond, 100 * time.Millisecond, 110 * time.Millisecond, 11},
+	} {
+		c := newCluster(t, 1)
+		c.limits.MinSegmentBytes = 1 << 20 // a write that crosses segments takes two syncs
+		c.limits.MinCommitInterval.Duration = test.interval
+		c.addNodes(2)
+		c.waitUntilStable()
+		owner, heldSyncs := c.nodes[0], c.nodes[1].replicator.counters.heldSyncs
+		owner.maxRecordSize, owner.writeInterval, owner.data.Latency = 100, 5*time.Millisecond, test.diskLatency
+		c.RunFor(2 * time.Second) // the first write takes up to a second to start
+		owner.latencies, heldSyncs.Value = nil, 0
+		c.RunFor(time.Second)
+		if latency := slices.Max(owner.latencies); latency > test.maxCommitLatency || heldSyncs.Value > test.maxSyncsPerSecond {
+			t.Errorf("the slowest commit took %v and the primary synced %d times, expected at most %+v", latency, heldSyncs.Value, test)
+		}
+	}
+}
+
+func TestSlowLocalDiskExtendsThePrimaryTimeout(t *testing.T) {
+	for localLatency, expectsProbe := range map[time.Duration]bool{time.Millisecond: true, 200 * time.Millisecond: false} {
+		c := newCluster(t, 1)
+		c.limits.MinSegmentBytes = 1 << 20
+		c.addNodes(2)
+		c.waitUntilStable()
+		owner := c.nodes[0]
+		owner.maxRecordSize, owner.writeInterval, owner.data.Latency = 100, 50*time.Millisecond, localLatency
+		c.RunFor(6 * time.Second)
+		probes := owner.replicator.counters.probes
+		probes.Value, c.nodes[1].data.Latency = 0, 500*time.Millisecond
+		c.RunFor(3 * time.Second)
+		if (probes.Value > 0) != expectsProbe {
+			t.Errorf("a local latency of %v caused %d probes, expected any: %t", localLatency, probes.Value, expectsProbe)
+		}
+	}
+}
+
+func TestBacklogFollowsTheThroughput(t *testing.T) {
+	c := startCluster(t, 2)
+	owner := c.nodes[0]
+	appendBytes := func(count store.Position) {
+		for end := owner.getLog().End() + count; owner.getLog().End() < end; {
+			owner.appendRecord(true)
+		}
+	}
+	for _, step := range []struct {
+		idleTime     time.Duration
+		size         store.Position
+		isBacklogged bool
+	}{
+		{0, minBacklogSize / 2, false},
+		{0, 8 * minBacklogSize, true},
+		{0, 4 * minBacklogSize, false},
+		{2 * backlogDelay, 4 * minBacklogSize, true},
+	} {
+		c.RunFor(step.idleTime)
+		appendBytes(step.size)
+		if owner.getLog().IsBacklogged(c.Now()) != step.isBacklogged {
+			t.Errorf("IsBacklogged is %t in step %+v", !step.isBacklogged, step)
+		}
+		owner.commitRecords(1)
+	}
+}

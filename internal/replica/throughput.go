@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const (
+	// backlogDelay is the wait that a full backlog adds to a commit. By Little's law that backlog is
+	// what the log commits in the same time.
+	backlogDelay = 500 * time.Millisecond
+	// minBacklogSize applies while the throughput is unknown. The slowest supported uplink, of
+	// 5 Mbit/s, carries it to two replicas within backlogDelay.
+	minBacklogSize = 128 << 10
+)
+
+// throughputMeter counts bytes in consecutive windows of backlogDelay.
+type throughputMeter struct {
+	windowEnd         clock.Instant
+	current, previous store.Position
+}
+
+func (m *throughputMeter) addBytes(now clock.Instant, count store.Position) {
+	*m = m.rotateWindows(now)
+	m.current += count
+}
+
+// getRecentBytes returns the greater count of the last two windows.
+func (m *throughputMeter) getRecentBytes(now clock.Instant) store.Position {
+	rotated := m.rotateWindows(now)
+	return max(rotated.current, rotated.previous)
+}
+
+func (m *throughputMeter) rotateWindows(now clock.Instant) throughputMeter {
+	switch {
+	case now < m.windowEnd:
+		return *m
+	case now < m.windowEnd.Add(backlogDelay):
+		return throughputMeter{windowEnd: m.windowEnd.Add(backlogDelay), previous: m.current}
+	}
+	return throughputMeter{windowEnd: now.Add(backlogDelay)}
+}
