@@ -25,6 +25,35 @@ type RelayStatus struct {
 	LogBytes             uint64 `json:"log_bytes"`
 
 	Counters map[string]uint64 `json:"counters"` // keyed by "name" or "name.cause"
+
+	// Shards has one element for each core that the relay can use for messages. The other fields are their totals.
+	Shards     []Shard              `json:"shards,omitzero"`
+	Histograms map[string]Histogram `json:"histograms,omitzero"`
+}
+
+// Shard is a part of a relay with its own accounts, log and links. Peers see it as a relay.
+type Shard struct {
+	RelayID         string `json:"relay_id"`
+	Ready           bool   `json:"ready"`
+	Accounts        int    `json:"accounts"`
+	Peers           int    `json:"peers"`
+	PendingMessages int    `json:"pending_messages"`
+	LogBytes        uint64 `json:"log_bytes"`
+	// BusySeconds is the time that the shard has worked. Its rate of increase is the shard's utilization.
+	BusySeconds float64 `json:"busy_seconds"`
+}
+
+// Histogram is a distribution of durations since the relay started.
+type Histogram struct {
+	Count      uint64   `json:"count"`
+	SumSeconds float64  `json:"sum_seconds"`
+	Buckets    []Bucket `json:"buckets"` // in ascending order
+}
+
+// Bucket is the number of a histogram's durations that are at most MaxSeconds.
+type Bucket struct {
+	MaxSeconds float64 `json:"max_seconds"`
+	Count      uint64  `json:"count"`
 }
 
 // HeldEpoch is an epoch in which a relay can route.

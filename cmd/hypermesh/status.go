@@ -63,6 +63,12 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	table.AddRow("links", fmt.Sprintf("%d peers, %d route entries", status.Peers, status.RouteEntries))
 	table.AddRow("hosting", fmt.Sprintf("%d accounts, %d unacknowledged events, %.1f MiB of log", status.Accounts, status.UnacknowledgedEvents, float64(status.LogBytes)/(1<<20)))
 	table.AddRow("sending", fmt.Sprintf("%d pending, %d unsettled", status.PendingMessages, status.UnsettledMessages))
+	for index, shard := range status.Shards {
+		if len(status.Shards) > 1 {
+			table.AddRow(fmt.Sprint("shard ", index), fmt.Sprintf("%s, %d accounts, %d peers, %d pending, %.0f%% busy since the start",
+				abbreviateID(shard.RelayID), shard.Accounts, shard.Peers, shard.PendingMessages, 100*shard.BusySeconds/status.UptimeSeconds))
+		}
+	}
 	for _, replica := range status.Replicas {
 		table.AddRow("replica", fmt.Sprintf("%s at %s, %s, %d bytes behind", abbreviateID(replica.RelayID), replica.Endpoint, replica.State, replica.LagBytes))
 	}

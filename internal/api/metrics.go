@@ -3,12 +3,15 @@ package api
 import (
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"mosaiccommons.example/hypermesh/client"
 )
 
 const metricPrefix = "hypermesh_"
@@ -63,9 +66,33 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge("unsettled_messages", "Failed messages whose delivery is unknown.", float64(status.UnsettledMessages))
 	sendGauge("unacknowledged_events", "Events in all mailboxes.", float64(status.UnacknowledgedEvents))
 	sendGauge("log_bytes", "Size of the relay's log.", float64(status.LogBytes))
+	collectShards(metrics, status.Shards)
+	collectHistograms(metrics, status.Histograms)
 	for key, value := range status.Counters {
 		name, cause, _ := strings.Cut(key, ".")
 		description := prometheus.NewDesc(metricPrefix+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", []string{"cause"}, nil)
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), cause)
+	}
+}
+
+func collectShards(metrics chan<- prometheus.Metric, shards []client.Shard) {
+	for index, shard := range shards {
+		sendValue := func(name, help string, kind prometheus.ValueType, value float64) {
+			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, []string{"shard"}, nil), kind, value, strconv.Itoa(index))
+		}
+		sendValue("shard_busy_seconds_total", "Time that the shard has worked. Its rate is the shard's utilization.", prometheus.CounterValue, shard.BusySeconds)
+		sendValue("shard_accounts", "Accounts that the shard hosts.", prometheus.GaugeValue, float64(shard.Accounts))
+		sendValue("shard_pending_messages", "The shard's saved messages that are neither delivered nor failed.", prometheus.GaugeValue, float64(shard.PendingMessages))
+	}
+}
+
+func collectHistograms(metrics chan<- prometheus.Metric, histograms map[string]client.Histogram) {
+	for name, histogram := range histograms {
+		buckets := make(map[float64]uint64, len(histogram.Buckets))
+		for _, bucket := range histogram.Buckets {
+			buckets[bucket.MaxSeconds] = bucket.Count
+		}
+		description := prometheus.NewDesc(metricPrefix+name+"_seconds", "Distribution of "+strings.ReplaceAll(name, "_", " ")+".", nil, nil)
+		metrics <- prometheus.MustNewConstHistogram(description, histogram.Count, histogram.SumSeconds, buckets)
 	}
 }

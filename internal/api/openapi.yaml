@@ -723,6 +723,33 @@ components:
         unacknowledged_events: {type: integer, format: int64}
         log_bytes: {type: integer, format: int64}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
+        shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
+        histograms: {type: object, additionalProperties: {$ref: '#/components/schemas/Histogram'}}
+    Shard:
+      type: object
+      required: [relay_id, ready, accounts, peers, pending_messages, log_bytes, busy_seconds]
+      properties:
+        relay_id: {type: string}
+        ready: {type: boolean}
+        accounts: {type: integer, format: int64}
+        peers: {type: integer, format: int64}
+        pending_messages: {type: integer, format: int64}
+        log_bytes: {type: integer, format: int64}
+        busy_seconds: {type: number, description: "Its rate of increase is the shard's utilization."}
+    Histogram:
+      type: object
+      required: [count, sum_seconds, buckets]
+      properties:
+        count: {type: integer, format: int64}
+        sum_seconds: {type: number}
+        buckets:
+          type: array
+          items:
+            type: object
+            required: [max_seconds, count]
+            properties:
+              max_seconds: {type: number}
+              count: {type: integer, format: int64, description: Durations of at most max_seconds.}
     HostedAccount:
       type: object
       required: [account, id, public_key, move_counter]

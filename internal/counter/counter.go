@@ -26,7 +26,10 @@ func (c *Counter) Key() string {
 }
 
 // Set holds the counters of one relay. The zero value is an empty set.
-type Set struct{ counters []*Counter }
+type Set struct {
+	counters   []*Counter
+	histograms []*Histogram
+}
 
 // Register adds a counter without a cause.
 func (s *Set) Register(name string) *Counter { return s.RegisterCause(name, "") }

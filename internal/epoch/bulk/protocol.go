@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -52,20 +53,29 @@ type Probe struct {
 	Peers   []netip.AddrPort `json:"peers"` // a few, at random
 }
 
-func newServerTLSConfig(key *identity.PrivateKey) (*tls.Config, error) {
-	template := &x509.Certificate{NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Ed25519().Public(), key.Ed25519())
+// newServerTLSConfig presents the key that the client's server name selects, and otherwise the first.
+func newServerTLSConfig(keys []*identity.PrivateKey) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key.Ed25519()}},
 		SessionTicketsDisabled: true,
-	}, err
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			key := keys[max(0, slices.IndexFunc(keys, func(key *identity.PrivateKey) bool {
+				return formatServerName(identity.RelayID(key.Public())) == hello.ServerName
+			}))]
+			template := &x509.Certificate{NotAfter: time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)}
+			certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Ed25519().Public(), key.Ed25519())
+			return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: key.Ed25519()}, err
+		},
+	}
 }
+
+func formatServerName(relay identity.RelayID) string { return relay.Tag().String() + ".invalid" }
 
 // newClientTLSConfig accepts only the server with the expected key, or any if that is zero.
 func newClientTLSConfig(expected identity.RelayID) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
+		ServerName:         formatServerName(expected),
 		InsecureSkipVerify: true, // VerifyConnection pins the key; there is no certificate authority
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if expected != (identity.RelayID{}) && !ed25519.PublicKey(expected[:]).Equal(state.PeerCertificates[0].PublicKey) {

@@ -60,7 +60,7 @@ type Backend interface {
 
 // ServerConfig holds the dependencies of Serve.
 type ServerConfig struct {
-	Key     *identity.PrivateKey
+	Keys    []*identity.PrivateKey // of the relay's shards; the first is the relay's own
 	Backend Backend
 	// MaxUploads bounds the uploads that are not slow. Further clients turn to other relays, so a snapshot spreads as a tree.
 	MaxUploads           int
@@ -77,10 +77,7 @@ type server struct {
 // Serve answers requests on listener until ctx is cancelled, and closes listener.
 func Serve(ctx context.Context, listener net.Listener, config ServerConfig) error {
 	defer listener.Close()
-	tlsConfig, err := newServerTLSConfig(config.Key)
-	if err != nil {
-		return err
-	}
+	tlsConfig := newServerTLSConfig(config.Keys)
 	s := &server{
 		ServerConfig: config, uploads: newUploadTable(config.MaxUploads, config.UploadBytesPerSecond, config.Backend.ReserveUplink),
 		uploadLimiter: rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), dialBackLimiter: rate.NewLimiter(1, 8),

@@ -38,9 +38,9 @@ func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, file
 	if err := errors.Join(err, os.WriteFile(backend.path, content, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	config := ServerConfig{identity.NewPrivateKey(identity.Seed{}), backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler)}
+	config := ServerConfig{[]*identity.PrivateKey{identity.GeneratePrivateKey(), identity.GeneratePrivateKey()}, backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler)}
 	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
-	return Client{Endpoint: listener.Addr().String(), Relay: identity.RelayID(config.Key.Public())}, backend
+	return Client{Endpoint: listener.Addr().String(), Relay: identity.RelayID(config.Keys[1].Public())}, backend
 }
 
 func TestUploadsAreLimitedInRateAndNumber(t *testing.T) {
@@ -80,11 +80,11 @@ func TestDialBackReachesTheSourceAddress(t *testing.T) {
 	if err != nil {
 		t.Skip("there is no second loopback address:", err)
 	}
-	config := ServerConfig{Key: identity.GeneratePrivateKey(), Backend: fileBackend{}, MaxUploads: 1, Logger: slog.New(slog.DiscardHandler)}
+	config := ServerConfig{Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()}, Backend: fileBackend{}, MaxUploads: 1, Logger: slog.New(slog.DiscardHandler)}
 	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
 	local := listener.Addr().(*net.TCPAddr)
 	client.SourceIP = local.IP
-	result, err := client.RequestDialBack(t.Context(), DialBackRequest{Relay: identity.RelayID(config.Key.Public()), Port: uint16(local.Port)})
+	result, err := client.RequestDialBack(t.Context(), DialBackRequest{Relay: identity.RelayID(config.Keys[0].Public()), Port: uint16(local.Port)})
 	if err != nil || !result.TCPReachable {
 		t.Errorf("result is %+v with error %v, expected %v to be reachable", result, err, local)
 	}

@@ -36,6 +36,7 @@ func DefaultLimits() Limits { return Limits{UploadBytesPerSecond: 16 << 20, MaxU
 type Config struct {
 	Network        epoch.Network
 	Key            *identity.PrivateKey
+	ShardKeys      []*identity.PrivateKey // of the relay's other shards, by which peers may know it
 	CacheDirectory string
 	StatePath      string   // the file of epoch.Config.State
 	WorkerCommand  []string // see cache.Cache
@@ -106,7 +107,7 @@ func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links lin
 	s.startGoroutine(func() {
 		s.publishInstalledManifest()
 		err := bulk.Serve(s.ctx, listener, bulk.ServerConfig{
-			Key: s.config.Key, Backend: backend{s}, Logger: s.config.Logger,
+			Keys: append([]*identity.PrivateKey{s.config.Key}, s.config.ShardKeys...), Backend: backend{s}, Logger: s.config.Logger,
 			UploadBytesPerSecond: limits.UploadBytesPerSecond,
 			MaxUploads:           min(limits.MaxUploads, limits.UploadBytesPerSecond/bulk.MinBytesPerSecondPerUpload),
 		})
