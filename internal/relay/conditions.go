@@ -7,22 +7,27 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
-	"time"
+	"sync/atomic"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
-// conditionedOutput applies a test network's config.Conditions to outgoing datagrams.
-// With the zero Conditions it passes them straight to the socket.
+// conditions is the form of config.Conditions that shards read. It is immutable.
+type conditions struct {
+	config.Conditions
+	blocked map[netip.AddrPort]bool
+}
+
+// conditionedOutput applies a test network's conditions to a shard's outgoing datagrams.
+// With the zero conditions it passes them straight to the socket.
 type conditionedOutput struct {
-	*udp.Socket
-	conditions config.Conditions
-	blocked    map[netip.AddrPort]bool
+	*udp.Sender
+	conditions *atomic.Pointer[conditions]
+	isClosing  bool // no timer would send a delayed datagram
 	now        clock.Instant
 	delayed    deque.Deque[delayedDatagram]
 	payloads   bytes.Buffer // of delayed, back to back
@@ -36,13 +41,14 @@ type delayedDatagram struct {
 
 // Commit implements transport.Output.
 func (o *conditionedOutput) Commit(destination netip.AddrPort, size int) {
-	switch delay := o.conditions.RoundTrip.Duration / 2; {
-	case o.blocked[destination], o.conditions.Loss > 0 && rand.Float64() < o.conditions.Loss:
-	case delay > 0:
+	current := o.conditions.Load()
+	switch delay := current.RoundTrip.Duration / 2; {
+	case current.blocked[destination], current.Loss > 0 && rand.Float64() < current.Loss:
+	case delay > 0 && !o.isClosing:
 		o.payloads.Write(o.Reserve()[:size])
 		o.delayed.PushBack(delayedDatagram{destination, size, o.now.Add(delay)})
 	default:
-		o.Socket.Commit(destination, size)
+		o.Sender.Commit(destination, size)
 	}
 }
 
@@ -56,26 +62,12 @@ func (o *conditionedOutput) getDeadline() clock.Instant {
 func (o *conditionedOutput) flush() {
 	for o.getDeadline() <= o.now {
 		datagram := o.delayed.PopFront()
-		o.Socket.Commit(datagram.destination, copy(o.Reserve(), o.payloads.Next(datagram.size)))
+		o.Sender.Commit(datagram.destination, copy(o.Reserve(), o.payloads.Next(datagram.size)))
 	}
 	o.Flush()
 }
 
-// conditionedLoader applies config.Conditions.EpochDelay.
-type conditionedLoader struct {
-	epoch.Loader
-	driver *driver
-}
-
-// LoadEpoch implements epoch.Loader.
-func (l conditionedLoader) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
-	time.AfterFunc(l.driver.output.conditions.EpochDelay.Duration, func() {
-		l.driver.post(func(clock.Instant) { l.Loader.LoadEpoch(manifest, done) })
-	})
-}
-
 // watchConditions loads the conditions now, and again on each config.ConditionsSignal.
-// The caller holds the mutex.
 func (r *Relay) watchConditions(ctx context.Context) error {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, config.ConditionsSignal)
@@ -86,11 +78,9 @@ func (r *Relay) watchConditions(ctx context.Context) error {
 			case <-ctx.Done():
 				return
 			case <-signals:
-				r.post(func(clock.Instant) {
-					if err := r.loadConditions(); err != nil {
-						r.fail(err)
-					}
-				})
+				if err := r.loadConditions(); err != nil {
+					r.fail(err)
+				}
 			}
 		}
 	})
@@ -98,13 +88,14 @@ func (r *Relay) watchConditions(ctx context.Context) error {
 }
 
 func (r *Relay) loadConditions() error {
-	conditions, err := r.directory.ReadConditions()
+	stored, err := r.directory.ReadConditions()
 	if err != nil {
 		return err
 	}
-	r.output.conditions, r.output.blocked = conditions, make(map[netip.AddrPort]bool, len(conditions.Blocked))
-	for _, endpoint := range conditions.Blocked {
-		r.output.blocked[endpoint] = true
+	loaded := &conditions{stored, make(map[netip.AddrPort]bool, len(stored.Blocked))}
+	for _, endpoint := range stored.Blocked {
+		loaded.blocked[endpoint] = true
 	}
+	r.conditions.Store(loaded)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
@@ -20,15 +21,16 @@ type driver struct {
 	*systemClock
 	fail context.CancelCauseFunc // stops the relay
 
-	mutex      sync.Mutex
-	node       *node.Node
-	output     *conditionedOutput
-	random     rand.ChaCha8
-	timer      *rawio.Timer
-	deadline   clock.Instant // that timer is set to
-	stopped    bool
-	processors processorScaler
-	batcher    batcher
+	mutex         sync.Mutex
+	node          *node.Node
+	output        *conditionedOutput
+	random        rand.ChaCha8
+	timer         *rawio.Timer
+	deadline      clock.Instant // that timer is set to
+	stopped       bool
+	processors    processorScaler
+	batcher       batcher
+	stepDurations *counter.Histogram
 
 	fullBatchCount int // of datagrams, since the socket was last empty
 }
@@ -36,7 +38,7 @@ type driver struct {
 // readWallClock is the node's clock.Wall.
 func (d *driver) readWallClock(instant clock.Instant) time.Time {
 	now, wall := d.readClocks()
-	return wall.Add(instant.Sub(now) + d.output.conditions.ClockOffset.Duration)
+	return wall.Add(instant.Sub(now) + d.output.conditions.Load().ClockOffset.Duration)
 }
 
 // beginStep returns the time of a step, which is one hold of the mutex. It reseeds the node's
@@ -47,11 +49,18 @@ func (d *driver) beginStep() clock.Instant {
 	return d.output.now
 }
 
+func (d *driver) endStep(start clock.Instant) { d.stepDurations.Observe(d.readClock().Sub(start)) }
+
 // run calls input under the mutex. The work that it causes follows at once, or with the next batch.
 func (d *driver) run(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.runStep(input)
+}
+
+func (d *driver) runStep(input func(now clock.Instant)) {
 	now := d.beginStep()
+	defer d.endStep(now)
 	input(now)
 	d.batcher.inputCount++
 	if !d.batcher.active {
@@ -61,11 +70,11 @@ func (d *driver) run(input func(now clock.Instant)) {
 
 // post is run for completions of background work, which are dropped once the relay has stopped.
 func (d *driver) post(completion func(now clock.Instant)) {
-	d.run(func(now clock.Instant) {
-		if !d.stopped {
-			completion(now)
-		}
-	})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.stopped {
+		d.runStep(completion)
+	}
 }
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
@@ -123,6 +132,8 @@ func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
-	d.advance(d.beginStep())
+	now := d.beginStep()
+	defer d.endStep(now)
+	d.advance(now)
 	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
 }

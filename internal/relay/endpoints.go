@@ -47,7 +47,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 			r.writeRememberedEndpoints(remembered)
 			saved = remembered
 		}
-		if r.output.HasCappedBufferOverflowed() {
+		if r.socket.HasCappedBufferOverflowed() {
 			warnOfOverflow()
 		}
 		r.checkReachability(ctx)
@@ -82,7 +82,7 @@ func (r *Relay) resolveBootstrap(ctx context.Context) (endpoints []netip.AddrPor
 			endpoints = append(endpoints, r.resolveEndpoint(ctx, name)...)
 		}
 	}
-	return slices.DeleteFunc(endpoints, func(endpoint netip.AddrPort) bool { return endpoint == r.output.LocalEndpoint() })
+	return slices.DeleteFunc(endpoints, func(endpoint netip.AddrPort) bool { return endpoint == r.socket.LocalEndpoint() })
 }
 
 // resolveAdvertised returns the zero endpoint unless Settings.Advertise is set and resolves.

@@ -9,12 +9,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
-	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
@@ -27,17 +27,20 @@ const (
 
 // Relay is a running relay.
 type Relay struct {
-	driver
+	*shard
 	configuration
+	systemClock  *systemClock
+	fail         context.CancelCauseFunc // stops the relay
 	logger       *slog.Logger
+	socket       *udp.Socket
+	conditions   atomic.Pointer[conditions]
 	distribution *distribution.Service
+	epochs       *sharedEpochs
 	apiListener  net.Listener
 	background   sync.WaitGroup
 	cleanups     []func() // run in reverse order
 
-	// Guarded by the driver's mutex.
-	counters            counter.Set
-	reachabilityProblem string
+	reachabilityProblem string // guarded by the mutex of the first shard
 }
 
 // Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
@@ -48,14 +51,16 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := &Relay{driver: driver{systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, processors: newProcessorScaler()}, configuration: loaded, logger: logger}
-	relay.batcher = batcher{interval: loaded.limits.Process.BatchInterval.Duration}
+	relay := &Relay{configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, logger: logger}
+	relay.conditions.Store(&conditions{})
+	relay.shard = relay.newShard(0)
+	relay.shard.processors = newProcessorScaler()
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
 	}
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen)
-	relay.background.Go(func() { fail(relay.output.Receive(relay.handleDatagrams)) })
+	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 
 	serving, stopServing := context.WithCancel(running)
@@ -113,15 +118,7 @@ func (r *Relay) pollUntil(ctx context.Context, isFinished func() bool) {
 
 func (r *Relay) close() {
 	r.fail(nil)
-	r.mutex.Lock()
-	r.stopped = true
-	if r.node != nil {
-		r.output.conditions.RoundTrip.Duration = 0 // no timer would send a delayed datagram
-		r.node.Transport.CloseAll(r.readClock())
-		r.output.flush()
-		r.node.Replicator.Close()
-	}
-	r.mutex.Unlock()
+	r.shard.close()
 	for _, cleanup := range slices.Backward(r.cleanups) {
 		cleanup()
 	}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // ReadVersion returns the module version that this program was built from.
@@ -16,14 +14,6 @@ func ReadVersion() string {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
-
-// Do implements api.Backend.
-func (r *Relay) Do(work func(now clock.Instant, service message.Service)) {
-	r.run(func(now clock.Instant) {
-		r.node.DetectResume(now) // before the sends of the pause are admitted
-		work(now, r.node.Delivery)
-	})
 }
 
 // CheckReady implements api.Backend.

@@ -10,8 +10,8 @@ import (
 
 type batchSender struct{ connection *net.UDPConn }
 
-func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
-	return &batchSender{connection}, nil
+func newBatchSender(socket *Socket) (*batchSender, error) {
+	return &batchSender{socket.connection}, nil
 }
 
 // send returns the number of datagrams that were refused.

@@ -11,7 +11,7 @@ import (
 func (s *Socket) HasCappedBufferOverflowed() bool {
 	var values [unix.SK_MEMINFO_DROPS + 1]uint32 // they stay zero after an error
 	size := uint32(unsafe.Sizeof(values))
-	_ = s.sender.raw.Control(func(descriptor uintptr) {
+	_ = s.raw.Control(func(descriptor uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&values)), uintptr(unsafe.Pointer(&size)), 0)
 	})

@@ -7,7 +7,7 @@ import (
 )
 
 func TestCappedBufferIsReportedOnceItOverflows(t *testing.T) {
-	socket, err := Listen("127.0.0.1:0", &counter.Set{})
+	socket, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -15,10 +15,15 @@ func TestCappedBufferIsReportedOnceItOverflows(t *testing.T) {
 	if err := socket.connection.SetReadBuffer(4 * MaxDatagramSize); err != nil || socket.HasCappedBufferOverflowed() {
 		t.Fatalf("an empty buffer has overflowed, or SetReadBuffer failed: %v", err)
 	}
-	for range 4 * sendBatchSize {
-		socket.Commit(socket.LocalEndpoint(), len(socket.Reserve()))
+	sender, err := socket.NewSender(&counter.Set{})
+	if err != nil {
+		t.Fatal(err)
 	}
-	if socket.Flush(); !socket.HasCappedBufferOverflowed() {
+	for range 4 * sendBatchSize {
+		sender.Commit(socket.LocalEndpoint(), len(sender.Reserve()))
+	}
+	sender.Flush()
+	if !socket.HasCappedBufferOverflowed() {
 		t.Fatal("HasCappedBufferOverflowed() = false, expected true")
 	}
 }

@@ -33,7 +33,7 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 	defer func() { _ = unix.Munmap(memory) }()
 	receiver := &batchReceiver{memory: memory}
 	receiver.prepareHeaders(receiveBatchSize)
-	err = s.sender.raw.Control(func(descriptor uintptr) {
+	err = s.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // absent before Linux 5.0
 	})
 	var errno unix.Errno
@@ -55,7 +55,7 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 		return hasMore
 	}
 	for err == nil {
-		if err = s.sender.raw.Read(receiveBatch); err == nil && errno != 0 {
+		if err = s.raw.Read(receiveBatch); err == nil && errno != 0 {
 			err = &net.OpError{Op: "recvmmsg", Net: "udp", Err: errno}
 		}
 	}

@@ -2,7 +2,6 @@ package udp
 
 import (
 	"encoding/binary"
-	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -26,14 +25,10 @@ type batchSender struct {
 	refusedCount int
 }
 
-func newBatchSender(connection *net.UDPConn) (*batchSender, error) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	sender := &batchSender{raw: raw, segmentLimit: 1}
+func newBatchSender(socket *Socket) (*batchSender, error) {
+	sender := &batchSender{raw: socket.raw, segmentLimit: 1}
 	sender.transmitFunc = sender.transmit
-	return sender, raw.Control(func(descriptor uintptr) {
+	return sender, socket.raw.Control(func(descriptor uintptr) {
 		if _, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT); err == nil {
 			sender.segmentLimit = maxSegments
 		}

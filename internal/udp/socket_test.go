@@ -13,9 +13,13 @@ import (
 )
 
 // startSocket returns a socket, its loopback endpoint and the datagrams that it receives.
-func startSocket(t *testing.T, address string) (*Socket, netip.AddrPort, <-chan Datagram) {
+func startSocket(t *testing.T, address string) (*Sender, netip.AddrPort, <-chan Datagram) {
 	t.Helper()
-	socket, err := Listen(address, &counter.Set{})
+	socket, err := Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sender, err := socket.NewSender(&counter.Set{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +37,7 @@ func startSocket(t *testing.T, address string) (*Socket, netip.AddrPort, <-chan 
 			t.Errorf("Receive returned %v, expected net.ErrClosed", err)
 		}
 	})
-	return socket, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), socket.LocalEndpoint().Port()), received
+	return sender, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), socket.LocalEndpoint().Port()), received
 }
 
 func TestBatchesKeepDatagramBoundaries(t *testing.T) {
