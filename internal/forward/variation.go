@@ -35,15 +35,20 @@ func (f *Forwarder) findDeflection(now clock.Instant, held *epoch.Epoch, packet 
 }
 
 // pickRandomEntry returns the first entry of a usable peer from a pseudorandom angle onwards. Attempts
-// with the same variation get the same angle.
+// with the same variation get the same angle. It gives up after route.MaxUnusableEntries.
 func (f *Forwarder) pickRandomEntry(held *epoch.Epoch, packet *requestPacket, isExcluded func(link.Peer) bool) (route.Entry, bool) {
 	seed := packet.attempt
 	if packet.flags&flagVaried != 0 {
 		seed &= variationMask
 	}
-	for entry := range f.topology.Table(held).Clockwise(geometry.Angle(fixed.Hash(seed ^ uint64(f.selfTag)))) {
-		if entry.Peer != link.NoPeer && f.isUsable(entry.Peer, packet) && !isExcluded(entry.Peer) {
+	unusableCount := 0
+	for entry := range f.topology.Table(held).WalkStored(geometry.Angle(fixed.Hash(seed^uint64(f.selfTag))), true) {
+		if entry.Peer != link.NoPeer && entry.Peer != route.Unbound && f.isUsable(entry.Peer, packet) && !isExcluded(entry.Peer) {
 			return entry, true
+		}
+		unusableCount++
+		if unusableCount == route.MaxUnusableEntries {
+			break
 		}
 	}
 	return route.Entry{}, false

@@ -91,7 +91,7 @@ func (o *Overlay) advanceBuilder(v *view) {
 		builder.roundLimit = len(v.members)
 	}
 	for builder.startedCount < min(builder.roundLimit, len(v.members)) {
-		if v.repair.queue.Len() > 0 || !o.hasTaskCapacity(v == o.active) {
+		if v.repair.queue.Len() > 0 || !o.hasTaskCapacity(!o.isUpcoming(v)) {
 			return
 		}
 		state := joinTask{overlay: o, member: builder.startedCount}

@@ -98,7 +98,9 @@ func (o *Overlay) findBaseView(v *view) *view {
 	return nil
 }
 
-func (o *Overlay) isUpcoming(v *view) bool { return v.epoch.Number > o.active.epoch.Number }
+func (o *Overlay) isUpcoming(v *view) bool {
+	return o.active != nil && v.epoch.Number > o.active.epoch.Number
+}
 
 // rankViews sorts the views by priority and decides which are reduced.
 func (o *Overlay) rankViews() {

@@ -206,11 +206,11 @@ func (o *Overlay) retainDisplacedNeighbour(v *view, id slotID, newcomer graph.In
 }
 
 func (v *view) leadsToPeer(id slotID, peer link.Peer) bool {
-	account := v.getSlot(id).account
-	if account == noAccount {
+	current := v.getSlot(id)
+	if current == nil || current.account == noAccount {
 		return false
 	}
-	entry, _ := v.getEntry(account)
+	entry, _ := v.getEntry(current.account)
 	return entry.Peer == peer
 }
 

@@ -110,7 +110,7 @@ func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUnti
 // Advance runs due timers and a bounded amount of queued work, most urgent first.
 func (o *Overlay) Advance(now clock.Instant) {
 	missedCount := int(min(now.Sub(min(o.Deadline(), now))/latenessPerAdvance, maxMissedAdvances))
-	o.now, o.deadline, o.budget = now, clock.Never, (1+missedCount)*workPerAdvance
+	o.now, o.deadline, o.budget = now, clock.Never, (1+missedCount)*workPerAdvance*min(1+len(o.accounts.ids)/16384, 4)
 	o.advanceFailureDetector()
 	o.advanceClaims()
 	o.advanceDiscovery()

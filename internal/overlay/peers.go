@@ -185,9 +185,9 @@ func (o *Overlay) handleHello(peer *peerState, hello helloFrame) {
 	peer.greetedVersion = hello.sequence
 	peer.isGreeted, peer.hostsAccounts, peer.isJoined, peer.otherEpochs = true, hello.hostsAccounts, hello.isJoined, nil
 	if !o.config.Advertise.IsValid() {
-		o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle).Inbound)
+		o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle))
 	}
-	if o.discovery.isAllowed(hello.advertised) {
+	if o.IsEndpointAllowed(hello.advertised) {
 		peer.advertised = hello.advertised
 	}
 	for _, held := range hello.epochs {

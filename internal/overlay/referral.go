@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -94,7 +96,7 @@ func (o *Overlay) handleReferral(peer *peerState, referral referralFrame) {
 
 // dialRelay starts a handshake with a relay that a peer named, unless the endpoint is forbidden.
 func (o *Overlay) dialRelay(address relayAddress) bool {
-	if !o.discovery.isAllowed(address.endpoint) {
+	if !o.IsEndpointAllowed(address.endpoint) {
 		o.counters.forbiddenEndpoint.Increment()
 		o.markUnreachable(address)
 		return false
@@ -104,30 +106,18 @@ func (o *Overlay) dialRelay(address relayAddress) bool {
 	return true
 }
 
-// isAllowed keeps peers from directing handshakes into this relay's host or private network.
-// Such endpoints are allowed only if a bootstrap endpoint, which the operator chose, is as local.
-// A relay without bootstrap endpoints compares with its own.
-func (d *discovery) isAllowed(endpoint netip.AddrPort) bool {
-	address, trusted := endpoint.Addr(), d.bootstrap
-	if len(trusted) == 0 {
-		trusted = []netip.AddrPort{d.ownEndpoint}
-	}
-	if !address.IsLoopback() && !address.IsPrivate() {
-		return address.IsGlobalUnicast()
-	}
-	return slices.ContainsFunc(trusted, func(reference netip.AddrPort) bool {
-		return reference.Addr().IsLoopback() || reference.Addr().IsPrivate() && address.IsPrivate()
-	})
-}
-
 // voteEndpoint runs a majority vote on this relay's endpoint. Anyone can open inbound links, so
-// they count only while no other peer has voted.
-func (d *discovery) voteEndpoint(observed netip.AddrPort, isInbound bool) {
+// they count only while no other peer has voted. No peer can observe an endpoint that is more local
+// than its own.
+func (d *discovery) voteEndpoint(observed netip.AddrPort, voter link.Info) {
+	if classifyAddress(observed.Addr()) < classifyAddress(voter.Endpoint.Addr()) {
+		return
+	}
 	if d.ownVotes == 0 {
 		d.ownEndpoint = observed
 	}
 	switch {
-	case isInbound:
+	case voter.Inbound:
 	case observed == d.ownEndpoint:
 		d.ownVotes = min(d.ownVotes+1, maxEndpointVotes)
 	default:

@@ -13,7 +13,7 @@ const maxScannedRanks = 64
 func (o *Overlay) advanceRelink(v *view) bool {
 	builder := &v.builder
 	for ; builder.relinkCursor < 2*builder.relinkCount; builder.relinkCursor++ {
-		if o.advanceRepair(v); !o.hasTaskCapacity(v == o.active) || o.isUpcoming(v) && !o.hasPace(v) {
+		if o.advanceRepair(v); !o.hasTaskCapacity(!o.isUpcoming(v)) || o.isUpcoming(v) && !o.hasPace(v) {
 			return false
 		}
 		o.budget -= entryCost

@@ -149,7 +149,7 @@ func (o *Overlay) advanceRepair(v *view) {
 			}
 		}
 	}
-	for repair.queue.Len() > 0 && o.hasTaskCapacity(v == o.active) {
+	for repair.queue.Len() > 0 && o.hasTaskCapacity(!o.isUpcoming(v)) {
 		state := repairTask{overlay: o, id: repair.queue.PopFront()}
 		o.startTask(v, state.runStep)
 	}

@@ -13,7 +13,7 @@ import (
 // Limits of the number of concurrent tasks, which grows with the number of hosted accounts.
 const (
 	minTaskWindow = 128
-	maxTaskWindow = 1024
+	maxTaskWindow = 4096
 )
 
 // operation is what a task waits for.

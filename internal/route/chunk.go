@@ -5,7 +5,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -19,18 +18,14 @@ const (
 type packedEntry struct {
 	address      geometry.Address
 	account      graph.Index
-	peerAndFlags uint32
+	hostAndFlags uint32
 }
 
 func packEntry(entry Entry) packedEntry {
-	return packedEntry{entry.Address, entry.Account, uint32(entry.Peer)<<flagBits | uint32(entry.Flags)}
+	return packedEntry{entry.Address, entry.Account, uint32(entry.Host)<<flagBits | uint32(entry.Flags)}
 }
 
-func (e packedEntry) getPeer() link.Peer { return link.Peer(e.peerAndFlags >> flagBits) }
-
-func (e packedEntry) unpack() Entry {
-	return Entry{Account: e.account, Address: e.address, Peer: e.getPeer(), Flags: Flags(e.peerAndFlags)}
-}
+func (e packedEntry) getHost() Host { return Host(e.hostAndFlags >> flagBits) }
 
 // chunk is a run of entries that are adjacent in a Table.
 type chunk struct {

@@ -35,6 +35,10 @@ const (
 	halfTurn  = 1 << 31
 )
 
+// MaxUnusableEntries is the number of unusable entries on each side of a target after which a search
+// for a next hop gives up. Otherwise every search would read the whole table while no peer answers.
+const MaxUnusableEntries = 1024
+
 // Start returns the progress of an attempt that has made no hop.
 func Start(mode Mode) Progress { return Progress{mode, unbounded} }
 
@@ -58,7 +62,7 @@ func (t *Table) NextHop(target geometry.Address, progress Progress, usable func(
 	if usable(link.NoPeer) {
 		progress.Bound = t.findHostedGap(target.Angle, progress.Bound)
 	}
-	best, _ := t.findClosest(target, geometry.MaxDistance, progress.Bound, usable)
+	best, _ := t.findClosest(target, geometry.MaxDistance, progress.Bound, usable, MaxUnusableEntries)
 	if best.Peer == link.NoPeer {
 		return Entry{}, progress, false
 	}
@@ -70,12 +74,12 @@ func (t *Table) NextGreedyHop(target geometry.Address, bound geometry.Distance, 
 	if host, found := t.Get(target); found && host.Address == target && bound > 0 && host.Peer != link.NoPeer && usable(host.Peer) {
 		return host, Progress{Greedy, 0}, true // nothing is closer, so a last hop needs no search
 	}
-	best, distance := t.findClosest(target, bound, unbounded, usable)
+	best, distance := t.findClosest(target, bound, unbounded, usable, MaxUnusableEntries)
 	if best.Peer != link.NoPeer && usable(link.NoPeer) {
 		gap := uint64(geometry.AngularGap(best.Address.Angle, target.Angle))
 		if hostedGap := t.findHostedGap(target.Angle, gap+1); hostedGap <= gap {
-			_, bound = t.findClosest(target, bound, unbounded, isHosted)
-			best, distance = t.findClosest(target, bound, hostedGap, usable)
+			_, bound = t.findClosest(target, bound, unbounded, isHosted, math.MaxInt)
+			best, distance = t.findClosest(target, bound, hostedGap, usable, MaxUnusableEntries)
 		}
 	}
 	return best, Progress{Greedy, uint64(distance)}, best.Peer != link.NoPeer
@@ -93,7 +97,7 @@ func (t *Table) findHostedGap(angle geometry.Angle, bound uint64) uint64 {
 			if gap >= min(bound, halfTurn+1) {
 				break
 			}
-			if entry.getPeer() == link.NoPeer {
+			if entry.getHost() == Self {
 				bound = gap
 			}
 			at.offset += int(step)
@@ -117,39 +121,43 @@ func measureArc(start, end geometry.Angle, step direction) uint64 {
 
 // search is the state of a branch-and-bound walk outward from a target.
 type search struct {
+	table    *Table
 	target   geometry.Target
 	angle    geometry.Angle
 	gapBound uint64
 	best     packedEntry
 	distance geometry.Distance // of best, or the initial bound
+
+	unusableCount int // on the current side
 }
 
 // findClosest returns the usable entry closest to target among those strictly inside both bounds,
 // or the zero Entry.
 func (t *Table) findClosest(
-	target geometry.Address, distanceBound geometry.Distance, gapBound uint64, usable func(link.Peer) bool,
+	target geometry.Address, distanceBound geometry.Distance, gapBound uint64, usable func(link.Peer) bool, maxUnusable int,
 ) (Entry, geometry.Distance) {
 	if t.entryCount == 0 {
 		return Entry{}, distanceBound
 	}
 	state := search{
-		target: geometry.NewTarget(target), angle: target.Angle,
+		table: t, target: geometry.NewTarget(target), angle: target.Angle,
 		gapBound: min(gapBound, halfTurn+1), distance: distanceBound,
 	}
 	start, _ := t.locate(target.Angle)
 	for _, step := range [...]direction{clockwise, counterclockwise} {
 		at := start.enter(step)
+		state.unusableCount = 0
 		for range len(t.chunks) + 1 { // the first chunk can be entered again from its other end
 			at = t.wrap(at)
 			current := &t.chunks[at.chunk]
-			if !state.canImprove(current.entries[at.offset].address.Angle, step, t.minRadius) {
+			if state.unusableCount >= maxUnusable || !state.canImprove(current.entries[at.offset].address.Angle, step, t.minRadius) {
 				break
 			}
 			state.scanChunk(current, at.offset, step, usable)
 			at.offset = int(step) * maxChunkSize
 		}
 	}
-	return state.best.unpack(), state.distance
+	return t.unpack(state.best), state.distance
 }
 
 func (s *search) scanChunk(current *chunk, offset int, step direction, usable func(link.Peer) bool) {
@@ -158,8 +166,14 @@ func (s *search) scanChunk(current *chunk, offset int, step direction, usable fu
 		if !s.canImprove(entry.address.Angle, step, current.minRadius) {
 			return
 		}
-		if distance := s.target.DistanceFrom(entry.address); distance < s.distance && usable(entry.getPeer()) {
+		distance := s.target.DistanceFrom(entry.address)
+		if distance >= s.distance {
+			continue
+		}
+		if peer := s.table.GetPeer(entry.getHost()); peer != Unbound && usable(peer) {
 			s.best, s.distance = entry, distance
+		} else {
+			s.unusableCount++
 		}
 	}
 }
@@ -172,7 +186,7 @@ func (s *search) canImprove(angle geometry.Angle, step direction, minRadius geom
 
 // FindClosestHosted returns the hosted account that is hyperbolically closest to target.
 func (t *Table) FindClosestHosted(target geometry.Address) (Entry, bool) {
-	entry, distance := t.findClosest(target, geometry.MaxDistance, unbounded, isHosted)
+	entry, distance := t.findClosest(target, geometry.MaxDistance, unbounded, isHosted, math.MaxInt)
 	return entry, distance < geometry.MaxDistance
 }
 

@@ -23,7 +23,8 @@ func drawAddress(random *rand.Rand) geometry.Address {
 }
 
 func drawEntry(random *rand.Rand, peerCount int) Entry {
-	return Entry{graph.Index(random.Uint32()), drawAddress(random), link.Peer(random.IntN(peerCount)), Flags(random.IntN(16))}
+	account, address, peer := graph.Index(random.Uint32()), drawAddress(random), random.IntN(peerCount)
+	return Entry{account, address, link.Peer(peer), Host(peer), Flags(random.IntN(16))}
 }
 
 func buildTable(random *rand.Rand, entryCount, peerCount int) *Table {
@@ -142,13 +143,44 @@ func TestNextHopMatchesScan(t *testing.T) {
 
 func TestNextHopSkipsHubThatIsFartherInAngleThanHostedAccount(t *testing.T) {
 	target := geometry.Address{Radius: geometry.DiskRadius}
-	neighbour := Entry{Account: 1, Peer: 1, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 2 << 24}}
+	neighbour := Entry{Account: 1, Peer: 1, Host: 1, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 2 << 24}}
 	var table Table
 	table.Put(neighbour)
 	table.Put(Entry{Account: 2, Peer: link.NoPeer, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 3 << 24}})
 	table.Put(Entry{Account: 3, Peer: 2, Address: geometry.Address{Radius: geometry.DiskRadius - 4*geometry.RadiusUnit, Angle: 4 << 24}})
 	if actual, _, _ := table.NextHop(target, Start(Greedy), func(link.Peer) bool { return true }); actual != neighbour {
 		t.Errorf("next hop = %v, expected %v: the hub's ring route returns to this relay", actual, neighbour)
+	}
+}
+
+func TestEntriesFollowTheBindingOfTheirHost(t *testing.T) {
+	var table Table
+	entry := Entry{Account: 1, Host: 3, Address: geometry.Address{Radius: geometry.DiskRadius, Angle: 7}}
+	table.Put(entry)
+	for _, peer := range []link.Peer{Unbound, 9, Unbound, 2} {
+		table.Bind(entry.Host, peer)
+		entry.Peer = peer
+		_, isReturned := table.Get(entry.Address)
+		next, _, isRouted := table.NextHop(entry.Address, Start(Greedy), func(link.Peer) bool { return true })
+		isListed := len(slices.Collect(table.All())) == 1
+		if expected := peer != Unbound; isReturned != expected || isListed != expected || isRouted != expected || isRouted && next != entry {
+			t.Errorf("peer %d: returned %t, listed %t, routed %t to %+v, expected %t", peer, isReturned, isListed, isRouted, next, expected)
+		}
+		if stored, _ := table.GetStored(entry.Address); stored != entry {
+			t.Errorf("the stored entry is %+v, expected %+v", stored, entry)
+		}
+	}
+}
+
+func TestSearchWithoutUsablePeersIsBounded(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	table, callCount := buildTable(random, 50_000, 100), 0
+	table.NextHop(drawAddress(random), Start(Recovery), func(link.Peer) bool {
+		callCount++
+		return false
+	})
+	if limit := 2*(MaxUnusableEntries+maxChunkSize) + 1; callCount > limit {
+		t.Errorf("the search examined %d entries, expected at most %d", callCount, limit)
 	}
 }
 

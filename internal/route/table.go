@@ -3,6 +3,7 @@ package route
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/geometry"
@@ -26,9 +27,21 @@ const (
 type Entry struct {
 	Account graph.Index
 	Address geometry.Address
-	Peer    link.Peer // link.NoPeer if this relay hosts the account; below 2^24
+	Peer    link.Peer // link.NoPeer if this relay hosts the account
+	Host    Host      // the relay that Peer leads to; see Table.Put
 	Flags   Flags
 }
+
+// Host is a small dense number, below 2^24, for a relay that hosts accounts. Unlike a link.Peer it
+// outlives the link, so all entries of a relay leave and rejoin routing in one Table.Bind.
+type Host uint32
+
+// Self is the Host of this relay's own accounts.
+const Self Host = 0
+
+// Unbound is the Peer of a Host that has no link. Its entries are dormant: only GetStored and
+// WalkStored return them.
+const Unbound link.Peer = math.MaxUint32
 
 // Table is a set of entries in ring order. Angles are unique within an epoch, so the angle is
 // the key. The zero value is an empty table.
@@ -40,13 +53,38 @@ type Table struct {
 	firstAngles []geometry.Angle // of each chunk; separate, so that a search touches few cache lines
 	minRadius   geometry.Radius  // at most the radius of every entry
 	entryCount  int
+	peers       []link.Peer // by Host, less 1
 }
 
 // position addresses one entry.
 type position struct{ chunk, offset int }
 
-// Len returns the number of entries, hosted accounts included.
+// Len returns the number of entries, hosted accounts and dormant entries included.
 func (t *Table) Len() int { return t.entryCount }
+
+// Bind makes the entries of host, which is not Self, lead to peer, which may be Unbound.
+func (t *Table) Bind(host Host, peer link.Peer) {
+	for len(t.peers) < int(host) {
+		t.peers = append(t.peers, Unbound)
+	}
+	t.peers[host-1] = peer
+}
+
+// GetPeer returns the link that the entries of host lead to.
+func (t *Table) GetPeer(host Host) link.Peer {
+	switch {
+	case host == Self:
+		return link.NoPeer
+	case int(host) > len(t.peers):
+		return Unbound
+	}
+	return t.peers[host-1]
+}
+
+func (t *Table) unpack(entry packedEntry) Entry {
+	host := entry.getHost()
+	return Entry{Account: entry.account, Address: entry.address, Peer: t.GetPeer(host), Host: host, Flags: Flags(entry.hostAndFlags)}
+}
 
 // locate returns the position at which angle is or would be inserted.
 func (t *Table) locate(angle geometry.Angle) (position, bool) {
@@ -58,19 +96,33 @@ func (t *Table) locate(angle geometry.Angle) (position, bool) {
 	return position{index - 1, offset}, found
 }
 
-// Get returns the entry with that address.
+// Get returns the entry with that address, unless it is dormant.
 func (t *Table) Get(address geometry.Address) (Entry, bool) {
-	if at, found := t.locate(address.Angle); found {
-		return t.chunks[at.chunk].entries[at.offset].unpack(), true
+	if entry, found := t.GetStored(address); found && entry.Peer != Unbound {
+		return entry, true
 	}
 	return Entry{}, false
 }
 
-// Put inserts entry, or replaces the entry with the same address.
+// GetStored returns the entry with that address, even if it is dormant.
+func (t *Table) GetStored(address geometry.Address) (Entry, bool) {
+	if at, found := t.locate(address.Angle); found {
+		return t.unpack(t.chunks[at.chunk].entries[at.offset]), true
+	}
+	return Entry{}, false
+}
+
+// Put inserts entry, or replaces the entry with the same address. It stores entry.Host, not
+// entry.Peer. A table that never calls Bind may leave Host zero, and gets one Host for each Peer.
 // Replacing is safe during iteration; inserting is not.
 func (t *Table) Put(entry Entry) {
+	if entry.Host == Self && entry.Peer != link.NoPeer {
+		entry.Host = Host(entry.Peer)
+		t.Bind(entry.Host, entry.Peer)
+	}
 	if t.entryCount == 0 {
 		*t = Table{
+			peers:       t.peers,
 			chunks:      []chunk{newChunk([]packedEntry{packEntry(entry)})},
 			firstAngles: []geometry.Angle{entry.Address.Angle},
 			minRadius:   entry.Address.Radius,
@@ -116,6 +168,9 @@ func (t *Table) Delete(address geometry.Address) {
 		t.firstAngles = slices.Delete(t.firstAngles, at.chunk, at.chunk+1)
 		return
 	}
+	if len(remaining) <= cap(remaining)/2-chunkGrowth/2 {
+		remaining = slices.Clone(remaining)
+	}
 	t.chunks[at.chunk], t.firstAngles[at.chunk] = newChunk(remaining), remaining[0].address.Angle
 }
 
@@ -123,9 +178,9 @@ func (t *Table) Delete(address geometry.Address) {
 // to release their memory. shouldDelete must not use the table.
 func (t *Table) DeleteFunc(shouldDelete func(Entry) bool) {
 	chunks := t.chunks
-	*t = Table{chunks: chunks[:0], firstAngles: t.firstAngles[:0], minRadius: t.minRadius}
+	*t = Table{chunks: chunks[:0], firstAngles: t.firstAngles[:0], minRadius: t.minRadius, peers: t.peers}
 	for _, current := range chunks {
-		remaining := slices.DeleteFunc(current.entries, func(entry packedEntry) bool { return shouldDelete(entry.unpack()) })
+		remaining := slices.DeleteFunc(current.entries, func(entry packedEntry) bool { return shouldDelete(t.unpack(entry)) })
 		if len(remaining) == 0 {
 			continue
 		}
@@ -144,11 +199,22 @@ func (t *Table) DeleteFunc(shouldDelete func(Entry) bool) {
 func (t *Table) All() iter.Seq[Entry] { return t.Clockwise(0) }
 
 // Clockwise yields every entry once in order of rising angle, starting at start inclusive.
-func (t *Table) Clockwise(start geometry.Angle) iter.Seq[Entry] { return t.walk(start, clockwise) }
+func (t *Table) Clockwise(start geometry.Angle) iter.Seq[Entry] {
+	return t.walk(start, clockwise, false)
+}
 
 // Counterclockwise yields every entry once in order of falling angle, starting at start inclusive.
 func (t *Table) Counterclockwise(start geometry.Angle) iter.Seq[Entry] {
-	return t.walk(start, counterclockwise)
+	return t.walk(start, counterclockwise, false)
+}
+
+// WalkStored is Clockwise or Counterclockwise with the dormant entries.
+func (t *Table) WalkStored(start geometry.Angle, isClockwise bool) iter.Seq[Entry] {
+	step := counterclockwise
+	if isClockwise {
+		step = clockwise
+	}
+	return t.walk(start, step, true)
 }
 
 // direction is the step between consecutive positions of a walk round the ring.
@@ -159,7 +225,7 @@ const (
 	counterclockwise direction = -1
 )
 
-func (t *Table) walk(start geometry.Angle, step direction) iter.Seq[Entry] {
+func (t *Table) walk(start geometry.Angle, step direction, includesDormant bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		if t.entryCount == 0 {
 			return
@@ -170,7 +236,8 @@ func (t *Table) walk(start geometry.Angle, step direction) iter.Seq[Entry] {
 		}
 		for range t.entryCount {
 			at = t.wrap(at)
-			if !yield(t.chunks[at.chunk].entries[at.offset].unpack()) {
+			entry := t.unpack(t.chunks[at.chunk].entries[at.offset])
+			if (includesDormant || entry.Peer != Unbound) && !yield(entry) {
 				return
 			}
 			at.offset += int(step)
