@@ -107,7 +107,7 @@ func (n *Node) buildMesh(config Config) {
 	self := identity.RelayID(config.Key.Public())
 	n.Transport = transport.New(transport.Config{
 		Key: config.Key, NetworkID: config.Network.ID(), Output: config.Output, KeyAgreement: config.KeyAgreement,
-		Limits: config.Limits.Transport, Random: config.Random, Counters: config.Counters,
+		Limits: scaleLinkLimits(config.Limits.Transport, len(config.Accounts)), Random: config.Random, Counters: config.Counters,
 	})
 	n.Forwarder = forward.New(forward.Config{
 		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,
