@@ -2,6 +2,7 @@
 package route
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -112,12 +113,12 @@ func (t *Table) GetStored(address geometry.Address) (Entry, bool) {
 	return Entry{}, false
 }
 
-// Put inserts entry, or replaces the entry with the same address. It stores entry.Host, not
-// entry.Peer. A table that never calls Bind may leave Host zero, and gets one Host for each Peer.
+// Put inserts entry, or replaces the entry with the same address. If entry.Peer is set, it
+// binds entry.Host to it. A caller that never calls Bind may leave Host zero, for one Host per Peer.
 // Replacing is safe during iteration; inserting is not.
 func (t *Table) Put(entry Entry) {
-	if entry.Host == Self && entry.Peer != link.NoPeer {
-		entry.Host = Host(entry.Peer)
+	if entry.Peer != link.NoPeer {
+		entry.Host = cmp.Or(entry.Host, Host(entry.Peer))
 		t.Bind(entry.Host, entry.Peer)
 	}
 	if t.entryCount == 0 {
