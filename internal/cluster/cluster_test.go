@@ -45,7 +45,7 @@ func TestRelayIsToldOnlyBootstrapEndpoints(t *testing.T) {
 			t.Errorf("the keys directory of relay 5 names relay %d: %t, expected %t", index, isNamed, expected)
 		}
 	}
-	if strings.Contains(contents.String(), `"alice"`) || !strings.Contains(contents.String(), `"frank"`) {
+	if strings.Contains(contents.String(), "alice") || !strings.Contains(contents.String(), "frank") {
 		t.Error("the keys directory of relay 5 does not list exactly its own accounts")
 	}
 }

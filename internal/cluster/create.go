@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -26,7 +27,7 @@ const (
 // relayPlan is what the launcher writes to one relay's keys directory.
 type relayPlan struct {
 	settings config.Settings
-	accounts []config.Account
+	accounts []accountstore.Record
 }
 
 // create replaces any earlier cluster in the directory. It removes nothing until the plan is valid.
@@ -87,7 +88,7 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 			Index: index, KeysDirectory: config.Directory(c.getPath(keysDirectory, name)), DataDirectory: c.getPath(dataDirectory, name),
 			LogFile: c.getPath(logsDirectory, name+".log"), Accounts: make(map[string]string, len(hosted)),
 		}
-		plan := relayPlan{accounts: make([]config.Account, len(hosted))}
+		plan := relayPlan{accounts: make([]accountstore.Record, len(hosted))}
 		for offset, account := range hosted {
 			handle, token := placement.Handles[account], config.GenerateToken()
 			relay.Accounts[handle], plan.accounts[offset] = token, planAccount(snapshot, handle, token)
@@ -97,7 +98,7 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 	if len(plans) == 0 {
 		return nil, fmt.Errorf("shard %s has none of the %d relays", &c.options.Shard, placement.RelayCount)
 	}
-	if err := runParallel(len(plans), func(index int) error { return plans[index].checkKeys(snapshot) }); err != nil {
+	if err := runParallel(len(plans), func(index int) error { return plans[index].deriveKeys(snapshot) }); err != nil {
 		return nil, err
 	}
 	return plans, c.planSettings(plans, placement)
@@ -114,21 +115,27 @@ func (c *Cluster) reportUnlistedAccounts(snapshot *graph.Snapshot, placement *wo
 }
 
 // planAccount also covers an account that first appears in a later epoch.
-func planAccount(snapshot *graph.Snapshot, handle, token string) config.Account {
+func planAccount(snapshot *graph.Snapshot, handle, token string) accountstore.Record {
 	id := identity.DeriveAccountID(handle)
 	if index, found := snapshot.FindHandle(handle); found {
 		id = snapshot.ID(index)
 	}
-	return config.Account{
-		ID: id, Handle: handle, Seeds: []config.SecretSeed{config.SecretSeed(identity.DeriveTestSeed(id))},
-		Tokens: []message.TokenHash{message.HashToken(token)},
+	return accountstore.Record{
+		ID: id, Handle: handle, Tokens: []message.TokenHash{message.HashToken(token)},
 	}
 }
 
-func (p *relayPlan) checkKeys(snapshot *graph.Snapshot) error {
-	for _, account := range p.accounts {
+// deriveKeys gives each account its test key, which must be the one that snapshot lists.
+func (p *relayPlan) deriveKeys(snapshot *graph.Snapshot) error {
+	seeds := make([]identity.Seed, len(p.accounts))
+	for offset, account := range p.accounts {
+		seeds[offset] = identity.DeriveTestSeed(account.ID)
+	}
+	for offset, key := range identity.NewPrivateKeys(seeds) {
+		account := &p.accounts[offset]
+		account.Keys = []*identity.PrivateKey{key}
 		index, found := snapshot.FindID(account.ID)
-		if found && !hasTestKey(snapshot, index) {
+		if found && snapshot.PublicKey(index) != key.Public() {
 			return fmt.Errorf("account %q has its own public_key, so a test relay lacks its private key; "+
 				"clear that field, or leave the account out of the placement", account.Handle)
 		}
@@ -190,7 +197,7 @@ func (p *relayPlan) write(written *Relay, network []byte, conditions config.Cond
 		return err
 	}
 	written.AdminToken, err = keys.ReadAdminToken()
-	return errors.Join(err, keys.WriteAccounts(p.accounts), keys.WriteConditions(conditions))
+	return errors.Join(err, accountstore.Write(keys, p.accounts), keys.WriteConditions(conditions))
 }
 
 func (c *Cluster) getPath(elements ...string) string {

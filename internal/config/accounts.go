@@ -2,9 +2,7 @@ package config
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -20,36 +18,28 @@ func (s SecretSeed) MarshalText() ([]byte, error) { return hex.AppendEncode(nil,
 // UnmarshalText decodes a hexadecimal seed.
 func (s *SecretSeed) UnmarshalText(text []byte) error { return identity.DecodeHex(s[:], text, "seed") }
 
-// Account is the record of one hosted account.
-type Account struct {
+// JSONAccount is an account in AccountsJSONFile.
+type JSONAccount struct {
 	ID          identity.AccountID  `json:"id"`
-	Handle      string              `json:"handle"` // at creation; the active epoch has the current one
-	Seeds       []SecretSeed        `json:"seeds"`  // oldest first; more than one after a key change
+	Handle      string              `json:"handle"`
+	Seeds       []SecretSeed        `json:"seeds"` // oldest first
 	MoveCounter uint32              `json:"move_counter,omitzero"`
-	Tokens      []message.TokenHash `json:"token_hashes,omitzero"` // the initial ones; changes are in the log
+	Tokens      []message.TokenHash `json:"token_hashes,omitzero"`
 }
 
-type accountsFile struct {
-	Version  int       `json:"version"`
-	Accounts []Account `json:"accounts"`
-}
-
-// ReadAccounts returns the hosted accounts. There are none before the first WriteAccounts.
-func (d Directory) ReadAccounts() ([]Account, error) {
-	var file accountsFile
-	if err := d.readJSON(AccountsFile, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// ReadAccountsJSON reads AccountsJSONFile. The error is fs.ErrNotExist if the directory has none.
+func (d Directory) ReadAccountsJSON() ([]JSONAccount, error) {
+	var file struct {
+		Version  int           `json:"version"`
+		Accounts []JSONAccount `json:"accounts"`
+	}
+	if err := d.readJSON(AccountsJSONFile, &file); err != nil {
 		return nil, err
 	}
 	for _, account := range file.Accounts {
 		if len(account.Seeds) == 0 {
-			return nil, fmt.Errorf("%s: account %q has no seeds", d.Resolve(AccountsFile), account.Handle)
+			return nil, fmt.Errorf("%s: account %q has no seeds", d.Resolve(AccountsJSONFile), account.Handle)
 		}
 	}
 	return file.Accounts, nil
-}
-
-// WriteAccounts durably replaces the hosted accounts. Only the holder of the directory's lock
-// may call it.
-func (d Directory) WriteAccounts(accounts []Account) error {
-	return d.writeJSON(AccountsFile, accountsFile{formatVersion, accounts})
 }

@@ -29,9 +29,11 @@ const (
 	NetworkFile    = "network.json"
 	KeyFile        = "relay.key"
 	AdminTokenFile = "admin.token"
-	AccountsFile   = "accounts.json"
+	AccountsFile   = "accounts.db" // see package accountstore
 	ConditionsFile = "conditions.json"
 	LockFile       = "lock"
+	// AccountsJSONFile is where version 0.1 kept the accounts. Package accountstore migrates it.
+	AccountsJSONFile = "accounts.json"
 )
 
 const privateMode = 0o600

@@ -12,7 +12,7 @@ func FuzzReadFiles(f *testing.F) {
 	f.Add([]byte("{\n\"version\": 1, \"seed\":"))
 	directory := Directory(f.TempDir())
 	f.Fuzz(func(t *testing.T, content []byte) {
-		for _, name := range []string{SettingsFile, AccountsFile, ConditionsFile, KeyFile} {
+		for _, name := range []string{SettingsFile, AccountsJSONFile, ConditionsFile, KeyFile} {
 			if err := os.WriteFile(directory.Resolve(name), content, privateMode); err != nil {
 				t.Fatal(err)
 			}
@@ -20,7 +20,7 @@ func FuzzReadFiles(f *testing.F) {
 		if settings, err := directory.ReadSettings(); err == nil && settings.DataDirectory == "" {
 			t.Error("accepted settings without data_dir")
 		}
-		if accounts, err := directory.ReadAccounts(); err == nil && len(accounts) > 0 && len(accounts[0].Seeds) == 0 {
+		if accounts, err := directory.ReadAccountsJSON(); err == nil && len(accounts) > 0 && len(accounts[0].Seeds) == 0 {
 			t.Error("accepted an account without seeds")
 		}
 		if conditions, err := directory.ReadConditions(); err == nil && (conditions.Loss < 0 || conditions.Loss > 1) {

@@ -2,10 +2,16 @@ package identity
 
 import "encoding/binary"
 
+// Lineage names an unbroken history of an account: one creation, and the moves and key rotations that
+// follow it. An account that is created again, because its key was lost or deleted, gets a new random
+// lineage, and its sequence numbers and move counter are unrelated to the earlier ones.
+type Lineage uint32
+
 // Account is an account as its home relay holds it.
 type Account struct {
 	ID          AccountID
 	Key         *PrivateKey
+	Lineage     Lineage
 	MoveCounter uint32 // rises each time the account moves to another relay
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -80,11 +79,7 @@ type PrivateKey struct {
 
 // NewPrivateKey derives the key for seed.
 func NewPrivateKey(seed Seed) *PrivateKey {
-	scalar := sha512.Sum512(seed[:])
-	return &PrivateKey{
-		signing:   [ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:])),
-		agreement: x25519.Key(scalar[:x25519.Size]),
-	}
+	return RestorePrivateKey([KeyPairSize]byte(ed25519.NewKeyFromSeed(seed[:])))
 }
 
 // GeneratePrivateKey returns a new key from the operating system's random source.

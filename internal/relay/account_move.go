@@ -2,14 +2,14 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
@@ -39,7 +39,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	}
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
-		Seeds: record.Seeds, MoveCounter: export.MoveCounter, Destination: move.Destination,
+		Seeds: exportfile.ListSeeds(record.Keys), MoveCounter: export.MoveCounter, Destination: move.Destination,
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
@@ -51,7 +51,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	return err
 }
 
-func (a *administration) validateMove(ctx context.Context, record config.Account, requested client.Move) (message.Move, error) {
+func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (message.Move, error) {
 	move := message.Move{Redirect: requested.Redirect}
 	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
 		return move, message.Refuse(message.CodeInvalid, "to: %v", err)
@@ -71,11 +71,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
-	record, err := updateRecord(a.relay.directory, header.ID, func(record *config.Account) error {
-		record.Seeds = append(slices.DeleteFunc(record.Seeds, func(seed config.SecretSeed) bool { return slices.Contains(header.Seeds, seed) }), header.Seeds...)
-		record.Handle, record.MoveCounter = header.Handle, header.MoveCounter
-		return nil
-	})
+	record, err := a.storeImportedKeys(header)
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
@@ -88,6 +84,17 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		a.hostAccount(record)
 	}
 	return a.describeAccount(record), err
+}
+
+func (a *administration) storeImportedKeys(header exportfile.Header) (accountstore.Record, error) {
+	record, err := a.relay.accounts.Get(header.ID)
+	if err != nil && !errors.Is(err, accountstore.ErrNotFound) {
+		return record, err
+	}
+	earlierKeys := record.Keys
+	record.ID, record.Handle, record.Keys, record.MoveCounter = header.ID, header.Handle, header.DeriveKeys(), header.MoveCounter
+	record.AddEarlierKeys(earlierKeys)
+	return record, a.relay.accounts.Put(record)
 }
 
 func (a *administration) importPieces(ctx context.Context, export io.Reader) (exportfile.Header, error) {
@@ -136,11 +143,7 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 		return err
 	}
 	a.relay.run(func(now clock.Instant) { a.relay.node.Delivery.RemoveAccount(now, record.ID) })
-	_, err = updateRecord(a.relay.directory, record.ID, func(record *config.Account) error {
-		record.Seeds = nil
-		return nil
-	})
-	return err
+	return a.relay.accounts.Delete(record.ID)
 }
 
 func (a *administration) isReachable(ctx context.Context, handle string) bool {

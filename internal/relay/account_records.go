@@ -2,10 +2,16 @@ package relay
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/enrolment"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -15,6 +21,10 @@ import (
 
 // CreateAccountOffline adds an account to a stopped relay. It returns config.ErrLocked if the relay runs.
 func CreateAccountOffline(directory config.Directory, account client.NewAccount) (client.Enrolment, error) {
+	account, err := normalizeNewAccount(account)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
 	lock, err := directory.Lock()
 	if err != nil {
 		return client.Enrolment{}, err
@@ -23,8 +33,13 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 	if _, err := EnsureKey(directory); err != nil {
 		return client.Enrolment{}, err
 	}
-	record, token, err := createRecord(directory, account.Account, deriveAccountID(account))
+	store, _, err := accountstore.Open(directory)
 	if err != nil {
+		return client.Enrolment{}, err
+	}
+	defer store.Close()
+	record, token := generateRecord(account.Account, deriveAccountID(account))
+	if err := addRecord(store, record); err != nil {
 		return client.Enrolment{}, err
 	}
 	return client.Enrolment{HostedAccount: describeRecord(record), Record: signEnrolment(record), Token: token}, nil
@@ -35,8 +50,8 @@ func ListAccountsOffline(directory config.Directory) ([]client.HostedAccount, er
 	return describeRecords(directory, describeRecord)
 }
 
-func describeRecords(directory config.Directory, describe func(config.Account) client.HostedAccount) ([]client.HostedAccount, error) {
-	records, err := directory.ReadAccounts()
+func describeRecords(directory config.Directory, describe func(accountstore.Record) client.HostedAccount) ([]client.HostedAccount, error) {
+	records, err := accountstore.Read(directory)
 	accounts := make([]client.HostedAccount, len(records))
 	for index, record := range records {
 		accounts[index] = describe(record)
@@ -45,59 +60,52 @@ func describeRecords(directory config.Directory, describe func(config.Account) c
 	return accounts, err
 }
 
+// normalizeNewAccount validates account, and spells its handle as "graph import" does.
+func normalizeNewAccount(account client.NewAccount) (client.NewAccount, error) {
+	// A JSON encoder or decoder has replaced invalid bytes with U+FFFD by now. ContainsRune finds either.
+	for _, text := range []string{account.Account, account.ExternalID} {
+		if strings.ContainsRune(text, utf8.RuneError) {
+			return account, message.Refuse(message.CodeInvalid, "%.80q is not valid UTF-8, or contains U+FFFD", text)
+		}
+	}
+	account.Account = norm.NFC.String(account.Account)
+	if err := graph.ValidateHandle(account.Account); err != nil {
+		return account, message.Refuse(message.CodeInvalid, "%v", err)
+	}
+	return account, nil
+}
+
 func deriveAccountID(account client.NewAccount) identity.AccountID {
 	return identity.DeriveAccountID(cmp.Or(account.ExternalID, account.Account))
 }
 
-func generateSeed() config.SecretSeed { return config.SecretSeed(identity.GeneratePrivateKey().Seed()) }
-
-func deriveLatestKey(record config.Account) *identity.PrivateKey {
-	return identity.NewPrivateKey(identity.Seed(record.Seeds[len(record.Seeds)-1]))
+func signEnrolment(record accountstore.Record) string {
+	return enrolment.Sign(record.ID, record.GetLatestKey(), time.Now()).String()
 }
 
-func signEnrolment(record config.Account) string {
-	return enrolment.Sign(record.ID, deriveLatestKey(record), time.Now()).String()
-}
-
-func describeRecord(record config.Account) client.HostedAccount {
+func describeRecord(record accountstore.Record) client.HostedAccount {
 	return client.HostedAccount{
 		Account: record.Handle, ID: record.ID.String(),
-		PublicKey: deriveLatestKey(record).Public().String(), MoveCounter: record.MoveCounter,
+		PublicKey: record.GetLatestKey().Public().String(), MoveCounter: record.MoveCounter,
 	}
 }
 
-func createRecord(directory config.Directory, handle string, id identity.AccountID) (record config.Account, token string, err error) {
-	if err := graph.ValidateHandle(handle); err != nil {
-		return record, "", message.Refuse(message.CodeInvalid, "%v", err)
-	}
+// generateRecord returns a new account and its first token.
+func generateRecord(handle string, id identity.AccountID) (record accountstore.Record, token string) {
 	token = config.GenerateToken()
-	record, err = updateRecord(directory, id, func(record *config.Account) error {
-		if len(record.Seeds) > 0 {
-			return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q", handle)
-		}
-		record.Handle, record.Seeds, record.Tokens = handle, []config.SecretSeed{generateSeed()}, []message.TokenHash{message.HashToken(token)}
-		return nil
-	})
-	return record, token, err
+	return accountstore.Record{
+		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
+		Tokens: []message.TokenHash{message.HashToken(token)},
+	}, token
 }
 
-// updateRecord durably applies update to the record of id. A record without seeds is absent, both
-// before and after update. The caller has exclusive access to the accounts file.
-func updateRecord(directory config.Directory, id identity.AccountID, update func(*config.Account) error) (config.Account, error) {
-	record := config.Account{ID: id}
-	records, err := directory.ReadAccounts()
-	if err != nil {
-		return record, err
+// addRecord stores record unless the account exists. The caller excludes concurrent changes.
+func addRecord(store *accountstore.Store, record accountstore.Record) error {
+	switch _, err := store.Get(record.ID); {
+	case err == nil:
+		return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q", record.Handle)
+	case !errors.Is(err, accountstore.ErrNotFound):
+		return err
 	}
-	if index := slices.IndexFunc(records, func(stored config.Account) bool { return stored.ID == id }); index >= 0 {
-		record = records[index]
-		records = slices.Delete(records, index, index+1)
-	}
-	if err := update(&record); err != nil {
-		return record, err
-	}
-	if len(record.Seeds) > 0 {
-		records = append(records, record)
-	}
-	return record, directory.WriteAccounts(records)
+	return store.Put(record)
 }

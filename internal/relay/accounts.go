@@ -3,10 +3,14 @@ package relay
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"sync"
 
+	"golang.org/x/text/unicode/norm"
+
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -17,11 +21,11 @@ import (
 // maxKeysPerAccount bounds an account's record. Earlier keys are kept for the epochs that list them.
 const maxKeysPerAccount = 256
 
-// administration implements api.Administration. Keys are written to the accounts file before the
-// node uses them, and that file is never accessed under the driver's mutex.
+// administration implements api.Administration. Keys are written to the account store before the
+// node uses them, and the store is never accessed under the driver's mutex.
 type administration struct {
 	relay *Relay
-	// changeMutex serialises changes of the accounts file, and moves.
+	// changeMutex serialises changes of the account store, and moves.
 	changeMutex sync.Mutex
 }
 
@@ -53,30 +57,35 @@ func (a *administration) findListedID(handle string) (identity.AccountID, bool) 
 	return identity.AccountID{}, false
 }
 
-// findRecord resolves a handle of the active epoch, a hexadecimal ID, or else a handle at creation.
-func (a *administration) findRecord(name string) (config.Account, error) {
-	records, err := a.relay.directory.ReadAccounts()
-	if err != nil {
-		return config.Account{}, err
-	}
-	id, isListed := a.findListedID(name)
-	records = slices.DeleteFunc(records, func(record config.Account) bool {
-		if isListed {
-			return record.ID != id
+// findRecord resolves a handle of the active epoch, a hexadecimal ID, or else the handle at creation
+// of an account that the active epoch does not list. A former handle names no account.
+func (a *administration) findRecord(name string) (accountstore.Record, error) {
+	id, isKnown := a.findListedID(name)
+	if isKnown || id.UnmarshalText([]byte(name)) == nil {
+		record, err := a.relay.accounts.Get(id)
+		if !errors.Is(err, accountstore.ErrNotFound) {
+			return record, err
 		}
-		return record.Handle != name && record.ID.String() != name
-	})
-	switch len(records) {
-	case 0:
-		return config.Account{}, message.Refuse(message.CodeNotFound, "this relay holds no key of account %.80q", name)
-	case 1:
-		return records[0], nil
 	}
-	return config.Account{}, message.Refuse(message.CodeConflict, "%d accounts were created as %q; name one by its ID", len(records), name)
+	var records []accountstore.Record
+	var err error
+	if !isKnown {
+		records, err = a.relay.accounts.FindHandle(norm.NFC.String(name))
+	}
+	records = slices.DeleteFunc(records, func(record accountstore.Record) bool { return a.describeAccount(record).Account != record.Handle })
+	switch {
+	case err != nil:
+		return accountstore.Record{}, err
+	case len(records) == 0:
+		return accountstore.Record{}, message.Refuse(message.CodeNotFound, "this relay holds no key of account %.80q", name)
+	case len(records) > 1:
+		return accountstore.Record{}, message.Refuse(message.CodeConflict, "%d accounts were created as %q; name one by its ID", len(records), name)
+	}
+	return records[0], nil
 }
 
 // describeAccount adds the current handle and state to describeRecord.
-func (a *administration) describeAccount(record config.Account) client.HostedAccount {
+func (a *administration) describeAccount(record accountstore.Record) client.HostedAccount {
 	account, node := describeRecord(record), a.relay.node
 	var listedKey identity.PublicKey
 	a.relay.mutex.Lock()
@@ -87,16 +96,13 @@ func (a *administration) describeAccount(record config.Account) client.HostedAcc
 		}
 	}
 	a.relay.mutex.Unlock()
-	isListed := func(seed config.SecretSeed) bool {
-		return identity.NewPrivateKey(identity.Seed(seed)).Public() == listedKey
-	}
 	switch {
 	case !isRecovered:
 	case isRetired:
 		account.State = client.AccountRetired
-	case listedKey.String() == account.PublicKey:
+	case listedKey == record.GetLatestKey().Public():
 		account.State = client.AccountActive
-	case slices.ContainsFunc(record.Seeds[:len(record.Seeds)-1], isListed):
+	case record.HasKey(listedKey):
 		account.State = client.AccountRotating
 	default:
 		account.State = client.AccountEnrolling
@@ -108,8 +114,8 @@ func (a *administration) ListAccounts(context.Context) ([]client.HostedAccount, 
 	return describeRecords(a.relay.directory, a.describeAccount)
 }
 
-func (a *administration) hostAccount(record config.Account) {
-	keys := expandAccounts([]config.Account{record})
+func (a *administration) hostAccount(record accountstore.Record) {
+	keys := expandAccounts([]accountstore.Record{record})
 	a.relay.run(func(now clock.Instant) {
 		for _, key := range keys {
 			a.relay.node.AddAccount(now, key)
@@ -117,11 +123,15 @@ func (a *administration) hostAccount(record config.Account) {
 	})
 }
 
-func (a *administration) describeEnrolment(record config.Account, token string) client.Enrolment {
+func (a *administration) describeEnrolment(record accountstore.Record, token string) client.Enrolment {
 	return client.Enrolment{HostedAccount: a.describeAccount(record), Record: signEnrolment(record), Token: token}
 }
 
 func (a *administration) CreateAccount(_ context.Context, account client.NewAccount) (client.Enrolment, error) {
+	account, err := normalizeNewAccount(account)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	id, isListed := a.findListedID(account.Account)
@@ -131,8 +141,8 @@ func (a *administration) CreateAccount(_ context.Context, account client.NewAcco
 		return client.Enrolment{}, message.Refuse(message.CodeConflict,
 			"in the active epoch, the identifier of account %q is not %.80q", account.Account, account.ExternalID)
 	}
-	record, token, err := createRecord(a.relay.directory, account.Account, id)
-	if err != nil {
+	record, token := generateRecord(account.Account, id)
+	if err := addRecord(a.relay.accounts, record); err != nil {
 		return client.Enrolment{}, err
 	}
 	a.hostAccount(record)
@@ -150,18 +160,15 @@ func (a *administration) SignEnrolment(_ context.Context, account string) (clien
 func (a *administration) RotateKey(_ context.Context, account string) (client.Enrolment, error) {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	id, _, err := a.findTokens(account) // fails unless this relay is the account's home
+	record, _, err := a.findTokens(account) // fails unless this relay is the account's home
 	if err != nil {
 		return client.Enrolment{}, err
 	}
-	record, err := updateRecord(a.relay.directory, id, func(record *config.Account) error {
-		if len(record.Seeds) >= maxKeysPerAccount {
-			return message.Refuse(message.CodeConflict, "account %q has the limit of %d keys", account, maxKeysPerAccount)
-		}
-		record.Seeds = append(record.Seeds, generateSeed())
-		return nil
-	})
-	if err != nil {
+	if len(record.Keys) >= maxKeysPerAccount {
+		return client.Enrolment{}, message.Refuse(message.CodeConflict, "account %q has the limit of %d keys", account, maxKeysPerAccount)
+	}
+	record.Keys = append(record.Keys, identity.GeneratePrivateKey())
+	if err := a.relay.accounts.Put(record); err != nil {
 		return client.Enrolment{}, err
 	}
 	a.hostAccount(record)
@@ -171,12 +178,12 @@ func (a *administration) RotateKey(_ context.Context, account string) (client.En
 // FormatTokenID returns the name of a token that may be shown and logged.
 func FormatTokenID(hash message.TokenHash) string { return hex.EncodeToString(hash[:8]) }
 
-func (a *administration) findTokens(account string) (id identity.AccountID, hashes []message.TokenHash, err error) {
-	record, err := a.findRecord(account)
+func (a *administration) findTokens(account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
+	record, err = a.findRecord(account)
 	if err == nil {
 		a.relay.Do(func(_ clock.Instant, service message.Service) { hashes, err = service.ListTokens(record.ID) })
 	}
-	return record.ID, hashes, err
+	return record, hashes, err
 }
 
 func (a *administration) ListTokens(_ context.Context, account string) (tokens []client.Token, err error) {
@@ -188,25 +195,27 @@ func (a *administration) ListTokens(_ context.Context, account string) (tokens [
 }
 
 func (a *administration) CreateToken(ctx context.Context, account string) (client.Token, error) {
-	id, _, err := a.findTokens(account)
+	record, _, err := a.findTokens(account)
 	if err != nil {
 		return client.Token{}, err
 	}
 	token := config.GenerateToken()
 	hash := message.HashToken(token)
 	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
-		service.AddToken(now, id, hash, done)
+		service.AddToken(now, record.ID, hash, done)
 	})
 	if err != nil {
 		// A token that no client holds would never acknowledge, and so would fill the mailbox.
-		a.relay.Do(func(now clock.Instant, service message.Service) { service.RevokeToken(now, id, hash, func(error) {}) })
+		a.relay.Do(func(now clock.Instant, service message.Service) {
+			service.RevokeToken(now, record.ID, hash, func(error) {})
+		})
 		return client.Token{}, err
 	}
 	return client.Token{ID: FormatTokenID(hash), Token: token}, nil
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
-	id, hashes, err := a.findTokens(account)
+	record, hashes, err := a.findTokens(account)
 	if err != nil {
 		return err
 	}
@@ -215,6 +224,6 @@ func (a *administration) RevokeToken(ctx context.Context, account, tokenID strin
 		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
 	}
 	return api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
-		service.RevokeToken(now, id, hashes[index], done)
+		service.RevokeToken(now, record.ID, hashes[index], done)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -88,12 +89,12 @@ func (c *configuration) getDataDirectory() string {
 	return c.directory.Resolve(c.settings.DataDirectory)
 }
 
-// expandAccounts derives the keys of account records.
-func expandAccounts(records []config.Account) []node.Account {
+// expandAccounts lists each key of records.
+func expandAccounts(records []accountstore.Record) []node.Account {
 	accounts := make([]node.Account, 0, len(records))
 	for _, record := range records {
-		for _, seed := range record.Seeds {
-			account := identity.Account{ID: record.ID, Key: identity.NewPrivateKey(identity.Seed(seed)), MoveCounter: record.MoveCounter}
+		for _, key := range record.Keys {
+			account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter}
 			accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
 		}
 	}

@@ -23,7 +23,7 @@ func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{config.AccountsFile, replica.StampName, filepath.Join(settings.DataDirectory, replica.StampName)} {
+	for _, name := range []string{config.AccountsFile, config.AccountsJSONFile, replica.StampName, filepath.Join(settings.DataDirectory, replica.StampName)} {
 		if _, err := os.Stat(directory.Resolve(name)); !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s has no %s, but %s shows that the relay had one; restore the directory from a backup that has it",
 				directory, config.KeyFile, directory.Resolve(name))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
@@ -46,10 +47,12 @@ func (r *Relay) open(ctx context.Context) error {
 	if err := r.openDistribution(); err != nil {
 		return err
 	}
-	accounts, err := r.directory.ReadAccounts()
+	store, accounts, err := accountstore.Open(r.directory)
 	if err != nil {
 		return err
 	}
+	r.accounts = store
+	r.closeLater(store)
 	endpoints := knownEndpoints{r.resolveAdvertised(ctx), r.resolveBootstrap(ctx), r.readRememberedEndpoints()}
 	if err := r.openShard(r.shard, expandAccounts(accounts), endpoints); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
@@ -34,6 +35,7 @@ type Relay struct {
 	logger       *slog.Logger
 	socket       *udp.Socket
 	conditions   atomic.Pointer[conditions]
+	accounts     *accountstore.Store
 	distribution *distribution.Service
 	epochs       *sharedEpochs
 	apiListener  net.Listener

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
@@ -126,10 +126,10 @@ func TestImportIsRepeatedAfterCrashBeforeActivation(t *testing.T) {
 	c.killRelay(2)
 	header, err := exportfile.ReadHeader(bytes.NewReader(export))
 	apitest.RequireNoError(t, err)
-	accounts, err := c.Processes[2].KeysDirectory.ReadAccounts()
+	accounts, err := accountstore.Read(c.Processes[2].KeysDirectory)
 	apitest.RequireNoError(t, err)
-	imported := config.Account{ID: header.ID, Handle: header.Handle, Seeds: header.Seeds, MoveCounter: header.MoveCounter}
-	apitest.RequireNoError(t, c.Processes[2].KeysDirectory.WriteAccounts(append(accounts, imported)))
+	imported := accountstore.Record{ID: header.ID, Handle: header.Handle, Keys: header.DeriveKeys(), MoveCounter: header.MoveCounter}
+	apitest.RequireNoError(t, accountstore.Write(c.Processes[2].KeysDirectory, append(accounts, imported)))
 
 	c.restartRelay(2)
 	c.expectAccountState(2, "bob", client.AccountRetired)

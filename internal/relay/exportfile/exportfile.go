@@ -32,6 +32,24 @@ type Header struct {
 	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
 }
 
+// ListSeeds returns Header.Seeds for keys.
+func ListSeeds(keys []*identity.PrivateKey) []config.SecretSeed {
+	seeds := make([]config.SecretSeed, len(keys))
+	for index, key := range keys {
+		seeds[index] = config.SecretSeed(key.Seed())
+	}
+	return seeds
+}
+
+// DeriveKeys is the inverse of ListSeeds.
+func (h *Header) DeriveKeys() []*identity.PrivateKey {
+	keys := make([]*identity.PrivateKey, len(h.Seeds))
+	for index, seed := range h.Seeds {
+		keys[index] = identity.NewPrivateKey(identity.Seed(seed))
+	}
+	return keys
+}
+
 type frameHeader struct{ Length, Checksum uint32 }
 
 func computeChecksum(payload []byte) uint32 {

@@ -1,0 +1,151 @@
+package accountstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"mosaiccommons.example/hypermesh/internal/aio"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// ErrNotFound reports that the store has no record of an account.
+var ErrNotFound = errors.New("the account is not in the store")
+
+// Store changes the accounts of a keys directory. It is safe for concurrent use.
+type Store struct {
+	mutex sync.Mutex
+	file  *os.File
+	index index
+}
+
+// Open returns the store of directory and all of its accounts. The caller holds the directory's lock.
+func Open(directory config.Directory) (*Store, []Record, error) {
+	if err := prepareFile(directory); err != nil {
+		return nil, nil, err
+	}
+	read, err := readFile(directory)
+	if err == nil && len(read.frames) > 2*len(read.records) {
+		_ = Write(directory, read.records) // it only reclaims space, and a full disk must not prevent a start
+		read, err = readFile(directory)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := os.OpenFile(directory.Resolve(config.AccountsFile), os.O_RDWR, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	store := &Store{file: file, index: read.index}
+	if err := store.erasePayloads(read.unerased); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return store, read.records, nil
+}
+
+// Close releases the file. Every change is already durable.
+func (s *Store) Close() error { return s.file.Close() }
+
+// Get returns the record of id, or ErrNotFound.
+func (s *Store) Get(id identity.AccountID) (Record, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	number, found := s.index.latest[id]
+	if !found {
+		return Record{}, ErrNotFound
+	}
+	return s.readRecord(number)
+}
+
+// FindHandle returns the records whose Handle is handle. It scans 16 bytes for each account.
+func (s *Store) FindHandle(handle string) (records []Record, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hash := hashHandle(handle)
+	for number, located := range s.index.frames {
+		if located.handleHash != hash {
+			continue
+		}
+		record, err := s.readRecord(int32(number))
+		if err != nil {
+			return nil, err
+		}
+		if record.Handle == handle {
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
+func (s *Store) readRecord(number int32) (Record, error) {
+	start, end := s.index.getExtent(number)
+	data := make([]byte, end-start)
+	if _, err := s.file.ReadAt(data, start); err != nil {
+		return Record{}, err
+	}
+	parsed, isValid := parseHeader(data)
+	if !isValid || parsed.classifyPayload(data[headerSize:]) != frameLive {
+		return Record{}, fmt.Errorf("%s: the record at offset %d is damaged", s.file.Name(), start)
+	}
+	return decodePayload(parsed.id, data[headerSize:])
+}
+
+// Put durably adds or replaces a record.
+func (s *Store) Put(record Record) error {
+	payload := record.appendPayload(nil)
+	if len(record.Keys) == 0 || len(payload) > maxPayloadSize {
+		return fmt.Errorf("account %s has %d keys in %d bytes, expected at least 1 key and at most %d bytes", record.ID, len(record.Keys), len(payload), maxPayloadSize)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.writeFrame(record.ID, payload, hashHandle(record.Handle))
+}
+
+// Delete durably removes an account if it exists, and overwrites its keys in the file.
+func (s *Store) Delete(id identity.AccountID) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.index.latest[id]; !found {
+		return nil
+	}
+	if err := s.writeFrame(id, nil, 0); err != nil {
+		return err
+	}
+	return s.erasePayloads([]int32{int32(len(s.index.frames) - 1)})
+}
+
+// writeFrame appends and syncs one frame, so a crash tears at most the last one.
+func (s *Store) writeFrame(id identity.AccountID, payload []byte, handleHash uint32) error {
+	encoded := appendFrame(nil, id, payload)
+	if err := s.file.Truncate(s.index.end); err != nil { // removes what a failed append left
+		return err
+	}
+	if _, err := s.file.WriteAt(encoded, s.index.end); err != nil {
+		return err
+	}
+	if err := aio.SyncData(s.file); err != nil {
+		return err
+	}
+	s.index.addFrame(id, s.index.end, handleHash)
+	s.index.end += int64(len(encoded))
+	return nil
+}
+
+// erasePayloads overwrites the earlier frames of the accounts that the frames numbered deletions removed.
+func (s *Store) erasePayloads(deletions []int32) error {
+	if len(deletions) == 0 {
+		return nil
+	}
+	for _, deletion := range deletions {
+		for number := s.index.frames[deletion].previous; number != noFrame; number = s.index.frames[number].previous {
+			start, end := s.index.getExtent(number)
+			if _, err := s.file.WriteAt(bytes.Repeat([]byte{erasedByte}, int(end-start-headerSize)), start+headerSize); err != nil {
+				return err
+			}
+		}
+	}
+	return aio.SyncData(s.file)
+}
