@@ -1,8 +1,8 @@
 // Package client is the Go client of a hypermesh relay's HTTP API, and defines its JSON types.
 //
 // Applications use [Account.Send] or a [Sender] to send, and a [Follower] to receive. These
-// reconnect, retry idempotently and keep order. [Account.SendOnce], [SendStream] and [EventStream]
-// are the same requests without retry. Operators use [Admin].
+// reconnect, retry idempotently and keep order. [Account.SendOnce], [Socket], [SendStream] and
+// [EventStream] are the same requests without retry. Operators use [Admin].
 package client
 
 import (
@@ -28,6 +28,10 @@ const (
 	// writeBufferSize holds the largest chunk that net/http writes, so a chunk is one system call.
 	writeBufferSize  = 33 << 10
 	maxErrorBodySize = 64 << 10
+	// defaultMaxResponseSize is more than the largest page of events.
+	defaultMaxResponseSize = 16 << 20
+	// maxAdminResponseSize holds the list of several million accounts.
+	maxAdminResponseSize = 1 << 30
 )
 
 // Options configures a Client. The zero value is valid.
@@ -107,13 +111,14 @@ func (c *Client) GetAddress(ctx context.Context, account string) (Address, error
 
 // request describes one HTTP request.
 type request struct {
-	method      string
-	path        string // already escaped
-	query       url.Values
-	token       string
-	contentType string
-	body        io.Reader
-	wait        time.Duration // how long the relay may hold the request by design
+	method          string
+	path            string // already escaped
+	query           url.Values
+	token           string
+	contentType     string
+	body            io.Reader
+	wait            time.Duration // how long the relay may hold the request by design
+	maxResponseSize int64         // of a JSON response; if 0, defaultMaxResponseSize
 }
 
 // escapeSegment escapes one path segment. Dots are escaped too, because "." and ".." are valid handles.
@@ -121,13 +126,16 @@ func escapeSegment(segment string) string {
 	return strings.ReplaceAll(url.PathEscape(segment), ".", "%2E")
 }
 
+func (c *Client) formatURL(r request) string {
+	if len(r.query) == 0 {
+		return c.baseURL + r.path
+	}
+	return c.baseURL + r.path + "?" + r.query.Encode()
+}
+
 // sendRequest returns the body of a 2xx response. Any other status becomes an *Error.
 func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, error) {
-	target := c.baseURL + r.path
-	if len(r.query) > 0 {
-		target += "?" + r.query.Encode()
-	}
-	httpRequest, err := http.NewRequestWithContext(ctx, r.method, target, r.body)
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, c.formatURL(r), r.body)
 	if err != nil {
 		return nil, err
 	}
@@ -142,24 +150,36 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 		return nil, err
 	}
 	if response.StatusCode/100 == 2 {
-		if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-			c.clockOffset.Store(int64(time.Until(date)))
-		}
+		c.recordClockOffset(response)
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	return nil, decodeRefusal(r, response)
+}
+
+func (c *Client) recordClockOffset(response *http.Response) {
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		c.clockOffset.Store(int64(time.Until(date)))
+	}
+}
+
+func decodeRefusal(r request, response *http.Response) *Error {
 	var decoded ErrorResponse
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&decoded) != nil || decoded.Error == nil {
 		decoded.Error = &Error{Code: CodeInternal, Message: fmt.Sprintf("%s %s returned %s without a relay error", r.method, r.path, response.Status)}
 	}
 	decoded.Error.Status = response.StatusCode
-	return nil, decoded.Error
+	return decoded.Error
 }
 
 // callJSON sends input, unless it is nil, as the JSON body of r, and decodes the response.
+// Its timeout restarts whenever a part of the response arrives.
 func callJSON[Output any](ctx context.Context, c *Client, r request, input any) (Output, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(requestTimeout, c.minTimeout)+r.wait)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := max(requestTimeout, c.minTimeout)
+	watchdog := time.AfterFunc(timeout+r.wait, func() { cancel(context.DeadlineExceeded) })
+	defer watchdog.Stop()
 	var output Output
 	if input != nil {
 		encoded, err := json.Marshal(input)
@@ -173,7 +193,11 @@ func callJSON[Output any](ctx context.Context, c *Client, r request, input any) 
 		return output, err
 	}
 	defer body.Close()
-	encoded, err := io.ReadAll(body)
+	limit := cmp.Or(r.maxResponseSize, defaultMaxResponseSize)
+	encoded, err := io.ReadAll(io.LimitReader(&watchedReader{ctx, body, watchdog, timeout}, limit))
+	if err == nil && int64(len(encoded)) == limit {
+		err = fmt.Errorf("the response has reached the limit of %d bytes", limit)
+	}
 	if err == nil {
 		err = json.Unmarshal(encoded, &output)
 	}

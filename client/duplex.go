@@ -17,7 +17,10 @@ import (
 
 const (
 	maxUnsentBytes = 1 << 20
-	// silenceTimeout is more than two of the relay's keepalive intervals.
+	// maxBatchBodySize bounds the lines of a finite request before its last one. The whole body is
+	// then below 1 MiB, which is the default limit of nginx, and what a relay reads before it responds.
+	maxBatchBodySize = 1<<20 - ndjson.MaxLineSize
+	// silenceTimeout is more than the relay's keepalive interval on a WebSocket, and twice that of a response.
 	silenceTimeout       = 40 * time.Second
 	openingProbeInterval = 100 * time.Millisecond
 )
@@ -37,6 +40,9 @@ type lineQueue struct {
 	writable sync.Cond
 	unsent   bytes.Buffer
 	err      error // returned by Read once unsent is empty
+	// startWriter is set for a WebSocket, whose writing goroutine runs only while there are lines.
+	startWriter func()
+	hasWriter   bool
 }
 
 func newLineQueue() *lineQueue {
@@ -76,13 +82,13 @@ func writeLines[T any](q *lineQueue, values []T, limit int) error {
 	if q.err != nil {
 		return fmt.Errorf("the stream has ended: %w", q.err)
 	}
-	defer q.readable.Signal()
 	for index := range values {
-		line, err := fastjson.Append(q.unsent.AvailableBuffer(), &values[index], 0)
-		if err != nil {
-			return err
-		}
-		q.unsent.Write(append(line, '\n'))
+		q.unsent.Write(appendLine(q.unsent.AvailableBuffer(), &values[index]))
+	}
+	q.readable.Signal()
+	if q.startWriter != nil && !q.hasWriter {
+		q.hasWriter = true
+		q.startWriter()
 	}
 	return nil
 }
@@ -103,54 +109,82 @@ func (q *lineQueue) probeUntil(opened <-chan struct{}) {
 	}
 }
 
-// duplex is an HTTP request whose body and response are both streams of JSON lines.
-type duplex struct {
-	requests  *lineQueue
-	body      io.Reader
-	responses *ndjson.Reader
-	watchdog  *time.Timer   // runs while a read is blocked
-	timeout   time.Duration // of watchdog
-	abort     context.CancelCauseFunc
-	getCause  func() error // returns the first argument of abort, or nil
+// watchedReader runs a watchdog, which ends ctx, while a read is blocked.
+type watchedReader struct {
+	ctx      context.Context
+	source   io.Reader
+	watchdog *time.Timer
+	timeout  time.Duration
 }
 
-func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
-	d := &duplex{requests: newLineQueue(), timeout: max(silenceTimeout, c.minTimeout)}
-	ctx, d.abort = context.WithCancelCause(ctx)
-	d.getCause = func() error { return context.Cause(ctx) }
-	context.AfterFunc(ctx, func() { d.requests.closeWithError(context.Cause(ctx)) })
-	d.watchdog = time.AfterFunc(max(connectTimeout, c.minTimeout), func() { d.abort(errSilent) })
-	defer d.watchdog.Stop()
-	opened := make(chan struct{})
-	defer close(opened)
-	go d.requests.probeUntil(opened)
+func (r *watchedReader) Read(buffer []byte) (int, error) {
+	r.watchdog.Reset(r.timeout)
+	defer r.watchdog.Stop()
+	size, err := r.source.Read(buffer)
+	if err != nil { // the end of ctx closes the connection, and source may report that instead of the cause
+		err = cmp.Or(context.Cause(r.ctx), err)
+	}
+	return size, err
+}
 
-	r.body, r.contentType = d.requests, ndjson.ContentType
-	body, err := c.sendRequest(ctx, r)
+// duplex is an HTTP request or a WebSocket that carries JSON lines in both directions.
+type duplex struct {
+	requests  *lineQueue
+	responses *ndjson.Reader
+	abort     context.CancelCauseFunc
+}
+
+// openLines calls connect, which sends the lines of requests and returns those of the response.
+func (c *Client) openLines(ctx context.Context, newReader func(io.Reader) *ndjson.Reader, connect func(ctx context.Context, requests *lineQueue) (io.ReadCloser, error)) (*duplex, error) {
+	d := &duplex{requests: newLineQueue()}
+	ctx, d.abort = context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { d.requests.closeWithError(context.Cause(ctx)) })
+	watchdog := time.AfterFunc(max(connectTimeout, c.minTimeout), func() { d.abort(errSilent) })
+	defer watchdog.Stop()
+	body, err := connect(ctx, d.requests)
 	if err != nil {
 		d.abort(err)
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { body.Close() })
-	d.body, d.responses = body, ndjson.NewReader(d)
+	d.responses = newReader(&watchedReader{ctx, body, watchdog, max(silenceTimeout, c.minTimeout)})
 	return d, nil
 }
 
-// Read reads the response body under the watchdog.
-func (d *duplex) Read(buffer []byte) (int, error) {
-	d.watchdog.Reset(d.timeout)
-	defer d.watchdog.Stop()
-	size, err := d.body.Read(buffer)
-	if err != nil { // abort closes the connection, and net/http may report that instead of the cause
-		err = cmp.Or(d.getCause(), err)
+// openDuplex starts a request whose body stays open while the response arrives.
+func (c *Client) openDuplex(ctx context.Context, r request) (*duplex, error) {
+	d, err := c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, requests *lineQueue) (io.ReadCloser, error) {
+		opened := make(chan struct{})
+		defer close(opened)
+		go requests.probeUntil(opened)
+		r.body, r.contentType = requests, ndjson.ContentType
+		return c.sendRequest(ctx, r)
+	})
+	if errors.Is(err, errSilent) {
+		err = fmt.Errorf("%w; a proxy that buffers request bodies also causes this, and a Sender or Follower works behind one", err)
 	}
-	return size, err
+	return d, err
+}
+
+// openBatch sends body, a finite list of lines, which every proxy forwards. The response is a stream.
+func (c *Client) openBatch(ctx context.Context, r request, body []byte) (*duplex, error) {
+	r.body, r.contentType = bytes.NewReader(body), ndjson.ContentType
+	return c.openLines(ctx, ndjson.NewReader, func(ctx context.Context, _ *lineQueue) (io.ReadCloser, error) { return c.sendRequest(ctx, r) })
+}
+
+// appendLine appends the JSON of one of this package's request types, which always encode.
+func appendLine(output []byte, request any) []byte {
+	output, _ = fastjson.Append(output, request, 0)
+	return append(output, '\n')
 }
 
 // receiveLine decodes the next response line into value, whose strings share one allocation.
 // Any error ends the stream.
 func (d *duplex) receiveLine(value any) error {
 	line, err := d.responses.ReadLine()
+	if err == nil && !ndjson.IsShallow(line) {
+		err = fmt.Errorf("a response line is nested more than %d levels deep", ndjson.MaxDepth)
+	}
 	if err == nil {
 		if rest, parseErr := fastjson.Parse(bytes.Clone(line), value, fastjson.DontCopyString); parseErr != nil || len(rest) > 0 {
 			// The decoder's error would quote the line, which can hold a private message.

@@ -21,6 +21,7 @@ const (
 	CodeConflict           Code = "conflict"            // 409
 	CodeCursorExpired      Code = "cursor_expired"      // 410
 	CodeTooLarge           Code = "too_large"           // 413
+	CodeUpgradeRequired    Code = "upgrade_required"    // 426; a proxy does not forward WebSockets
 	CodeOverloaded         Code = "overloaded"          // 429
 	CodePredecessorRefused Code = "predecessor_refused" // 429; see SendRequest.Resume
 	CodeInternal           Code = "internal"            // 500

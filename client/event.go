@@ -22,6 +22,8 @@ const (
 	EventCheckpoint EventType = "checkpoint"
 	// EventError ends the subscription of Account. The stream's other subscriptions continue.
 	EventError EventType = "error"
+	// EventResult is the result of a send on a Socket.
+	EventResult EventType = "result"
 )
 
 // Event is one entry of an account's event stream.
@@ -69,11 +71,12 @@ type AccountCursor struct {
 // Operation selects what a StreamCommand does.
 type Operation string
 
-// The operations of an event stream. Only OperationSubscribe needs a token.
+// The operations of an event stream, of which only OperationSubscribe needs a token, and of a Socket.
 const (
 	OperationSubscribe   Operation = "subscribe"
 	OperationUnsubscribe Operation = "unsubscribe"
 	OperationAcknowledge Operation = "ack"
+	OperationSend        Operation = "send" // Socket only
 )
 
 // StreamCommand is one request line of an event stream.

@@ -7,13 +7,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// maintenanceInterval batches acknowledgements, each of which costs the relay a commit.
 	maintenanceInterval = time.Second
-	maxAcknowledgements = 4096 // in one request
+	maxAcknowledgements = 2048 // in one request, which stays below a proxy's limit of 1 MiB
+	// maxCursorMemberSize is the size of the longest cursor in a request line, with its name.
+	maxCursorMemberSize = 104
 	eventBufferSize     = 256
 )
 
@@ -24,19 +27,24 @@ type FollowOptions struct {
 	Accounts []AccountCursor
 	// Types lists the event types to return. The default is all of them.
 	Types []EventType
+	// OnRetry, unless it is nil, is called with the cause each time that a connection fails and
+	// will be tried again. Calls can be concurrent.
+	OnRetry func(error)
 }
 
 // Follower returns the events of any number of accounts of one relay, each once and in order,
 // across broken connections and relay restarts. It is safe for concurrent use.
 type Follower struct {
-	opener     *Account
-	types      []EventType
-	tokens     map[string]string // by account; immutable
-	events     chan Event
-	deadlines  *deadlineTracker // nil if types excludes EventFailed
-	running    context.Context
-	stop       context.CancelCauseFunc
-	background sync.WaitGroup
+	opener       *Account
+	types        []EventType
+	tokens       map[string]string // by account; immutable
+	onRetry      func(error)
+	accountCount atomic.Int64 // of the subscriptions that have not failed
+	events       chan Event
+	deadlines    *deadlineTracker // nil if types excludes EventFailed
+	running      context.Context
+	stop         context.CancelCauseFunc
+	background   sync.WaitGroup
 
 	mutex     sync.Mutex
 	processed map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
@@ -45,24 +53,44 @@ type Follower struct {
 // Follow starts to stream events in the background, until the Follower is closed.
 func (a *Account) Follow(options FollowOptions) *Follower {
 	f := &Follower{
-		opener: a, types: slices.Clone(options.Types), events: make(chan Event, eventBufferSize),
+		opener: a, types: slices.Clone(options.Types), onRetry: options.OnRetry, events: make(chan Event, eventBufferSize),
 		tokens: map[string]string{}, processed: map[string]string{},
 	}
 	if len(options.Accounts) == 0 {
 		options.Accounts = []AccountCursor{{Account: a.credential.Account}}
 	}
-	positions := make(map[string]*AccountCursor, len(options.Accounts))
-	for _, position := range options.Accounts {
-		positions[position.Account], f.tokens[position.Account] = &position, cmp.Or(position.Token, a.credential.Token)
-	}
+	groups := f.groupAccounts(options.Accounts)
+	f.accountCount.Store(int64(len(f.tokens)))
 	f.running, f.stop = context.WithCancelCause(context.Background())
 	if f.acceptsType(EventFailed) {
 		f.deadlines = newDeadlineTracker()
 		a.client.followers.Store(f, nil)
 	}
-	f.background.Go(func() { f.stop(f.streamEvents(positions)) })
+	for _, positions := range groups {
+		f.background.Go(func() { f.streamEvents(positions) })
+	}
 	f.background.Go(f.runMaintenance)
 	return f
+}
+
+// groupAccounts sets f.tokens, and splits accounts into groups whose subscriptions fit in one finite
+// request. Each group maps a handle to its position. The last entry of a handle counts.
+func (f *Follower) groupAccounts(accounts []AccountCursor) (groups []map[string]*AccountCursor) {
+	var line []byte
+	groupSize := maxBatchBodySize
+	for _, position := range slices.Backward(accounts) {
+		if _, isRepeat := f.tokens[position.Account]; isRepeat {
+			continue
+		}
+		f.tokens[position.Account] = cmp.Or(position.Token, f.opener.credential.Token)
+		if groupSize >= maxBatchBodySize {
+			groups, groupSize = append(groups, map[string]*AccountCursor{}), 0
+		}
+		line = appendLine(line[:0], &StreamCommand{OperationSubscribe, AccountCursor{Account: position.Account, Token: position.Token}})
+		groups[len(groups)-1][position.Account] = &position
+		groupSize += len(line) + maxCursorMemberSize
+	}
+	return groups
 }
 
 func (f *Follower) acceptsType(eventType EventType) bool {
@@ -110,36 +138,45 @@ func (f *Follower) Close() error {
 	return f.flushAcknowledgements(context.Background())
 }
 
-// streamEvents reconnects until an error is permanent.
-func (f *Follower) streamEvents(positions map[string]*AccountCursor) error {
+// streamEvents reconnects until an error is permanent, which stops the Follower, or no account of
+// the group remains.
+func (f *Follower) streamEvents(positions map[string]*AccountCursor) {
 	for retries := (backoff{}); ; {
 		startedAt := time.Now()
 		err := f.readStream(positions)
+		if err == nil {
+			return
+		}
 		if time.Since(startedAt) > maxRetryDelay {
 			retries = backoff{}
 		}
+		if f.onRetry != nil && !isPermanent(err) && f.running.Err() == nil {
+			f.onRetry(err)
+		}
 		if isPermanent(err) || !retries.waitForRetry(f.running, err) {
-			return err
+			f.stop(err)
+			return
 		}
 	}
 }
 
+// readStream returns nil if positions has become empty.
 func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 	types := f.types
 	if f.deadlines != nil && !f.acceptsType(EventDelivered) {
 		types = append(slices.Clone(types), EventDelivered)
 	}
-	stream, err := f.opener.OpenEventStream(f.running, types...)
+	var body []byte
+	for _, position := range positions {
+		body = appendLine(body, &StreamCommand{OperationSubscribe, *position})
+	}
+	connection, err := f.opener.client.openBatch(f.running, f.opener.newEventStreamRequest(types), body)
 	if err != nil {
 		return err
 	}
+	stream := EventStream{connection}
 	defer stream.Close()
-	cursors := make([]AccountCursor, 0, len(positions))
-	for _, position := range positions {
-		cursors = append(cursors, *position)
-	}
-	f.background.Go(func() { _ = stream.Subscribe(cursors...) }) // Receive reports a failure
-	for event := (Event{}); err == nil; {
+	for event := (Event{}); err == nil && len(positions) > 0; {
 		if err = stream.Receive(&event); err == nil {
 			err = f.handleEvent(event, positions)
 		}
@@ -149,10 +186,13 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 
 func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor) error {
 	if event.Error != nil {
-		if event.Error.IsTemporary() || len(positions) == 1 {
+		if event.Error.IsTemporary() {
 			return event.Error
 		}
 		delete(positions, event.Account)
+		if f.accountCount.Add(-1) == 0 {
+			return event.Error
+		}
 	} else if position := positions[event.Account]; position != nil {
 		position.Cursor = strings.Clone(event.Cursor)
 	}

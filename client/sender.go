@@ -9,10 +9,10 @@ import (
 // maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
 const maxPendingMessages = 4096
 
-// Sender pipelines the messages of any number of accounts over one send stream. It reconnects and
+// Sender pipelines the messages of any number of accounts over one connection. It reconnects and
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, and a pair that the relay refuses for a while does not delay other pairs.
-// It is safe for concurrent use.
+// It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
 	window   chan struct{} // one element for each pending message

@@ -17,13 +17,7 @@ type SendStream struct{ connection *duplex }
 // OpenSendStream opens a send stream, which lasts until ctx ends or it is closed. If requests
 // arrive faster than the relay saves them for more than a second, it may refuse the excess.
 func (a *Account) OpenSendStream(ctx context.Context) (*SendStream, error) {
-	return a.openSendStream(ctx, "refuse")
-}
-
-func (a *Account) openSendStream(ctx context.Context, backlogMode string) (*SendStream, error) {
-	r := a.newSharedRequest(http.MethodPost, "/v1/streams/messages")
-	r.query.Set("backlog", backlogMode)
-	connection, err := a.client.openDuplex(ctx, r)
+	connection, err := a.client.openDuplex(ctx, a.newSharedRequest(http.MethodPost, "/v1/streams/messages"))
 	if err != nil {
 		return nil, err
 	}
@@ -63,16 +57,20 @@ type EventStream struct{ connection *duplex }
 // OpenEventStream opens an event stream with no subscriptions, which lasts until ctx ends or it
 // is closed. If types is not empty, other types of event are omitted.
 func (a *Account) OpenEventStream(ctx context.Context, types ...EventType) (*EventStream, error) {
-	r := a.newSharedRequest(http.MethodPost, "/v1/streams/events")
-	setTypeFilter(r.query, types)
-	connection, err := a.client.openDuplex(ctx, r)
+	connection, err := a.client.openDuplex(ctx, a.newEventStreamRequest(types))
 	if err != nil {
 		return nil, err
 	}
 	return &EventStream{connection}, nil
 }
 
-// Subscribe adds accounts to the stream, up to 262,144 in all. A failure arrives as an EventError.
+func (a *Account) newEventStreamRequest(types []EventType) request {
+	r := a.newSharedRequest(http.MethodPost, "/v1/streams/events")
+	setTypeFilter(r.query, types)
+	return r
+}
+
+// Subscribe adds accounts to the stream, up to 262,144 for each shard of the relay. A failure arrives as an EventError.
 func (s *EventStream) Subscribe(cursors ...AccountCursor) error {
 	return s.sendCommands(OperationSubscribe, cursors)
 }

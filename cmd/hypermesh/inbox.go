@@ -67,7 +67,9 @@ func (o *inboxOptions) showEvents(command *cobra.Command, _ []string) error {
 		o.query.Types = []client.EventType{client.EventMessage, client.EventFailed, client.EventSettled}
 	}
 	if o.follow {
-		follower := account.Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: handle, Cursor: o.query.After}}, Types: o.query.Types})
+		follower := account.Follow(client.FollowOptions{
+			Accounts: []client.AccountCursor{{Account: handle, Cursor: o.query.After}}, Types: o.query.Types, OnRetry: newRetryReporter(command.ErrOrStderr()),
+		})
 		return errors.Join(o.followEvents(command, follower), follower.Close())
 	}
 	page, err := account.ReadEvents(command.Context(), o.query)

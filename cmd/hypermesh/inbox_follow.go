@@ -5,13 +5,24 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cli"
 )
+
+// newRetryReporter returns a function that prints why a connection failed, at most once in 30 s.
+func newRetryReporter(output io.Writer) func(error) {
+	limiter := &rate.Sometimes{Interval: 30 * time.Second}
+	return func(cause error) {
+		limiter.Do(func() { fmt.Fprintln(output, "Not connected; retrying:", cli.EscapeText(cause.Error())) })
+	}
+}
 
 func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Follower) error {
 	ctx, output := command.Context(), command.OutOrStdout()

@@ -6,6 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ndjson"
 )
 
 const (
@@ -13,7 +14,10 @@ const (
 	maxAcknowledgementBatchSize = 2 << 20
 )
 
-var errCursorMissing = message.Refuse(message.CodeInvalid, `field "cursor" must be the cursor of an event`)
+var (
+	errCursorMissing           = message.Refuse(message.CodeInvalid, `field "cursor" must be the cursor of an event`)
+	errTooManyAcknowledgements = message.Refuse(message.CodeTooLarge, "acks exceeds the limit of %d entries", maxAcknowledgements)
+)
 
 func (h *Handler) acknowledgeEvents(w http.ResponseWriter, r *http.Request, account caller) error {
 	request, err := decodeRequest[client.Acknowledgement](w, r, maxRequestSize)
@@ -23,42 +27,51 @@ func (h *Handler) acknowledgeEvents(w http.ResponseWriter, r *http.Request, acco
 	if request.Cursor == "" {
 		return errCursorMissing
 	}
-	err = AwaitCommit(r.Context(), h.backend, func(now clock.Instant, service message.Service, done func(error)) {
+	err = AwaitCommit(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(error)) {
 		service.Acknowledge(now, account.session, message.Cursor(request.Cursor), done)
 	})
 	return writeResult(w, request, err)
 }
 
+// decodeAcknowledgements counts the entries first: decoding allocates for each, however short it is.
+func decodeAcknowledgements(w http.ResponseWriter, r *http.Request) ([]client.AccountCursor, error) {
+	const valuesPerEntry = 4 // the object and its members
+	body, err := readBody(w, r, maxAcknowledgementBatchSize)
+	if err != nil {
+		return nil, err
+	}
+	if shape := ndjson.MeasureShape(body); shape.Depth <= ndjson.MaxDepth && shape.CommaCount > valuesPerEntry*maxAcknowledgements {
+		return nil, errTooManyAcknowledgements
+	}
+	var request client.AcknowledgementBatch
+	err = decodeJSON(body, &request)
+	if err == nil && len(request.Acknowledgements) > maxAcknowledgements {
+		err = errTooManyAcknowledgements
+	}
+	return request.Acknowledgements, err
+}
+
 func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, account caller) error {
-	request, err := decodeRequest[client.AcknowledgementBatch](w, r, maxAcknowledgementBatchSize)
+	entries, err := decodeAcknowledgements(w, r)
 	if err != nil {
 		return err
 	}
-	entries := request.Acknowledgements
-	if len(entries) > maxAcknowledgements {
-		return message.Refuse(message.CodeTooLarge, "acks has %d entries, the limit is %d", len(entries), maxAcknowledgements)
-	}
-	tokens, failures := make([]message.TokenHash, len(entries)), make([]error, len(entries))
+	failures, completed := make([]error, len(entries)), make(chan struct{}, len(entries))
 	for index, entry := range entries {
-		tokens[index] = account.selectToken(entry.Token)
-	}
-	err = AwaitCommit(r.Context(), h.backend, func(now clock.Instant, service message.Service, done func(error)) {
-		pendingCount := len(entries) + 1 // this function holds one count, so an empty batch completes too
-		releaseCount := func() {
-			if pendingCount--; pendingCount == 0 {
-				done(nil)
-			}
-		}
-		defer releaseCount()
-		for index, entry := range entries {
-			acknowledgeEntry(now, service, entry, tokens[index], func(err error) {
+		token := account.selectToken(entry.Token)
+		h.findShard(entry.Account).Do(func(now clock.Instant, service message.Service) {
+			acknowledgeEntry(now, service, entry, token, func(err error) {
 				failures[index] = err
-				releaseCount()
+				completed <- struct{}{}
 			})
+		})
+	}
+	for range entries {
+		select {
+		case <-completed:
+		case <-r.Context().Done():
+			return errAbandoned
 		}
-	})
-	if err != nil {
-		return err
 	}
 	results := client.AcknowledgementResults{Failures: []client.AcknowledgementFailure{}}
 	for index, failure := range failures {

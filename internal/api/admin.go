@@ -81,7 +81,10 @@ func (h *Handler) createAccount(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
-	force := r.URL.Query().Get("force") == "true"
+	force, err := parseFlag(r.URL.Query(), "force")
+	if err != nil {
+		return err
+	}
 	return writeResult(w, struct{}{}, h.config.Administration.DiscardAccount(r.Context(), r.PathValue("account"), force))
 }
 
@@ -113,10 +116,14 @@ func (t *transfer) Write(data []byte) (int, error) {
 }
 
 func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
+	redirect, err := parseFlag(r.URL.Query(), "redirect")
+	if err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &transfer{response: w, request: r}
-	move := client.Move{To: r.URL.Query().Get("to"), Redirect: r.URL.Query().Get("redirect") == "true"}
-	err := h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), move, body)
+	move := client.Move{To: r.URL.Query().Get("to"), Redirect: redirect}
+	err = h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), move, body)
 	if err != nil && body.hasWritten {
 		h.config.Logger.Warn("account export was interrupted", "error", err)
 		panic(http.ErrAbortHandler) // breaks the connection, so that the client sees the truncation

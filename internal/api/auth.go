@@ -13,13 +13,26 @@ import (
 type caller struct {
 	handle  string
 	session message.Session
+	shard   *shardQueue
+	usage   *accountUsage
 }
 
 type accountHandlerFunc func(http.ResponseWriter, *http.Request, caller) error
 
+// selectToken returns the hash of a line's own token, or of the caller's if the line has none.
+func (c *caller) selectToken(token string) message.TokenHash {
+	if token == "" {
+		return c.session.Token
+	}
+	return message.HashToken(token)
+}
+
 func hashBearerToken(r *http.Request) (message.TokenHash, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = findSubprotocolToken(r)
+	}
+	if token = strings.TrimSpace(token); token == "" {
 		return message.TokenHash{}, message.Refuse(message.CodeUnauthorized, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
 	return message.HashToken(token), nil
@@ -35,20 +48,44 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 	if handle == "" {
 		return caller{}, message.Refuse(message.CodeUnauthorized, `the query parameter "account" must name the account that the token opens`)
 	}
-	session, err := queryService(h.backend, func(service message.Service) (message.Session, error) {
-		return service.Authenticate(handle, token)
-	})
-	return caller{handle, session}, err
+	shard := h.findShard(handle)
+	authenticate := func(service message.Service) (message.Session, error) { return service.Authenticate(handle, token) }
+	session, err := queryService(shard, authenticate)
+	// Only the shard of a token's own account can tell that it was presented for another.
+	for index := 0; hasCode(err, message.CodeUnauthorized) && index < h.backend.ShardCount(); index++ {
+		if index == shard.index {
+			continue
+		}
+		if _, otherError := queryService(h.getShard(index), authenticate); hasCode(otherError, message.CodeForbidden) {
+			err = otherError
+		}
+	}
+	return caller{handle: handle, session: session, shard: shard}, err
 }
 
 func (h *Handler) requireAccount(handle accountHandlerFunc) handlerFunc {
+	return h.requireAccountFor(shortRequest, handle)
+}
+
+func (h *Handler) requireAccountFor(kind requestKind, handle accountHandlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		account, err := h.authenticateAccount(r)
 		if err != nil {
 			return err
 		}
-		return handle(w, r, account)
+		return h.serveAccount(w, r, account, kind, handle)
 	}
+}
+
+// serveAccount calls handle with the request charged to account.
+func (h *Handler) serveAccount(w http.ResponseWriter, r *http.Request, account caller, kind requestKind, handle accountHandlerFunc) error {
+	reserved, err := h.reserveRequest(r, account, kind)
+	if err != nil {
+		return err
+	}
+	defer reserved.release()
+	account.usage = reserved.usage
+	return handle(w, r, account)
 }
 
 func (h *Handler) authenticateAdmin(r *http.Request) error {
@@ -64,6 +101,9 @@ func (h *Handler) requireAdmin(handle handlerFunc) handlerFunc {
 		if err := h.authenticateAdmin(r); err != nil {
 			return err
 		}
+		connection := findConnection(r)
+		connection.pinForOperator()
+		defer connection.unpin()
 		return handle(w, r)
 	}
 }

@@ -42,7 +42,8 @@ func newBacklogDetector(r *http.Request) (detector backlogDetector, err error) {
 // checkBatch returns an error for each batch from the timeout until the socket is drained.
 func (d *backlogDetector) checkBatch(now clock.Instant) error {
 	d.backlogAge += min(now.Sub(d.lastBatch), maxCountedGap)
-	if d.lastBatch = now; d.connection == nil || d.connection.wasDrained.Swap(false) {
+	d.lastBatch = now
+	if d.connection == nil || d.connection.wasDrained.Swap(false) {
 		d.backlogAge = 0
 	}
 	timeout := burstTimeout

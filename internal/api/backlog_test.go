@@ -21,6 +21,8 @@ type slowBackend struct {
 	now           atomic.Int64
 }
 
+func (b *slowBackend) GetShard(int) api.Shard { return b }
+
 func (b *slowBackend) Do(work func(clock.Instant, message.Service)) {
 	time.Sleep(time.Millisecond) // lets the client fill the socket buffer
 	b.Backend.Do(func(_ clock.Instant, service message.Service) {

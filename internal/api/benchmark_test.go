@@ -44,6 +44,16 @@ type nullBackend struct {
 	service message.Service
 }
 
+func (b *nullBackend) ShardCount() int        { return 1 }
+func (b *nullBackend) GetShard(int) api.Shard { return b }
+func (b *nullBackend) FindShard(string) int   { return 0 }
+
+func (b *nullBackend) Query(work func(message.Service)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	work(b.service)
+}
+
 func (b *nullBackend) Do(work func(clock.Instant, message.Service)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

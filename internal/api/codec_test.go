@@ -26,15 +26,16 @@ func FuzzDecodeLine(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		var line sendLine
-		if (&sendStream{}).decodeLine(bytes.Clone(text), &line); line.err != nil {
+		var line requestLine
+		line.decode(bytes.Clone(text), &caller{}, false)
+		if line.err != nil {
 			if refusal, ok := errors.AsType[*message.Refusal](line.err); !ok || refusal.Code != message.CodeInvalid {
 				t.Fatalf("error is %#v, expected an invalid_request refusal", line.err)
 			}
 			return
 		}
 		expected := client.SendRequest{Message: client.Message{Body: absentBody}}
-		if err := json.Unmarshal(text, &expected); err != nil || !reflect.DeepEqual(line.request, expected) {
+		if err := json.Unmarshal(text, &expected); err != nil || !reflect.DeepEqual(line.request.SendRequest, expected) {
 			t.Fatalf("decoded %+v; encoding/json decoded %+v with error %v", line.request, expected, err)
 		}
 		if !line.submission.Binary && !utf8.Valid(line.submission.Body) {
@@ -93,7 +94,7 @@ func TestAppendRefusedMatchesTheJSONTags(t *testing.T) {
 		{Code: client.CodeOverloaded, Message: "a \"b\"\n", Status: 429, RetryAfterMillis: 1000},
 		{Code: client.CodeNotFound, Status: 404},
 	} {
-		actual, expected := appendRefused(nil, 7, refusal), appendValue(nil, client.SendResult{Index: 7, Error: refusal})
+		actual, expected := append(appendRefused(nil, 7, refusal), '}'), appendValue(nil, client.SendResult{Index: 7, Error: refusal})
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("appendRefused returned %s, expected %s", actual, expected)
 		}
@@ -105,7 +106,7 @@ func FuzzOpenTicket(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	now, alice := time.Now(), caller{"alice", message.Session{Token: message.HashToken("token")}}
+	now, alice := time.Now(), caller{handle: "alice", session: message.Session{Token: message.HashToken("token")}}
 	ticket := sealer.sealTicket(alice, now).Ticket
 	f.Add("", "alice", uint8(60))
 	f.Add("", "alice", uint8(61))

@@ -1,5 +1,5 @@
 // Package api serves a relay's HTTP API. It parses and authenticates requests, passes them to a
-// Backend in batches, and encodes the results. JSON and socket I/O never run under the relay's mutex.
+// Backend in batches, and encodes the results. JSON and socket I/O never run under a shard's mutex.
 package api
 
 import (
@@ -10,15 +10,18 @@ import (
 	"net/url"
 
 	"mosaiccommons.example/hypermesh/client"
-	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // Backend is the relay behind the API. Its methods are safe for concurrent use. An error that is
 // a *message.Refusal selects the HTTP status; any other becomes a 500.
 type Backend interface {
-	// Do calls work under the relay's mutex before it returns, then flushes packets and log writes.
-	Do(work func(now clock.Instant, service message.Service))
+	// ShardCount returns the number of shards, from 1 to MaxShards. It can grow, and takes no shard's mutex.
+	ShardCount() int
+	// GetShard returns the shard with that index, which is always the same one.
+	GetShard(index int) Shard
+	// FindShard returns the index of the shard that hosts the account with that handle or hexadecimal
+	// ID, or any index if none does. It is called for each line of a stream, and takes no shard's mutex.
+	FindShard(handle string) int
 	// CheckReady returns nil if the relay accepts sends, and otherwise the reason.
 	CheckReady() error
 	// GetStatus returns the relay's status. It is also the source of /metrics.
@@ -53,7 +56,8 @@ type Settings struct {
 	// TLSCertificateFile and TLSKeyFile are PEM files. With them, the API serves only HTTPS.
 	TLSCertificateFile string `json:"tls_certificate_file,omitzero"`
 	TLSKeyFile         string `json:"tls_key_file,omitzero"`
-	// MaxConnections limits the open client connections; the default is 4,096.
+	// MaxConnections limits the connections that accounts use. By default, memory does. The limit
+	// on open files always does.
 	MaxConnections int `json:"max_connections,omitzero"`
 }
 

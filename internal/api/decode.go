@@ -34,6 +34,9 @@ func decodeJSON(text []byte, value any) error {
 	if !utf8.Valid(text) {
 		return message.Refuse(message.CodeInvalid, "the request is not valid UTF-8; send binary data as body_base64")
 	}
+	if !ndjson.IsShallow(text) {
+		return message.Refuse(message.CodeInvalid, "invalid JSON: arrays and objects are nested more than %d levels deep", ndjson.MaxDepth)
+	}
 	const flags = fastjson.DontCopyString | fastjson.DisallowUnknownFields | fastjson.DontMatchCaseInsensitiveStructFields
 	if rest, err := fastjson.Parse(text, value, flags); err != nil || len(rest) > 0 {
 		return describeJSONError(text, value, err)
@@ -118,6 +121,11 @@ func decodeSubmission(text []byte, request any, decoded *client.Message, submiss
 	if err := decodeJSON(text, request); err != nil {
 		return err
 	}
+	return convertMessage(decoded, submission)
+}
+
+// convertMessage requires that decoded.Body was absentBody before decoding.
+func convertMessage(decoded *client.Message, submission *message.Submission) error {
 	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey}
 	submission.ContentType = decoded.ContentType
 	switch {
@@ -136,6 +144,32 @@ func decodeSubmission(text []byte, request any, decoded *client.Message, submiss
 		}
 	}
 	return nil
+}
+
+// checkQuery refuses what url.URL.Query would silently drop or choose between.
+func checkQuery(rawQuery string) error {
+	if rawQuery == "" {
+		return nil
+	}
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return message.Refuse(message.CodeInvalid, "the query is malformed: %.100v", err)
+	}
+	for name, values := range query {
+		if len(values) > 1 {
+			return message.Refuse(message.CodeInvalid, "the query has the parameter %.40q %d times, expected once", name, len(values))
+		}
+	}
+	return nil
+}
+
+// parseFlag returns the boolean query parameter with that name, which is false by default.
+func parseFlag(query url.Values, name string) (bool, error) {
+	text := query.Get(name)
+	if text != "" && text != "true" && text != "false" {
+		return false, message.Refuse(message.CodeInvalid, `%s is %.40q, expected "true" or "false"`, name, text)
+	}
+	return text == "true", nil
 }
 
 // parseLimit returns the query parameter "limit", capped at maximum.

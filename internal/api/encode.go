@@ -51,15 +51,15 @@ func appendContent(output []byte, content *message.Content) []byte {
 	return fastjson.AppendEscape(append(output, `,"body":`...), unsafe.String(unsafe.SliceData(content.Body), len(content.Body)), 0)
 }
 
-// appendSaved appends the JSON of a client.SendResult without an error.
+// appendSaved appends the JSON of a client.SendResult without an error, up to its closing brace.
 func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
 	output = appendID(output, `,"id":`, saved.ID)
 	output = strconv.AppendUint(append(output, `,"epoch":`...), saved.Epoch, 10)
-	return append(appendTime(output, `,"deadline":`, saved.Deadline), '}')
+	return appendTime(output, `,"deadline":`, saved.Deadline)
 }
 
-// appendRefused appends the JSON of a client.SendResult with an error, as most are in overload.
+// appendRefused is appendSaved for a result with an error, as most are in overload.
 func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
 	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
 	output = append(append(output, `,"error":{"code":"`...), refusal.Code...)
@@ -68,7 +68,7 @@ func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
 	if refusal.RetryAfterMillis != 0 {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), refusal.RetryAfterMillis, 10)
 	}
-	return append(output, "}}"...)
+	return append(output, '}')
 }
 
 // appendValue appends an infrequent line by reflection.

@@ -3,18 +3,18 @@ package api
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/gammazero/deque"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 const (
 	// accountQuantum is the most events read for one account before the next account is served.
 	accountQuantum = 32
-	// maxPageBytes ends a batch early when its bodies are large.
-	maxPageBytes = 128 << 10
+	// maxPageBytes ends a batch early when its bodies are large. One body can exceed it.
+	maxPageBytes = 96 << 10
 )
 
 var eventTypes = []message.EventType{
@@ -45,7 +45,8 @@ func (f typeFilter) acceptsType(eventType message.EventType) bool {
 
 // subscription is one account's position in a feed.
 type subscription struct {
-	caller
+	handle      string
+	session     message.Session
 	cursor      message.Cursor
 	cancelWatch func()
 	failure     error // ends the subscription when the feed reports it
@@ -64,38 +65,50 @@ type eventRun struct {
 	failure    error
 }
 
-// feed reads the events of many accounts round-robin. It stores cursors and one batch, never a
-// backlog: unread events stay in the mailboxes, so a slow client costs constant memory.
-type feed struct {
-	backend Backend
-	filter  typeFilter
-	ready   signal // the queue is not empty
+// eventBatch holds the events of one read, and their encoded form. A client has one only during a write.
+type eventBatch struct {
+	page   message.Page
+	runs   []eventRun
+	output []byte // empty while the batch is in the pool
+}
 
-	// Guarded by the relay's mutex, as are the subscriptions.
+var eventBatchPool = sync.Pool{New: func() any { return new(eventBatch) }}
+
+// feed reads the events of one shard's accounts round-robin. It stores cursors, never a backlog:
+// unread events stay in the mailboxes, so a slow client costs constant memory.
+type feed struct {
+	shard  Shard
+	filter typeFilter
+	notify func() // called under the shard's mutex when the queue is not empty
+
+	// Guarded by the shard's mutex, as are the subscriptions.
 	subscriptions map[string]*subscription   // by handle
 	queue         deque.Deque[*subscription] // those that may have events or have a failure
 	drained       signal                     // if not nil, the reader of commands waits for the queue to shrink
 
 	// Owned by the goroutine that calls readBatch.
-	page      message.Page
-	runs      []eventRun
+	batch     *eventBatch
 	limit     int
-	fillBatch func(clock.Instant, message.Service) // f.fillBatchLocked, bound once
+	fillBatch func(message.Service) // f.fillBatchLocked, bound once
 }
 
-func newFeed(backend Backend, types string) (*feed, error) {
-	filter, err := parseTypeFilter(types)
-	f := &feed{backend: backend, filter: filter, ready: newSignal(), subscriptions: map[string]*subscription{}}
-	f.fillBatch, f.page.OmitsSentDetails = f.fillBatchLocked, !filter.acceptsType(message.EventSent)
-	return f, err
+func newFeed(shard Shard, filter typeFilter, notify func()) *feed {
+	f := &feed{shard: shard, filter: filter, notify: notify, subscriptions: map[string]*subscription{}}
+	f.fillBatch = f.fillBatchLocked
+	return f
+}
+
+// subscribe starts the only subscription of a feed.
+func (f *feed) subscribe(account caller, after message.Cursor) {
+	f.shard.Query(func(service message.Service) { f.subscribeLocked(service, account.handle, account.session, after) })
 }
 
 // subscribeLocked starts a subscription, which replaces any other of that handle.
-func (f *feed) subscribeLocked(service message.Service, account caller, after message.Cursor) {
-	f.endLocked(f.subscriptions[account.handle])
-	added := &subscription{caller: account, cursor: after}
-	added.cancelWatch, added.failure = service.Watch(account.session, func() { f.enqueueLocked(added) })
-	f.subscriptions[account.handle] = added
+func (f *feed) subscribeLocked(service message.Service, handle string, session message.Session, after message.Cursor) {
+	f.endLocked(f.subscriptions[handle])
+	added := &subscription{handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
+	added.cancelWatch, added.failure = service.Watch(session, func() { f.enqueueLocked(added) })
+	f.subscriptions[added.handle] = added
 	f.enqueueLocked(added)
 }
 
@@ -104,15 +117,14 @@ func (f *feed) enqueueLocked(source *subscription) {
 		return
 	}
 	source.isQueued = true
-	if f.queue.PushBack(source); f.queue.Len() == 1 {
-		f.ready.notify()
+	f.queue.PushBack(source)
+	if f.queue.Len() == 1 {
+		f.notify()
 	}
 }
 
-// failLocked reports failure for handle, and ends its subscription if it has one.
-func (f *feed) failLocked(handle string, failure error) {
-	f.endLocked(f.subscriptions[handle])
-	f.enqueueLocked(&subscription{caller: caller{handle: strings.Clone(handle)}, failure: failure})
+func (f *feed) enqueueFailureLocked(handle string, failure error) {
+	f.enqueueLocked(&subscription{handle: strings.Clone(handle), failure: failure})
 }
 
 func (f *feed) endLocked(source *subscription) {
@@ -126,26 +138,35 @@ func (f *feed) endLocked(source *subscription) {
 	}
 }
 
-// readBatch returns runs with at most limit events in all. They are valid until the next call.
-func (f *feed) readBatch(limit int) []eventRun {
-	f.page.Reset()
-	f.runs, f.limit = f.runs[:0], min(limit, maxBatchSize)
-	f.backend.Do(f.fillBatch)
-	return f.runs
+// readBatch fills batch with at most limit events.
+func (f *feed) readBatch(batch *eventBatch, limit int) {
+	batch.page.Reset()
+	batch.page.OmitsSentDetails = !f.filter.acceptsType(message.EventSent)
+	batch.runs = batch.runs[:0]
+	f.batch, f.limit = batch, min(limit, maxBatchSize)
+	f.shard.Query(f.fillBatch)
+	f.batch = nil
 }
 
-func (f *feed) fillBatchLocked(_ clock.Instant, service message.Service) {
+// countFreeEvents returns the number of events that the batch can take even if each has the largest body.
+func (f *feed) countFreeEvents() int {
+	freeBytes := maxPageBytes - len(f.batch.page.Buffer)
+	return min(f.limit-len(f.batch.page.Events), (freeBytes+message.MaxBodySize-1)/message.MaxBodySize)
+}
+
+func (f *feed) fillBatchLocked(service message.Service) {
 	for range maxBatchSize {
-		if f.queue.Len() == 0 || len(f.page.Events) >= f.limit || len(f.page.Buffer) >= maxPageBytes {
+		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {
 			break
 		}
 		source := f.queue.PopFront()
-		if source.isQueued = false; !source.isEnded {
+		source.isQueued = false
+		if !source.isEnded {
 			f.readRunLocked(service, source)
 		}
 	}
 	if f.queue.Len() > 0 {
-		f.ready.notify()
+		f.notify()
 	}
 	if f.drained != nil && !f.hasFailureBacklogLocked() {
 		f.drained.notify()
@@ -154,31 +175,38 @@ func (f *feed) fillBatchLocked(_ clock.Instant, service message.Service) {
 }
 
 func (f *feed) readRunLocked(service message.Service, source *subscription) {
-	start := len(f.page.Events)
-	quantum := min(accountQuantum, f.limit-start)
-	if source.failure == nil {
-		source.cursor, source.failure = service.ReadEvents(source.session, source.cursor, quantum, &f.page)
+	page := &f.batch.page
+	start, hasMore := len(page.Events), true
+	for hasMore && source.failure == nil {
+		previousCount := len(page.Events)
+		limit := min(start+accountQuantum-previousCount, f.countFreeEvents())
+		if limit <= 0 {
+			f.enqueueLocked(source)
+			break
+		}
+		cursor, err := service.ReadEvents(source.session, source.cursor, limit, page)
+		if err != nil && previousCount > start { // the events so far precede the failure
+			f.enqueueLocked(source)
+			break
+		}
+		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit
 	}
-	end := len(f.page.Events)
-	f.runs = append(f.runs, eventRun{source, start, end, source.cursor, source.failure})
+	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
 	if source.failure != nil {
 		f.endLocked(source)
-	} else if end-start == quantum {
-		f.enqueueLocked(source)
 	}
 }
-
-func (f *feed) getEvents(run eventRun) []message.Event { return f.page.Events[run.start:run.end] }
 
 // close ends every subscription, a bounded number per hold of the mutex.
 func (f *feed) close() {
 	for hasMore := true; hasMore; {
-		f.backend.Do(func(clock.Instant, message.Service) {
-			remaining := 4 * maxBatchSize
+		f.shard.Query(func(message.Service) {
+			remainingCount := 4 * maxBatchSize
 			for _, source := range f.subscriptions {
-				if remaining--; remaining < 0 {
+				if remainingCount == 0 {
 					break
 				}
+				remainingCount--
 				f.endLocked(source)
 			}
 			hasMore = len(f.subscriptions) > 0

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -15,14 +17,19 @@ import (
 type Handler struct {
 	config     Config
 	backend    Backend
+	shards     [MaxShards]atomic.Pointer[shardQueue]
 	adminToken message.TokenHash
 	mux        *http.ServeMux
 	refusals   refusalCounts
-	streams    streamCounts
 	tickets    ticketSealer
 
+	connections         connectionTable
+	backlogRefusalCount atomic.Uint64
+	socketCount         atomic.Int64 // of the open WebSockets, which http.Server does not track
+
 	running     context.Context // ends when the streams must end
-	stopStreams context.CancelFunc
+	stopStreams context.CancelCauseFunc
+	draining    context.Context // ends shutdownTimeout later
 }
 
 // handlerFunc returns an error only if it has written no response.
@@ -43,13 +50,14 @@ func (h *Handler) listRoutes() []route {
 		{get, "/v1/accounts/{account}/events", h.readEvents},
 		{post, "/v1/accounts/{account}/events/ack", h.requireAccount(h.acknowledgeEvents)},
 		{post, "/v1/accounts/{account}/events/tickets", h.requireAccount(h.createTicket)},
+		{get, "/v1/accounts/{account}/socket", h.openSocket},
 		{get, "/v1/accounts/{account}/blocks", h.requireAccount(h.listBlocked)},
 		{put, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
 		{remove, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
 
-		{post, "/v1/streams/messages", enableFullDuplex(h.requireAccount(h.limitStreams(h.serveSendStream)))},
-		{post, "/v1/streams/events", enableFullDuplex(h.requireAccount(h.limitStreams(h.serveEventStream)))},
-		{post, "/v1/acks", h.requireAccount(h.acknowledgeBatch)},
+		{post, "/v1/streams/messages", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveSendStream))},
+		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveEventStream))},
+		{post, "/v1/acks", h.requireAccountFor(batchRequest, h.acknowledgeBatch)},
 
 		{get, "/v1/addresses/{handle}", h.getAddress},
 		{get, "/v1/traces/{handle}", h.traceRoute},
@@ -76,11 +84,21 @@ func NewHandler(config Config) (*Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	limits, err := readProcessLimits()
+	if err != nil {
+		return nil, err
+	}
 	h := &Handler{
 		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
 	}
-	h.running, h.stopStreams = context.WithCancel(context.Background())
+	h.running, h.stopStreams = context.WithCancelCause(context.Background())
+	draining, stopDraining := context.WithCancel(context.Background())
+	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, stopDraining) })
+	h.draining = draining
+	h.connections.getCapacity = func() connectionCapacity {
+		return computeCapacity(limits, h.backend.ShardCount(), config.MaxConnections)
+	}
 	h.registerRoutes()
 	h.registerProfiler()
 	h.registerStaticFiles()
@@ -127,7 +145,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	err := h.checkHost(r)
 	if err == nil {
-		err = cmp.Or(h.checkOrigin(w.Header(), r), checkConnection(r))
+		err = cmp.Or(h.checkOrigin(w.Header(), r), checkQuery(r.URL.RawQuery))
 	}
 	switch {
 	case err != nil:
@@ -141,4 +159,4 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // Close ends the open streams and long polls. Send streams first write their outstanding results.
-func (h *Handler) Close() { h.stopStreams() }
+func (h *Handler) Close() { h.stopStreams(errShuttingDown) }

@@ -2,39 +2,142 @@ package api
 
 import (
 	"bufio"
-	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
+	"syscall"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 const (
-	defaultMaxConnections = 4096
-	readAheadSize         = 64 << 10
-	// Up to maxExcessConnections beyond the limit stay open for at most excessTimeout, so that their
-	// clients learn the reason for the refusal. Further ones are closed at once.
-	maxExcessConnections = 64
-	excessTimeout        = 5 * time.Second
+	readAheadSize = 64 << 10
+	// maxUnsentBytes bounds what the kernel queues for a client that reads slowly or not at all.
+	maxUnsentBytes = 128 << 10
 )
 
-var errTooManyConnections = message.Refuse(message.CodeOverloaded, "the relay has reached max_connections")
+// connectionTable decides which connections stay open.
+//
+// A connection is pinned while it carries an authenticated request. Accounts can pin at most
+// capacity.pinned connections, which leaves capacity.spare for health checks, the operator and
+// refusals. When all are open, a new connection replaces the one that has been unpinned longest,
+// so connections without a token cannot keep anyone out.
+type connectionTable struct {
+	getCapacity func() connectionCapacity
 
-// clientConnection is an accepted connection.
+	mutex                      sync.Mutex
+	unpinned                   list.List // of *clientConnection, oldest first
+	pinnedCount                int
+	evictedCount, refusedCount uint64
+}
+
+// clientConnection is an accepted connection. Its pin methods accept a nil receiver.
 type clientConnection struct {
 	net.Conn
-	isExcess   bool        // its request is refused
 	wasDrained atomic.Bool // a read has emptied the socket's receive buffer
-	release    func()      // idempotent
 	// readAhead is set for a send stream, which net/http would read with a system call for every 4 KiB.
 	readAhead atomic.Pointer[bufio.Reader]
+
+	table *connectionTable
+	// Guarded by the table's mutex.
+	element  *list.Element // in table.unpinned, unless the connection is pinned or closed
+	pinCount int
+	isClosed bool
+}
+
+// addConnection returns the connection that must be closed to make room, which can be added, or nil.
+func (t *connectionTable) addConnection(added *clientConnection) (evicted *clientConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	added.element = t.unpinned.PushBack(added)
+	if capacity := t.getCapacity(); t.pinnedCount+t.unpinned.Len() <= capacity.pinned+capacity.spare {
+		return nil
+	}
+	t.evictedCount++
+	evicted = t.unpinned.Front().Value.(*clientConnection)
+	evicted.removeLocked()
+	return evicted
+}
+
+func (c *clientConnection) removeLocked() {
+	switch {
+	case c.isClosed:
+	case c.pinCount > 0:
+		c.table.pinnedCount--
+	default:
+		c.table.unpinned.Remove(c.element)
+	}
+	c.isClosed = true
+}
+
+// pinForAccount refuses an account that already has more requests than there are free connections,
+// so one account gets at most half of what the others leave.
+func (c *clientConnection) pinForAccount(openRequestCount int) error {
+	if c == nil {
+		return nil
+	}
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	limit := c.table.getCapacity().pinned
+	switch freeCount := limit - c.table.pinnedCount; {
+	case c.pinCount > 0:
+	case freeCount <= 0:
+		c.table.refusedCount++
+		return message.Refuse(message.CodeOverloaded, "the relay has reached its limit of %d connections", limit)
+	case openRequestCount > freeCount:
+		c.table.refusedCount++
+		return message.Refuse(message.CodeOverloaded, "the account has %d open requests, and the relay only %d free connections", openRequestCount, freeCount)
+	}
+	c.pinLocked()
+	return nil
+}
+
+func (c *clientConnection) pinForOperator() {
+	if c != nil {
+		c.table.mutex.Lock()
+		defer c.table.mutex.Unlock()
+		c.pinLocked()
+	}
+}
+
+func (c *clientConnection) pinLocked() {
+	c.pinCount++
+	if c.pinCount == 1 && !c.isClosed {
+		c.table.unpinned.Remove(c.element)
+		c.table.pinnedCount++
+	}
+}
+
+func (c *clientConnection) unpin() {
+	if c == nil {
+		return
+	}
+	c.table.mutex.Lock()
+	defer c.table.mutex.Unlock()
+	c.pinCount--
+	if c.pinCount == 0 && !c.isClosed {
+		c.element = c.table.unpinned.PushBack(c)
+		c.table.pinnedCount--
+	}
+}
+
+// describeUsage adds the table's counters to counters. It returns a problem if nine tenths are in use.
+func (t *connectionTable) describeUsage(counters map[string]uint64) (problems []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	counters["api_connections_evicted"], counters["api_connections_refused"] = t.evictedCount, t.refusedCount
+	capacity := t.getCapacity()
+	if t.pinnedCount < capacity.pinned-capacity.pinned/10 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source)}
 }
 
 func (c *clientConnection) Read(buffer []byte) (int, error) {
@@ -45,7 +148,9 @@ func (c *clientConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *clientConnection) enableReadAhead() {
-	c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize((*socketReader)(c), readAheadSize))
+	if c != nil && c.readAhead.Load() == nil {
+		c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize((*socketReader)(c), readAheadSize))
+	}
 }
 
 type socketReader clientConnection
@@ -59,39 +164,41 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 }
 
 func (c *clientConnection) Close() error {
-	c.release()
+	c.table.mutex.Lock()
+	c.removeLocked()
+	c.table.mutex.Unlock()
 	return c.Conn.Close()
 }
 
-// clientListener enforces Settings.MaxConnections without leaving clients in the listen queue.
+// clientListener accepts every connection at once, so that no client waits in the listen queue.
 type clientListener struct {
 	net.Listener
-	admitted, excess *semaphore.Weighted
-	refusalCount     *atomic.Uint64
-}
-
-func newClientListener(listener net.Listener, handler *Handler) clientListener {
-	limit := int64(cmp.Or(handler.config.MaxConnections, defaultMaxConnections))
-	return clientListener{listener, semaphore.NewWeighted(limit), semaphore.NewWeighted(maxExcessConnections), handler.refusals[message.CodeOverloaded]}
+	table *connectionTable
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
-	for {
-		accepted, err := l.Listener.Accept()
-		switch {
-		case err != nil:
-			return nil, err
-		case l.admitted.TryAcquire(1):
-			return &clientConnection{Conn: accepted, release: sync.OnceFunc(func() { l.admitted.Release(1) })}, nil
-		case l.excess.TryAcquire(1):
-			timer := time.AfterFunc(excessTimeout, func() { accepted.Close() })
-			return &clientConnection{Conn: accepted, isExcess: true, release: sync.OnceFunc(func() {
-				timer.Stop()
-				l.excess.Release(1)
-			})}, nil
-		}
-		l.refusalCount.Add(1)
-		accepted.Close()
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	limitUnsentBytes(accepted)
+	connection := &clientConnection{Conn: accepted, table: l.table}
+	if evicted := l.table.addConnection(connection); evicted != nil {
+		evicted.Conn.Close()
+	}
+	return connection, nil
+}
+
+// limitUnsentBytes ignores errors: without the option, the kernel's larger default applies.
+func limitUnsentBytes(connection net.Conn) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
 	}
 }
 
@@ -108,11 +215,4 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 func findConnection(r *http.Request) *clientConnection {
 	connection, _ := r.Context().Value(connectionKey{}).(*clientConnection)
 	return connection
-}
-
-func checkConnection(r *http.Request) error {
-	if connection := findConnection(r); connection != nil && connection.isExcess {
-		return errTooManyConnections
-	}
-	return nil
 }

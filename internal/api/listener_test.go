@@ -1,9 +1,8 @@
 package api_test
 
 import (
-	"context"
-	"errors"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -12,27 +11,52 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 )
 
-func TestConnectionsBeyondTheLimitAreRefused(t *testing.T) {
+func openIdleConnections(t *testing.T, server *apitest.Server, count int) {
+	for range count {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
+		apitest.RequireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+	}
+}
+
+func TestOnlyAccountsAreRefusedAtTheConnectionLimit(t *testing.T) {
 	server := apitest.StartServer(t, api.Config{Settings: api.Settings{MaxConnections: 1}})
-	var idleConnections []net.Conn
-	openIdleConnections := func(count int) {
-		for range count {
-			connection, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
-			apitest.RequireNoError(t, err)
-			idleConnections = append(idleConnections, connection)
+	socket := openSocket(t, server, "alice", client.SocketOptions{})
+	openIdleConnections(t, server, 200)
+	status, header, _ := sendRequest(t, server, "POST /v1/accounts/alice/messages", `{"to":"bob","body":"a"}`, nil)
+	if status != http.StatusTooManyRequests || header.Get("Retry-After") == "" {
+		t.Errorf("response is %d %v, expected 429 with a retry delay", status, header)
+	}
+	for _, path := range []string{"/healthz", "/readyz", "/metrics", "/v1/status"} {
+		if status, _, _ := sendRequest(t, server, "GET "+path, "", headers{"Authorization": "Bearer " + apitest.AdminToken}); status != http.StatusOK {
+			t.Errorf("%s has status %d, expected 200", path, status)
 		}
 	}
-	openIdleConnections(1)
-	err := server.Client.CheckHealth(t.Context())
-	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != client.CodeOverloaded || refusal.RetryAfterMillis == 0 {
-		t.Errorf("error is %v, expected code overloaded with a retry delay", err)
+	relayStatus, err := server.Client.Admin(apitest.AdminToken).GetStatus(t.Context())
+	if err != nil || !strings.Contains(strings.Join(relayStatus.Problems, ""), "max_connections") || relayStatus.Counters["api_connections_evicted"] < 200-64 {
+		t.Errorf("status is %+v with error %v, expected the limit as a problem, and evictions", relayStatus, err)
 	}
-	openIdleConnections(100)
-	if err := server.Client.CheckHealth(t.Context()); err == nil || errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("error is %v, expected a closed connection", err)
+	server.AddMessages("alice", 1, "the socket was not evicted")
+	receiveSocketEvent(t, socket)
+	socket.Close()
+	apitest.WaitUntil(t, "accounts are admitted again", func() bool {
+		_, err := server.OpenAccount("bob").SendOnce(t.Context(), client.Message{To: "alice"})
+		return err == nil
+	})
+}
+
+func TestNeitherIdleConnectionsNorOneAccountKeepOthersOut(t *testing.T) {
+	const limit = 20
+	server := apitest.StartServer(t, api.Config{Settings: api.Settings{MaxConnections: limit}})
+	openIdleConnections(t, server, 200)
+	openCount := 0
+	for range limit {
+		if _, err := server.OpenAccount("alice").OpenSocket(t.Context(), client.SocketOptions{}); err == nil {
+			openCount++
+		}
 	}
-	for _, connection := range idleConnections {
-		connection.Close()
+	if openCount != limit/2+1 {
+		t.Errorf("one account opened %d of %d connections, expected %d", openCount, limit, limit/2+1)
 	}
-	apitest.WaitUntil(t, "connections are admitted again", func() bool { return server.Client.CheckHealth(t.Context()) == nil })
+	openSocket(t, server, "bob", client.SocketOptions{})
 }

@@ -29,7 +29,7 @@ func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account ca
 	if err := decodeSubmission(body, &request, &request, &submission); err != nil {
 		return err
 	}
-	return h.writeSaved(w, r, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+	return writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Submit(now, account.session, &submission, done)
 	})
 }
@@ -39,14 +39,14 @@ func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account c
 	if err != nil {
 		return err
 	}
-	return h.writeSaved(w, r, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+	return writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Retry(now, account.session, id, done)
 	})
 }
 
 // writeSaved answers 202 once save has made a message durable.
-func (h *Handler) writeSaved(w http.ResponseWriter, r *http.Request, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
-	saved, err := AwaitResult(r.Context(), h.backend, save)
+func writeSaved(w http.ResponseWriter, r *http.Request, account caller, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
+	saved, err := AwaitResult(r.Context(), account.shard, save)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
-	status, err := queryService(h.backend, func(service message.Service) (message.Status, error) {
+	status, err := queryService(account.shard, func(service message.Service) (message.Status, error) {
 		return service.GetStatus(account.session, id)
 	})
 	return writeResult(w, client.MessageStatus{
@@ -68,15 +68,16 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 }
 
 func (h *Handler) listBlocked(w http.ResponseWriter, _ *http.Request, account caller) error {
-	handles, err := queryService(h.backend, func(service message.Service) ([]string, error) {
+	handles, err := queryService(account.shard, func(service message.Service) ([]string, error) {
 		return service.ListBlocked(account.session)
 	})
 	return writeResult(w, client.BlockList{Blocked: replaceNil(handles)}, err)
 }
 
 func (h *Handler) setBlocked(w http.ResponseWriter, r *http.Request, account caller) error {
-	err := AwaitCommit(r.Context(), h.backend, func(now clock.Instant, service message.Service, done func(error)) {
-		service.SetBlocked(now, account.session, r.PathValue("handle"), r.Method == http.MethodPut, done)
+	handle, isBlocked := r.PathValue("handle"), r.Method == http.MethodPut
+	err := AwaitCommit(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(error)) {
+		service.SetBlocked(now, account.session, handle, isBlocked, done)
 	})
 	return writeResult(w, struct{}{}, err)
 }

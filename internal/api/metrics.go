@@ -34,9 +34,10 @@ func (h *Handler) newMetricsHandler() handlerFunc {
 	}
 }
 
+// isLocalRequest excludes HTTP/1.0, in which nginx forwards by default, without either header.
 func isLocalRequest(r *http.Request) bool {
 	source, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && source.Addr().IsLoopback() && r.Header.Get("X-Forwarded-For") == "" && r.Header.Get("Forwarded") == ""
+	return err == nil && source.Addr().IsLoopback() && r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == "" && r.Header.Get("Forwarded") == ""
 }
 
 // statusCollector converts the relay's status at each scrape.

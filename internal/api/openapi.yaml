@@ -102,6 +102,24 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Ticket'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/socket:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: openSocket
+      tags: [streams]
+      summary: Send, receive and acknowledge on one WebSocket
+      description: >-
+        Each WebSocket message holds whole lines of JSON, at most 128 KiB from the client. The client's lines are
+        a SendRequest with "op" set to "send", or an Acknowledgement with "op" set to "ack". The relay's lines are
+        an Event, or a SendResult with "type" set to "result". A browser passes its token by requesting the
+        subprotocols "hypermesh.v1" and "bearer.TOKEN".
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: The cursor to start after. The default is the token's last acknowledgement.}
+        - {$ref: '#/components/parameters/Types'}
+        - {name: send_only, in: query, schema: {type: boolean, default: false}, description: Omits all events.}
+      responses:
+        '101': {description: The WebSocket is open.}
+        default: {$ref: '#/components/responses/Error'}
   /v1/accounts/{account}/blocks:
     parameters: [{$ref: '#/components/parameters/Account'}]
     get:
@@ -493,7 +511,7 @@ components:
       description: After a 4xx status, nothing was or will be sent.
       required: [code, message, status]
       properties:
-        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, cursor_expired, too_large, overloaded, predecessor_refused, internal, not_ready, unavailable]}
+        code: {type: string, enum: [invalid_request, unauthorized, forbidden, unknown_recipient, not_enrolled, not_found, method_not_allowed, conflict, cursor_expired, too_large, upgrade_required, overloaded, predecessor_refused, internal, not_ready, unavailable]}
         message: {type: string}
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}

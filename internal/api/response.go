@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 const (
 	codeMethodNotAllowed   = message.Code(client.CodeMethodNotAllowed)
 	codePredecessorRefused = message.Code(client.CodePredecessorRefused)
+	codeUpgradeRequired    = message.Code(client.CodeUpgradeRequired)
 	codeInternal           = message.Code(client.CodeInternal)
 )
 
@@ -32,6 +34,7 @@ var statusByCode = map[message.Code]int{
 	message.CodeConflict:         http.StatusConflict,
 	message.CodeCursorExpired:    http.StatusGone,
 	message.CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	codeUpgradeRequired:          http.StatusUpgradeRequired,
 	message.CodeOverloaded:       http.StatusTooManyRequests,
 	codePredecessorRefused:       http.StatusTooManyRequests,
 	codeInternal:                 http.StatusInternalServerError,
@@ -68,6 +71,17 @@ func (h *Handler) reportError(err error) *client.Error {
 	return reported
 }
 
+func hasCode(err error, code message.Code) bool {
+	refusal, isRefusal := errors.AsType[*message.Refusal](err)
+	return isRefusal && refusal.Code == code
+}
+
+// isTemporary reports whether err describes the relay's condition and not the request.
+func isTemporary(err error) bool {
+	refusal, isRefusal := errors.AsType[*message.Refusal](err)
+	return isRefusal && refusal.Code.IsTemporary()
+}
+
 func (h *Handler) writeError(w http.ResponseWriter, err error) {
 	reported := h.reportError(err)
 	if reported.RetryAfterMillis > 0 {
@@ -92,7 +106,12 @@ func writeEncoded(w http.ResponseWriter, status int, encoded []byte) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
 	w.WriteHeader(status)
-	_, _ = w.Write(encoded) // fails only if the client has disconnected
+	for chunk := range slices.Chunk(encoded, flushSize) {
+		if len(encoded) > flushSize {
+			extendDeadlines(w, requestTimeout)
+		}
+		_, _ = w.Write(chunk) // fails only if the client has disconnected
+	}
 }
 
 // writeResult writes result with status 200, unless err is set.
@@ -109,4 +128,10 @@ func replaceNil[T any](list []T) []T {
 		return []T{}
 	}
 	return list
+}
+
+// extendDeadlines replaces requestTimeout for a request that takes longer by design.
+func extendDeadlines(w http.ResponseWriter, timeout time.Duration) {
+	controller, deadline := http.NewResponseController(w), time.Now().Add(timeout)
+	_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // a failure shows in the next write
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -10,8 +12,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// maxUnansweredLines is the window of a send stream. When it is full, the relay stops reading.
-const maxUnansweredLines = 16384
+// unansweredLinesPerShard sizes the window of a send stream. When it is full, the relay stops reading.
+const unansweredLinesPerShard = 16384
+
+func (h *Handler) getWindowSize() int64 {
+	return int64(unansweredLinesPerShard * h.backend.ShardCount())
+}
 
 type sendResult struct {
 	saved    message.Saved
@@ -19,86 +25,113 @@ type sendResult struct {
 	complete func(message.Saved, error) // allocated once, and reused with the batch
 }
 
-// resultBatch collects the results of the lines of one Backend.Do. Until isComplete is set, the
-// relay's mutex guards it.
+// resultBatch collects the results of one lineBatch, which any shard can complete.
 type resultBatch struct {
-	results      []sendResult
-	size         int // the number of results in use
-	pendingCount int
-	isComplete   atomic.Bool
-	completed    signal
+	results []sendResult // its length is a power of two
+	size    int          // the number of results in use
+	// pendingCount counts the incomplete results, and 1 until every shard has read its lines.
+	pendingCount atomic.Int32
+	notify       func()
 }
 
-var resultBatchPool = sync.Pool{New: func() any { return new(resultBatch) }}
+// resultBatchPools[i] holds the batches with 1<<i results, so that a short batch holds little memory.
+var resultBatchPools [bits.UintSize]sync.Pool
 
-func (b *resultBatch) setResult(index int, saved message.Saved, err error) {
-	b.results[index].saved, b.results[index].err = saved, err
-	if b.pendingCount--; b.pendingCount == 0 {
-		completed := b.completed // the batch can be reused as soon as isComplete is set
-		b.isComplete.Store(true)
-		completed.notify()
+func getResultBatchPool(size int) (pool *sync.Pool, capacity int) {
+	class := bits.Len(uint(max(size, 1) - 1))
+	return &resultBatchPools[class], 1 << class
+}
+
+func allocateResultBatch(size int, notify func()) *resultBatch {
+	pool, capacity := getResultBatchPool(size)
+	batch, _ := pool.Get().(*resultBatch)
+	if batch == nil {
+		batch = &resultBatch{results: make([]sendResult, capacity)}
+		for index := range batch.results {
+			result := &batch.results[index]
+			result.complete = func(saved message.Saved, err error) {
+				result.saved, result.err = saved, err
+				batch.releaseCount()
+			}
+		}
 	}
-}
-
-// resultQueue passes batches from a stream's reader to its writer, in order. The writer is woken
-// only when a batch completes, not when it is queued.
-type resultQueue struct {
-	window    *semaphore.Weighted
-	completed signal
-	mutex     sync.Mutex
-	batches   deque.Deque[*resultBatch]
-	isClosed  bool
-}
-
-func newResultQueue() *resultQueue {
-	return &resultQueue{window: semaphore.NewWeighted(maxUnansweredLines), completed: newSignal()}
-}
-
-// allocateBatch returns a batch of size results. The caller has acquired size from the window.
-func (q *resultQueue) allocateBatch(size int) *resultBatch {
-	batch := resultBatchPool.Get().(*resultBatch)
-	for len(batch.results) < size {
-		index := len(batch.results)
-		batch.results = append(batch.results, sendResult{complete: func(saved message.Saved, err error) { batch.setResult(index, saved, err) }})
-	}
-	batch.size, batch.pendingCount, batch.completed = size, size, q.completed
-	batch.isComplete.Store(false)
+	batch.size, batch.notify = size, notify
+	batch.pendingCount.Store(int32(size) + 1)
 	return batch
 }
 
-func (q *resultQueue) releaseBatch(batch *resultBatch) {
-	q.window.Release(int64(batch.size))
-	resultBatchPool.Put(batch)
+func (b *resultBatch) releaseCount() {
+	notify := b.notify // the batch can be reused as soon as the count is 0
+	if b.pendingCount.Add(-1) == 0 {
+		notify()
+	}
 }
 
-func (q *resultQueue) pushBatch(batch *resultBatch) {
+// resultQueue passes batches from a stream's reader to its pump, in order. The pump is notified
+// when a batch completes, not when it is queued.
+type resultQueue struct {
+	notify                func()
+	window, accountWindow *semaphore.Weighted
+	windowSize            int64
+	nextIndex             uint64 // owned by the pump
+
+	mutex   sync.Mutex
+	batches deque.Deque[*resultBatch]
+}
+
+// pushBatch waits until the windows have room for size results, and returns their batch.
+func (q *resultQueue) pushBatch(ctx context.Context, size int) (*resultBatch, error) {
+	if err := q.window.Acquire(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	if err := q.accountWindow.Acquire(ctx, int64(size)); err != nil {
+		q.window.Release(int64(size))
+		return nil, err
+	}
+	batch := allocateResultBatch(size, q.notify)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.batches.PushBack(batch)
-	if batch.isComplete.Load() {
-		q.completed.notify()
-	}
+	return batch, nil
+}
+
+// releaseLines returns the lines whose results were written to the windows.
+func (q *resultQueue) releaseLines(count int) {
+	q.accountWindow.Release(int64(count))
+	q.window.Release(int64(count))
 }
 
 // popCompleteBatch returns the oldest batch if it is complete, and otherwise nil.
 func (q *resultQueue) popCompleteBatch() *resultBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.batches.Len() == 0 || !q.batches.Front().isComplete.Load() {
+	if q.batches.Len() == 0 || q.batches.Front().pendingCount.Load() > 0 {
 		return nil
 	}
 	return q.batches.PopFront()
 }
 
-func (q *resultQueue) close() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.isClosed = true
-	q.completed.notify()
-}
-
-func (q *resultQueue) isDrained() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.isClosed && q.batches.Len() == 0
+// appendComplete appends about flushSize bytes of results at most, and returns their number.
+func (q *resultQueue) appendComplete(output []byte, destination *stream) (_ []byte, count int) {
+	for len(output) < flushSize {
+		batch := q.popCompleteBatch()
+		if batch == nil {
+			return output, count
+		}
+		for index := range batch.size {
+			if result := &batch.results[index]; result.err == nil {
+				output = appendSaved(output, q.nextIndex, &result.saved)
+			} else {
+				output = appendRefused(output, q.nextIndex, destination.handler.reportError(result.err))
+			}
+			output = append(output, destination.format.resultSuffix...)
+			q.nextIndex++
+		}
+		count += batch.size
+		batch.notify = nil
+		pool, _ := getResultBatchPool(batch.size)
+		pool.Put(batch)
+	}
+	q.notify()
+	return output, count
 }

@@ -7,16 +7,21 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 const (
 	maxHeaderSize = 16 << 10
+	// maxFrameSize is the least that HTTP/2 allows. Each connection keeps a buffer for its largest frame.
+	maxFrameSize = 16 << 10
 
 	headerTimeout = 10 * time.Second
 	// requestTimeout bounds the reading of a request and the writing of its response, streams excepted.
-	requestTimeout  = 30 * time.Second
-	idleTimeout     = 60 * time.Second
-	shutdownTimeout = 3 * time.Second
+	requestTimeout       = 30 * time.Second
+	idleTimeout          = 60 * time.Second
+	shutdownTimeout      = 3 * time.Second
+	shutdownPollInterval = 10 * time.Millisecond
 )
 
 // Serve runs the API on listener until ctx ends, then ends the streams and returns nil.
@@ -30,10 +35,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	server := &http.Server{
 		Handler: handler, MaxHeaderBytes: maxHeaderSize, ConnContext: attachConnection,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
+		HTTP2:    &http.HTTP2Config{MaxReadFrameSize: maxFrameSize},
 		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	listener = newClientListener(listener, handler)
+	listener = clientListener{listener, &handler.connections}
 	serve := func() error { return server.Serve(listener) }
 	if config.TLSCertificateFile != "" {
 		loader := &certificateLoader{config: handler.config}
@@ -54,5 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(shutdown) // on timeout, the deferred Close aborts the remaining connections
+	for handler.socketCount.Load() > 0 && clock.Sleep(shutdown, shutdownPollInterval) {
+	}
 	return nil
 }

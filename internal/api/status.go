@@ -36,6 +36,8 @@ func (h *Handler) collectStatus() client.RelayStatus {
 	for code, count := range h.refusals {
 		status.Counters["api_requests_refused."+string(code)] = count.Load()
 	}
+	status.Counters["api_backlog_refusals"] = h.backlogRefusalCount.Load()
+	status.Problems = append(status.Problems, h.connections.describeUsage(status.Counters)...)
 	return status
 }
 
@@ -63,12 +65,15 @@ func (h *Handler) getAddress(w http.ResponseWriter, r *http.Request) error {
 	return writeResult(w, address, err)
 }
 
+// traceRoute accepts the admin token and an account's.
 func (h *Handler) traceRoute(w http.ResponseWriter, r *http.Request) error {
-	if h.authenticateAdmin(r) != nil {
-		if _, err := h.authenticateAccount(r); err != nil {
-			return err
-		}
+	if h.authenticateAdmin(r) == nil {
+		return h.requireAdmin(h.writeTrace)(w, r)
 	}
+	return h.requireAccount(func(w http.ResponseWriter, r *http.Request, _ caller) error { return h.writeTrace(w, r) })(w, r)
+}
+
+func (h *Handler) writeTrace(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), traceTimeout)
 	defer cancel()
 	trace, err := h.backend.TraceRoute(ctx, r.PathValue("handle"))

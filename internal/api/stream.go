@@ -1,23 +1,22 @@
 package api
 
 import (
-	"net/http"
+	"context"
+	"errors"
 	"sync"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 const (
-	maxStreamsPerAccount = 256
-	// maxBatchSize is the most lines or events in one Backend.Do, which bounds the mutex hold time.
-	maxBatchSize      = 256
-	keepaliveInterval = 15 * time.Second
-	// stallTimeout ends the stream of a client that has stopped reading.
-	stallTimeout = time.Minute + keepaliveInterval
-	// maxIdleBufferSize is the largest buffer that a stream keeps past a keepalive.
-	maxIdleBufferSize = 64 << 10
+	// maxBatchSize is the most lines or events in one call of a Shard, which bounds the mutex hold time.
+	maxBatchSize = 256
+	// stallTimeout ends the stream of a client that has stopped reading. The write deadline is
+	// extended once every deadlineResolution, which saves a timer update for each batch.
+	stallTimeout       = 75 * time.Second
+	deadlineResolution = 5 * time.Second
 )
 
 var errShuttingDown = message.Refuse(message.CodeNotReady, "the relay is shutting down")
@@ -34,101 +33,96 @@ func (s signal) notify() {
 	}
 }
 
-// streamCounts counts the open streams and long polls of each account.
-type streamCounts struct {
-	mutex     sync.Mutex
-	byAccount map[identity.AccountID]int
+// carrier is the HTTP response or WebSocket below a stream. Its methods ignore errors from setting
+// a deadline, which mean that the connection is closed: the next read or write reports that.
+type carrier interface {
+	writeBatch(batch []byte) error
+	setWriteDeadline(deadline time.Time)
+	// interruptRead makes the current and later reads of the request fail.
+	interruptRead()
 }
 
-func (c *streamCounts) addStreams(account identity.AccountID, change int) (count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.byAccount == nil {
-		c.byAccount = map[identity.AccountID]int{}
+// stream is output without a time limit. Any goroutine can write to it, and none waits on its behalf.
+type stream struct {
+	handler *Handler
+	format  *framing
+	// ctx ends when the stream must. If its cause is a refusal, that is the last event.
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	mutex                 sync.Mutex // held during a write
+	carrier               carrier
+	keepalive             *time.Timer
+	writtenAt, extendedAt time.Time
+	isBroken              bool
+
+	interruptMutex sync.Mutex
+	interruptible  carrier // nil once the stream is closed
+}
+
+func (h *Handler) openStream(below carrier, format *framing) *stream {
+	s := &stream{handler: h, format: format, carrier: below, interruptible: below}
+	s.ctx, s.end = context.WithCancelCause(h.running)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.keepalive = time.AfterFunc(format.keepaliveInterval, s.writeKeepalive)
+	context.AfterFunc(s.ctx, func() { s.interruptRead(false) })
+	return s
+}
+
+func (s *stream) interruptRead(isLast bool) {
+	s.interruptMutex.Lock()
+	defer s.interruptMutex.Unlock()
+	if s.interruptible != nil {
+		s.interruptible.interruptRead()
 	}
-	c.byAccount[account] += change
-	if count = c.byAccount[account]; count == 0 {
-		delete(c.byAccount, account)
-	}
-	return count
-}
-
-// limitStreams keeps one account's streams from occupying every connection.
-func (h *Handler) limitStreams(handle accountHandlerFunc) accountHandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request, account caller) error {
-		defer h.streams.addStreams(account.session.Account, -1)
-		if h.streams.addStreams(account.session.Account, 1) > maxStreamsPerAccount {
-			return message.Refuse(message.CodeOverloaded, "account %q has the limit of %d open streams", account.handle, maxStreamsPerAccount)
-		}
-		return handle(w, r, account)
+	if isLast {
+		s.interruptible = nil
 	}
 }
 
-// enableFullDuplex lets handle respond, with an error too, before the request body has ended.
-func enableFullDuplex(handle handlerFunc) handlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := http.NewResponseController(w).EnableFullDuplex(); err != nil {
-			return err
-		}
-		if r.ProtoMajor == 1 {
-			w.Header().Set("Connection", "close")
-		}
-		return handle(w, r)
+// writeBatch ends the stream if the write fails.
+func (s *stream) writeBatch(batch []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeLocked(batch)
+}
+
+func (s *stream) writeLocked(batch []byte) {
+	if s.isBroken {
+		return
+	}
+	s.writtenAt = time.Now()
+	if s.writtenAt.Sub(s.extendedAt) > deadlineResolution {
+		s.extendedAt = s.writtenAt
+		s.carrier.setWriteDeadline(s.writtenAt.Add(stallTimeout))
+	}
+	if err := s.carrier.writeBatch(batch); err != nil {
+		s.isBroken = true
+		s.end(err)
 	}
 }
 
-// responseStream is a response without a time limit. Errors from setting a deadline are ignored,
-// because they mean that the connection is closed, which the next read or write reports.
-type responseStream struct {
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-	keepalive  *time.Ticker
-	reader     sync.WaitGroup
-}
-
-// startResponseStream sets the response header, which leaves with the first write.
-func startResponseStream(w http.ResponseWriter, r *http.Request, contentType string) *responseStream {
-	if r.Header.Get("Expect") != "" {
-		w.WriteHeader(http.StatusContinue) // a client that gets the final status first sends no body
+func (s *stream) writeKeepalive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.writtenAt) >= s.format.keepaliveInterval {
+		s.writeLocked([]byte(s.format.keepalive))
 	}
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("X-Accel-Buffering", "no")
-	if r.ProtoMajor == 1 {
-		// net/http takes three system calls to write a chunk of more than 4 KiB, and one without chunking.
-		w.Header().Set("Transfer-Encoding", "identity")
+	if !s.isBroken {
+		s.keepalive.Reset(s.format.keepaliveInterval - time.Since(s.writtenAt))
 	}
-	stream := &responseStream{writer: w, controller: http.NewResponseController(w), keepalive: time.NewTicker(keepaliveInterval)}
-	_ = stream.controller.SetReadDeadline(time.Time{})
-	stream.extendWriteDeadline()
-	return stream
 }
 
-// extendWriteDeadline is called for each keepalive and not for each write, which saves a timer
-// update per batch. A blocked write prevents the next keepalive, so it reaches the deadline.
-func (s *responseStream) extendWriteDeadline() {
-	_ = s.controller.SetWriteDeadline(time.Now().Add(stallTimeout))
-}
-
-func (s *responseStream) writeBatch(batch []byte) error {
-	if _, err := s.writer.Write(batch); err != nil {
-		return err
+// close writes the last event, if there is one. The carrier is not used afterwards.
+func (s *stream) close() {
+	s.end(nil)
+	s.interruptRead(true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if refusal, isRefusal := errors.AsType[*message.Refusal](context.Cause(s.ctx)); isRefusal && s.format.hasEvents {
+		s.writeLocked(s.format.appendControl(nil, client.Event{Type: client.EventError, Error: s.handler.reportError(refusal)}))
 	}
-	return s.controller.Flush()
-}
-
-func (s *responseStream) interruptReader() { _ = s.controller.SetReadDeadline(time.Now()) }
-
-// close waits for the goroutine that reads the request, which must not outlive the handler.
-func (s *responseStream) close() {
+	s.isBroken = true
 	s.keepalive.Stop()
-	s.interruptReader()
-	s.reader.Wait()
-}
-
-// releaseLargeBuffer returns buffer emptied, or nil if a burst has grown it.
-func releaseLargeBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxIdleBufferSize {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -54,7 +54,7 @@ func (s ticketSealer) openTicket(ticket, handle string, now time.Time) (caller, 
 	if err != nil || now.Unix() > content.ExpiresAt {
 		return caller{}, message.Refuse(message.CodeUnauthorized, "the ticket has expired, or was not issued for account %.80q", handle)
 	}
-	return caller{handle, content.Session}, nil
+	return caller{handle: handle, session: content.Session}, nil
 }
 
 func (h *Handler) createTicket(w http.ResponseWriter, _ *http.Request, account caller) error {

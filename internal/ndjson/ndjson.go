@@ -15,6 +15,7 @@ const (
 	MaxLineSize = 128 << 10
 
 	initialBufferSize = 64 << 10
+	smallBufferSize   = 2 << 10
 )
 
 // ErrLineTooLong reports a line of more than MaxLineSize bytes, its newline included.
@@ -27,9 +28,14 @@ type Reader struct {
 }
 
 // NewReader returns a Reader of source.
-func NewReader(source io.Reader) *Reader {
+func NewReader(source io.Reader) *Reader { return newReader(source, initialBufferSize) }
+
+// NewSmallReader returns a Reader for a source of few lines. Its buffer grows only for a long line.
+func NewSmallReader(source io.Reader) *Reader { return newReader(source, smallBufferSize) }
+
+func newReader(source io.Reader, bufferSize int) *Reader {
 	scanner := bufio.NewScanner(source)
-	scanner.Buffer(make([]byte, initialBufferSize), MaxLineSize)
+	scanner.Buffer(make([]byte, bufferSize), MaxLineSize)
 	scanner.Split(splitAtLastNewline)
 	return &Reader{scanner: scanner}
 }

@@ -47,7 +47,23 @@ type Backend struct {
 // Update calls change under the mutex.
 func (b *Backend) Update(change func()) { b.Do(func(clock.Instant, message.Service) { change() }) }
 
-// Do implements api.Backend.
+// ShardCount implements api.Backend.
+func (b *Backend) ShardCount() int { return 1 }
+
+// GetShard implements api.Backend.
+func (b *Backend) GetShard(int) api.Shard { return b }
+
+// FindShard implements api.Backend.
+func (b *Backend) FindShard(string) int { return 0 }
+
+// Query implements api.Shard.
+func (b *Backend) Query(work func(message.Service)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	work(service{backend: b})
+}
+
+// Do implements api.Shard.
 func (b *Backend) Do(work func(clock.Instant, message.Service)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -58,6 +74,9 @@ func (b *Backend) Do(work func(clock.Instant, message.Service)) {
 		b.heldCommits = nil
 	}
 }
+
+// CheckReady implements api.Backend.
+func (b *Backend) CheckReady() error { return nil }
 
 // GetStatus implements api.Backend.
 func (b *Backend) GetStatus() client.RelayStatus {

@@ -57,7 +57,9 @@ func (v *validatingTransport) RoundTrip(request *http.Request) (*http.Response, 
 	apitest.RequireNoError(v.t, err)
 	defer response.Body.Close()
 	var body []byte
-	if response.Header.Get("Content-Type") == ndjson.ContentType {
+	if response.StatusCode == http.StatusSwitchingProtocols {
+		err = nil // the connection stays open, and socket_test.go checks its lines
+	} else if response.Header.Get("Content-Type") == ndjson.ContentType {
 		body, err = ndjson.NewReader(response.Body).ReadLine()
 	} else {
 		body, err = io.ReadAll(response.Body)
@@ -100,6 +102,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = alice.TraceRoute(ctx, "bob")
 	_, _ = relay.GetAddress(ctx, "bob")
 	_ = relay.CheckReady(ctx)
+	_, _ = alice.OpenSocket(ctx, client.SocketOptions{})
 	for _, call := range []struct{ method, path, token, body string }{
 		{http.MethodPost, "/v1/streams/messages?account=alice", token, `{"to":"bob","body":"text","resume":true}`},
 		{http.MethodPost, "/v1/streams/events?account=alice", token, `{"op":"subscribe","account":"alice"}`},

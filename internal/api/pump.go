@@ -1,0 +1,101 @@
+package api
+
+import (
+	"sync/atomic"
+
+	"mosaiccommons.example/hypermesh/client"
+)
+
+const (
+	// checkpointInterval is the number of omitted events after which a client gets their cursor.
+	// Without it, an account whose events are all filtered out could never acknowledge them.
+	checkpointInterval = 64
+	// flushSize is the size at which encoded output is written before more is encoded.
+	flushSize = 64 << 10
+)
+
+// pump encodes results and events, and writes them to a stream. Its goroutine and buffers exist
+// only while there is output, so an idle client costs neither.
+type pump struct {
+	stream  *stream
+	results *resultQueue // may be nil
+	events  *feed        // may be nil
+
+	notificationCount atomic.Int64 // not yet handled; the goroutine runs while it is positive
+	hasEvents         atomic.Bool
+}
+
+// notify does not block, so it can be called under a shard's mutex.
+func (p *pump) notify() {
+	if p.notificationCount.Add(1) == 1 {
+		go p.run()
+	}
+}
+
+// attachFeed gives the pump a feed without subscriptions.
+func (p *pump) attachFeed(shard Shard, filter typeFilter) {
+	p.events = newFeed(shard, filter, func() {
+		p.hasEvents.Store(true)
+		p.notify()
+	})
+}
+
+func (p *pump) run() {
+	batch := eventBatchPool.Get().(*eventBatch)
+	defer eventBatchPool.Put(batch)
+	for count := p.notificationCount.Load(); count > 0; count = p.notificationCount.Add(-count) {
+		p.writeAvailable(batch)
+	}
+}
+
+// writeAvailable writes the complete results and one batch of events, in one write if they are few.
+func (p *pump) writeAvailable(batch *eventBatch) {
+	answeredCount, isEnded := 0, false
+	if p.results != nil {
+		batch.output, answeredCount = p.results.appendComplete(batch.output, p.stream)
+	}
+	if p.hasEvents.Swap(false) && p.stream.ctx.Err() == nil {
+		p.events.readBatch(batch, maxBatchSize)
+		for _, run := range batch.runs {
+			p.appendRun(batch, run)
+			isEnded = isEnded || run.failure != nil && p.stream.format.hasSingleAccount
+		}
+	}
+	p.flushOutput(batch, 1)
+	if answeredCount > 0 {
+		p.results.releaseLines(answeredCount)
+	}
+	if isEnded {
+		p.stream.end(nil)
+	}
+}
+
+func (p *pump) flushOutput(batch *eventBatch, minSize int) {
+	if len(batch.output) >= minSize {
+		p.stream.writeBatch(batch.output)
+		batch.output = batch.output[:0]
+	}
+}
+
+func (p *pump) appendRun(batch *eventBatch, run eventRun) {
+	source, format := run.source, p.stream.format
+	if run.failure != nil {
+		failure := client.Event{Type: client.EventError, Account: source.handle, Error: p.stream.handler.reportError(run.failure)}
+		batch.output = format.appendControl(batch.output, failure)
+		return
+	}
+	for index := run.start; index < run.end; index++ {
+		event := &batch.page.Events[index]
+		if !p.events.filter.acceptsType(event.Type) {
+			source.omittedCount++
+			continue
+		}
+		p.flushOutput(batch, flushSize)
+		batch.output = append(appendEvent(format.appendPrefix(batch.output, event.Cursor), source.handle, event), format.suffix...)
+		source.omittedCount = 0
+	}
+	if source.omittedCount >= checkpointInterval {
+		source.omittedCount = 0
+		batch.output = format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(run.cursor)})
+	}
+}

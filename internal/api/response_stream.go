@@ -1,0 +1,82 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"time"
+)
+
+// maxBufferedBodySize is the largest request body of a stream that is read before the response starts.
+const maxBufferedBodySize = 1 << 20
+
+// isFullDuplex reports whether the response to a stream's request starts before its body has ended.
+// Otherwise the body is read first, because a proxy may drop what follows the start of the response.
+func isFullDuplex(r *http.Request) bool {
+	return r.ContentLength < 0 || r.ContentLength > maxBufferedBodySize
+}
+
+// enableFullDuplex lets handle respond, with an error too, before the request body has ended.
+func enableFullDuplex(handle handlerFunc) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !isFullDuplex(r) {
+			return handle(w, r)
+		}
+		if err := http.NewResponseController(w).EnableFullDuplex(); err != nil {
+			return err
+		}
+		if r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close")
+		}
+		return handle(w, r)
+	}
+}
+
+// responseCarrier is an HTTP response below a stream.
+type responseCarrier struct {
+	writer       http.ResponseWriter
+	controller   *http.ResponseController
+	isFullDuplex bool
+}
+
+// openResponseStream writes the response header, and returns the stream and the request body.
+func (h *Handler) openResponseStream(w http.ResponseWriter, r *http.Request, format *framing) (*stream, io.Reader, error) {
+	below := &responseCarrier{w, http.NewResponseController(w), isFullDuplex(r)}
+	body := io.Reader(r.Body)
+	if !below.isFullDuplex {
+		buffered, err := readBody(w, r, maxBufferedBodySize)
+		if err != nil {
+			return nil, nil, err
+		}
+		body = bytes.NewReader(buffered)
+	} else if r.Header.Get("Expect") != "" {
+		w.WriteHeader(http.StatusContinue) // a client that gets the final status first sends no body
+	}
+	w.Header().Set("Content-Type", format.contentType)
+	w.Header().Set("X-Accel-Buffering", "no")
+	if r.ProtoMajor == 1 && (below.isFullDuplex || format.hasEvents) {
+		// net/http takes three system calls to write a chunk of more than 4 KiB, and one without chunking.
+		w.Header().Set("Transfer-Encoding", "identity")
+	}
+	_ = below.controller.SetReadDeadline(time.Time{})
+	opened := h.openStream(below, format)
+	opened.writeBatch([]byte(format.opening))
+	return opened, body, nil
+}
+
+func (c *responseCarrier) writeBatch(batch []byte) error {
+	if _, err := c.writer.Write(batch); err != nil {
+		return err
+	}
+	return c.controller.Flush()
+}
+
+func (c *responseCarrier) setWriteDeadline(deadline time.Time) {
+	_ = c.controller.SetWriteDeadline(deadline)
+}
+
+func (c *responseCarrier) interruptRead() {
+	if c.isFullDuplex {
+		_ = c.controller.SetReadDeadline(time.Now())
+	}
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"sync"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// MaxShards is the most shards that a Backend can have.
+const MaxShards = 16
+
+// Executor runs calls that change a message.Service.
+type Executor interface {
+	// Do calls work under the shard's mutex, then flushes packets and log writes.
+	Do(work func(now clock.Instant, service message.Service))
+}
+
+// Shard is the part of a relay that hosts a subset of its accounts under one mutex. Both methods
+// return after work has.
+type Shard interface {
+	Executor
+	// Query is Do for work that causes no packet and no log write.
+	Query(work func(service message.Service))
+}
+
+// task is work that waits in a shardQueue.
+type task interface {
+	// runLocked returns the number of Service calls that it made.
+	runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int)
+}
+
+type funcTask func(now clock.Instant, service message.Service)
+
+func (f funcTask) runLocked(now clock.Instant, service message.Service, _ int) int {
+	f(now, service)
+	return 1
+}
+
+// shardQueue runs the writes of all connections to one Shard on one goroutine, in arrival order.
+// Tasks that wait together share one Shard.Do, so one flush serves them all. A busy shard delays
+// no other, and the state machines' deep calls do not grow the stack of each connection.
+type shardQueue struct {
+	shard   Shard
+	index   int
+	usage   usageTable
+	ready   signal
+	closing <-chan struct{} // once it is closed, the goroutine exits whenever the queue is empty
+
+	mutex     sync.Mutex
+	tasks     deque.Deque[task]
+	isRunning bool
+}
+
+// Do implements Executor. It returns before work has run.
+func (q *shardQueue) Do(work func(now clock.Instant, service message.Service)) {
+	q.pushTask(funcTask(work))
+}
+
+func (q *shardQueue) pushTask(added task) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tasks.PushBack(added)
+	if !q.isRunning {
+		q.isRunning = true
+		go q.runTasks()
+	} else if q.tasks.Len() == 1 {
+		q.ready.notify()
+	}
+}
+
+func (q *shardQueue) runTasks() {
+	runBatch := q.runBatchLocked
+	for q.waitForTask() {
+		q.shard.Do(runBatch)
+	}
+}
+
+// waitForTask returns false if the goroutine must exit.
+func (q *shardQueue) waitForTask() bool {
+	for isClosing := false; ; {
+		q.mutex.Lock()
+		hasTask := q.tasks.Len() > 0
+		q.isRunning = hasTask || !isClosing
+		q.mutex.Unlock()
+		if hasTask || isClosing {
+			return hasTask
+		}
+		select {
+		case <-q.ready:
+		case <-q.closing:
+			isClosing = true
+		}
+	}
+}
+
+func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
+	for callCount := 0; callCount < maxBatchSize; {
+		next := q.popTask()
+		if next == nil {
+			return
+		}
+		callCount += next.runLocked(now, service, q.index)
+	}
+}
+
+// popTask returns nil if the queue is empty.
+func (q *shardQueue) popTask() task {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.tasks.Len() == 0 {
+		return nil
+	}
+	return q.tasks.PopFront()
+}
+
+func (h *Handler) findShard(handle string) *shardQueue {
+	return h.getShard(h.backend.FindShard(handle))
+}
+
+// getShard creates the queue of a shard on its first use.
+func (h *Handler) getShard(index int) *shardQueue {
+	if queue := h.shards[index].Load(); queue != nil {
+		return queue
+	}
+	created := &shardQueue{shard: h.backend.GetShard(index), index: index, ready: newSignal(), closing: h.running.Done()}
+	created.usage.byAccount = map[identity.AccountID]*accountUsage{}
+	h.shards[index].CompareAndSwap(nil, created)
+	return h.shards[index].Load()
+}
+
+// queryService makes a call that returns at once.
+func queryService[T any](queue *shardQueue, query func(message.Service) (T, error)) (result T, err error) {
+	queue.shard.Query(func(service message.Service) { result, err = query(service) })
+	return result, err
+}
+
+// AwaitResult starts a call under a shard's mutex and waits for its done callback.
+func AwaitResult[T any](ctx context.Context, executor Executor, start func(now clock.Instant, service message.Service, done func(T, error))) (T, error) {
+	var result T
+	completed := make(chan error, 1)
+	executor.Do(func(now clock.Instant, service message.Service) {
+		start(now, service, func(value T, err error) {
+			result = value
+			completed <- err
+		})
+	})
+	select {
+	case err := <-completed:
+		return result, err
+	case <-ctx.Done():
+		return *new(T), errAbandoned
+	}
+}
+
+var errAbandoned = message.Refuse(message.CodeUnavailable, "the request ended before its write was committed")
+
+// AwaitCommit is AwaitResult for a call without a result.
+func AwaitCommit(ctx context.Context, executor Executor, start func(now clock.Instant, service message.Service, done func(error))) error {
+	_, err := AwaitResult(ctx, executor, func(now clock.Instant, service message.Service, done func(struct{}, error)) {
+		start(now, service, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}

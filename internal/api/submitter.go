@@ -1,0 +1,236 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// submitter passes the request lines of a send stream or WebSocket to their senders' shards:
+//
+//	reader: decode a batch -> shardQueue of each sender: Submit -> commit -> pump: results in line order
+//
+// The reader does not wait for a shard, so the shards work on successive batches in parallel.
+type submitter struct {
+	handler *Handler
+	opener  caller
+	stream  *stream
+	results resultQueue
+	backlog backlogDetector
+	// submittedAt is the time of the latest batch on a shard's clock.
+	submittedAt atomic.Int64
+	// queued counts the batches that some shard has not yet read.
+	queued    sync.WaitGroup
+	suspended suspendedPairs
+}
+
+// requestLine is a decoded line. Its strings alias the text of its lineBatch.
+type requestLine struct {
+	request     client.SocketRequest
+	submission  message.Submission
+	token       message.TokenHash
+	resultIndex int // -1 for an acknowledgement, which has no result
+	err         error
+}
+
+// lineBatch is a task of every shard that hosts one of its senders.
+type lineBatch struct {
+	owner          *submitter
+	text           []byte
+	lines          []requestLine
+	shardIndexes   []int // of lines
+	results        *resultBatch
+	backlogError   error
+	referenceCount atomic.Int32
+}
+
+var lineBatchPool = sync.Pool{New: func() any { return new(lineBatch) }}
+
+// newSubmitter returns a submitter whose results output writes.
+func (h *Handler) newSubmitter(opener caller, output *pump, backlog backlogDetector) *submitter {
+	s := &submitter{handler: h, opener: opener, stream: output.stream, backlog: backlog}
+	s.suspended.accountCount = &opener.usage.suspendedPairCount
+	s.results.notify, s.results.accountWindow = output.notify, opener.usage.unansweredLines
+	s.results.windowSize = h.getWindowSize()
+	s.results.window = semaphore.NewWeighted(s.results.windowSize)
+	output.results = &s.results
+	return s
+}
+
+// submitLines copies texts, which has at most maxBatchSize elements. After an error the stream must end.
+func (s *submitter) submitLines(texts [][]byte) error {
+	if s.opener.usage.suspendedPairCount.Load() >= maxSuspendedPairs {
+		return errTooManySuspendedPairs
+	}
+	batch := lineBatchPool.Get().(*lineBatch)
+	batch.owner, batch.results = s, nil
+	if err := s.reserveRoom(s.stream.ctx, batch, batch.decodeLines(texts)); err != nil {
+		return err
+	}
+	batch.backlogError = s.backlog.checkBatch(clock.Instant(s.submittedAt.Load()))
+	if batch.backlogError != nil {
+		s.handler.backlogRefusalCount.Add(uint64(len(texts)))
+	}
+	s.queued.Add(1)
+	batch.referenceCount.Store(1)
+	for index := range s.handler.backend.ShardCount() {
+		if slices.Contains(batch.shardIndexes, index) {
+			batch.referenceCount.Add(1)
+			s.handler.getShard(index).pushTask(batch)
+		}
+	}
+	batch.releaseReference()
+	return nil
+}
+
+// reserveRoom waits for the windows, and then for the shards. The second wait needs no context,
+// because it does not depend on any client.
+func (s *submitter) reserveRoom(ctx context.Context, batch *lineBatch, resultCount int) (err error) {
+	if resultCount > 0 {
+		batch.results, err = s.results.pushBatch(ctx, resultCount)
+	}
+	if err != nil {
+		return err
+	}
+	return s.opener.usage.queuedBatches.Acquire(context.Background(), 1)
+}
+
+// refuseLine gives the next line the result err.
+func (s *submitter) refuseLine(err error) {
+	if batch, pushError := s.results.pushBatch(s.stream.ctx, 1); pushError == nil {
+		batch.results[0].complete(message.Saved{}, err)
+		batch.releaseCount()
+	}
+}
+
+// close returns once every line has its result written, or shutdownTimeout after the relay began to stop.
+func (s *submitter) close() {
+	s.queued.Wait()
+	s.suspended.release()
+	_ = s.results.window.Acquire(s.handler.draining, s.results.windowSize)
+}
+
+func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
+	b.text, b.shardIndexes = b.text[:0], b.shardIndexes[:0]
+	for _, text := range texts {
+		b.text = append(b.text, text...)
+	}
+	b.lines = slices.Grow(b.lines[:0], len(texts))[:len(texts)]
+	remaining, opener := b.text, &b.owner.opener
+	for index, text := range texts {
+		line, shard := &b.lines[index], opener.shard
+		line.decode(remaining[:len(text)], opener, b.owner.stream.format == socketLines)
+		remaining = remaining[len(text):]
+		if line.resultIndex == 0 {
+			line.resultIndex = resultCount
+			resultCount++
+		}
+		if line.resultIndex >= 0 {
+			shard = b.owner.handler.findShard(line.request.From)
+		}
+		b.shardIndexes = append(b.shardIndexes, shard.index)
+	}
+	return resultCount
+}
+
+// decode sets resultIndex to 0 or -1. A line of a WebSocket has an operation, and one of a send stream has none.
+func (l *requestLine) decode(text []byte, opener *caller, hasOperation bool) {
+	request := &l.request
+	*request = client.SocketRequest{}
+	request.Body, l.resultIndex = absentBody, 0
+	if hasOperation {
+		l.err = decodeJSON(text, request)
+	} else {
+		l.err = decodeJSON(text, &request.SendRequest)
+	}
+	switch {
+	case request.Operation == client.OperationAcknowledge:
+		l.resultIndex = -1
+		if l.err == nil && request.Cursor == "" {
+			l.err = errCursorMissing
+		}
+	case l.err != nil:
+	case hasOperation && request.Operation != client.OperationSend:
+		l.err = message.Refuse(message.CodeInvalid, `field "op" must be "send" or "ack"`)
+	case len(request.From) > maxHandleSize:
+		l.err = message.Refuse(message.CodeInvalid, `field "from" must be the sender's handle`)
+	default:
+		l.err = convertMessage(&request.Message, &l.submission)
+	}
+	if request.From == "" {
+		request.From = opener.handle
+	}
+	l.token = opener.selectToken(request.Token)
+}
+
+func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int) {
+	defer b.releaseReference()
+	b.owner.submittedAt.Store(int64(now))
+	for index := range b.lines {
+		if b.shardIndexes[index] != shardIndex {
+			continue
+		}
+		callCount++
+		line := &b.lines[index]
+		if line.resultIndex >= 0 {
+			b.submitLocked(now, service, line)
+			continue
+		}
+		err := line.err
+		if err == nil {
+			err = acknowledgeLazily(now, service, b.owner.opener.session, line.request.Cursor)
+		}
+		if err != nil {
+			b.owner.stream.end(err)
+		}
+	}
+	return callCount
+}
+
+func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, line *requestLine) {
+	var session message.Session
+	err, result, suspended := line.err, &b.results.results[line.resultIndex], &b.owner.suspended
+	if err == nil {
+		err = b.backlogError
+	}
+	if err == nil {
+		session, err = service.Authenticate(line.request.From, line.token)
+	}
+	key := hashPair(line.request.From, line.request.To)
+	wasSuspended := suspended.contains(key)
+	staysSuspended := wasSuspended && !line.request.Resume
+	if staysSuspended && err == nil {
+		err = errPredecessorRefused
+	}
+	result.err = nil
+	if err == nil {
+		service.Submit(now, session, &line.submission, result.complete)
+	} else {
+		result.complete(message.Saved{}, err)
+	}
+	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
+	if isSuspended := staysSuspended || isTemporary(result.err); isSuspended != wasSuspended {
+		suspended.setSuspended(key, isSuspended)
+	}
+}
+
+func (b *lineBatch) releaseReference() {
+	if b.referenceCount.Add(-1) > 0 {
+		return
+	}
+	owner, results := b.owner, b.results
+	b.owner, b.results = nil, nil
+	lineBatchPool.Put(b)
+	owner.opener.usage.queuedBatches.Release(1)
+	if results != nil {
+		results.releaseCount()
+	}
+	owner.queued.Done()
+}
