@@ -19,7 +19,7 @@ const maxEpochsLimit = 256
 
 // Limits holds the tunable bounds of a Manager.
 type Limits struct {
-	// Retention is how long an epoch is held after its successor is due. A relay that lags by more
+	// Retention is how long an epoch is held after its successor is adopted. A relay that lags by more
 	// than Retention - MessageLifetime refuses sends, since peers would drop its epoch too soon.
 	Retention clock.Duration `json:"retention"`
 	// MessageLifetime is how long a message stays pinned to an epoch.
@@ -59,6 +59,13 @@ func (l Limits) Validate() error {
 		return fmt.Errorf("epoch fanout %d and anti_entropy_interval %s must be at least 1 and 1s", l.Fanout, l.AntiEntropyInterval)
 	}
 	return nil
+}
+
+// getSurveyLifetime returns how long a peer's inventory stays meaningful. An epoch that had no adopted
+// successor in it is retained for any message sent within that time.
+func (l Limits) getSurveyLifetime() time.Duration {
+	const minExchangeCount = 4
+	return max(l.Retention.Duration-l.MessageLifetime.Duration, minExchangeCount*l.AntiEntropyInterval.Duration)
 }
 
 // Source is a peer that says it has a snapshot.

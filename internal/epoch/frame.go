@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -24,31 +25,55 @@ const (
 
 // inventory lists what a relay knows:
 //
-//	keyGeneration:u32 count:varint (number:varint tag:u64 stage:u8 [digest[32] if held])*
+//	keyGeneration:u32 count:varint (number:varint tag:u64 adoptionAge:varint stage:u8 [digest[32] if held])*
 type inventory struct {
 	keyGeneration uint32
 	entries       []inventoryEntry
 }
 
 type inventoryEntry struct {
-	number uint64
-	tag    Tag
-	stage  stage
-	digest embed.Digest
+	number      uint64
+	tag         Tag
+	adoptionAge adoptionAge
+	stage       stage
+	digest      embed.Digest
 }
 
-const minInventoryEntrySize = 10
+const minInventoryEntrySize = 11
+
+// adoptionAge is the time since an epoch was adopted, in milliseconds plus 1, or 0 if it has not been.
+type adoptionAge uint64
+
+func newAdoptionAge(now, adoptedAt clock.Instant) adoptionAge {
+	if adoptedAt > now {
+		return 0
+	}
+	return adoptionAge(now.Sub(adoptedAt).Milliseconds() + 1)
+}
+
+// convertToInstant returns the time of adoption, given the time at which the age was true.
+func (a adoptionAge) convertToInstant(now clock.Instant) clock.Instant {
+	if a == 0 {
+		return clock.Never
+	}
+	return now.Add(-clampMilliseconds(uint64(a - 1)))
+}
+
+func clampMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, uint64(maxTimeDifference.Milliseconds()))) * time.Millisecond
+}
 
 func newFrame(kind frameKind) []byte {
 	return append(make([]byte, 0, 256), byte(link.ProtocolEpoch), byte(kind))
 }
 
-func (m *Manager) encodeInventory(kind frameKind) []byte {
+func (m *Manager) encodeInventory(now clock.Instant, kind frameKind) []byte {
 	frame := binary.LittleEndian.AppendUint32(newFrame(kind), m.trust.keyGeneration())
 	frame = binary.AppendUvarint(frame, uint64(len(m.records)))
 	for _, r := range m.records {
 		frame = binary.AppendUvarint(frame, r.manifest.Number)
-		frame = append(binary.LittleEndian.AppendUint64(frame, uint64(r.hash.Tag())), byte(r.stage))
+		frame = binary.LittleEndian.AppendUint64(frame, uint64(r.hash.Tag()))
+		frame = append(binary.AppendUvarint(frame, uint64(newAdoptionAge(now, r.getAdoptionTime()))), byte(r.stage))
 		if r.stage == stageHeld {
 			digest := r.epoch.Addresses.Digest()
 			frame = append(frame, digest[:]...)
@@ -62,7 +87,8 @@ func readInventory(reader *wire.Reader) inventory {
 	result.entries = make([]inventoryEntry, reader.Count(minInventoryEntrySize))
 	for index := range result.entries {
 		entry := &result.entries[index]
-		entry.number, entry.tag, entry.stage = reader.Uvarint(), Tag(reader.Uint64()), stage(reader.Uint8())
+		entry.number, entry.tag = reader.Uvarint(), Tag(reader.Uint64())
+		entry.adoptionAge, entry.stage = adoptionAge(reader.Uvarint()), stage(reader.Uint8())
 		if entry.stage == stageHeld {
 			reader.Fill(entry.digest[:])
 		} else if entry.stage > stageHeld {
@@ -87,6 +113,5 @@ func (a agedManifest) appendEncoding(buffer []byte) []byte {
 }
 
 func readAgedManifest(reader *wire.Reader) agedManifest {
-	milliseconds := min(reader.Uvarint(), uint64(maxTimeDifference.Milliseconds()))
-	return agedManifest{time.Duration(milliseconds) * time.Millisecond, reader.Bool(), ReadSignedManifest(reader)}
+	return agedManifest{clampMilliseconds(reader.Uvarint()), reader.Bool(), ReadSignedManifest(reader)}
 }

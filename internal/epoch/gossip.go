@@ -60,7 +60,7 @@ func (m *Manager) runGossipRound(now clock.Instant) {
 	peers := slices.Collect(m.config.Links.Peers())
 	contactCount, delay := m.config.Limits.Fanout+len(peers)/peersPerExtraContact, time.Duration(0)
 	switch {
-	case m.isPolling():
+	case m.isPolling(now):
 		delay = min(idleInterval, time.Duration(g.round/pollRoundsPerSecondOfDelay)*time.Second)
 		if g.round >= pushRoundCount {
 			// While most relays poll, each source is still asked once a second, which keeps its uploads busy.
@@ -81,16 +81,22 @@ func (m *Manager) runGossipRound(now clock.Instant) {
 	g.round, g.nextRoundAt, g.peers = g.round+1, computeCoarseDeadline(now, delay), nil
 }
 
-// isPolling reports whether the relay has no manifest, or lacks a snapshot.
-func (m *Manager) isPolling() bool {
-	return len(m.records) == 0 || slices.ContainsFunc(m.records, func(r *record) bool {
-		return r.supported && r.stage == stageManifest
-	})
+// isPolling reports whether the relay waits for something that only peers can tell it: a manifest,
+// a source of a snapshot, or whether they hold the epoch that is due.
+func (m *Manager) isPolling(now clock.Instant) bool {
+	if len(m.records) == 0 || !m.IsConfirmed(now) {
+		return true
+	}
+	if index := m.findNewestDue(now); index >= 0 && m.records[index] != m.active && m.records[index].adoptedByPeersAt == clock.Never {
+		return true
+	}
+	return slices.ContainsFunc(m.records, func(r *record) bool { return r.supported && r.stage == stageManifest })
 }
 
 func (m *Manager) startExchange(now clock.Instant, peer link.Peer) {
 	m.counters.exchanges.Increment()
-	m.config.Links.Send(now, peer, m.encodeInventory(frameInventoryRequest))
+	m.survey.addRequest(now, peer)
+	m.config.Links.Send(now, peer, m.encodeInventory(now, frameInventoryRequest))
 }
 
 // ReportMismatch starts an exchange with a peer that used an epoch that this relay does not hold,
@@ -111,13 +117,18 @@ func (m *Manager) HandlePeerUp(now clock.Instant, peer link.Peer) {
 
 // HandlePeerSilent treats a link that resumes like a new one.
 func (m *Manager) HandlePeerSilent(now clock.Instant, peer link.Peer, silent bool) {
-	if !silent {
+	if silent {
+		m.survey.removePeer(peer)
+	} else {
 		m.HandlePeerUp(now, peer)
 	}
 }
 
 // HandlePeerDown implements link.Handler.
-func (m *Manager) HandlePeerDown(_ clock.Instant, peer link.Peer) { delete(m.gossip.peers, peer) }
+func (m *Manager) HandlePeerDown(_ clock.Instant, peer link.Peer) {
+	delete(m.gossip.peers, peer)
+	m.survey.removePeer(peer)
+}
 
 // HandleFrame implements link.Handler.
 func (m *Manager) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
@@ -157,13 +168,16 @@ func (m *Manager) handleInventory(now clock.Instant, peer link.Peer, theirs inve
 			return
 		}
 	}
+	if !needsReply {
+		m.recordAnswer(now, peer, theirs) // the manifests that it lists have come before it
+	}
 	for _, missing := range m.listMissingManifests(now, theirs) {
 		if !m.config.Links.Send(now, peer, missing.appendEncoding(newFrame(frameManifest))) {
 			return // the next exchange continues
 		}
 	}
 	if needsReply {
-		m.config.Links.Send(now, peer, m.encodeInventory(frameInventoryReply))
+		m.config.Links.Send(now, peer, m.encodeInventory(now, frameInventoryReply))
 	}
 }
 

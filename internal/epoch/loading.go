@@ -132,7 +132,7 @@ func (m *Manager) startLoad(now clock.Instant) {
 func (m *Manager) scheduleAdd(now clock.Instant, r *record, loaded *Epoch) {
 	r.epoch, r.busy = loaded, true
 	r.addsAt, r.graceEndsAt = now, now.Add(m.config.Limits.ActivationGrace.Duration)
-	if m.active == nil || r.publishedAt <= m.startedAt {
+	if m.active == nil || r.publishedAt <= m.startedAt || r.adoptedByPeersAt != clock.Never {
 		return // a relay that is catching up is behind its peers already
 	}
 	if spread := min((r.dueAt.Sub(now)-minRelinkTime)/5, maxAddDelay); spread > 0 {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // Manager is the state machine that learns manifests from peers, has their epochs loaded, and
@@ -20,6 +21,7 @@ type Manager struct {
 	counters counters
 	trust    trustChain
 	gossip   gossipState
+	survey   survey
 
 	records           []*record // the recent manifests by ascending number
 	active            *record
@@ -42,6 +44,7 @@ func NewManager(now clock.Instant, config Config) (*Manager, error) {
 	m := &Manager{
 		config: config, random: rand.New(config.Random), counters: registerCounters(config.Counters),
 		trust: trustChain{network: config.Network}, gossip: newGossipState(now), startedAt: now, scheduleAt: now,
+		survey: survey{requestedAt: map[link.Peer]clock.Instant{}},
 	}
 	if err := m.restoreState(now, config.State); err != nil {
 		m.counters.damagedStates.Increment()
@@ -84,6 +87,23 @@ func (m *Manager) IsReloaded() bool { return m.reloaded }
 // The relay must refuse sends meanwhile. It takes constant time.
 func (m *Manager) IsRetired(now clock.Instant) bool {
 	return m.active != nil && now.Add(m.config.Limits.MessageLifetime.Duration) > m.active.expiresAt
+}
+
+// IsConfirmed reports whether a peer has listed its epochs since the start, and so recently that
+// none can have retired unnoticed. The relay must refuse sends otherwise. It takes constant time.
+func (m *Manager) IsConfirmed(now clock.Instant) bool {
+	return m.survey.answeredAt != 0 && now.Sub(m.survey.answeredAt) < m.config.Limits.getSurveyLifetime()
+}
+
+// IsBehind reports whether most peers pin their messages to an epoch that this relay does not hold,
+// so that it cannot receive them.
+func (m *Manager) IsBehind(now clock.Instant) bool {
+	for _, r := range slices.Backward(m.records) {
+		if r.adoptedByPeersAt <= now {
+			return r.stage != stageHeld
+		}
+	}
+	return false
 }
 
 // CheckManifest returns the error that Publish would return.
@@ -151,13 +171,11 @@ func (m *Manager) acceptManifest(now clock.Instant, manifest *SignedManifest, cl
 	}
 	index, _ := m.searchRecords(manifest.Number)
 	m.records = slices.Insert(m.records, index, newRecord(now, m.config.Wall(now), manifest, claimedAge))
-	for index, r := range m.records {
-		r.expiresAt = min(r.expiresAt, m.computeExpiry(r.manifest.Number, m.records[index+1:]))
-	}
+	m.updateExpiries(now)
 	m.dropExcessRecord()
 	m.counters.accepted.Increment()
 	m.config.Logger.Debug("accepted manifest", "epoch", manifest.Number, "activates_at", manifest.ActivatesAt)
-	m.stateChanged, m.scheduleAt = true, now
+	m.stateChanged = true
 	m.gossip.restartRounds(now, 0)
 	return nil
 }

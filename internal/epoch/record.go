@@ -30,10 +30,15 @@ type record struct {
 	publishedAt clock.Instant // when the manifest entered the mesh; errs late
 	dueAt       clock.Instant // the true activation time; errs late
 	activatesAt clock.Instant // when this relay activates it; never after dueAt, grace aside
-	expiresAt   clock.Instant // when peers may drop it; clock.Never while it has no successor
+	expiresAt   clock.Instant // when peers may drop it; clock.Never while no successor is adopted
 	pinnedUntil clock.Instant // when this relay's last message in it expires
 	addsAt      clock.Instant // when observers get the loaded epoch
 	graceEndsAt clock.Instant
+
+	// An epoch is adopted once it is due and in use, here or on most surveyed peers. Only then does
+	// the retention of earlier epochs start. Both are clock.Never before that.
+	adoptedHereAt, adoptedByPeersAt clock.Instant
+	hasRequestedSurvey              bool // because it is due and not active
 
 	stage        stage
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
@@ -56,7 +61,7 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 	age := max(0, min(claimedAge, wall.Sub(manifest.IssuedAt), maxTimeDifference))
 	r := &record{
 		manifest: manifest, hash: manifest.Hash(), supported: manifest.CheckSupport() == nil,
-		publishedAt: now.Add(-age), expiresAt: clock.Never,
+		publishedAt: now.Add(-age), expiresAt: clock.Never, adoptedHereAt: clock.Never, adoptedByPeersAt: clock.Never,
 	}
 	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
 	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))
@@ -65,15 +70,32 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 	return r
 }
 
+// getAdoptionTime returns when the epoch was adopted, or clock.Never. An epoch that requires an
+// upgrade counts as adopted once it is due, which is how publishers retire old software.
+func (r *record) getAdoptionTime() clock.Instant {
+	if !r.supported {
+		return min(r.dueAt, r.adoptedByPeersAt)
+	}
+	return min(r.adoptedHereAt, r.adoptedByPeersAt)
+}
+
 // removesAt returns when the record may be removed, unless it is active or busy.
 func (r *record) removesAt() clock.Instant { return max(r.expiresAt, r.pinnedUntil) }
+
+// updateExpiries follows a change of the records or of an adoption time.
+func (m *Manager) updateExpiries(now clock.Instant) {
+	for index, r := range m.records {
+		r.expiresAt = m.computeExpiry(r.manifest.Number, m.records[index+1:])
+	}
+	m.scheduleAt = now
+}
 
 // computeExpiry returns when relays drop the epoch with that number, given the records that follow it.
 func (m *Manager) computeExpiry(number uint64, later []*record) clock.Instant {
 	supersededAt, evictedAt := clock.Never, clock.Never
 	for _, r := range later {
-		supersededAt = min(supersededAt, r.dueAt)
-		if r.manifest.Number-number >= uint64(m.config.Limits.MaxEpochs) {
+		supersededAt = min(supersededAt, r.getAdoptionTime())
+		if supersededAt != clock.Never && r.manifest.Number-number >= uint64(m.config.Limits.MaxEpochs) {
 			evictedAt = supersededAt.Add(m.config.Limits.MessageLifetime.Duration)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // reloadFailureLimit is the number of failures after which IsReloaded stops waiting for an epoch.
@@ -14,6 +15,7 @@ func (m *Manager) runSchedule(now clock.Instant) {
 	m.scheduleAt = clock.Never
 	m.addDueEpochs(now)
 	m.activateNewestDue(now)
+	m.requestSurvey(now)
 	m.removeExpired(now)
 	m.startFetch(now)
 	m.startLoad(now)
@@ -42,19 +44,56 @@ func (m *Manager) activateNewestDue(now clock.Instant) {
 		} else if index == 0 {
 			activatesAt = now // there is no earlier epoch to use meanwhile
 		}
-		if r.stage == stageHeld && m.isDue(now, activatesAt) {
+		if r.stage == stageHeld && m.isDue(now, activatesAt) && m.isRoutable(r) {
 			m.activateEpoch(now, r)
-			m.scheduleAt = now // later epochs are now subject to the grace
 			return
 		}
 	}
+}
+
+// isRoutable reports whether messages pinned to r would find relays that hold it. A relay with no
+// active epoch has no better choice.
+func (m *Manager) isRoutable(r *record) bool {
+	return m.active == nil || r.adoptedByPeersAt != clock.Never || m.survey.isHeldByHalf(r.manifest.Number)
+}
+
+// requestSurvey asks peers at once about each epoch that falls due and cannot be activated.
+func (m *Manager) requestSurvey(now clock.Instant) {
+	for _, r := range slices.Backward(m.records) {
+		if r == m.active {
+			return
+		}
+		if !r.hasRequestedSurvey && m.isDue(now, r.activatesAt) {
+			r.hasRequestedSurvey = true
+			m.gossip.restartRounds(now, pushRoundCount-1)
+		}
+	}
+}
+
+// recordAnswer adds a peer's reply to the survey, and follows the majority.
+func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs inventory) {
+	isTimely := m.survey.completeRequest(now, peer)
+	if !isTimely || len(theirs.entries) == 0 {
+		return
+	}
+	m.survey.addAnswer(surveyAnswer{peer, now, theirs.entries}, now.Add(-m.config.Limits.getSurveyLifetime()))
+	for _, r := range m.records {
+		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
+		if r.adoptedByPeersAt != clock.Never {
+			r.activatesAt, r.addsAt = min(r.activatesAt, now), min(r.addsAt, now)
+			r.graceEndsAt = min(r.graceEndsAt, now.Add(m.config.Limits.ActivationGrace.Duration))
+		}
+	}
+	m.updateExpiries(now)
 }
 
 func (m *Manager) activateEpoch(now clock.Instant, r *record) {
 	if m.active != nil {
 		m.active.pinnedUntil = now.Add(m.config.Limits.MessageLifetime.Duration)
 	}
-	m.active = r
+	m.active, m.stateChanged = r, true
+	r.adoptedHereAt = min(r.adoptedHereAt, max(now, r.dueAt))
+	m.updateExpiries(now) // which also subjects later epochs to the grace
 	m.counters.activations.Increment()
 	m.config.Logger.Info("activated epoch", "epoch", r.epoch.Number, "digest", r.epoch.Addresses.Digest())
 	for _, observer := range m.config.Observers {

@@ -124,7 +124,7 @@ func TestRestartReloadsRetainedEpochs(t *testing.T) {
 			m.waitForAll(15*time.Second, "reloaded", func(r *testRelay) bool { return r.manager.IsReloaded() })
 			r.expectHeld(2, 3)
 			m.waitForActive(0, 3)
-			m.RunFor(m.limits.Retention.Duration - time.Minute + time.Second)
+			m.RunFor(m.relays[0].activatedAt.Add(m.limits.Retention.Duration + time.Second).Sub(m.Now()))
 			r.expectHeld(3)
 		})
 	}

@@ -9,13 +9,20 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
+// stateVersion is the version that encodeState writes. Version 1 has no adoptionAge.
+const stateVersion = 2
+
 // encodeState returns every known manifest:
 //
-//	crc32:u32 version:u8 savedAt:u64 agedManifest*
+//	crc32:u32 version:u8 savedAt:u64 (agedManifest adoptionAge:varint)*
 func (m *Manager) encodeState(now clock.Instant) []byte {
-	state := appendTime(append(make([]byte, crc32.Size), formatVersion), m.config.Wall(now))
+	state := appendTime(append(make([]byte, crc32.Size), stateVersion), m.config.Wall(now))
 	for _, known := range m.listMissingManifests(now, inventory{}) {
-		state = known.appendEncoding(state)
+		var age adoptionAge
+		if r := m.findRecord(known.manifest.Number); r != nil {
+			age = newAdoptionAge(now, r.getAdoptionTime())
+		}
+		state = binary.AppendUvarint(known.appendEncoding(state), uint64(age))
 	}
 	binary.LittleEndian.PutUint32(state, crc32.ChecksumIEEE(state[crc32.Size:]))
 	return state
@@ -27,18 +34,26 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		return nil
 	}
 	reader := wire.NewReader(state)
-	if checksum := reader.Uint32(); reader.Uint8() != formatVersion || checksum != crc32.ChecksumIEEE(state[crc32.Size:]) {
+	checksum, version := reader.Uint32(), reader.Uint8()
+	if version < 1 || version > stateVersion || checksum != crc32.ChecksumIEEE(state[crc32.Size:]) {
 		return errors.New("wrong checksum or format version")
 	}
 	elapsed := max(0, min(m.config.Wall(now).Sub(readTime(&reader)), maxTimeDifference))
 	for reader.Len() > 0 {
-		saved := readAgedManifest(&reader)
+		saved, age := readAgedManifest(&reader), adoptionAge(0)
+		if version > 1 {
+			age = adoptionAge(reader.Uvarint())
+		}
 		if reader.Err() != nil {
 			break
 		}
 		if err := m.acceptManifest(now, saved.manifest, saved.age+elapsed); err != nil {
 			return err
 		}
+		if r := m.findRecord(saved.manifest.Number); r != nil {
+			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
+		}
 	}
+	m.updateExpiries(now)
 	return reader.Err()
 }

@@ -83,6 +83,11 @@ func (m *Manager) Status(now clock.Instant) Status {
 		}
 		addProblem("Epoch %d is late: the relay %s%s.", due.Number, lateReasons[due.State], cause)
 	}
+	if m.IsBehind(now) {
+		addProblem("Most peers use an epoch that this relay does not hold, so its accounts cannot receive their messages.")
+	} else if index := m.findNewestDue(now); index >= 0 && m.active != nil && m.isOrphaned(m.records[index]) {
+		addProblem("Most peers lack epoch %d, so epoch %d stays in use. If this lasts, the publishers should publish it again.", m.records[index].manifest.Number, status.Active)
+	}
 	if status.Retired {
 		addProblem("Epoch %d is retired, so sends are refused until a newer epoch is active.", status.Active)
 	}
@@ -91,6 +96,9 @@ func (m *Manager) Status(now clock.Instant) Status {
 	}
 	return status
 }
+
+// isOrphaned reports whether r, which is due, has not spread to the peers.
+func (m *Manager) isOrphaned(r *record) bool { return r != m.active && r.supported && !m.isRoutable(r) }
 
 func (m *Manager) describeRecord(r *record) Info {
 	info := Info{Number: r.manifest.Number, Hash: r.hash, Snapshot: r.manifest.Snapshot, ActivatesAt: r.manifest.ActivatesAt}

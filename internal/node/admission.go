@@ -12,13 +12,15 @@ import (
 const isolationTimeout = 5 * time.Second
 
 var (
-	refusalDraining   = newRefusal("the relay is shutting down")
-	refusalRecovering = newRefusal("the relay is comparing its log with its replicas")
-	refusalNoEpoch    = newRefusal("the relay holds no epoch yet")
-	refusalRetired    = newRefusal("the relay's epoch is retired, and the newest one is not loaded yet")
-	refusalIsolated   = newRefusal("the relay can reach no peer")
-	refusalNoReplica  = newRefusal("the relay can reach no peer that stores a replica of its log")
-	refusalJoining    = newRefusal("the relay is still linking to its ring neighbours")
+	refusalDraining    = newRefusal("the relay is shutting down")
+	refusalRecovering  = newRefusal("the relay is comparing its log with its replicas")
+	refusalNoEpoch     = newRefusal("the relay holds no epoch yet")
+	refusalRetired     = newRefusal("the relay's epoch is retired, and the newest one is not loaded yet")
+	refusalUnconfirmed = newRefusal("the relay is comparing its epochs with its peers")
+	refusalBehind      = newRefusal("the relay has not loaded the epoch that its peers use, so its accounts cannot receive")
+	refusalIsolated    = newRefusal("the relay can reach no peer")
+	refusalNoReplica   = newRefusal("the relay can reach no peer that stores a replica of its log")
+	refusalJoining     = newRefusal("the relay is still linking to its ring neighbours")
 )
 
 func newRefusal(detail string) *message.Refusal {
@@ -35,6 +37,8 @@ func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 		return refusalRecovering
 	case n.Epochs.Active() == nil:
 		return refusalNoEpoch
+	case !n.Epochs.IsConfirmed(now):
+		return refusalUnconfirmed
 	case n.Epochs.IsRetired(now):
 		return refusalRetired
 	case n.progress.committed < n.progress.synced && now.Sub(n.progress.waitingSince) > isolationTimeout:
@@ -54,10 +58,12 @@ func (n *Node) hasResponsivePeer() bool {
 
 // CheckReady returns nil if the relay accepts sends and its accounts can be reached, and
 // otherwise a *message.Refusal.
-func (n *Node) CheckReady() error {
+func (n *Node) CheckReady(now clock.Instant) error {
 	switch {
 	case n.refusal != nil:
 		return n.refusal
+	case n.Epochs.IsBehind(now):
+		return refusalBehind
 	case !n.Overlay.IsJoined():
 		return refusalJoining
 	}

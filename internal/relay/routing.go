@@ -21,7 +21,7 @@ import (
 func (r *Relay) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 	active := r.node.Epochs.Active()
 	if active == nil {
-		return nil, 0, r.node.CheckReady()
+		return nil, 0, r.node.CheckReady(r.readClock())
 	}
 	index, found := active.Snapshot.FindHandle(handle)
 	if !found {

@@ -20,7 +20,7 @@ func ReadVersion() string {
 func (r *Relay) CheckReady() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.node.CheckReady()
+	return r.node.CheckReady(r.readClock())
 }
 
 // GetStatus implements api.Backend.
@@ -36,7 +36,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		PendingMessages: delivery.PendingMessages, UnsettledMessages: delivery.UnsettledMessages,
 		UnacknowledgedEvents: delivery.MailboxEvents, Counters: r.counters.Values(),
 	}
-	if err := r.node.CheckReady(); err != nil {
+	if err := r.node.CheckReady(r.readClock()); err != nil {
 		status.Ready, status.Problems = false, []string{"Not ready: " + err.Error() + "."}
 	}
 	r.describeEpochs(&status)

@@ -233,7 +233,7 @@ func (w *world) checkRelaysReady() {
 	for _, r := range w.relays {
 		if r.node == nil {
 			w.checker.addViolation("liveness: relay %d is down", r.Index)
-		} else if err := r.node.CheckReady(); err != nil {
+		} else if err := r.node.CheckReady(w.network.Now()); err != nil {
 			w.checker.addViolation("liveness: relay %d is not ready at %v: %v; replication: %s",
 				r.Index, w.getOffset(w.network.Now()), err, r.node.Replicator.Status().Summary)
 		}

@@ -200,7 +200,7 @@ func (r *relay) Advance(now clock.Instant) {
 			r.scheduleInput(0, c.openSession)
 		}
 	}
-	if !r.hasBeenReady && r.node.CheckReady() == nil {
+	if !r.hasBeenReady && r.node.CheckReady(now) == nil {
 		r.logger.Info("ready")
 		r.hasBeenReady = true
 		r.recordAvailability()

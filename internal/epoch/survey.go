@@ -1,0 +1,87 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	// surveySize is the number of peers whose inventories a survey keeps. Two of them may be wrong.
+	surveySize = 5
+	// answerTimeout excludes a reply that waited in a socket while this relay was paused.
+	answerTimeout = 10 * time.Second
+)
+
+// survey holds the latest inventories that peers sent in reply. It tells a relay which epochs the
+// network really uses, whatever its own calendar clock says and whether or not a published
+// snapshot has spread.
+type survey struct {
+	requestedAt map[link.Peer]clock.Instant // of each peer's oldest unanswered request
+	answers     []surveyAnswer              // oldest first, one for each peer
+	answeredAt  clock.Instant               // of the latest answer; zero before the first
+}
+
+type surveyAnswer struct {
+	peer       link.Peer
+	receivedAt clock.Instant
+	entries    []inventoryEntry
+}
+
+func (s *survey) addRequest(now clock.Instant, peer link.Peer) {
+	if _, isPending := s.requestedAt[peer]; !isPending {
+		s.requestedAt[peer] = now
+	}
+}
+
+// completeRequest reports whether a reply from peer was requested and is timely.
+func (s *survey) completeRequest(now clock.Instant, peer link.Peer) bool {
+	requestedAt, isPending := s.requestedAt[peer]
+	delete(s.requestedAt, peer)
+	return isPending && now.Sub(requestedAt) <= answerTimeout
+}
+
+// addAnswer records a peer's inventory, and forgets those received before staleBefore.
+func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
+	s.answers = slices.DeleteFunc(s.answers, func(old surveyAnswer) bool {
+		return old.peer == answer.peer || old.receivedAt < staleBefore
+	})
+	if len(s.answers) == surveySize {
+		s.answers = slices.Delete(s.answers, 0, 1)
+	}
+	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
+}
+
+func (s *survey) removePeer(peer link.Peer) {
+	delete(s.requestedAt, peer)
+	s.answers = slices.DeleteFunc(s.answers, func(answer surveyAnswer) bool { return answer.peer == peer })
+}
+
+// isHeldByHalf reports whether at least half of the surveyed peers hold the epoch with that number.
+func (s *survey) isHeldByHalf(number uint64) bool {
+	holderCount := 0
+	for _, answer := range s.answers {
+		if slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool { return entry.number == number && entry.stage == stageHeld }) {
+			holderCount++
+		}
+	}
+	return 2*holderCount >= len(s.answers)
+}
+
+// findAdoption returns since when a majority of the surveyed peers have used the epoch with that
+// number or a later one, or clock.Never. The survey must have an answer.
+func (s *survey) findAdoption(number uint64) clock.Instant {
+	instants := make([]clock.Instant, len(s.answers))
+	for index, answer := range s.answers {
+		instants[index] = clock.Never
+		for _, entry := range answer.entries {
+			if entry.number >= number {
+				instants[index] = min(instants[index], entry.adoptionAge.convertToInstant(answer.receivedAt))
+			}
+		}
+	}
+	slices.Sort(instants)
+	return instants[len(instants)/2]
+}

@@ -1,0 +1,127 @@
+package epoch_test
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/epoch"
+)
+
+func newActiveMesh(t *testing.T, relayCount int) *mesh {
+	m := newMesh(t, relayCount, 2*relayCount)
+	m.publishNext(0)
+	m.waitForActive(time.Minute, 1)
+	m.RunFor(time.Minute)
+	return m
+}
+
+// acceptsSends reports whether the epochs would let the relay pin a message.
+func (m *mesh) acceptsSends(r *testRelay) bool {
+	return r.active != 0 && r.manager.IsConfirmed(m.Now()) && !r.manager.IsRetired(m.Now())
+}
+
+func (m *mesh) expectUsable(relays []*testRelay, number uint64) {
+	m.t.Helper()
+	for _, r := range relays {
+		if r.active != number || !m.acceptsSends(r) || r.manager.IsBehind(m.Now()) {
+			m.t.Fatalf("relay %d cannot use epoch %d: %+v", r.Index, number, r.manager.Status(m.Now()))
+		}
+	}
+}
+
+func TestEpochStaysInUseWhileItsSuccessorCannotBeHad(t *testing.T) {
+	for name, entryDies := range map[string]bool{"the entry relay dies": true, "the entry relay cannot upload": false} {
+		t.Run(name, func(t *testing.T) {
+			m := newActiveMesh(t, 6)
+			entry, users, canDownload := m.relays[0], m.relays, false
+			for _, r := range m.relays {
+				r.loader.IsReachable = func(epoch.Source) bool { return canDownload }
+			}
+			m.publishNext(2 * time.Second)
+			m.RunFor(2 * time.Second)
+			if entryDies {
+				entry.Kill()
+				users = m.relays[1:]
+			}
+			for range 60 {
+				m.RunFor(time.Minute)
+				m.expectUsable(users, 1)
+			}
+			canDownload = true
+			if entryDies {
+				entry.Restart()
+				m.connectRelays(entry, m.relays[1])
+			}
+			m.waitForActive(3*time.Minute, 2)
+			m.relays[1].Restart()
+			m.connectRelays(m.relays[1], m.relays[2])
+			m.RunFor(m.limits.MessageLifetime.Duration)
+			for _, r := range m.relays {
+				r.expectHeld(1, 2) // messages of the last minutes are pinned to epoch 1
+			}
+			m.RunFor(m.limits.Retention.Duration)
+			entry.expectHeld(2)
+		})
+	}
+}
+
+func TestLaterEpochReplacesAnOrphanedOne(t *testing.T) {
+	m := newActiveMesh(t, 4)
+	if err := m.relays[0].manager.Publish(m.Now(), m.signNext(0)); err != nil {
+		t.Fatal(err)
+	}
+	m.RunFor(time.Hour)
+	m.publishNext(time.Minute)
+	m.waitForActive(2*time.Minute, 3)
+	m.expectUsable(m.relays, 3)
+	m.relays[1].expectHeld(1, 3)
+}
+
+func TestReturningRelayNeverPinsToADroppedEpoch(t *testing.T) {
+	for _, skew := range []time.Duration{0, -18 * time.Minute, -50 * 365 * 24 * time.Hour, 1000 * time.Hour} {
+		for _, isRestart := range []bool{false, true} {
+			m := newActiveMesh(t, 5)
+			r := m.relays[4]
+			if isRestart {
+				r.Kill()
+			} else {
+				r.Pause()
+			}
+			m.publishNext(5 * time.Minute)
+			m.RunFor(5*time.Minute + m.limits.Retention.Duration - time.Minute)
+			r.ClockSkew = skew
+			if isRestart {
+				r.Restart()
+			} else {
+				r.Resume()
+			}
+			acceptsSends := func() bool { return m.acceptsSends(r) }
+			if !m.RunUntil(15*time.Second, acceptsSends) { // its old links end meanwhile
+				r.Transport.Connect(m.Now(), m.relays[0].Endpoint, m.relays[0].ID)
+			}
+			if !m.RunUntil(15*time.Second, acceptsSends) || r.active != 2 {
+				t.Errorf("skew %s, restart %t: accepts sends %t in epoch %d: %+v", skew, isRestart, m.acceptsSends(r), r.active, r.manager.Status(m.Now()))
+			}
+		}
+	}
+}
+
+func TestLateRelayKnowsThatItCannotReceive(t *testing.T) {
+	m := newActiveMesh(t, 6)
+	late := m.relays[5]
+	late.loader.EmbedDelay = 12 * time.Minute
+	m.publishNext(time.Minute)
+	m.RunFor(59 * time.Second)
+	m.expectUsable(m.relays, 1)
+	m.RunFor(10 * time.Second)
+	m.expectUsable(m.relays[:5], 2)
+	if !late.manager.IsBehind(m.Now()) || !m.acceptsSends(late) {
+		t.Fatalf("expected a relay that is behind and still sends: %+v", late.manager.Status(m.Now()))
+	}
+	m.RunFor(10 * time.Minute)
+	if m.acceptsSends(late) {
+		t.Fatal("the late relay sends in an epoch that its peers drop within a message's lifetime")
+	}
+	m.waitForActive(2*time.Minute, 2)
+	m.expectUsable(m.relays, 2)
+}
