@@ -44,8 +44,10 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.FollowsPath, "follows", "", "`file` with the columns follower,followee")
+	flags.StringVar(&options.FollowerColumn, "follower-column", "", "its `name` in the header of the follows file, or its number from 1 if there is no header")
+	flags.StringVar(&options.FolloweeColumn, "followee-column", "", "its `name` or number, likewise")
 	flags.StringVar(&options.AccountsPath, "accounts", "", "`file` with the columns account,stake and optionally public_key,id")
-	flags.StringVar(&options.EnrolmentsPath, "enrolments", "", "`file` with the columns account,enrolment")
+	flags.StringVar(&options.EnrolmentsPath, "enrolments", "", "`file` with the columns account,enrolment and optionally submitted")
 	flags.BoolVar(&options.Undirected, "undirected", false, "read each row as a follow in both directions")
 	flags.BoolVar(&options.TestKeys, "test-keys", false, "derive missing keys from public data; only a test network accepts the snapshot")
 	flags.StringVar(&options.OutputPath, "out", "", "snapshot `file` to write")

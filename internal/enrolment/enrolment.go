@@ -24,11 +24,14 @@ const (
 
 // Record is a signed enrolment request. It holds no secret.
 type Record struct {
-	Account   identity.AccountID
-	PublicKey identity.PublicKey
-	IssuedAt  int64 // Unix milliseconds; of an account's records, the latest counts
-	Signature identity.Signature
+	Account    identity.AccountID
+	PublicKey  identity.PublicKey
+	IssuedAt   int64 // Unix milliseconds; informative only, because a relay's clock may be wrong
+	Signature  identity.Signature
+	Succession *Succession // nil if the relay knew of no earlier key
 }
+
+var errMalformed = errors.New("enrolment record is truncated or has extra characters")
 
 // Sign returns the record that enrols key for account.
 func Sign(account identity.AccountID, key *identity.PrivateKey, issuedAt time.Time) Record {
@@ -43,6 +46,7 @@ func Parse(text string) (Record, error) {
 	if !hasPrefix {
 		return Record{}, fmt.Errorf("enrolment record does not start with %q", textPrefix)
 	}
+	encoded, succession, hasSuccession := strings.Cut(encoded, ".")
 	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	var record Record
 	reader := wire.NewReader(data)
@@ -51,17 +55,26 @@ func Parse(text string) (Record, error) {
 	record.IssuedAt = int64(reader.Uint64())
 	reader.Fill(record.Signature[:])
 	if err != nil || reader.Finish() != nil {
-		return Record{}, errors.New("enrolment record is truncated or has extra characters")
+		return Record{}, errMalformed
 	}
 	if !record.PublicKey.Verify(record.appendFields([]byte(signingPrefix)), record.Signature) {
 		return Record{}, errors.New("enrolment record has an invalid signature")
+	}
+	if hasSuccession {
+		if err := record.parseSuccession(succession); err != nil {
+			return Record{}, err
+		}
 	}
 	return record, nil
 }
 
 // String encodes the record as one word that needs no quoting in CSV, URLs or shells.
 func (r Record) String() string {
-	return textPrefix + base64.RawURLEncoding.EncodeToString(append(r.appendFields(nil), r.Signature[:]...))
+	text := textPrefix + base64.RawURLEncoding.EncodeToString(append(r.appendFields(nil), r.Signature[:]...))
+	if r.Succession != nil {
+		text += "." + r.Succession.encodeText()
+	}
+	return text
 }
 
 func (r Record) appendFields(buffer []byte) []byte {

@@ -1,6 +1,8 @@
 package enrolment
 
 import (
+	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,11 +27,34 @@ func TestParseAcceptsOnlyTheSignedText(t *testing.T) {
 	}
 }
 
+var sampleSuccessor = SignSuccessor(sampleRecord.Account, identity.NewPrivateKey(identity.Seed{2}), []identity.PublicKey{sampleRecord.PublicKey}, time.Unix(0, 0))
+
+func TestReplacedKeysAreSigned(t *testing.T) {
+	text := sampleSuccessor.String()
+	if parsed, err := Parse(text); err != nil || !reflect.DeepEqual(parsed, sampleSuccessor) {
+		t.Fatalf("got %v and error %v, expected %v", parsed, err, sampleSuccessor)
+	}
+	start := strings.LastIndex(text, ".")
+	if _, err := Parse(sampleRecord.String() + text[start:]); err == nil {
+		t.Error("accepted another record's replaced keys")
+	}
+	for index := start + 1; index < len(text); index++ {
+		changed := []byte(text)
+		changed[index] ^= 1
+		for _, damaged := range []string{string(changed), text[:index]} {
+			if _, err := Parse(damaged); err == nil {
+				t.Fatalf("accepted the damaged record %q", damaged)
+			}
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
+	f.Add(sampleSuccessor.String())
 	f.Add(sampleRecord.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if record, err := Parse(text); err == nil {
-			if again, err := Parse(record.String()); err != nil || again != record {
+			if again, err := Parse(record.String()); err != nil || !reflect.DeepEqual(again, record) {
 				t.Fatal("record does not survive a round trip")
 			}
 		}

@@ -40,13 +40,18 @@ func (m *importer) readAccounts(ctx context.Context) error {
 	if m.options.AccountsPath == "" {
 		return nil
 	}
-	lineNumbers := map[identity.AccountID]int{}
+	lineNumbers, totalStake := map[identity.AccountID]int{}, uint64(0)
 	return m.readTable(ctx, m.options.AccountsPath, accountSchema, func(row row) error {
 		account, err := parseAccount(row)
 		if err != nil {
 			return err
 		}
-		if row.positions[stakeColumn] != absent {
+		isTotal := row.hasColumn(stakeColumn) && len(lineNumbers) > 1 && (account.Stake == totalStake || account.Stake == uint64(len(lineNumbers)))
+		if isTotal && isTotalLabel(row.values[handleColumn]) || account.Handle == `\N` || account.Handle == "NULL" || rowCountFooter.MatchString(account.Handle) {
+			return fmt.Errorf("%q looks like a missing value or a total, not a handle; delete the row", account.Handle)
+		}
+		totalStake += account.Stake
+		if row.hasColumn(stakeColumn) {
 			m.unlistedStake = 0
 		}
 		if ordinal, found := m.ordinals[account.Handle]; found {
@@ -72,11 +77,14 @@ func parseAccount(row row) (account graph.Account, err error) {
 	if id := string(row.values[idColumn]); isFloatingPoint(id) {
 		return account, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
 	}
+	if id := row.values[idColumn]; isMissingValue(id) && string(id) != account.Handle {
+		return account, fmt.Errorf("id %q looks like a missing value; export the account's id, or leave it empty to use the handle", id)
+	}
 	account.ID = identity.DeriveAccountID(cmp.Or(string(row.values[idColumn]), account.Handle))
-	if key := row.values[publicKeyColumn]; len(key) > 0 {
+	if key := row.values[publicKeyColumn]; len(key) > 0 && !isMissingValue(key) {
 		err = account.PublicKey.UnmarshalText(key)
 	}
-	if err == nil && row.positions[stakeColumn] != absent {
+	if err == nil && row.hasColumn(stakeColumn) {
 		account.Stake, err = parseStake(string(row.values[stakeColumn]))
 	}
 	return account, err

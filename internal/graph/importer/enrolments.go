@@ -1,36 +1,51 @@
 package importer
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/enrolment"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 )
 
 const submissionsPerTask = 64
 
+// The columns of enrolmentSchema.
+const (
+	submitterColumn = iota
+	recordColumn
+	submittedColumn
+)
+
 // enrolmentSchema pairs each record with the account that the publishing network authenticated
 // as its submitter. Without that column, anyone could enrol a key for any account.
 var enrolmentSchema = schema{
-	columns:       []column{accountColumn, {"enrolment", []string{"enrollment", "record"}}},
+	columns: []column{
+		submitterColumn: accountColumn,
+		recordColumn:    {"enrolment", []string{"enrollment", "record"}},
+		submittedColumn: {"submitted", []string{"submittedat"}},
+	},
 	requiredCount: 2,
 }
 
 // submission is one row of the enrolments file.
 type submission struct {
 	lineNumber int
-	ordinal    int32
+	handle     string
+	ordinal    int32 // absent if no account has that handle
 	text       string
+	submitted  int64 // by the publisher's clock or counter; 0 without that column
 	record     enrolment.Record
 	err        error
 }
 
-// readEnrolments gives each account the key of its latest record, which overrides the accounts file.
+// readEnrolments gives each account the key of its current record, which overrides the accounts file.
 func (m *importer) readEnrolments(ctx context.Context) error {
 	if m.options.EnrolmentsPath == "" {
 		return nil
@@ -39,53 +54,107 @@ func (m *importer) readEnrolments(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	accounts := m.builder.Accounts()
 	parallel.ForEachChunk(0, len(submissions), submissionsPerTask, func(_, start, end int) {
 		for index := start; index < end && ctx.Err() == nil; index++ {
-			submissions[index].verifyRecord(accounts[submissions[index].ordinal].ID)
+			submissions[index].record, submissions[index].err = enrolment.Parse(submissions[index].text)
 		}
 	})
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	latest := map[int32]*enrolment.Record{}
-	for index := range submissions {
-		current := &submissions[index]
-		if current.err != nil {
-			return fmt.Errorf("%s: %w", describePath(m.options.EnrolmentsPath), lineError{current.lineNumber, current.err})
-		}
-		if previous := latest[current.ordinal]; previous == nil || compareRecords(&current.record, previous) > 0 {
-			latest[current.ordinal] = &current.record
-			accounts[current.ordinal].PublicKey = current.record.PublicKey
-		}
+	if err := m.applySubmissions(submissions); err != nil {
+		return fmt.Errorf("%s: %w", describePath(m.options.EnrolmentsPath), err)
 	}
 	return nil
 }
 
 func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 	var submissions []submission
-	unknownCount := 0
-	err := m.readTable(ctx, m.options.EnrolmentsPath, enrolmentSchema, func(row row) error {
-		if ordinal, found := m.ordinals[normalizeHandle(row.values[0])]; found {
-			submissions = append(submissions, submission{lineNumber: row.lineNumber, ordinal: ordinal, text: string(row.values[1])})
-		} else {
-			unknownCount++
+	err := m.readTable(ctx, m.options.EnrolmentsPath, enrolmentSchema, func(row row) (err error) {
+		current := submission{
+			lineNumber: row.lineNumber, handle: normalizeHandle(row.values[submitterColumn]), ordinal: absent, text: string(row.values[recordColumn]),
 		}
-		return nil
+		if ordinal, found := m.ordinals[current.handle]; found {
+			current.ordinal = ordinal
+		}
+		if row.hasColumn(submittedColumn) {
+			current.submitted, err = parseSubmitted(string(row.values[submittedColumn]))
+		}
+		submissions = append(submissions, current)
+		return err
 	})
-	if unknownCount > 0 {
-		m.logf(m.options.EnrolmentsPath, "ignoring %d records of accounts that are not in the graph", unknownCount)
-	}
 	return submissions, err
 }
 
-func (s *submission) verifyRecord(submitter identity.AccountID) {
-	if s.record, s.err = enrolment.Parse(s.text); s.err == nil && s.record.Account != submitter {
-		s.err = errors.New("enrolment record was created for a different account")
+// submittedLayouts are RFC 3339 and the forms in which SQL databases print a time. Each also takes a fraction of a second.
+var submittedLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime, time.DateTime + "Z07", time.DateTime + "Z07:00"}
+
+func parseSubmitted(text string) (int64, error) {
+	if counter, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return counter, nil
 	}
+	for _, layout := range submittedLayouts {
+		if instant, err := time.Parse(layout, text); err == nil {
+			return instant.UnixMicro(), nil
+		}
+	}
+	return 0, fmt.Errorf("submitted %.40q is neither an integer nor a time such as 2027-01-31T12:00:00Z", text)
 }
 
-// compareRecords orders by time, then by key, so that the latest record does not depend on row order.
-func compareRecords(a, b *enrolment.Record) int {
-	return cmp.Or(cmp.Compare(a.IssuedAt, b.IssuedAt), bytes.Compare(a.PublicKey[:], b.PublicKey[:]))
+func (m *importer) applySubmissions(submissions []submission) error {
+	accounts := m.builder.Accounts()
+	byAccount, unmatched := map[int32][]*submission{}, map[identity.AccountID]*submission{}
+	unmatchedCount := 0
+	for index := range submissions {
+		switch current := &submissions[index]; {
+		case current.ordinal == absent:
+			unmatchedCount++
+			if current.err == nil {
+				unmatched[current.record.Account] = current
+			}
+		case current.err != nil:
+			return lineError{current.lineNumber, current.err}
+		case current.record.Account != accounts[current.ordinal].ID:
+			return lineError{current.lineNumber, errors.New("enrolment record was created for a different account")}
+		default:
+			byAccount[current.ordinal] = append(byAccount[current.ordinal], current)
+		}
+	}
+	for ordinal := range accounts {
+		if err := assignKey(&accounts[ordinal], byAccount[int32(ordinal)], unmatched[accounts[ordinal].ID]); err != nil {
+			return err
+		}
+	}
+	if unmatchedCount > 0 {
+		m.logf(m.options.EnrolmentsPath, "ignoring %d records of accounts that are not in the graph", unmatchedCount)
+	}
+	return nil
+}
+
+// assignKey takes the account's own submissions, and any record for it under an unknown handle.
+// That one may be from before a rename or from an impostor, so it can be neither skipped nor used.
+func assignKey(account *graph.Account, own []*submission, unmatched *submission) error {
+	if unmatched != nil && !slices.ContainsFunc(own, func(other *submission) bool { return other.text == unmatched.text }) {
+		return lineError{unmatched.lineNumber, fmt.Errorf("no account is called %q, but the record is for the account now called %q; "+
+			"export the submitter's current handle, or delete the row if another account submitted it", unmatched.handle, account.Handle)}
+	}
+	if len(own) == 0 {
+		return nil
+	}
+	latest := own[0].submitted
+	for _, current := range own {
+		latest = max(latest, current.submitted)
+	}
+	var records []enrolment.Record
+	own = slices.DeleteFunc(own, func(current *submission) bool { return current.submitted < latest })
+	for _, current := range own {
+		records = append(records, current.record)
+	}
+	key, found := enrolment.FindCurrentKey(records)
+	if !found {
+		return lineError{own[len(own)-1].lineNumber, fmt.Errorf("account %q has records for several keys, also in line %d, and none replaces all the others; "+
+			`add a column "submitted" with the time or serial number of each submission, or export only the last one`, account.Handle, own[0].lineNumber)}
+	}
+	account.PublicKey = key
+	return nil
 }

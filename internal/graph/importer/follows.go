@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"fmt"
 
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/parallel"
@@ -11,16 +12,6 @@ const (
 	handlesPerBatch = 1 << 17
 	handlesPerTask  = 1 << 10
 )
-
-var followSchema = schema{
-	columns: []column{
-		{"follower", []string{"followerid", "followerhandle", "source", "sourceid", "src", "from", "fromid", "fromnodeid", "node1", "id1"}},
-		{"followee", []string{"followeeid", "followeehandle", "followed", "followedid", "following", "followingid",
-			"target", "targetid", "dst", "dest", "destination", "to", "toid", "tonodeid", "node2", "id2"}},
-	},
-	requiredCount:  2,
-	headerOptional: true,
-}
 
 // handleBatch holds the handles of consecutive rows: a follower, then its followee, and so on.
 type handleBatch struct {
@@ -35,7 +26,12 @@ func (b *handleBatch) getHandle(index int) []byte { return b.text[b.offsets[inde
 // readFollows parses on this goroutine while the other cores look up handles. A lookup among millions
 // of accounts is three dependent cache misses, and takes five times as long as parsing its row.
 func (m *importer) readFollows(ctx context.Context) error {
-	listedCount := len(m.ordinals)
+	schema, err := m.options.buildFollowSchema()
+	if err != nil {
+		return err
+	}
+	listedCount, listedPlaceholders := len(m.ordinals), m.listPlaceholderHandles()
+	var header headerCheck
 	batches, finished := make(chan handleBatch, 1), make(chan struct{})
 	go func() {
 		defer close(finished)
@@ -44,10 +40,14 @@ func (m *importer) readFollows(ctx context.Context) error {
 		}
 	}()
 	batch := handleBatch{offsets: []int32{0}}
-	err := m.readTable(ctx, m.options.FollowsPath, followSchema, func(row row) error {
+	err = m.readTable(ctx, m.options.FollowsPath, schema, func(row row) error {
+		header.addRow(row)
 		for _, handle := range row.values {
 			if err := graph.ValidateHandle(string(handle)); err != nil {
 				return err
+			}
+			if isPlaceholder(handle) && !listedPlaceholders[string(handle)] {
+				return newPlaceholderError(handle)
 			}
 			batch.text = append(batch.text, handle...)
 			batch.offsets = append(batch.offsets, int32(len(batch.text)))
@@ -63,11 +63,29 @@ func (m *importer) readFollows(ctx context.Context) error {
 	}
 	close(batches)
 	<-finished
-	if unlisted := m.builder.Accounts()[listedCount:]; err == nil && len(unlisted) > 0 && m.options.AccountsPath != "" {
+	if err != nil {
+		return err
+	}
+	isListed := func(handle string) bool { return int(m.ordinals[normalizeHandle([]byte(handle))]) < listedCount }
+	if err := header.findError(len(m.ordinals)-listedCount, isListed); err != nil {
+		return fmt.Errorf("%s: %w", describePath(m.options.FollowsPath), err)
+	}
+	if unlisted := m.builder.Accounts()[listedCount:]; len(unlisted) > 0 && m.options.AccountsPath != "" {
 		m.logf(m.options.AccountsPath, "%d accounts with follows are not listed and get stake %d, such as %q",
 			len(unlisted), m.unlistedStake, unlisted[0].Handle)
 	}
-	return err
+	return nil
+}
+
+// listPlaceholderHandles returns the handles in the accounts file that look like placeholders.
+func (m *importer) listPlaceholderHandles() map[string]bool {
+	handles := map[string]bool{}
+	for _, account := range m.builder.Accounts() {
+		if isPlaceholder([]byte(account.Handle)) {
+			handles[account.Handle] = true
+		}
+	}
+	return handles
 }
 
 func (m *importer) addFollows(batch handleBatch) {

@@ -28,8 +28,11 @@ type Options struct {
 	AccountsPath   string // optional
 	EnrolmentsPath string // optional
 	OutputPath     string // if empty, the snapshot is built in memory
-	Undirected     bool   // each row is a follow in both directions
-	TestKeys       bool   // see graph.Builder.TestKeys
+	// FollowerColumn and FolloweeColumn, if set, are two names in the header of the follows file,
+	// or two numbers from 1 if it has no header.
+	FollowerColumn, FolloweeColumn string
+	Undirected                     bool // each row is a follow in both directions
+	TestKeys                       bool // see graph.Builder.TestKeys
 
 	StandardInput io.Reader // default os.Stdin
 	Log           io.Writer // receives progress and warnings; default io.Discard
@@ -103,8 +106,10 @@ func (o Options) checkPaths() error {
 type row struct {
 	lineNumber int
 	values     [][]byte // in the schema's column order
-	positions  []int    // absent for the columns that the file does not have
+	layout     *layout
 }
+
+func (r row) hasColumn(column int) bool { return r.layout.positions[column] != absent }
 
 func (m *importer) readTable(ctx context.Context, path string, schema schema, visit func(row) error) error {
 	input := m.options.StandardInput
@@ -131,7 +136,7 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 			return ctx.Err()
 		}
 		rowCount++
-		return visit(row{lineNumber, values, table.layout.positions})
+		return visit(row{lineNumber, values, &table.layout})
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", describePath(path), err)

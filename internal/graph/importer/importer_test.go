@@ -95,6 +95,8 @@ func TestFollowFormats(t *testing.T) {
 		"handles with spaces":   {"follower\tfollowee\nAda L.\tSmith, J\n", "Ada L.>Smith, J"},
 		"quoted number sign":    {"follower,followee\n\"#go\",a\na,#go\n", "#go>a a>#go"},
 		"decomposed accent":     {"follower,followee\nzoe\u0308,a\na,zo\u00eb\n", "a>zo\u00eb zo\u00eb>a"},
+		"Mastodon table":        {"id,created_at,updated_at,account_id,target_account_id\n7,2020-01-01,2020-01-01,1,2\n8,2020-01-01,2020-01-01,2,3\n", numbered},
+		"no header, unrelated":  {"a,b\nc,d\n", "a>b c>d"},
 		"header only":           {"follower,followee\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,6 +122,19 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		"follows.csv: line 2: ambiguous comment":                    {follows: header + "#go,a\na,#go\n"},
 		`follows.csv: line 1: "a,b" looks like data`:                {follows: "a,b\n" + header},
 		`follows.csv: line 1: found "x,y", expected a header`:       {follows: "x,y\n" + strings.Repeat("1,2\n", 9)},
+		`line 1: found "Account address,Show boosts,Languages"`:     {follows: "Account address,Show boosts,Languages\na@x,true,\n"},
+		`line 2: "true" looks like a missing value, a flag`:         {follows: "Account address,Show boosts\na@x,true\n"},
+		`line 1: "user" and "friend" occur in no other row`:         {follows: "user,friend\na,b\nb,c\n"},
+		`line 1: found "7,1,2", expected a header`:                  {follows: "7,1,2\n8,2,3\n"},
+		`line 3: "\\N" looks like a missing value`:                  {follows: header + "a,b\nb,\\N\n"},
+		`line 2: "NULL" looks like a missing value`:                 {follows: header + "NULL,b\n"},
+		`line 3: "Total" looks like a missing value`:                {follows: header + "a,b\nTotal,1\n"},
+		"line 1: MatrixMarket files are not supported":              {follows: "%%MatrixMarket matrix coordinate pattern general\n3 3 2\n1 2\n2 3\n"},
+		`accounts.csv: line 4: "Total" looks like`:                  {accounts: "account,stake\na,2\nb,3\nTotal,5\n"},
+		`accounts.csv: line 3: "(1 row)" looks like`:                {accounts: "account\na\n(1 row)\n"},
+		`accounts.csv: line 2: id "NULL" looks like`:                {accounts: "account,id\na,NULL\n"},
+		`enrolments.csv: line 2: no account is called "old", but`:   {follows: "a,b", enrolments: "account,enrolment\nold," + record},
+		`enrolments.csv: line 2: submitted "1/2/27" is neither`:     {follows: "a,b", enrolments: "account,submitted,enrolment\na,1/2/27," + record},
 		"gzip data is truncated":                                    {follows: compressed[:len(compressed)-9]},
 		`accounts.csv: line 1: found "a,5", expected a header`:      {accounts: "a,5\n"},
 		`accounts.csv: line 1: columns "account" and "handle" both`: {accounts: "account,handle\n"},
@@ -166,15 +181,30 @@ func TestAccountAttributes(t *testing.T) {
 	}
 }
 
-func TestLatestEnrolmentWinsInAnyRowOrder(t *testing.T) {
-	oldKey, newKey := identity.NewPrivateKey(identity.Seed{1}), identity.NewPrivateKey(identity.Seed{2})
-	id := identity.DeriveAccountID("a")
-	oldRow, newRow := fmt.Sprintf("a,%s\n", enrolment.Sign(id, oldKey, time.Unix(1, 0))), fmt.Sprintf("a,%s\n", enrolment.Sign(id, newKey, time.Unix(2, 0)))
-	for _, rows := range []string{oldRow + newRow, newRow + "deleted,record\n" + oldRow} {
-		snapshot := mustImport(t, input{follows: "a,b\n", enrolments: "account,enrolment\n" + rows}.writeFiles(t))
-		if findAccount(t, snapshot, "a").PublicKey != newKey.Public() || snapshot.Summarize().EnrolledCount != 1 {
-			t.Error("expected only the latest key to be enrolled")
+func TestFlagsSelectColumns(t *testing.T) {
+	for _, test := range []struct{ text, follower, followee, expected string }{
+		{"id,Star,Fan\n1,b,a\n", "fan", "star", "a>b"},
+		{"x,b,a\n", "3", "2", "a>b"},
+		{"a,b\nc,d\nd,c\n", "1", "2", "a>b c>d d>c"},
+		{"follower,followee\na,b\n", "1", "2", "is a header"},
+		{"follower,followee\na,b\n", "fan", "star", `expected a header row such as "fan,star"`},
+		{"a,b\n", "1", "3", "has no followee"},
+		{"a,b\n", "1", "", "must both be given"},
+		{"a,b\n", "1", "b", "not two names or two numbers"},
+	} {
+		options := input{follows: test.text}.writeFiles(t)
+		options.FollowerColumn, options.FolloweeColumn = test.follower, test.followee
+		snapshot, err := Import(t.Context(), options)
+		if err == nil && formatFollows(snapshot) != test.expected || err != nil && !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%+v: got error %v", test, err)
 		}
+	}
+}
+
+func TestListedAccountMayLookLikeAPlaceholder(t *testing.T) {
+	files := input{follows: "follower,followee\nnull,Total\n", accounts: "account,public_key\nnull,\\N\nTotal,NULL\n"}
+	if actual := formatFollows(mustImport(t, files.writeFiles(t))); actual != "null>Total" {
+		t.Errorf("follows are %q", actual)
 	}
 }
 

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ type schema struct {
 	requiredCount int
 	// headerOptional permits a file without a header, whose first fields are the required columns.
 	headerOptional bool
+	// positions, if set, has the field index of each column in a file without a header.
+	positions []int
 }
 
 // layout describes how one file stores a schema.
@@ -34,6 +37,7 @@ type layout struct {
 	positions     []int  // the field index of each column
 	fieldCount    int    // of the header or, without one, of every row
 	header        []byte // nil if the file has none
+	mayHideHeader bool   // the first data row could be a header with unknown names
 	firstDataLine int
 	warnings      []string
 }
@@ -50,14 +54,22 @@ func (e lineError) Unwrap() error { return e.cause }
 
 // detectLayout derives the layout from the first rows of a file and the comments among them.
 func (s schema) detectLayout(rows, comments []line) (layout, error) {
+	if len(comments) > 0 && bytes.HasPrefix(comments[0].text, []byte("%%MatrixMarket")) {
+		return layout{}, lineError{comments[0].number, errors.New("MatrixMarket files are not supported; delete this line and the line " +
+			"with the matrix's size, and pass --undirected if it says symmetric")}
+	}
 	for _, separator := range separators {
 		for index, row := range rows {
 			names := trySplit(row.text, separator)
 			// A title such as "follows from May to June" contains column names too.
 			isSentence := separator == whitespace && index+1 < len(rows) && len(trySplit(rows[index+1].text, separator)) != len(names)
-			if !isSentence && s.isHeader(names) {
-				return s.parseHeader(rows[:index], row, separator)
+			if isSentence || !s.isHeader(names) {
+				continue
 			}
+			if s.positions != nil {
+				return layout{}, lineError{row.number, fmt.Errorf("%.80q is a header; give the columns' names instead of numbers", row.text)}
+			}
+			return s.parseHeader(rows[:index], row, separator)
 		}
 	}
 	if !s.headerOptional {
@@ -71,7 +83,11 @@ func (s schema) newHeaderError(row line) error {
 	for _, column := range s.columns {
 		names = append(names, column.name)
 	}
-	return lineError{row.number, fmt.Errorf("found %.80q, expected a header row such as %q", row.text, strings.Join(names, ","))}
+	err := fmt.Errorf("found %.80q, expected a header row such as %q", row.text, strings.Join(names, ","))
+	if s.headerOptional {
+		err = fmt.Errorf("%w; %s", err, columnAdvice)
+	}
+	return lineError{row.number, err}
 }
 
 func (s schema) findColumn(name []byte) int {
@@ -128,27 +144,42 @@ func (s schema) detectHeaderlessLayout(rows, comments []line) (layout, error) {
 			result.warnings = append(result.warnings, fmt.Sprintf("ignoring line %d as a title: %.80q", rows[0].number, rows[0].text))
 			rows = rows[1:]
 		}
-		if firstNumeric > 0 && len(rows)-firstNumeric >= minNumericRows {
+		if firstNumeric > 0 && len(rows)-firstNumeric >= minNumericRows && s.positions == nil {
 			return layout{}, s.newHeaderError(rows[0])
 		}
 		if result.separator == '\t' {
 			result.separator = whitespace // such lists often mix tabs and spaces
 		}
 	}
-	if !isNumericRow(rows[0]) {
-		result.warnings = append(result.warnings, fmt.Sprintf("found no header row, so line %d is data: %.80q", rows[0].number, rows[0].text))
-	}
 	result.firstDataLine = rows[0].number
-	result.fieldCount = max(s.requiredCount, len(trySplit(rows[0].text, result.separator)))
-	result.positions = s.locateCommentedColumns(comments, result)
+	first := trySplit(rows[0].text, result.separator)
+	result.fieldCount = max(s.requiredCount, len(first))
+	result.positions = s.positions
+	if result.positions == nil {
+		result.positions = s.locateCommentedColumns(comments, result)
+	}
+	if result.positions != nil {
+		return result, nil
+	}
+	// Only numeric edge lists have a convention for further columns: they follow the two ends.
+	isEdgeList := isNumericRow(rows[0]) && result.separator == whitespace
+	if result.fieldCount > s.requiredCount && !isEdgeList {
+		return layout{}, s.newHeaderError(rows[0])
+	}
 	if result.fieldCount > s.requiredCount {
 		result.warnings = append(result.warnings, fmt.Sprintf("reading only %d of the %d columns", s.requiredCount, result.fieldCount))
+	}
+	if !isNumericRow(rows[0]) {
+		result.mayHideHeader = true
+		result.warnings = append(result.warnings, fmt.Sprintf("found no header row, so line %d is data: %.80q", rows[0].number, rows[0].text))
+	}
+	for position := range s.columns {
+		result.positions = append(result.positions, position)
 	}
 	return result, nil
 }
 
-// locateCommentedColumns returns the positions that a header such as "# FromNodeId ToNodeId"
-// gives, or else the schema's order.
+// locateCommentedColumns returns the positions that a header such as "# FromNodeId ToNodeId" gives, or nil.
 func (s schema) locateCommentedColumns(comments []line, data layout) []int {
 	for _, comment := range comments {
 		names := trySplit(comment.text[1:], data.separator)
@@ -156,11 +187,7 @@ func (s schema) locateCommentedColumns(comments []line, data layout) []int {
 			return s.locateColumns(names)
 		}
 	}
-	positions := make([]int, len(s.columns))
-	for column := range positions {
-		positions[column] = column
-	}
-	return positions
+	return nil
 }
 
 // detectSeparator returns the first separator that splits at least half of rows.
