@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime/debug"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +68,26 @@ func FuzzReceiveLine(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Decoding these without a limit takes a stack of over 100 MB, and exceeding the cap ends the test process.
+func TestNestedOrEndlessResponsesAreRefused(t *testing.T) {
+	defer debug.SetMaxStack(debug.SetMaxStack(8 << 20))
+	for name, write := range map[string]func(io.Writer){
+		"nested": func(w io.Writer) { _, _ = io.WriteString(w, `{"unknown":`+strings.Repeat("[", 127<<10)+"\n") },
+		"endless": func(w io.Writer) {
+			for err := error(nil); err == nil; {
+				_, err = io.WriteString(w, strings.Repeat("1", 64<<10))
+			}
+		},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { write(w) }))
+		relay, _ := New(server.URL, Options{})
+		_, pageError := relay.Account("alice", "token").ReadEvents(t.Context(), EventQuery{})
+		stream, err := relay.openBatch(t.Context(), request{method: http.MethodPost}, nil)
+		if err != nil || pageError == nil || stream.receiveLine(&Event{}) == nil {
+			t.Errorf("%s: opening returned %v and ReadEvents %v, expected both reads to fail", name, err, pageError)
+		}
+		server.Close()
+	}
 }

@@ -1,36 +1,51 @@
 const { connection, message } = document.forms;
+const retryDelayMillis = 2000;
 let settings;
+let previousSend = Promise.resolve();
 
-// append() inserts text. Never assign a message body to innerHTML.
-const logLine = (text) => document.getElementById("log").append(`${text}\n`);
+// Each entry is an element of its own, with the body in a separate block, so that a body cannot
+// pose as another message. append() inserts text; never assign a body to innerHTML.
+function logEntry(heading, body = "") {
+  const entry = document.createElement("li"), block = document.createElement("blockquote");
+  block.append(body);
+  entry.append(`${heading} `, block);
+  document.getElementById("log").append(entry);
+}
+
 const getAccountURL = () => `${settings.url}/v1/accounts/${encodeURIComponent(settings.account)}`;
+const isTemporary = ({ status }) => !(status < 500) || status === 429; // no status means no response
 
-async function postJSON(subpath, body) {
+async function callRelay(method, subpath, body) {
   const headers = { Authorization: `Bearer ${settings.token}`, "Content-Type": "application/json" };
-  const result = await (await fetch(getAccountURL() + subpath, { method: "POST", headers, body: JSON.stringify(body) })).json();
+  const result = await (await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body) })).json();
   if (result.error) throw result.error;
   return result;
 }
 
-// EventSource cannot set headers, so it presents a short-lived ticket and never the token.
-// Its built-in reconnection would reuse an expired ticket, so this function reconnects instead.
-async function streamEvents(after) {
-  const scheduleReconnect = () => setTimeout(streamEvents, 2000, after);
-  try {
-    const { ticket } = await postJSON("/events/tickets");
-    const source = new EventSource(`${getAccountURL()}/events?${new URLSearchParams({ ticket, after })}`);
-    source.onmessage = ({ data, lastEventId }) => {
-      const event = JSON.parse(data);
-      logLine(`${event.type} ${event.from ?? event.to ?? ""} ${event.body ?? event.error?.message ?? ""}`);
-      after = lastEventId || after; // once events are stored, post this cursor to /events/ack
-    };
-    source.onerror = () => {
-      source.close();
-      scheduleReconnect();
-    };
-  } catch (error) {
-    logLine(`error: ${error.message}`);
-    scheduleReconnect();
+// A long poll returns as soon as there is an event after the cursor.
+async function followEvents() {
+  for (let after = ""; ;) {
+    try {
+      const page = await callRelay("GET", `/events?${new URLSearchParams({ after, wait: "30s" })}`);
+      for (const event of page.events) logEntry(`${event.type} ${event.from ?? event.to ?? ""} ${event.reason ?? ""}`.trim(), event.body);
+      after = page.cursor; // once events are stored, post this cursor to /events/ack
+    } catch (error) {
+      logEntry(`error: ${error.message}`);
+      if (error.code === "cursor_expired") after = "";
+      else if (!isTemporary(error)) return;
+      await new Promise((resolve) => setTimeout(resolve, retryDelayMillis));
+    }
+  }
+}
+
+// Every attempt has the same idempotency key, so the recipient sees the message once.
+async function sendMessage({ to, body }) {
+  const request = { to, body, idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  for (const deadline = Date.now() + 60000; ;) {
+    const error = await callRelay("POST", "/messages", request).then(() => null, (cause) => cause);
+    if (!error) return;
+    if (!isTemporary(error) || Date.now() > deadline) return logEntry(`error: no confirmation for the message to ${to}: ${error.message}`, body);
+    await new Promise((resolve) => setTimeout(resolve, retryDelayMillis));
   }
 }
 
@@ -38,10 +53,12 @@ connection.onsubmit = (event) => {
   event.preventDefault();
   settings = Object.fromEntries(new FormData(connection));
   [connection.hidden, message.hidden] = [true, false];
-  streamEvents("");
+  followEvents();
 };
 
 message.onsubmit = (event) => {
   event.preventDefault();
-  postJSON("/messages", Object.fromEntries(new FormData(message))).catch((error) => logLine(`error: ${error.message}`));
+  const fields = Object.fromEntries(new FormData(message));
+  message.elements.body.value = ""; // the field is required, so a double click sends once
+  previousSend = previousSend.then(() => sendMessage(fields)); // one at a time keeps the order
 };

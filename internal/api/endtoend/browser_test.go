@@ -134,7 +134,32 @@ func (b *browser) submitForm(selector string, values ...string) {
 		b.evaluateExpression(`{ const field = document.querySelector(%q).elements[%d]; field.focus(); field.select(); }`, selector, index)
 		b.callMethod("Input.insertText", parameters{"text": value})
 	}
-	b.callMethod("Input.dispatchKeyEvent", parameters{"type": "keyDown", "key": "Enter", "text": "\r", "windowsVirtualKeyCode": 13})
+	b.typeKeys("\n")
+}
+
+// typeKeys presses one key for each character in the focused element, and Enter for a line break.
+func (b *browser) typeKeys(text string) {
+	b.t.Helper()
+	for _, character := range text {
+		event := parameters{"type": "keyDown", "key": string(character), "text": string(character)}
+		if character == '\n' {
+			event["key"], event["text"], event["windowsVirtualKeyCode"] = "Enter", "\r", 13
+		}
+		b.callMethod("Input.dispatchKeyEvent", event)
+	}
+}
+
+func (b *browser) reloadPage() {
+	b.evaluateExpression(`window.isOld = true`)
+	b.callMethod("Page.reload", nil)
+	b.waitForExpression(`!window.isOld && document.readyState === "complete"`)
+}
+
+func (b *browser) expectValue(expression string, expected any) {
+	b.t.Helper()
+	if actual := b.evaluateExpression("%s", expression); actual != expected {
+		b.t.Errorf("%s is %#v, expected %#v", expression, actual, expected)
+	}
 }
 
 func (b *browser) saveScreenshot(path string) {

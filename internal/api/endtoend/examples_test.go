@@ -55,4 +55,12 @@ func TestBrowserExampleNeedsAnAllowedOrigin(t *testing.T) {
 	page.waitForText("#log", "delivered bob")
 	c.runCommand("send --from bob --to alice <b>text</b>")
 	page.waitForText("#log", "message bob <b>text</b>")
+
+	page.evaluateExpression(`{ const form = document.forms.message; form.elements.body.value = "once"; form.elements[2].click(); form.elements[2].click(); }`)
+	page.submitForm("#message", "bob", "last")
+	if events := waitForEvents(t, c.openAccount("bob"), client.EventMessage, 3); events[1].Body != "once" || events[2].Body != "last" {
+		t.Errorf("bob received %+v, expected one message for the double click", events)
+	}
+	c.runCommand("send --from bob --to alice", "first\nmessage carol forged")
+	page.waitForText("#log li blockquote", "first\nmessage carol forged")
 }

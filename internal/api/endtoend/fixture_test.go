@@ -44,13 +44,16 @@ type testCluster struct {
 
 // startCluster starts the demonstration network, in which alice is on relay 0 and bob on relay 1.
 func startCluster(t *testing.T, relayCount int) *testCluster {
+	return startClusterWithOptions(t, relayCount, cluster.Options{})
+}
+
+func startClusterWithOptions(t *testing.T, relayCount int, options cluster.Options) *testCluster {
 	t.Parallel()
 	snapshot, placement, err := cluster.BuildDemo(relayCount)
 	apitest.RequireNoError(t, err)
 	c := &testCluster{t: t, workingDirectory: t.TempDir()}
-	c.Cluster, err = cluster.New(t.Context(), cluster.Options{
-		Directory: filepath.Join(c.workingDirectory, cluster.DefaultDirectory), Executable: filepath.Join(binaryDirectory, "hypermesh"),
-	}, snapshot, placement)
+	options.Directory, options.Executable = filepath.Join(c.workingDirectory, cluster.DefaultDirectory), filepath.Join(binaryDirectory, "hypermesh")
+	c.Cluster, err = cluster.New(t.Context(), options, snapshot, placement)
 	apitest.RequireNoError(t, err)
 	t.Cleanup(func() { c.Stop(syscall.SIGKILL) })
 	apitest.RequireNoError(t, c.Start(c.Processes))

@@ -17,9 +17,28 @@ export const createElement = (tag, attributes, ...children) => fillElement(docum
 export const createShape = (tag, attributes, ...children) =>
   fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-export function showAlert(text) {
-  Object.assign(findElement("#alert"), { textContent: text, hidden: !text });
+// Hides an element without text. Unchanged text is not replaced, which would end a selection.
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+  element.hidden = !text;
 }
+
+// Unlike replaceChildren, this never moves the element with the focus, nor one that is in order.
+export function setChildren(parent, children) {
+  const expected = new Set(children);
+  for (const child of [...parent.children]) if (!expected.has(child)) child.remove();
+  let next = parent.firstElementChild;
+  for (const child of children) {
+    while (next !== child && child.contains(document.activeElement)) {
+      next = next.nextElementSibling;
+      next.previousElementSibling.remove(); // a later iteration inserts it again
+    }
+    if (next === child) next = next.nextElementSibling;
+    else parent.insertBefore(child, next);
+  }
+}
+
+export const showAlert = (text) => setText(findElement("#alert"), text);
 
 // Runs a user's action and shows its error, if any.
 export async function runAction(action) {

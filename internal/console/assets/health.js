@@ -1,11 +1,20 @@
 // The relay's readiness and its operator's figures.
 
 import { callRelay } from "./api.js";
-import { createElement, findElement } from "./dom.js";
+import { createElement, findElement, setText } from "./dom.js";
+
+// The badge shows the first of these that is set.
+const problems = { session: null, relay: "connecting", stream: null };
+
+export function setProblem(source, text) {
+  problems[source] = text;
+  const problem = Object.values(problems).find(Boolean);
+  setText(findElement("#readiness"), problem ?? "relay ready");
+  findElement("#readiness").className = problem ? "badge" : "badge ready";
+}
 
 export async function refreshReadiness() {
-  const problem = await callRelay("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable"));
-  Object.assign(findElement("#readiness"), { textContent: problem ?? "relay ready", className: problem ? "badge" : "badge ready" });
+  setProblem("relay", await callRelay("GET", "/readyz").then(() => null, (error) => (error.code ? error.message : "relay unreachable")));
 }
 
 export function renderHealth(status) {

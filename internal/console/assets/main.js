@@ -1,18 +1,41 @@
 // Sign-in, and the wiring of the console's panels.
 
-import { Account, callRelay } from "./api.js";
+import { Account, callRelay, isTemporary } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, showAlert } from "./dom.js";
-import { refreshReadiness, renderHealth } from "./health.js";
+import { refreshReadiness, renderHealth, setProblem } from "./health.js";
+import { StoredValue } from "./storage.js";
 
-const storageKey = "hypermesh.credentials.v1";
+const storedCredentials = new StoredValue("credentials.v1");
 const refreshIntervalMillis = 5000;
+let conversations = null;
 
 // Calls refresh now, and then periodically while the page is visible.
 function pollRelay(refresh) {
-  refresh().catch(console.warn); // the readiness badge shows an unreachable relay
-  setInterval(() => document.hidden || refresh().catch(console.warn), refreshIntervalMillis);
+  const handleError = (error) => isTemporary(error) || showAlert(error.message); // the badge shows the temporary ones
+  refresh().catch(handleError);
+  setInterval(() => document.hidden || refresh().catch(handleError), refreshIntervalMillis);
+}
+
+async function followAccount(account) {
+  try {
+    await account.followEvents({
+      handleEvent: (event) => conversations.handleEvent(event),
+      handleGap: () => conversations.handleGap(),
+      handleConnection: (error) => setProblem("stream", error && "reconnecting"),
+    });
+  } catch (error) {
+    setProblem("session", "not receiving");
+    findElement("#sign-in-again").hidden = false;
+    showAlert(`This tab no longer receives messages. ${error.message} Sign in again; what you have typed is kept.`);
+  }
+}
+
+function reloadSignedOut() {
+  storedCredentials.remove();
+  conversations = null;
+  location.reload();
 }
 
 function startConsole({ handle, token, adminToken }) {
@@ -45,8 +68,9 @@ function startConsole({ handle, token, adminToken }) {
   handleSubmit("#trace", (fields) => traceRoute(fields.handle.value.trim()));
   pollRelay(refreshView);
   if (token) {
-    const account = new Account(handle, token), conversations = new Conversations(account, traceRoute);
-    runAction(() => account.followEvents((event) => conversations.handleEvent(event)));
+    const account = new Account(handle, token);
+    conversations = new Conversations(account, traceRoute);
+    followAccount(account);
   }
 }
 
@@ -56,7 +80,7 @@ async function signIn(fields) {
   if (token) await new Account(handle, token).postRequest("/events/tickets");
   if (adminToken) await callRelay("GET", "/v1/status", adminToken);
   if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
-  sessionStorage.setItem(storageKey, JSON.stringify({ handle, token, adminToken }));
+  storedCredentials.save({ handle, token, adminToken });
   findElement("#sign-in").reset();
   startConsole({ handle, token, adminToken });
 }
@@ -64,10 +88,12 @@ async function signIn(fields) {
 handleSubmit("#sign-in", signIn);
 findElement("#alert").addEventListener("click", () => showAlert(""));
 findElement("#sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem(storageKey);
-  location.reload();
+  if ((conversations?.hasDrafts || conversations?.hasUnsentMessages) && !confirm("Signing out deletes your drafts and unsent messages. Continue?")) return;
+  sessionStorage.clear();
+  reloadSignedOut();
 });
+findElement("#sign-in-again").addEventListener("click", reloadSignedOut);
+addEventListener("beforeunload", (event) => conversations?.hasUnsentMessages && event.preventDefault());
 pollRelay(refreshReadiness);
-const storedCredentials = sessionStorage.getItem(storageKey);
-if (storedCredentials) startConsole(JSON.parse(storedCredentials));
+if (storedCredentials.load()) startConsole(storedCredentials.load());
 else findElement("#sign-in").hidden = false;

@@ -1,0 +1,132 @@
+package endtoend
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+)
+
+// restartUnderLimit restarts the home of handle under a resource limit in the syntax of prlimit.
+func (c *testCluster) restartUnderLimit(handle, limit string) *cluster.Process {
+	if _, err := exec.LookPath("prlimit"); err != nil {
+		c.t.Skip("prlimit is not on PATH")
+	}
+	home := c.findHome(handle)
+	home.Command = append([]string{"prlimit", limit}, home.Command...)
+	c.restartRelay(home.Index)
+	return home
+}
+
+func readPeakMemory(t *testing.T, relay *cluster.Process) uint64 {
+	t.Helper()
+	process, err := procfs.NewProc(relay.PID)
+	apitest.RequireNoError(t, err)
+	status, err := process.NewStatus()
+	apitest.RequireNoError(t, err)
+	return status.VmHWM
+}
+
+// openUnreadRequest sends a GET request as handle, and reads only the response's status line.
+func (c *testCluster) openUnreadRequest(handle, subpath, accept string) (status string) {
+	home := c.findHome(handle)
+	connection, err := net.Dial("tcp", strings.TrimPrefix(home.APIURL, "http://"))
+	apitest.RequireNoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	fmt.Fprintf(connection, "GET /v1/accounts/%s%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nAccept: %s\r\n\r\n", handle, subpath, home.Accounts[handle], accept)
+	line := make([]byte, len("HTTP/1.1 200"))
+	_, err = io.ReadFull(connection, line)
+	apitest.RequireNoError(c.t, err)
+	return string(line[len("HTTP/1.1 "):])
+}
+
+func TestNestedAndWideJSONIsRefusedUnderAMemoryCap(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.restartUnderLimit("alice", "--data=536870912")
+	initialBytes := readPeakMemory(t, home)
+	var requests sync.WaitGroup
+	for path, size := range map[string]int{
+		"/v1/accounts/alice/messages": 128 << 10, "/v1/accounts/alice/events/ack": 128 << 10, "/v1/acks?account=alice": 2 << 20,
+		"/v1/streams/messages?account=alice": 127 << 10, "/v1/streams/events?account=alice": 127 << 10, "/v1/admin/accounts": 128 << 10,
+	} {
+		token := home.Accounts["alice"]
+		if strings.Contains(path, "admin") {
+			token = home.AdminToken
+		}
+		for _, unit := range []string{"[", `{"a":`, `["\"]",`, "null,"} {
+			requests.Go(func() {
+				body := (`{"acks":[` + strings.Repeat(unit, size/len(unit)))[:size]
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, home.APIURL+path, strings.NewReader(body))
+				request.Header.Set("Authorization", "Bearer "+token)
+				response, err := http.DefaultClient.Do(request)
+				if err != nil {
+					t.Errorf("%s with %s: %v", path, unit, err)
+					return
+				}
+				defer response.Body.Close()
+				if text, _ := io.ReadAll(response.Body); !strings.Contains(string(text), `"status":4`) {
+					t.Errorf("%s with %s: response is %.200s, expected a refusal", path, unit, text)
+				}
+			})
+		}
+	}
+	requests.Wait()
+	if growth := readPeakMemory(t, home) - initialBytes; growth > 64<<20 {
+		t.Errorf("the relay's peak memory grew by %d bytes, expected at most 64 MiB", growth)
+	}
+}
+
+func TestUnreadPagesHoldOneBatchEach(t *testing.T) {
+	c := startCluster(t, 3)
+	for range 100 { // 10 MB of JSON
+		_, err := c.openAccount("alice").Send(t.Context(), client.Message{To: "alice", Body: strings.Repeat("\x01", client.MaxBodySize/2)})
+		apitest.RequireNoError(t, err)
+	}
+	home := c.restartUnderLimit("alice", "--data=1073741824")
+	initialBytes := readPeakMemory(t, home)
+	for range 256 {
+		if status := c.openUnreadRequest("alice", "/events", "application/json"); status != "200" {
+			t.Fatalf("status is %s, expected 200", status)
+		}
+	}
+	if growth := readPeakMemory(t, home) - initialBytes; growth > 192<<20 {
+		t.Errorf("the relay's peak memory grew by %d bytes, expected at most 192 MiB", growth)
+	}
+}
+
+func TestClientsLeaveDescriptorsForTheLog(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.restartUnderLimit("alice", "--nofile=256:256")
+	statusCounts := map[string]int{}
+	for range 10 {
+		for handle := range home.Accounts {
+			statusCounts[c.openUnreadRequest(handle, "/events", "text/event-stream")]++
+		}
+	}
+	for range 300 {
+		statusCounts[c.openUnreadRequest("alice", "/events", "text/event-stream")]++
+	}
+	sender := c.openAccount("bob").NewSender()
+	defer sender.Close()
+	for range 400 { // several log segments
+		_, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: "alice", Body: strings.Repeat("x", 16000)}})
+		apitest.RequireNoError(t, err)
+	}
+	waitForEvents(t, c.openAccount("bob"), client.EventDelivered, 400)
+	status, err := home.Client.Admin(home.AdminToken).GetStatus(t.Context())
+	if err = errors.Join(err, home.Client.CheckReady(t.Context())); err != nil || statusCounts["200"] == 0 || statusCounts["429"] == 0 {
+		t.Errorf("the streams got %v, and the relay answers with error %v", statusCounts, err)
+	}
+	expectText(t, strings.Join(status.Problems, " "), "limit on open files")
+}

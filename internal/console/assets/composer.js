@@ -1,0 +1,76 @@
+// The text field, and each conversation's draft.
+
+import { findElement, handleSubmit, setText } from "./dom.js";
+import { StoredValue } from "./storage.js";
+
+const maxBodySize = 16384;
+
+// The field always shows the draft of peer, and is never disabled.
+export class Composer {
+  peer;
+  #drafts; // by peer: { text, replyTo: { id, preview } }
+  #stored;
+  #field = findElement("#composer textarea");
+
+  // handleMessage takes over a message synchronously.
+  constructor(owner, handleMessage) {
+    this.#stored = new StoredValue("drafts.v1", owner);
+    const { peer = null, drafts = [] } = this.#stored.load() ?? {};
+    this.#drafts = new Map(drafts);
+    this.selectPeer(peer);
+    this.#field.addEventListener("input", () => this.#updateDraft({ text: this.#field.value }));
+    this.#field.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      this.#field.form.requestSubmit();
+    });
+    findElement("#cancel-reply").addEventListener("click", () => this.startReply(null));
+    handleSubmit("#composer", () => {
+      const body = this.#field.value, size = new TextEncoder().encode(body).length;
+      if (size > maxBodySize) throw new Error(`The message has ${size} bytes, and the limit is ${maxBodySize}. Shorten it or send it in parts.`);
+      handleMessage({ to: this.peer, body, reply_to: this.#drafts.get(this.peer)?.replyTo?.id });
+      this.#updateDraft({ text: "", replyTo: null });
+      this.focusField();
+    });
+  }
+
+  listPeers() {
+    return [...this.#drafts.keys()];
+  }
+
+  getDraftText(peer) {
+    return this.#drafts.get(peer)?.text ?? "";
+  }
+
+  selectPeer(peer) {
+    if (this.peer) this.#updateDraft({ text: this.#field.value });
+    this.peer = peer;
+    this.#field.form.hidden = !peer;
+    this.#field.placeholder = `Message to ${peer}`;
+    this.#updateDraft({});
+  }
+
+  startReply(replyTo) {
+    this.#updateDraft({ text: this.#field.value, replyTo });
+    this.focusField();
+  }
+
+  // Puts text before the current draft.
+  restoreText(text) {
+    this.#updateDraft({ text: [text, this.#field.value].filter(Boolean).join("\n") });
+    this.focusField();
+  }
+
+  focusField() {
+    this.#field.focus();
+  }
+
+  #updateDraft(changes) {
+    const draft = { text: "", ...this.#drafts.get(this.peer), ...changes };
+    if (draft.text || draft.replyTo) this.#drafts.set(this.peer, draft);
+    else this.#drafts.delete(this.peer);
+    this.#stored.save({ peer: this.peer, drafts: [...this.#drafts] });
+    if (this.#field.value !== draft.text) this.#field.value = draft.text;
+    setText(findElement("#cancel-reply"), draft.replyTo ? `✕  Replying to: ${draft.replyTo.preview}` : "");
+  }
+}
