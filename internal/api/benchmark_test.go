@@ -48,6 +48,8 @@ func (b *nullBackend) ShardCount() int        { return 1 }
 func (b *nullBackend) GetShard(int) api.Shard { return b }
 func (b *nullBackend) FindShard(string) int   { return 0 }
 
+func (b *nullBackend) GetPlacementVersion() uint64 { return 0 }
+
 func (b *nullBackend) Query(work func(message.Service)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

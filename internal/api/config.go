@@ -22,6 +22,8 @@ type Backend interface {
 	// FindShard returns the index of the shard that hosts the account with that handle or hexadecimal
 	// ID, or any index if none does. It is called for each line of a stream, and takes no shard's mutex.
 	FindShard(handle string) int
+	// GetPlacementVersion returns a number that changes whenever a result of FindShard does. It takes no shard's mutex.
+	GetPlacementVersion() uint64
 	// CheckReady returns nil if the relay accepts sends, and otherwise the reason.
 	CheckReady() error
 	// GetStatus returns the relay's status. It is also the source of /metrics.

@@ -4,10 +4,14 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 func newSelfMessage(handle, body string) client.SendRequest {
@@ -58,7 +62,7 @@ func TestStreamsKeepEachAccountsOrderAcrossShards(t *testing.T) {
 func TestBusyShardDoesNotDelayTheOthers(t *testing.T) {
 	backend := apitest.NewShardedBackend(2)
 	for handle, index := range map[string]int{"alice": 0, "busy": 1} {
-		backend.Overrides.Store(handle, index)
+		backend.SetShard(handle, index)
 	}
 	server := apitest.StartServer(t, api.Config{Backend: backend})
 	sends, err := server.OpenAccount("alice").OpenSendStream(t.Context())
@@ -73,15 +77,48 @@ func TestBusyShardDoesNotDelayTheOthers(t *testing.T) {
 
 func TestSubscriptionIsFoundAfterItsHandleLeadsToAnotherShard(t *testing.T) {
 	backend := apitest.NewShardedBackend(3)
-	backend.Overrides.Store("bob", 2)
+	backend.SetShard("bob", 2)
 	stream, err := apitest.StartServer(t, api.Config{Backend: backend}).OpenAccount("bob").OpenEventStream(t.Context())
 	apitest.RequireNoError(t, err)
 	backend.Shards[2].AddMessages("bob", 1, "text")
 	apitest.RequireNoError(t, stream.Subscribe(client.AccountCursor{Account: "bob"}))
 	event := receiveEvent(t, stream)
-	backend.Overrides.Store("bob", 0)
+	backend.SetShard("bob", 0)
 	apitest.RequireNoError(t, stream.Acknowledge(client.AccountCursor{Account: "bob", Cursor: event.Cursor}, client.AccountCursor{Account: "carol", Cursor: "1"}))
 	if event := receiveEvent(t, stream); event.Account != "carol" || backend.Shards[2].GetMailbox("bob").AcknowledgedCount != 1 {
 		t.Errorf("event is %+v, expected bob's acknowledgement to succeed and carol's to fail", event)
 	}
+}
+
+// delayedBackend delays the writes of shard 0 by a second.
+type delayedBackend struct{ *apitest.ShardedBackend }
+
+type delayedShard struct{ api.Shard }
+
+func (b delayedBackend) GetShard(index int) api.Shard {
+	if index == 0 {
+		return delayedShard{b.Shards[0]}
+	}
+	return b.Shards[index]
+}
+
+func (s delayedShard) Do(work func(clock.Instant, message.Service)) {
+	time.Sleep(time.Second)
+	s.Shard.Do(work)
+}
+
+func TestLineDoesNotOvertakeOneThatItsFormerShardRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := apitest.NewShardedBackend(2)
+		backend.SetShard("alice", 0)
+		backend.Shards[0].CheckSubmission = func(*message.Submission) error { return message.Refuse(message.CodeNotReady, "moved") }
+		socket, err := startVirtualServer(t, delayedBackend{backend}, 1<<30).OpenSocket(t.Context(), client.SocketOptions{SendOnly: true})
+		apitest.RequireNoError(t, err)
+		apitest.RequireNoError(t, socket.Send(newSelfMessage("alice", "1")))
+		synctest.Wait()
+		backend.SetShard("alice", 1)
+		apitest.RequireNoError(t, socket.Send(newSelfMessage("alice", "2")))
+		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodeNotReady)
+		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodePredecessorRefused)
+	})
 }

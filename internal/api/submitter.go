@@ -27,8 +27,9 @@ type submitter struct {
 	// submittedAt is the time of the latest batch on a shard's clock.
 	submittedAt atomic.Int64
 	// queued counts the batches that some shard has not yet read.
-	queued    sync.WaitGroup
-	suspended suspendedPairs
+	queued           sync.WaitGroup
+	placementVersion uint64 // of the latest batch
+	suspended        suspendedPairs
 }
 
 // requestLine is a decoded line. Its strings alias the text of its lineBatch.
@@ -78,6 +79,10 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	if batch.backlogError != nil {
 		s.handler.backlogRefusalCount.Add(uint64(len(texts)))
 	}
+	if version := batch.routeLines(s.handler.backend); version != s.placementVersion {
+		s.placementVersion = version
+		s.queued.Wait() // a line must not overtake one of its pair that waits for the sender's former shard
+	}
 	s.queued.Add(1)
 	batch.referenceCount.Store(1)
 	for index := range s.handler.backend.ShardCount() {
@@ -118,26 +123,39 @@ func (s *submitter) close() {
 }
 
 func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
-	b.text, b.shardIndexes = b.text[:0], b.shardIndexes[:0]
+	b.text = b.text[:0]
 	for _, text := range texts {
 		b.text = append(b.text, text...)
 	}
 	b.lines = slices.Grow(b.lines[:0], len(texts))[:len(texts)]
 	remaining, opener := b.text, &b.owner.opener
 	for index, text := range texts {
-		line, shard := &b.lines[index], opener.shard
+		line := &b.lines[index]
 		line.decode(remaining[:len(text)], opener, b.owner.stream.format == socketLines)
 		remaining = remaining[len(text):]
 		if line.resultIndex == 0 {
 			line.resultIndex = resultCount
 			resultCount++
 		}
-		if line.resultIndex >= 0 {
-			shard = b.owner.handler.findShard(line.request.From)
-		}
-		b.shardIndexes = append(b.shardIndexes, shard.index)
 	}
 	return resultCount
+}
+
+// routeLines sets shardIndexes, and returns the placement version under which all were chosen.
+func (b *lineBatch) routeLines(backend Backend) (version uint64) {
+	for {
+		version, b.shardIndexes = backend.GetPlacementVersion(), b.shardIndexes[:0]
+		for index := range b.lines {
+			shardIndex := b.owner.opener.shard.index
+			if line := &b.lines[index]; line.resultIndex >= 0 {
+				shardIndex = backend.FindShard(line.request.From)
+			}
+			b.shardIndexes = append(b.shardIndexes, shardIndex)
+		}
+		if backend.GetPlacementVersion() == version {
+			return version
+		}
+	}
 }
 
 // decode sets resultIndex to 0 or -1. A line of a WebSocket has an operation, and one of a send stream has none.

@@ -14,6 +14,9 @@ func (r *Relay) GetShard(int) api.Shard { return r }
 // FindShard implements api.Backend.
 func (r *Relay) FindShard(string) int { return 0 }
 
+// GetPlacementVersion implements api.Backend.
+func (r *Relay) GetPlacementVersion() uint64 { return 0 }
+
 // Query implements api.Shard.
 func (r *Relay) Query(work func(service message.Service)) {
 	r.mutex.Lock()

@@ -56,6 +56,9 @@ func (b *Backend) GetShard(int) api.Shard { return b }
 // FindShard implements api.Backend.
 func (b *Backend) FindShard(string) int { return 0 }
 
+// GetPlacementVersion implements api.Backend.
+func (b *Backend) GetPlacementVersion() uint64 { return 0 }
+
 // Query implements api.Shard.
 func (b *Backend) Query(work func(message.Service)) {
 	b.mutex.Lock()

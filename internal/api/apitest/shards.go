@@ -3,6 +3,7 @@ package apitest
 import (
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -11,9 +12,9 @@ import (
 // ShardedBackend has several shards. A message is delivered in its sender's shard.
 type ShardedBackend struct {
 	api.Backend
-	Shards []*Backend
-	// Overrides maps a handle to the shard index that FindShard returns for it, as after a rename.
-	Overrides sync.Map
+	Shards           []*Backend
+	overrides        sync.Map // shard indexes by handle
+	placementVersion atomic.Uint64
 }
 
 // NewShardedBackend returns a backend with shardCount shards.
@@ -33,10 +34,19 @@ func (b *ShardedBackend) GetShard(index int) api.Shard { return b.Shards[index] 
 
 // FindShard implements api.Backend.
 func (b *ShardedBackend) FindShard(handle string) int {
-	if index, found := b.Overrides.Load(handle); found {
+	if index, found := b.overrides.Load(handle); found {
 		return index.(int)
 	}
 	return int(crc32.ChecksumIEEE([]byte(handle)) % uint32(len(b.Shards)))
+}
+
+// GetPlacementVersion implements api.Backend.
+func (b *ShardedBackend) GetPlacementVersion() uint64 { return b.placementVersion.Load() }
+
+// SetShard makes FindShard return index for handle, as a rename can.
+func (b *ShardedBackend) SetShard(handle string, index int) {
+	b.overrides.Store(handle, index)
+	b.placementVersion.Add(1)
 }
 
 // FindHome returns the shard of the account with that handle.
