@@ -2,7 +2,7 @@
 //
 // A link is an authenticated, encrypted session with one relay. It carries frames, whose first
 // byte is a Protocol. Frames passed to Send arrive once and in order for as long as the session
-// lasts. A peer that restarts appears as HandlePeerDown followed by HandlePeerUp.
+// lasts, and so do those passed to SendBulk; there is no order between the two. A peer that restarts appears as HandlePeerDown followed by HandlePeerUp.
 //
 // No Links method calls a Handler, so a protocol may call Links from anywhere, handlers included.
 package link
@@ -29,10 +29,14 @@ type Peer uint32
 // NoPeer is never the handle of a link.
 const NoPeer Peer = 0
 
+// SiblingEndpoint stands for the socket that siblings share. The driver delivers datagrams for it in
+// memory, with it as their source. Its address is in the discard prefix of RFC 6666.
+var SiblingEndpoint = netip.MustParseAddrPort("[100::]:1")
+
 // Protocol is the first byte of a frame. It selects the Handler that receives the frame.
 type Protocol uint8
 
-// The protocols of wire version 1.
+// The protocols above the transport, which uses 0 itself.
 const (
 	ProtocolForward Protocol = iota + 1
 	ProtocolOverlay
@@ -43,10 +47,16 @@ const (
 
 // Info describes an established link.
 type Info struct {
-	Relay     identity.RelayID
-	Endpoint  netip.AddrPort // where the peer's authenticated datagrams last came from
-	RoundTrip time.Duration  // smoothed; measured from the handshake onwards
+	Relay identity.RelayID
+	// Endpoint is where the peer's authenticated datagrams last came from. Several peers can share one.
+	Endpoint netip.AddrPort
+	// Advertised is where to dial the peer, over UDP or TCP: the endpoint that it advertises, or else
+	// Endpoint. Its Scope is at least that of Endpoint.
+	Advertised netip.AddrPort
+
+	RoundTrip time.Duration // smoothed; measured from the handshake onwards
 	LastHeard clock.Instant
+	Sibling   bool // the peer runs in this process, behind the same socket
 	Inbound   bool // the peer started the handshake
 	Silent    bool // a frame or keepalive is overdue for acknowledgement
 	Held      bool // by a protocol at either end
@@ -57,6 +67,7 @@ type Links interface {
 	// Connect starts a handshake, unless one is running or the link exists. A zero expected
 	// accepts any relay, as bootstrap endpoints require. Success is reported by HandlePeerUp.
 	// Failure is not reported: the handshake is abandoned after a few seconds.
+	// A sibling is dialled at SiblingEndpoint, whatever endpoint is.
 	Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID)
 	// Close ends a link and tells the peer. If ban is positive, the relay is refused that long.
 	Close(now clock.Instant, peer Peer, ban time.Duration)
@@ -69,6 +80,11 @@ type Links interface {
 	// Send copies frame into the link's reliable stream. It returns false, and sends nothing,
 	// if the link's send buffer or the relay's total of send buffers is full.
 	Send(now clock.Instant, peer Peer, frame []byte) bool
+	// SendBulk is like Send for the link's second stream, which has its own send buffer and is sent
+	// only when the first has nothing to send.
+	SendBulk(now clock.Instant, peer Peer, frame []byte) bool
+	// BulkBacklog returns the number of bytes passed to SendBulk that peer has not acknowledged.
+	BulkBacklog(peer Peer) int
 	// SendUnreliable sends frame at most once, unordered, and elicits no acknowledgement.
 	SendUnreliable(now clock.Instant, peer Peer, frame []byte)
 	// Backlog returns the number of bytes passed to Send that peer has not acknowledged.
@@ -81,7 +97,7 @@ type Links interface {
 	Info(peer Peer) Info
 	// FindByTag returns the link to the relay with that tag, or NoPeer.
 	FindByTag(tag identity.RelayTag) Peer
-	// FindByEndpoint returns the link to the relay at endpoint, or NoPeer.
+	// FindByEndpoint returns a link to a relay at endpoint, or NoPeer.
 	FindByEndpoint(endpoint netip.AddrPort) Peer
 	// Peers yields every established link in ascending order of handle.
 	Peers() iter.Seq[Peer]

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -29,7 +30,11 @@ type Output interface {
 type Config struct {
 	Key       *identity.PrivateKey
 	NetworkID [32]byte // relays of different networks cannot link
+	// Advertise is where peers should dial this relay. If it is zero, they use the source of its datagrams.
+	Advertise netip.AddrPort
+	Instance  Instance
 	Limits    Limits
+	Logger    *slog.Logger // nil discards
 	Random    *rand.ChaCha8
 	Counters  *counter.Set
 	Output    Output
@@ -46,7 +51,7 @@ type Limits struct {
 	HandshakesPerSecond int `json:"handshakes_per_second"` // in each direction
 	MaxQueuedConnects   int `json:"max_queued_connects"`
 	MaxBans             int `json:"max_bans"`
-	LinkSendBytes       int `json:"link_send_bytes"`     // unacknowledged bytes of one link
+	LinkSendBytes       int `json:"link_send_bytes"`     // unacknowledged bytes of one stream of a link
 	TotalSendBytes      int `json:"total_send_bytes"`    // the same for all links together
 	TotalReceiveBytes   int `json:"total_receive_bytes"` // reassembly buffers of all links
 	// MinSilence is the least time after which a peer is reported silent. The first

@@ -69,6 +69,9 @@ func (d *dialer) remove(s *session) {
 // Connect implements link.Links.
 func (t *Transport) Connect(now clock.Instant, endpoint netip.AddrPort, expected identity.RelayID) {
 	target := dialTarget{wire.UnmapEndpoint(endpoint), expected}
+	if t.instance.isSibling(expected) {
+		target.endpoint = link.SiblingEndpoint
+	}
 	if _, exists := t.dialer.targets[target]; exists || !t.needsHandshake(now, target) {
 		return
 	}
@@ -87,7 +90,7 @@ func (t *Transport) needsHandshake(now clock.Instant, target dialTarget) bool {
 		return false
 	}
 	if target.relay == (identity.RelayID{}) {
-		return t.byEndpoint[target.endpoint] == link.NoPeer
+		return t.byEndpoint[target.endpoint] == nil
 	}
 	return t.findLink(target.relay) == nil && t.admitLink(now, target.relay, false)
 }
@@ -115,7 +118,7 @@ func (t *Transport) startQueuedHandshakes(now clock.Instant) {
 func (t *Transport) startHandshake(now clock.Instant, target dialTarget) {
 	t.counters.handshakesStarted.Increment()
 	t.dialer.rate.Charge(now, 1)
-	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, dial: &dialState{target: target}})
+	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, openedAt: now, dial: &dialState{target: target}})
 	t.dialer.targets[target] = struct{}{}
 	t.dialer.running = append(t.dialer.running, s)
 	if target.relay == (identity.RelayID{}) || t.prepareInitiation(now, s, target.relay) {
@@ -129,10 +132,9 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 		t.removeSession(s)
 		return false
 	}
-	responderKey := identity.PublicKey(relay).X25519()
-	handshake := t.noise.newHandshake(responderKey[:])
+	handshake := t.noise.newHandshake(relay, true)
 	payload := binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex))
-	message, _, _, err := handshake.WriteMessage(nil, payload)
+	message, _, _, err := handshake.WriteMessage(nil, append(payload, t.advertised[:]...))
 	if err != nil {
 		t.counters.rejectedIdentity.Increment()
 		t.removeSession(s)
@@ -155,7 +157,7 @@ func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 		return
 	}
 	hello := binary.LittleEndian.AppendUint64(t.beginDatagram(kindHello, s.localIndex), t.noise.networkTag)
-	t.commitDatagram(s.endpoint, padWithZeros(hello, helloSize))
+	t.commitDatagram(s.endpoint, padWithZeros(append(hello, wireVersion), helloSize))
 }
 
 func (t *Transport) sendInitiation(now clock.Instant, s *session, to netip.AddrPort) {
@@ -216,7 +218,7 @@ func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index
 		return
 	}
 	s.keys.send.secret, s.keys.receive.secret = send.UnsafeKey(), receive.UnsafeKey()
-	s.endpoint = from
+	s.endpoint, s.advertised = from, packedEndpoint(fields.Rest())
 	s.pendingFlags = flagPing // confirms the session to the responder
 	t.openLink(now, s, now.Sub(s.dial.sentAt[attempt]))
 }
@@ -232,8 +234,11 @@ func (t *Transport) isSuperseded(s *session, openIndex, dialingIndex sessionInde
 // handleUnknownSession takes the unauthenticated hint that a peer has lost a session. Only the
 // handshake that it starts can replace the link.
 func (t *Transport) handleUnknownSession(now clock.Instant, from netip.AddrPort, index sessionIndex) {
-	s := t.peers[t.byEndpoint[from]]
-	if s == nil || s.remoteIndex != index {
+	s := t.byEndpoint[from]
+	for s != nil && s.remoteIndex != index {
+		s = s.nextAtEndpoint
+	}
+	if s == nil {
 		t.counters.rejectedFalseHint.Increment()
 		return
 	}

@@ -9,22 +9,33 @@ import (
 // flushLink sends everything that the link may send now, in as few datagrams as possible.
 func (t *Transport) flushLink(now clock.Instant, s *session) {
 	if s.waitingSince == 0 && now.Sub(s.lastEliciter.at) > windowLifetime {
-		s.congestion = newCongestionWindow()
+		s.congestion.Restart()
 	}
+	s.congestion.RefillPacer(now, s.roundTrip.Smoothed())
 	hasMore := s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames()
 	for hasMore {
 		hasMore = t.sendPacket(now, s)
 	}
+	s.congestion.EndFlush(s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk))
 	if w := s.sender; w != nil {
-		w.peakFlightBytes = max(w.peakFlightBytes, w.flightBytes)
+		w.peakFlightBytes = max(w.peakFlightBytes, w.getFlightBytes())
 		t.releaseSenderIfEmpty(s)
 	}
 }
 
 func (s *session) isAckDue(now clock.Instant) bool { return s.ackAt != 0 && s.ackAt <= now }
 
+func (s *session) hasSendableBytes(id streamID) bool {
+	return s.sender != nil && s.sender.hasSendableBytes(id, s.congestion.Window())
+}
+
+// canSendStream applies the pacer as well as the congestion window.
+func (s *session) canSendStream(id streamID) bool {
+	return s.hasSendableBytes(id) && (s.congestion.HasPacerCredit() || s.sender.isProbeQueued)
+}
+
 func (s *session) canSendFrames() bool {
-	return s.sender != nil && (s.sender.unreliable.getSize() > 0 || s.canSendStream())
+	return s.sender != nil && (s.sender.unreliable.getSize() > 0 || s.canSendStream(streamControl) || s.canSendStream(streamBulk))
 }
 
 // sendPacket builds and seals one datagram in the output buffer. It reports whether another
@@ -40,25 +51,29 @@ func (t *Transport) sendPacket(now clock.Instant, s *session) (hasMore bool) {
 		flags |= flagHeld
 	}
 	if s.ackAt != 0 {
-		flags |= flagAck
+		ack := s.makeAcknowledgement(now)
+		flags |= ack.getFlags()
+		packet = ack.appendTo(packet)
 		s.ackAt, s.bytesSinceAck = 0, 0
-		packet = appendAcknowledgement(packet, acknowledgement{
-			s.receivedEliciter.number, now.Sub(s.receivedEliciter.at), s.receivedOffset, s.reassembly.ranges,
-		})
 	}
-	hasStreamBytes := false
+	streamSize := 0
 	if s.sender != nil {
 		packet = t.appendUnreliableFrames(packet, &s.sender.unreliable)
-		if hasStreamBytes = s.canSendStream() && getStreamRoom(packet) > 0; hasStreamBytes {
-			packet = s.appendNewSegment(s.sender.appendRetransmissions(packet, stamp), stamp)
-		}
+		streamStart := len(packet)
+		packet = s.appendStreamRecords(packet, stamp)
+		streamSize = len(packet) - streamStart
+		s.congestion.ChargePacer(streamSize)
 	}
-	if hasMore = s.canSendFrames(); hasMore {
+	hasMore = s.canSendFrames()
+	if hasMore {
 		packet = padWithZeros(packet, maxPacketSize)
 	} else {
 		flags, s.pendingFlags = flags|s.pendingFlags, 0
 	}
-	if hasStreamBytes || flags&flagPing != 0 {
+	if streamSize > 0 && s.sender.getFlightBytes() >= s.congestion.Window() {
+		flags |= flagPing // a full window must not wait for a delayed acknowledgement
+	}
+	if streamSize > 0 || flags&flagPing != 0 {
 		s.lastEliciter = stamp
 		if s.waitingSince == 0 {
 			t.startWaiting(now, s)
@@ -67,6 +82,24 @@ func (t *Transport) sendPacket(now clock.Instant, s *session) (hasMore bool) {
 	packet[0] = byte(flags)
 	t.commitDatagram(s.endpoint, t.ciphers.seal(&s.keys.send, stamp.number, header, packet))
 	return hasMore
+}
+
+func (s *session) makeAcknowledgement(now clock.Instant) acknowledgement {
+	return acknowledgement{
+		packetNumber: s.receivedEliciter.number, delay: now.Sub(s.receivedEliciter.at),
+		received: [streamCount]byteSet{s.streams[streamControl].getReceivedSet(), s.streams[streamBulk].getReceivedSet()},
+	}
+}
+
+// appendStreamRecords fills packet from the streams in order of priority.
+func (s *session) appendStreamRecords(packet []byte, stamp packetStamp) []byte {
+	for id := range streamCount {
+		if queue := &s.sender.queues[id]; s.canSendStream(id) && getStreamRoom(packet) > 0 {
+			packet = queue.appendNewSegment(queue.appendRetransmissions(packet, stamp), stamp)
+			s.sender.isProbeQueued = false
+		}
+	}
+	return packet
 }
 
 func (t *Transport) appendUnreliableFrames(packet []byte, queue *byteQueue) []byte {
@@ -83,11 +116,6 @@ func (t *Transport) appendUnreliableFrames(packet []byte, queue *byteQueue) []by
 	return packet
 }
 
-const (
-	maxPooledSenders  = 128
-	maxPooledSegments = 512
-)
-
 // queueFrame copies frame, with a size prefix, into one of the queues of the link's sender.
 func (t *Transport) queueFrame(now clock.Instant, s *session, queue *byteQueue, frame []byte) {
 	var prefix [binary.MaxVarintLen32]byte
@@ -99,44 +127,4 @@ func (t *Transport) queueFrame(now clock.Instant, s *session, queue *byteQueue, 
 	s.lastUsed = now
 	s.replies.recordSend(now)
 	t.queueFlush(s)
-}
-
-func (t *Transport) acquireSender(s *session) *sender {
-	if s.sender == nil {
-		if len(t.freeSenders) > 0 {
-			s.sender = popLast(&t.freeSenders)
-		} else {
-			s.sender = new(sender)
-		}
-		s.sender.streamOffset, s.sender.ackedOffset = s.sentOffset, s.sentOffset
-	}
-	return s.sender
-}
-
-func (s *session) getQueuedSize() int {
-	if s.sender == nil {
-		return 0
-	}
-	return s.sender.stream.getSize() + s.sender.unreliable.getSize()
-}
-
-func (t *Transport) releaseSenderIfEmpty(s *session) {
-	if s.getQueuedSize() == 0 {
-		t.releaseSender(s)
-	}
-}
-
-func (t *Transport) releaseSender(s *session) {
-	w := s.sender
-	if w == nil {
-		return
-	}
-	t.sendBytes -= s.getQueuedSize()
-	t.buffers.put(w.stream.buffer)
-	t.buffers.put(w.unreliable.buffer)
-	s.sender = nil
-	if len(t.freeSenders) < maxPooledSenders && cap(w.segments) <= maxPooledSegments {
-		*w = sender{segments: w.segments[:0]}
-		t.freeSenders = append(t.freeSenders, w)
-	}
 }

@@ -141,7 +141,7 @@ func TestFalseUnknownSessionHintKeepsTheLink(t *testing.T) {
 	captured := captureDatagrams(network, a)
 	expectExchange(t, network, a, b)
 	for range 50 {
-		b.SendDatagram(a.Endpoint, append([]byte{0x16}, (*captured)[0][1:5]...))
+		b.SendDatagram(a.Endpoint, append([]byte{0x26}, (*captured)[0][1:5]...))
 		network.RunFor(10 * time.Millisecond)
 	}
 	a.expectCount(t, "handshakes_started", 2)
@@ -216,5 +216,63 @@ func TestValidateRejectsUnusableLimits(t *testing.T) {
 	limits.LinkSendBytes = 100
 	if err := limits.Validate(); err == nil || err.Error() != "link_send_bytes is 100, expected at least 65536" {
 		t.Fatalf("Validate() = %v", err)
+	}
+}
+
+// Two Ed25519 keys that differ in their sign bit have the same X25519 form and the same tag.
+func TestHandshakeAuthenticatesEveryBitOfTheResponderID(t *testing.T) {
+	network, a, b := newPair(1, time.Millisecond)
+	negatedID := b.ID
+	negatedID[len(negatedID)-1] ^= 0x80
+	a.Transport.Connect(a.Now(), b.Endpoint, negatedID)
+	network.RunFor(time.Second)
+	a.expectEvents(t)
+	a.ConnectTo(b.Relay)
+	expectExchange(t, network, a, b)
+}
+
+func TestRelayOfAnOlderVersionIsReported(t *testing.T) {
+	network, a, _ := newPair(1, time.Millisecond)
+	older := network.AddHost()
+	network.Filter = func(from *simnet.Host, _ netip.AddrPort, datagram []byte) bool {
+		if from == a.Host && datagram[0] == 0x11 { // version 1 answers its hello with a cookie
+			cookie := append([]byte{0x12}, datagram[1:]...)
+			network.After(0, func() { older.SendDatagram(a.Endpoint, cookie) })
+		}
+		return true
+	}
+	a.Transport.Connect(a.Now(), older.Endpoint, identity.RelayID{})
+	network.RunFor(time.Minute)
+	expected := "the relay at 10.0.0.3:7400 uses wire version 1 and this one version 2, so they cannot link: upgrade that relay"
+	if err := a.Transport.GetVersionMismatch(a.Now()); err == nil || err.Error() != expected {
+		t.Fatalf("GetVersionMismatch() = %v, expected %q", err, expected)
+	}
+	network.RunFor(time.Hour)
+	if err := a.Transport.GetVersionMismatch(a.Now()); err != nil {
+		t.Fatalf("GetVersionMismatch() = %v an hour later", err)
+	}
+}
+
+func TestPeersLearnTheAdvertisedEndpoint(t *testing.T) {
+	network, a, b := newPair(1, time.Millisecond)
+	a.Advertise, b.Advertise = netip.MustParseAddrPort("192.0.2.1:17400"), netip.MustParseAddrPort("[2001:db8::2]:17400")
+	a.Restart()
+	b.Restart()
+	a.ConnectTo(b.Relay)
+	if a.Transport.Info(1).Advertised != b.Advertise || b.Transport.Info(1).Advertised != a.Advertise {
+		t.Fatalf("Info = %+v and %+v", a.Transport.Info(1), b.Transport.Info(1))
+	}
+	for advertised, expected := range map[string]string{
+		"192.0.2.9:7400": "192.0.2.9:7400",
+		"10.9.9.9:7400":  "10.9.9.9:7400", // as local as the source
+		"127.0.0.1:7400": a.Endpoint.String(),
+		"224.0.0.1:7400": a.Endpoint.String(),
+		"192.0.2.9:0":    a.Endpoint.String(),
+	} {
+		a.Transport.SetAdvertised(a.Now(), netip.MustParseAddrPort(advertised))
+		network.RunFor(time.Second)
+		if actual := b.Transport.Info(1).Advertised.String(); actual != expected {
+			t.Errorf("after %s was advertised, Advertised = %s, expected %s", advertised, actual, expected)
+		}
 	}
 }

@@ -122,8 +122,10 @@ func TestReplayWindowMatchesASet(t *testing.T) {
 }
 
 func FuzzHandleDatagram(f *testing.F) {
-	for kind, size := range []int{helloSize, helloSize, initiationSize, responseSize, minDataSize, prefixSize} {
-		f.Add(append([]byte{kindHello + byte(kind)}, make([]byte, size-1)...), uint8(kind))
+	for kind, size := range map[byte]int{
+		kindHello: helloSize, kindCookie: helloSize, kindInitiation: initiationSize, kindResponse: responseSize, kindData: minDataSize, kindUnknown: prefixSize,
+	} {
+		f.Add(append([]byte{kind}, make([]byte, size-1)...), kind)
 	}
 	f.Fuzz(func(t *testing.T, input []byte, sessionChoice uint8) {
 		a := newBufferedRelay(1)
@@ -149,11 +151,13 @@ func FuzzHandleDatagram(f *testing.F) {
 func FuzzHandlePacket(f *testing.F) {
 	f.Add([]byte{7, 0, recordStream, 2, 2, 0, 7, 7, 7, 0, recordStream, 0, 2, 0, 3, 1})
 	f.Add([]byte{4, byte(flagPing | flagIdle), recordUnreliable, 1, 1})
-	f.Add(wire.AppendBytes(nil, appendAcknowledgement([]byte{byte(flagAck)}, acknowledgement{6, 0, 10, []byteRange{{2000, 5000}}})))
+	ack := acknowledgement{packetNumber: 6, received: [streamCount]byteSet{{10, []byteRange{{2000, 5000}}}, {offset: 1000}}}
+	f.Add(wire.AppendBytes(nil, ack.appendTo([]byte{byte(ack.getFlags())})))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		a := newBufferedRelay(1)
 		a.linkNewRelay(2)
 		a.Send(testInstant, 1, make([]byte, 9000))
+		a.SendBulk(testInstant, 1, make([]byte, 9000))
 		a.Advance(testInstant)
 		s, packets, stamp := a.peers[1], wire.NewReader(input), packetStamp{10, testInstant}
 		for packets.Len() > 0 && s.state == stateOpen {

@@ -57,33 +57,38 @@ func (t *Transport) Release(now clock.Instant, peer link.Peer, holder link.Proto
 
 // Send implements link.Links.
 func (t *Transport) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
-	s := t.admitFrame(peer, len(frame), link.MaxFrameSize)
+	return t.sendReliable(now, peer, streamControl, frame)
+}
+
+// SendBulk implements link.Links.
+func (t *Transport) SendBulk(now clock.Instant, peer link.Peer, frame []byte) bool {
+	return t.sendReliable(now, peer, streamBulk, frame)
+}
+
+func (t *Transport) sendReliable(now clock.Instant, peer link.Peer, id streamID, frame []byte) bool {
+	s := t.admitFrame(peer, id, len(frame), link.MaxFrameSize)
 	if s != nil {
-		t.queueFrame(now, s, &t.acquireSender(s).stream, frame)
+		t.queueFrame(now, s, &t.acquireSender(s).queues[id].frames, frame)
 	}
 	return s != nil
 }
 
 // SendUnreliable implements link.Links.
 func (t *Transport) SendUnreliable(now clock.Instant, peer link.Peer, frame []byte) {
-	if s := t.admitFrame(peer, len(frame), link.MaxUnreliableFrameSize); s != nil {
+	if s := t.admitFrame(peer, streamControl, len(frame), link.MaxUnreliableFrameSize); s != nil {
 		t.queueFrame(now, s, &t.acquireSender(s).unreliable, frame)
 	}
 }
 
 // admitFrame returns the link of peer if it can queue size bytes, and otherwise counts the cause.
-// The last quarter of the total is reserved for links with short queues, so that a few slow peers
-// cannot block all others.
-func (t *Transport) admitFrame(peer link.Peer, size, maxSize int) *session {
+func (t *Transport) admitFrame(peer link.Peer, id streamID, size, maxSize int) *session {
 	s := t.getOpenLink(peer)
 	switch {
 	case s == nil:
 		t.counters.refusedNoLink.Increment()
 	case size == 0 || size > maxSize:
 		t.counters.refusedFrameSize.Increment()
-	case s.getQueuedSize()+size > t.limits.LinkSendBytes,
-		t.sendBytes+size > t.limits.TotalSendBytes,
-		t.sendBytes+size > t.limits.TotalSendBytes/4*3 && s.getQueuedSize() > link.MaxFrameSize:
+	case !t.hasSendBuffer(id, s.getBacklog(id), size):
 		t.counters.refusedSendBuffer.Increment()
 	default:
 		return s
@@ -91,13 +96,34 @@ func (t *Transport) admitFrame(peer link.Peer, size, maxSize int) *session {
 	return nil
 }
 
-// Backlog implements link.Links. It includes a size prefix of 1 to 3 bytes per frame.
-func (t *Transport) Backlog(peer link.Peer) int {
-	if s := t.getLink(peer); s != nil && s.sender != nil {
-		return s.sender.stream.getSize()
+// hasSendBuffer reports whether a stream with that backlog may queue size more bytes. Bulk streams
+// stop at half of the total and other long queues at three quarters, so that a few slow peers cannot
+// block all others.
+func (t *Transport) hasSendBuffer(id streamID, backlog, size int) bool {
+	totalLimit := t.limits.TotalSendBytes
+	switch {
+	case backlog <= link.MaxFrameSize:
+	case id == streamBulk:
+		totalLimit /= 2
+	default:
+		totalLimit = totalLimit / 4 * 3
 	}
-	return 0
+	return backlog+size <= t.limits.LinkSendBytes && t.sendBytes+size <= totalLimit
 }
+
+// getBacklog includes a size prefix of 1 to 3 bytes per frame. s may be nil.
+func (s *session) getBacklog(id streamID) int {
+	if s == nil || s.sender == nil {
+		return 0
+	}
+	return s.sender.queues[id].frames.getSize()
+}
+
+// Backlog implements link.Links.
+func (t *Transport) Backlog(peer link.Peer) int { return t.getLink(peer).getBacklog(streamControl) }
+
+// BulkBacklog implements link.Links.
+func (t *Transport) BulkBacklog(peer link.Peer) int { return t.getLink(peer).getBacklog(streamBulk) }
 
 // Unacknowledged implements link.Links.
 func (t *Transport) Unacknowledged(peer link.Peer) iter.Seq2[uint64, []byte] {
@@ -106,8 +132,9 @@ func (t *Transport) Unacknowledged(peer link.Peer) iter.Seq2[uint64, []byte] {
 		if s == nil || s.sender == nil {
 			return
 		}
-		for position, start, end := s.ackedFrames+1, 0, s.sender.stream.getSize(); start < end; position++ {
-			frame, rest := splitFrame(s.sender.stream.getBytes()[start:end]) // a Send can move the buffer
+		frames := &s.sender.queues[streamControl].frames
+		for position, start, end := s.streams[streamControl].ackedFrameCount+1, 0, frames.getSize(); start < end; position++ {
+			frame, rest := splitFrame(frames.getBytes()[start:end]) // a Send can move the buffer
 			if !yield(position, frame) {
 				return
 			}
@@ -123,8 +150,8 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		return link.Info{}
 	}
 	return link.Info{
-		Relay: s.relay, Endpoint: s.endpoint, RoundTrip: s.roundTrip.smoothed,
-		LastHeard: s.lastHeard, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
+		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.getAdvertised(), RoundTrip: s.roundTrip.Smoothed(),
+		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }
 
@@ -133,7 +160,10 @@ func (t *Transport) FindByTag(tag identity.RelayTag) link.Peer { return t.byTag[
 
 // FindByEndpoint implements link.Links.
 func (t *Transport) FindByEndpoint(endpoint netip.AddrPort) link.Peer {
-	return t.byEndpoint[wire.UnmapEndpoint(endpoint)]
+	if s := t.byEndpoint[wire.UnmapEndpoint(endpoint)]; s != nil {
+		return s.peer
+	}
+	return link.NoPeer
 }
 
 // Peers implements link.Links.

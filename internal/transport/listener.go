@@ -75,6 +75,9 @@ func (t *Transport) handleHello(now clock.Instant, from netip.AddrPort, index se
 		t.counters.rejectedNetwork.Increment()
 		return
 	}
+	if version := max(reader.Uint8(), 1); version != wireVersion { // version 1 sent 0
+		t.warnOfVersion(now, VersionMismatch{from, version})
+	}
 	t.sendCookie(now, from, index)
 }
 
@@ -112,7 +115,7 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 }
 
 func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, message []byte) {
-	handshake := t.noise.newHandshake(nil)
+	handshake := t.noise.newHandshake(t.self, false)
 	payload, _, _, err := handshake.ReadMessage(nil, message)
 	if err != nil || identity.PublicKey(payload).X25519() != [keySize]byte(handshake.PeerStatic()) {
 		t.counters.rejectedAuthentication.Increment()
@@ -130,6 +133,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 	s := t.addSession(&session{
 		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from, openedAt: now,
 		remoteIndex: sessionIndex(binary.LittleEndian.Uint32(payload[keySize:])),
+		advertised:  packedEndpoint(payload[keySize+4:]),
 		accept:      &acceptState{key: key},
 	})
 	if err := t.prepareResponse(s, handshake); err != nil {
@@ -153,7 +157,7 @@ func (t *Transport) prepareResponse(s *session, handshake *noise.HandshakeState)
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex))
-	message, receive, send, err := handshake.WriteMessage(nil, payload)
+	message, receive, send, err := handshake.WriteMessage(nil, append(payload, t.advertised[:]...))
 	if err != nil {
 		return err
 	}
@@ -175,6 +179,9 @@ func (t *Transport) confirmSession(now clock.Instant, s *session) {
 	switch {
 	case open != nil && open.openedAt >= s.openedAt && (open.isInbound || isLowerID(t.self, s.relay)):
 		t.counters.rejectedSuperseded.Increment()
+		t.removeSession(s)
+	case open == nil && t.byEndpoint.isFull(s.endpoint):
+		t.counters.rejectedLinkLimit.Increment()
 		t.removeSession(s)
 	case t.admitLink(now, s.relay, t.dialer.find(s.relay) == nil):
 		t.openLink(now, s, now.Sub(s.accept.respondedAt))

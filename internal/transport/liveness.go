@@ -24,6 +24,10 @@ const (
 	idleTimeout     = time.Minute
 	heldIdleTimeout = 30 * time.Minute
 
+	// windowLifetime is the idle time after which a congestion window is out of date.
+	windowLifetime = 2 * time.Second
+	minTimerMargin = 10 * time.Millisecond
+
 	// keepaliveDeferral lets the initiator's keepalive, rounded up to a second, arrive before the
 	// responder's is due.
 	keepaliveDeferral = 1250 * time.Millisecond
@@ -57,7 +61,7 @@ func (t *Transport) scheduleLink(s *session) {
 	if s.ackAt != 0 {
 		deadline = min(deadline, s.ackAt)
 	}
-	t.timers.SetTimer(&s.timer, s, deadline)
+	t.timers.SetTimer(&s.timer, s, min(deadline, s.congestion.GetPacerDeadline(s.roundTrip.Smoothed())))
 }
 
 // runLinkTimers acts on the deadlines that have passed. The flush that follows sets the next timer.
@@ -106,6 +110,9 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		}
 	}
 	s.probeCount++
+	if s.probeCount == minProbeCount {
+		s.congestion.Restart() // persistent congestion, in the terms of RFC 9002
+	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
 	s.pendingFlags |= flagPing
 	if s.sender != nil {
@@ -123,7 +130,7 @@ func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 }
 
 func (t *Transport) getProbeTimeout(s *session) time.Duration {
-	return max(s.roundTrip.getUpperBound()+maxAckDelay, t.limits.MinSilence.Duration/2) + t.queueDelay.getMargin()
+	return max(s.roundTrip.ComputeTimeout(minTimerMargin)+maxAckDelay, t.limits.MinSilence.Duration/2) + t.queueDelay.getMargin()
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.
@@ -132,7 +139,7 @@ func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
 	if s.isSilent || s.probeCount == 0 || s.probeCount <= maxLossProbeCount && t.loss.getCongestion().IsPresent() {
 		return clock.Never
 	}
-	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.smoothed+minTimerMargin, t.limits.MinSilence.Duration))
+	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.Smoothed()+minTimerMargin, t.limits.MinSilence.Duration))
 }
 
 func (s *session) getKeepaliveDeadline() clock.Instant {

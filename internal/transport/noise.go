@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 
 	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/flynn/noise"
@@ -28,16 +29,21 @@ func newNoiseParameters(config Config) noiseParameters {
 			CipherSuite:   noise.NewCipherSuite(agreement, noise.CipherAESGCM, noise.HashSHA256),
 			Random:        config.Random,
 			Pattern:       noise.HandshakeIK,
-			Prologue:      append([]byte("hypermesh link v1\x00"), config.NetworkID[:]...),
+			Prologue:      slices.Concat([]byte("hypermesh link v2\x00"), config.NetworkID[:]),
 			StaticKeypair: noise.DHKey{Private: private[:], Public: public[:]},
 		},
 	}
 }
 
-// newHandshake returns the initiator's state for responderKey, or the responder's if it is nil.
-func (p *noiseParameters) newHandshake(responderKey []byte) *noise.HandshakeState {
+// newHandshake returns the state of one end of a handshake with responder. The prologue holds the
+// responder's ID, because two Ed25519 keys that differ in their sign bit have one X25519 form.
+func (p *noiseParameters) newHandshake(responder identity.RelayID, isInitiator bool) *noise.HandshakeState {
 	config := p.config
-	config.Initiator, config.PeerStatic = responderKey != nil, responderKey
+	config.Initiator, config.Prologue = isInitiator, slices.Concat(config.Prologue, responder[:])
+	if isInitiator {
+		responderKey := identity.PublicKey(responder).X25519()
+		config.PeerStatic = responderKey[:]
+	}
 	handshake, _ := noise.NewHandshakeState(config) // fails only for an invalid preshared key
 	return handshake
 }

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
 // queueDelayEstimator averages, over all links, the part of a round trip that exceeds the link's
@@ -34,21 +35,39 @@ func (e *queueDelayEstimator) addSample(now clock.Instant, delay time.Duration) 
 	e.mean, e.sampledAt = e.mean+(delay-e.mean)/(queueDelayPeriod/weight), now
 }
 
-// sampleDelay updates the estimators from the acknowledgement of a new packet. Its sentAt is 0 if a
-// probe has replaced that packet. Every acknowledgement is like that once the delay exceeds the
-// timeout, so the length of the wait stands in for the round trip.
-func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Instant, ackDelay time.Duration) {
+// maxRoundTrip caps samples, which include the time for which either process was paused.
+const maxRoundTrip = 2 * time.Second
+
+// newRoundTripEstimator presumes a steadier path than RFC 6298 does: most links carry too few frames
+// for a large first deviation to decay, and it would delay every detour.
+func newRoundTripEstimator(sample time.Duration) rtt.Estimator {
+	sample = min(sample, maxRoundTrip)
+	return rtt.New(sample, sample/16)
+}
+
+// sampleDelay updates the estimators from the acknowledgement of a new packet, and returns its round
+// trip or 0. Its sentAt is 0 if a probe has replaced that packet. Every acknowledgement is like that
+// once the delay exceeds the timeout, so the length of the wait stands in for the round trip.
+func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Instant, ackDelay time.Duration) time.Duration {
 	if t.IsResuming(now) {
-		return
+		return 0
 	}
 	t.postponeDecay(now)
-	if t.loss.addSample(s.probeCount); s.probeCount > 0 {
+	t.loss.addSample(s.probeCount)
+	if s.probeCount > 0 {
 		sentAt = cmp.Or(sentAt, s.waitingSince)
 	}
-	if sample := now.Sub(sentAt) - ackDelay; sentAt != 0 && sample >= 0 {
-		t.queueDelay.addSample(now, sample-s.roundTrip.minimum)
-		s.roundTrip.addSample(sample)
+	sample := now.Sub(sentAt) - ackDelay
+	if sentAt == 0 || sample < 0 {
+		return 0
 	}
+	t.queueDelay.addSample(now, sample-s.roundTrip.Minimum())
+	if s.hasRoundTripSample {
+		s.roundTrip.AddSample(min(sample, maxRoundTrip))
+	} else { // the handshake's sample includes key agreement and retransmissions
+		s.roundTrip, s.hasRoundTripSample = newRoundTripEstimator(sample), true
+	}
+	return sample
 }
 
 // Congestion suppresses the requests whose acknowledgements would show its end. So the estimators

@@ -18,12 +18,12 @@ type reassembly struct {
 }
 
 // handleSegment takes stream bytes and delivers the frames that they complete.
-func (t *Transport) handleSegment(now clock.Instant, s *session, offset uint64, data []byte) {
-	r, end := &s.reassembly, offset+uint64(len(data))
+func (t *Transport) handleSegment(now clock.Instant, s *session, st *stream, offset uint64, data []byte) {
+	r, end := &st.reassembly, offset+uint64(len(data))
 	switch {
-	case end <= s.receivedOffset:
+	case end <= st.receivedOffset:
 		return
-	case offset > s.receivedOffset:
+	case offset > st.receivedOffset:
 		// Bytes after a gap may use half of the budget. The sender retransmits what is dropped.
 		needsMemory := int(end-r.offset) > cap(r.queue.buffer)
 		if needsMemory && t.receiveBytes+int(end-r.offset) > t.limits.TotalReceiveBytes/2 || !r.addRange(byteRange{offset, end}) {
@@ -32,13 +32,13 @@ func (t *Transport) handleSegment(now clock.Instant, s *session, offset uint64, 
 		}
 		t.storeSegment(now, r, offset, data)
 	case r.queue.getSize() == 0: // whole frames are delivered from the datagram, without a copy
-		rest := t.deliverFrames(now, s, data[s.receivedOffset-offset:])
-		s.receivedOffset, r.offset = end, end-uint64(len(rest))
+		rest := t.deliverFrames(now, s, data[st.receivedOffset-offset:])
+		st.receivedOffset, r.offset = end, end-uint64(len(rest))
 		t.storeSegment(now, r, r.offset, rest)
 	default:
-		t.storeSegment(now, r, s.receivedOffset, data[s.receivedOffset-offset:])
-		s.receivedOffset = r.absorbRanges(end)
-		t.deliverBufferedFrames(now, s)
+		t.storeSegment(now, r, st.receivedOffset, data[st.receivedOffset-offset:])
+		st.receivedOffset = r.absorbRanges(end)
+		t.deliverBufferedFrames(now, s, st)
 	}
 	if t.receiveBytes > t.limits.TotalReceiveBytes {
 		t.closeStalledLink()
@@ -58,15 +58,15 @@ func (t *Transport) storeSegment(now clock.Instant, r *reassembly, offset uint64
 	copy(r.queue.getBytes()[start:], data)
 }
 
-func (t *Transport) deliverBufferedFrames(now clock.Instant, s *session) {
-	r := &s.reassembly
-	contiguous := r.queue.getBytes()[:s.receivedOffset-r.offset]
+func (t *Transport) deliverBufferedFrames(now clock.Instant, s *session, st *stream) {
+	r := &st.reassembly
+	contiguous := r.queue.getBytes()[:st.receivedOffset-r.offset]
 	if size := len(contiguous) - len(t.deliverFrames(now, s, contiguous)); size > 0 {
 		r.queue.discard(size)
 		r.offset, r.progressAt = r.offset+uint64(size), now
 	}
 	if r.queue.getSize() == 0 {
-		t.releaseReassembly(s)
+		t.releaseReassembly(st)
 	}
 }
 
@@ -114,23 +114,27 @@ func (r *reassembly) absorbRanges(end uint64) uint64 {
 	return end
 }
 
-func (t *Transport) releaseReassembly(s *session) {
-	t.receiveBytes -= cap(s.reassembly.queue.buffer)
-	t.buffers.put(s.reassembly.queue.buffer)
-	s.reassembly = reassembly{offset: s.receivedOffset}
+func (t *Transport) releaseReassembly(st *stream) {
+	t.receiveBytes -= cap(st.reassembly.queue.buffer)
+	t.buffers.put(st.reassembly.queue.buffer)
+	st.reassembly = reassembly{offset: st.receivedOffset}
 }
 
 // closeStalledLink frees the buffer that has gone longest without yielding a frame, so peers that
 // never finish their frames cannot exhaust the budget of the others.
 func (t *Transport) closeStalledLink() {
-	var stalled *session
+	var stalledLink *session
+	var stalled *stream
 	for _, s := range t.peers {
-		if s != nil && s.reassembly.queue.buffer != nil && (stalled == nil || s.reassembly.progressAt < stalled.reassembly.progressAt) {
-			stalled = s
+		for id := 0; s != nil && id < len(s.streams); id++ {
+			st := &s.streams[id]
+			if st.reassembly.queue.buffer != nil && (stalled == nil || st.reassembly.progressAt < stalled.reassembly.progressAt) {
+				stalledLink, stalled = s, st
+			}
 		}
 	}
 	if stalled != nil {
-		t.closeLink(stalled, t.counters.closedStalled)
+		t.closeLink(stalledLink, t.counters.closedStalled)
 		t.releaseReassembly(stalled)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/transport/congestion"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -46,10 +47,7 @@ func (t *Transport) handleData(now clock.Instant, from netip.AddrPort, index ses
 func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) {
 	now := stamp.at
 	if flags&flagAck != 0 {
-		ack := readAcknowledgement(reader, s.sentOffset, &t.ackRanges)
-		if ack.packetNumber > s.lastEliciter.number {
-			reader.Fail()
-		}
+		ack := s.readAcknowledgement(reader, flags, &t.ackRanges)
 		if reader.Err() == nil {
 			t.handleAcknowledgement(now, s, ack)
 		}
@@ -67,7 +65,7 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	case flags&flagIdle != 0 && s.holders == 0 && s.sender == nil:
 		t.closeLink(s, t.counters.closedIdle)
 	case s.isFlushQueued:
-	case s.isAckDue(now) || s.canSendFrames():
+	case s.isAckDue(now) || s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk):
 		t.queueFlush(s)
 	default:
 		t.scheduleLink(s)
@@ -76,27 +74,31 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 
 func (t *Transport) handleRecords(stamp packetStamp, s *session, reader *wire.Reader) {
 	for reader.Len() > 0 && s.state == stateOpen {
-		switch reader.Uint8() {
+		switch record := reader.Uint8(); record {
 		case recordPadding:
 			reader.Rest()
 		case recordUnreliable:
 			t.deliverFrame(stamp.at, s, reader.Bytes())
-		case recordStream:
-			offset := reader.Uvarint()
-			data := reader.Next(int(reader.Uint16()))
-			if len(data) == 0 || offset > s.receivedOffset+maxWindow {
-				reader.Fail()
-				return
-			}
-			s.replies.recordArrival(stamp.at)
-			s.bytesSinceAck += len(data)
-			isOutOfOrder := offset != s.receivedOffset || len(s.reassembly.ranges) > 0
-			s.scheduleAck(stamp, isOutOfOrder || s.bytesSinceAck >= ackThreshold)
-			t.handleSegment(stamp.at, s, offset, data)
+		case recordStream + byte(streamControl), recordStream + byte(streamBulk):
+			t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], reader)
 		default:
 			reader.Fail()
 		}
 	}
+}
+
+func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream, reader *wire.Reader) {
+	offset := reader.Uvarint()
+	data := reader.Next(int(reader.Uint16()))
+	if len(data) == 0 || offset > st.receivedOffset+maxStreamWindow {
+		reader.Fail()
+		return
+	}
+	s.replies.recordArrival(stamp.at)
+	s.bytesSinceAck += len(data)
+	isOutOfOrder := offset != st.receivedOffset || len(st.reassembly.ranges) > 0
+	s.scheduleAck(stamp, isOutOfOrder || s.bytesSinceAck >= ackThreshold)
+	t.handleSegment(stamp.at, s, st, offset, data)
 }
 
 // scheduleAck records that the packet with stamp must be acknowledged.
@@ -104,7 +106,7 @@ func (s *session) scheduleAck(stamp packetStamp, isUrgent bool) {
 	if stamp.number > s.receivedEliciter.number {
 		s.receivedEliciter = stamp
 	}
-	if isUrgent || !s.replies.isReplyLikely(s.roundTrip.minimum) {
+	if isUrgent || !s.replies.isReplyLikely(s.roundTrip.Minimum()) {
 		s.ackAt = stamp.at
 	} else if s.ackAt == 0 {
 		s.ackAt = stamp.at.Add(maxAckDelay)
@@ -112,33 +114,33 @@ func (s *session) scheduleAck(stamp packetStamp, isUrgent bool) {
 }
 
 func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack acknowledgement) {
-	var outcome ackOutcome
-	if w := s.sender; w != nil {
-		outcome = w.applyAcknowledgement(ack, now.Add(-s.roundTrip.getUpperBound()))
-		s.congestion.recordOutcome(outcome)
-		if outcome.lostNumber > s.congestion.recoveryNumber && (s.congestion.isLossHeavy() || s.roundTrip.showsQueue()) {
-			s.congestion.shrink(s.sentNumber)
-			s.roundTrip.baseline = s.roundTrip.smoothed
-			w.isProbeQueued = true // the first retransmission does not wait for the smaller window
-			t.counters.congestionEvents.Increment()
-		} else if int(s.congestion.size) < 2*w.peakFlightBytes && ack.packetNumber > s.congestion.recoveryNumber {
-			s.congestion.grow(outcome.ackedBytes)
-		}
-		t.sendBytes -= s.discardAckedFrames()
-		t.releaseSenderIfEmpty(s)
-	}
+	outcome := t.releaseAckedFrames(now, s, &ack)
 	if ack.packetNumber == s.lastEliciter.number {
 		outcome.sentAt = s.lastEliciter.at
 	}
-	if ack.packetNumber > s.ackedNumber {
+	isNewPacket := ack.packetNumber > s.ackedNumber
+	feedback := congestion.Feedback{
+		AckedNumber: ack.packetNumber, SentNumber: s.sentNumber, LostNumber: outcome.lostNumber,
+		AckedBytes: outcome.ackedBytes, LostBytes: outcome.lostBytes,
+	}
+	if isNewPacket {
 		s.ackedNumber = ack.packetNumber
-		t.sampleDelay(now, s, outcome.sentAt, ack.delay)
-	} else if outcome.ackedBytes == 0 {
+		feedback.Sample = t.sampleDelay(now, s, outcome.sentAt, ack.delay)
+	}
+	if w := s.sender; w != nil {
+		feedback.PeakFlightBytes = w.peakFlightBytes
+		isReduced := s.congestion.HandleFeedback(now, feedback, &s.roundTrip)
+		if isReduced {
+			w.isProbeQueued = outcome.lostBytes > 0 // the first retransmission does not wait for the smaller window
+			t.counters.congestionEvents.Increment()
+		}
+		t.releaseSenderIfEmpty(s)
+	}
+	if !isNewPacket && outcome.ackedBytes == 0 {
 		return
 	}
-
 	s.waitingSince, s.probeCount = 0, 0
-	if s.ackedNumber < s.lastEliciter.number || s.sender != nil && s.sender.flightBytes > 0 {
+	if s.ackedNumber < s.lastEliciter.number || s.sender != nil && s.sender.getFlightBytes() > 0 {
 		t.startWaiting(now, s)
 	}
 	if s.isSilent {
@@ -146,9 +148,28 @@ func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack ack
 	}
 }
 
+func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *acknowledgement) (outcome ackOutcome) {
+	if s.sender == nil {
+		return outcome
+	}
+	lossCutoff := now.Add(-s.roundTrip.ComputeTimeout(minTimerMargin))
+	for id := range streamCount {
+		queue := &s.sender.queues[id]
+		queue.applyAcknowledgement(ack.packetNumber, ack.received[id], lossCutoff, &outcome)
+		frameCount, size := queue.discardAckedFrames()
+		s.streams[id].ackedFrameCount += frameCount
+		t.sendBytes -= size
+	}
+	return outcome
+}
+
 // deliverFrame passes a frame to its handler. Frames of unknown protocols are dropped, so that a
 // later version can add one.
 func (t *Transport) deliverFrame(now clock.Instant, s *session, frame []byte) {
+	if len(frame) > 0 && link.Protocol(frame[0]) == protocolLink {
+		t.handleLinkFrame(s, frame)
+		return
+	}
 	if len(frame) == 0 || link.Protocol(frame[0]) >= link.ProtocolLimit || t.handlers[frame[0]] == nil {
 		t.counters.rejectedMalformed.Increment()
 		return

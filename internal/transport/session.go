@@ -9,6 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/rtt"
+	"mosaiccommons.example/hypermesh/internal/transport/congestion"
 )
 
 type sessionState uint8
@@ -24,39 +26,40 @@ const (
 // session is one handshake and the link that results from it. State that only a busy link needs
 // is behind pointers that are nil while the link is idle.
 type session struct {
-	relay       identity.RelayID
-	endpoint    netip.AddrPort
-	localIndex  sessionIndex
-	remoteIndex sessionIndex
-	peer        link.Peer
-	timer       clock.Timer
+	relay          identity.RelayID
+	endpoint       netip.AddrPort
+	nextAtEndpoint *session
+	advertised     packedEndpoint
+	localIndex     sessionIndex
+	remoteIndex    sessionIndex
+	peer           link.Peer
+	timer          clock.Timer
 
-	state         sessionState
-	holders       uint8       // bit set of link.Protocol
-	pendingFlags  packetFlags // force a packet in the next flush
-	probeCount    uint8       // timeouts since the last acknowledgement
-	isInbound     bool
-	isSilent      bool
-	isHeldByPeer  bool
-	wasPinged     bool // the latest packet from the peer was a ping
-	isFlushQueued bool
+	state              sessionState
+	holders            uint8       // bit set of link.Protocol
+	pendingFlags       packetFlags // force a packet in the next flush
+	probeCount         uint8       // timeouts since the last acknowledgement
+	isSibling          bool
+	isInbound          bool
+	isSilent           bool
+	isHeldByPeer       bool
+	wasPinged          bool // the latest packet from the peer was a ping
+	isFlushQueued      bool
+	hasRoundTripSample bool // roundTrip no longer comes from the handshake
 
 	keys         sessionKeys
 	replay       replayWindow
-	roundTrip    roundTripEstimator
-	congestion   congestionWindow
-	sentNumber   uint64 // of the latest packet; the first is 1
-	ackedNumber  uint64 // the highest that the peer acknowledged
-	sentOffset   uint64 // end of the stream bytes sent at least once
-	ackedFrames  uint64
+	roundTrip    rtt.Estimator
+	congestion   congestion.Controller
+	sentNumber   uint64      // of the latest packet; the first is 1
+	ackedNumber  uint64      // the highest that the peer acknowledged
 	lastEliciter packetStamp // the latest sent packet that elicits an acknowledgement
 
-	receivedOffset   uint64      // end of the contiguous stream bytes received
 	receivedEliciter packetStamp // the highest received packet that elicits an acknowledgement
 	replies          replyPredictor
 	bytesSinceAck    int
 
-	openedAt     clock.Instant // while unconfirmed, when the initiation arrived
+	openedAt     clock.Instant // before that, when the handshake began
 	lastHeard    clock.Instant
 	lastUsed     clock.Instant // the idle timeout starts here
 	nextHintAt   clock.Instant // unknown-session hints are ignored until then
@@ -65,10 +68,10 @@ type session struct {
 	probeAt      clock.Instant // valid while waitingSince is set
 	keepalives   [link.ProtocolLimit]time.Duration
 
-	dial       *dialState
-	accept     *acceptState
-	sender     *sender
-	reassembly reassembly
+	dial    *dialState
+	accept  *acceptState
+	sender  *sender
+	streams [streamCount]stream
 }
 
 // packetStamp records when a packet was sent or received.
@@ -78,7 +81,7 @@ type packetStamp struct {
 }
 
 func (t *Transport) addSession(s *session) *session {
-	for s.localIndex == 0 || t.sessions[s.localIndex] != nil {
+	for s.localIndex == 0 || !t.instance.ownsIndex(s.localIndex) || t.sessions[s.localIndex] != nil {
 		s.localIndex = sessionIndex(t.random.Uint64())
 	}
 	t.sessions[s.localIndex] = s
@@ -117,6 +120,8 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 	switch {
 	case relay.Tag() == t.self.Tag() || existing != nil && existing.relay != relay:
 		t.counters.rejectedIdentity.Increment()
+	case t.instance.isSibling(relay):
+		return true
 	case t.bans[relay] > now:
 		t.counters.rejectedBanned.Increment()
 	case existing == nil && isFull:
@@ -148,12 +153,19 @@ func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Durat
 	} else {
 		s.peer, t.peers = link.Peer(len(t.peers)), append(t.peers, nil)
 	}
-	t.peers[s.peer], t.byTag[s.relay.Tag()], t.byEndpoint[s.endpoint] = s, s.peer, s.peer
+	t.peers[s.peer], t.byTag[s.relay.Tag()] = s, s.peer
+	t.byEndpoint.addLink(s)
 	if s.isInbound {
 		t.inboundCount++
 	}
+	isAdvertisedStale := t.advertisedAt >= s.openedAt
 	s.state, s.openedAt, s.lastHeard, s.lastUsed = stateOpen, now, now, now
-	s.roundTrip, s.congestion = newRoundTripEstimator(roundTrip), newCongestionWindow()
+	s.roundTrip = newRoundTripEstimator(roundTrip)
+	s.congestion.Restart()
+	s.isSibling = t.instance.isSibling(s.relay)
+	if isAdvertisedStale {
+		t.sendAdvertised(now, s.peer)
+	}
 	t.counters.opened.Increment()
 	t.queueFlush(s)
 	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerUp(now, s.peer) })
@@ -168,7 +180,7 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 	s.state = stateClosing
 	s.pendingFlags |= flagClose
 	delete(t.byTag, s.relay.Tag())
-	t.unindexEndpoint(s)
+	t.byEndpoint.removeLink(s)
 	if s.isInbound {
 		t.inboundCount--
 	}
@@ -179,24 +191,12 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 func (t *Transport) removeLink(now clock.Instant, s *session) {
 	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerDown(now, s.peer) })
 	t.releaseSender(s)
-	t.releaseReassembly(s)
+	for id := range s.streams {
+		t.releaseReassembly(&s.streams[id])
+	}
 	t.peers[s.peer] = nil
 	t.freePeers = append(t.freePeers, s.peer)
 	t.removeSession(s)
-}
-
-// changeEndpoint follows a peer to a new address. The capacity of the new path is unknown.
-func (t *Transport) changeEndpoint(s *session, endpoint netip.AddrPort) {
-	t.counters.endpointChanges.Increment()
-	t.unindexEndpoint(s)
-	s.endpoint, s.congestion = endpoint, newCongestionWindow()
-	t.byEndpoint[endpoint] = s.peer
-}
-
-func (t *Transport) unindexEndpoint(s *session) {
-	if t.byEndpoint[s.endpoint] == s.peer {
-		delete(t.byEndpoint, s.endpoint)
-	}
 }
 
 func (t *Transport) queueFlush(s *session) {

@@ -22,22 +22,26 @@ func TestFramesArriveOnceAndInOrderOnFaultyPaths(t *testing.T) {
 			LossRate: random.Float64() * 0.15, DuplicationRate: random.Float64() * 0.1, ReorderRate: random.Float64() * 0.3,
 		}
 		relays := [2]*testRelay{a, b}
-		var expected [2][][]byte
+		var expected [2][2][][]byte // by receiver and stream
 		for number := range 200 {
 			receiver := random.IntN(2)
 			frame := makeFrame(number, 1+random.IntN(link.MaxFrameSize>>random.IntN(12)))
-			if !relays[1-receiver].sendTo(relays[receiver], frame) {
+			links, stream := relays[1-receiver].Transport, len(frame)%2
+			if send := [...]func(clock.Instant, link.Peer, []byte) bool{links.Send, links.SendBulk}[stream]; !send(network.Now(), 1, frame) {
 				t.Fatalf("seed %d: frame %d was refused", seed, number)
 			}
-			expected[receiver] = append(expected[receiver], frame)
+			expected[receiver][stream] = append(expected[receiver][stream], frame)
 			network.RunFor(time.Duration(random.IntN(3)*random.IntN(30)) * time.Millisecond)
 		}
 		network.RunFor(50 * time.Second)
 		for i, relay := range relays {
-			if !slices.EqualFunc(relay.frames, expected[i], bytes.Equal) {
-				t.Fatalf("seed %d: the %d received frames differ from the %d sent", seed, len(relay.frames), len(expected[i]))
+			for stream, sent := range expected[i] {
+				received := slices.DeleteFunc(slices.Clone(relay.frames), func(frame []byte) bool { return len(frame)%2 != stream })
+				if !slices.EqualFunc(received, sent, bytes.Equal) {
+					t.Fatalf("seed %d: the %d received frames of stream %d differ from the %d sent", seed, len(received), stream, len(sent))
+				}
 			}
-			if backlog := relay.Transport.Backlog(1); backlog != 0 {
+			if backlog := relay.Transport.Backlog(1) + relay.Transport.BulkBacklog(1); backlog != 0 {
 				t.Fatalf("seed %d: backlog = %d, expected 0", seed, backlog)
 			}
 		}
@@ -105,6 +109,7 @@ func TestGoodputInVirtualTime(t *testing.T) {
 		{80 * time.Millisecond, 0, 15e6},
 		{80 * time.Millisecond, 0.0001, 5e6},
 		{80 * time.Millisecond, 0.01, 5e6},
+		{80 * time.Millisecond, 0.04, 5e6},
 		{250 * time.Millisecond, 0.01, 50e3},
 	} {
 		network, a, b := newLinkedPair(t, 1, test.roundTrip)
@@ -216,5 +221,5 @@ func TestIncompleteFramesCannotExhaustReceiveBuffers(t *testing.T) {
 	a.sendTo(b, frame)
 	network.RunFor(time.Second)
 	b.expectCount(t, "frames_received", 1)
-	b.expectCount(t, "closed.stalled", 7)
+	b.expectCount(t, "closed.stalled", 4)
 }

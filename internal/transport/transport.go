@@ -1,10 +1,12 @@
 // Package transport implements link.Links over datagrams: Noise IK handshakes, AES-GCM packets
-// and one reliable, congestion-controlled stream of frames per link. It is a state machine without
+// and two reliable, congestion-controlled streams of frames per link. It is a state machine without
 // I/O, clock or goroutines. docs/transport.md describes the protocol.
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 
@@ -21,7 +23,9 @@ type Transport struct {
 	loss       lossEstimator
 	decayAt    clock.Instant // of both estimators
 	self       identity.RelayID
+	instance   Instance
 	limits     Limits
+	logger     *slog.Logger
 	random     *rand.ChaCha8
 	output     Output
 	counters   counters
@@ -31,9 +35,13 @@ type Transport struct {
 	peers        []*session                // indexed by link.Peer; nil where free
 	freePeers    []link.Peer
 	byTag        map[identity.RelayTag]link.Peer // open links only
-	byEndpoint   map[netip.AddrPort]link.Peer    // open links only
+	byEndpoint   endpointIndex
 	inboundCount int
 	bans         map[identity.RelayID]clock.Instant // expiry
+
+	advertised   packedEndpoint
+	advertisedAt clock.Instant // of its last change
+	versions     versionMonitor
 
 	noise    noiseParameters
 	dialer   dialer
@@ -49,7 +57,7 @@ type Transport struct {
 	freeSenders  []*sender
 	sendBytes    int // queued and unacknowledged bytes of all links
 	receiveBytes int // capacity of all reassembly buffers
-	ackRanges    [maxAckRanges]byteRange
+	ackRanges    [streamCount][maxAckRanges]byteRange
 }
 
 var _ link.Links = (*Transport)(nil)
@@ -58,14 +66,17 @@ var _ link.Links = (*Transport)(nil)
 func New(config Config) *Transport {
 	return &Transport{
 		self:       identity.RelayID(config.Key.Public()),
+		instance:   config.Instance,
+		advertised: packEndpoint(config.Advertise),
 		limits:     config.Limits,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		random:     config.Random,
 		output:     config.Output,
 		counters:   registerCounters(config.Counters),
 		sessions:   map[sessionIndex]*session{},
 		peers:      []*session{link.NoPeer: nil},
 		byTag:      map[identity.RelayTag]link.Peer{},
-		byEndpoint: map[netip.AddrPort]link.Peer{},
+		byEndpoint: endpointIndex{},
 		bans:       map[identity.RelayID]clock.Instant{},
 		noise:      newNoiseParameters(config),
 		dialer:     dialer{targets: map[dialTarget]struct{}{}, rate: config.Limits.newHandshakeBucket()},
@@ -88,8 +99,8 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 	reader := wire.NewReader(datagram)
 	kind, index := reader.Uint8(), sessionIndex(reader.Uint32())
 	switch {
-	case kind>>4 != wireVersion:
-		t.counters.rejectedVersion.Increment()
+	case kind>>4 != wireVersion && kind != kindHello:
+		t.handleOtherVersion(now, from, kind, index, &reader)
 	case !hasValidSize(kind, len(datagram)):
 		t.counters.rejectedMalformed.Increment()
 	case kind == kindData:

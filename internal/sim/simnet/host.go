@@ -38,6 +38,7 @@ type Host struct {
 	Index     int
 	Endpoint  netip.AddrPort // changed by ChangeEndpoint only
 	ClockSkew time.Duration  // added to Wall
+	Uplink    Uplink
 
 	network         *Network
 	timeline        *timeline   // the network's, unless that is parallel
@@ -197,14 +198,15 @@ func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 	n := h.network
 	target := n.byEndpoint[to]
 	queueDelay, isAdmitted := h.bottleneck.admitDatagram(h.Now())
-	if n.Filter != nil && !n.Filter(h, to, datagram) || !isAdmitted || target == nil || !n.IsReachable(h, target) {
+	uplinkDelay, hasLeftUplink := h.Uplink.AdmitDatagram(h.Now(), len(datagram))
+	if n.Filter != nil && !n.Filter(h, to, datagram) || !isAdmitted || !hasLeftUplink || target == nil || !n.IsReachable(h, target) {
 		return
 	}
 	conditions := n.getConditions(h, target)
 	if current := (burst{h.Now(), target}); current != h.burst {
 		h.burst, h.burstJitter = current, h.drawDelay(conditions.Jitter)
 	}
-	delay, maxExtraDelay := queueDelay+conditions.Latency+h.burstJitter, conditions.Latency+10*time.Millisecond
+	delay, maxExtraDelay := queueDelay+uplinkDelay+conditions.Latency+h.burstJitter, conditions.Latency+10*time.Millisecond
 	if h.random.Float64() < conditions.ReorderRate {
 		delay += h.drawDelay(maxExtraDelay)
 	}

@@ -17,9 +17,10 @@ type Relay struct {
 	*Host
 	Key *identity.PrivateKey
 	ID  identity.RelayID
-	// Limits and NetworkID configure the Transport from the next Restart on.
+	// These configure the Transport from the next Restart on.
 	Limits    transport.Limits
 	NetworkID [32]byte
+	Advertise netip.AddrPort
 
 	// These are replaced on every Restart.
 	Transport *transport.Transport
@@ -44,7 +45,7 @@ func (r *Relay) Restart() {
 	r.Kill()
 	r.Random, r.Counters, r.machines = r.network.NewRandom(), new(counter.Set), nil
 	r.Transport = transport.New(transport.Config{
-		Key: r.Key, NetworkID: r.NetworkID, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host,
+		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host,
 	})
 	r.boot(r)
 	r.Start(relayProcess{r})

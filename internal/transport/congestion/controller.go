@@ -1,0 +1,110 @@
+// Package congestion decides how fast one link may send.
+//
+// The window follows CUBIC (RFC 9438), and sending is paced as RFC 9002, section 7.7, describes. Only
+// the signal differs from TCP's. A relay's messages share the uplink with its log, so the window
+// shrinks before a large buffer fills; and a loss that no queue explains is not congestion, or a
+// lossy radio link could not carry a log. The type detector has the rules.
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rtt"
+)
+
+const (
+	// SegmentSize is the unit of the window's growth, in bytes: one full datagram.
+	SegmentSize = 1200
+	// initialWindow carries the largest message in one flight.
+	initialWindow = 16 * SegmentSize
+	minWindow     = 4 * SegmentSize
+	maxWindow     = 4 << 20
+
+	// The constants of RFC 9438.
+	cubicBeta  = 0.7
+	cubicScale = 0.4 * SegmentSize // bytes per cubed second
+	renoAlpha  = 3 * (1 - cubicBeta) / (1 + cubicBeta)
+)
+
+// Feedback is what one acknowledgement says about the path.
+type Feedback struct {
+	AckedNumber uint64 // the packet that the acknowledgement names
+	SentNumber  uint64 // the latest packet sent
+	LostNumber  uint64 // the latest packet newly found lost, or 0
+	AckedBytes  int
+	LostBytes   int
+	// PeakFlightBytes is the most that has been in flight since the link last had nothing to send.
+	PeakFlightBytes int
+	Sample          time.Duration // the round trip of packet AckedNumber, or 0
+}
+
+// Controller is the congestion state of one link. Call Restart before its first use.
+type Controller struct {
+	window, slowStartLimit float32 // in bytes
+	renoWindow             float32 // what Reno would have reached since the last reduction
+	plateau                float32 // the window that CUBIC returns to; W_max in RFC 9438
+	plateauAt              clock.Instant
+	lastAckAt              clock.Instant
+	recoveryNumber         uint64 // packets up to this one were sent before the last reduction
+
+	detector detector
+	pacer    pacer
+}
+
+// Restart forgets the capacity of the path, after an idle period or an outage.
+func (c *Controller) Restart() {
+	*c = Controller{window: initialWindow, slowStartLimit: maxWindow, recoveryNumber: c.recoveryNumber}
+}
+
+// Window returns the number of bytes that may be in flight.
+func (c *Controller) Window() int { return int(c.window) }
+
+// HandleFeedback adjusts the window, and reports whether it was reduced.
+func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundTrip *rtt.Estimator) (isReduced bool) {
+	sinceLastAck := now.Sub(c.lastAckAt)
+	c.lastAckAt = now
+	if feedback.AckedNumber <= c.recoveryNumber {
+		return false
+	}
+	if feedback.LostNumber <= c.recoveryNumber {
+		feedback.LostBytes = 0
+	}
+	c.detector.addFeedback(now, feedback, c.window)
+	isWindowUsed := c.Window() < 2*feedback.PeakFlightBytes
+	switch {
+	case isWindowUsed && c.detector.hasQueueGrown(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum()):
+		c.reduceWindow(now, feedback.SentNumber)
+		return true
+	case !isWindowUsed:
+		c.plateauAt = c.plateauAt.Add(sinceLastAck) // the curve stands still while the application limits the rate
+	case c.isInSlowStart():
+		c.window = min(c.window+float32(feedback.AckedBytes), maxWindow)
+	default:
+		c.growWindow(now, float64(feedback.AckedBytes), roundTrip.Smoothed())
+	}
+	return false
+}
+
+func (c *Controller) isInSlowStart() bool { return c.window < c.slowStartLimit }
+
+func (c *Controller) reduceWindow(now clock.Instant, sentNumber uint64) {
+	if c.window < c.plateau { // fast convergence: another flow has joined
+		c.plateau = c.window * (1 + cubicBeta) / 2
+	} else {
+		c.plateau = c.window
+	}
+	c.window = max(c.window*cubicBeta, minWindow)
+	c.slowStartLimit, c.renoWindow, c.recoveryNumber = c.window, c.window, sentNumber
+	c.plateauAt = now.Add(time.Duration(math.Cbrt(float64(c.plateau-c.window)/cubicScale) * float64(time.Second)))
+	c.detector.resetBaseline(sentNumber)
+}
+
+// growWindow moves the window toward the cubic curve's value one round trip from now.
+func (c *Controller) growWindow(now clock.Instant, ackedBytes float64, roundTrip time.Duration) {
+	window, seconds := float64(c.window), now.Add(roundTrip).Sub(c.plateauAt).Seconds()
+	target := min(max(float64(c.plateau)+cubicScale*seconds*seconds*seconds, window), 1.5*window)
+	c.renoWindow += float32(renoAlpha * SegmentSize * ackedBytes / window)
+	c.window = min(max(float32(window+(target-window)*ackedBytes/window), c.renoWindow), maxWindow)
+}
