@@ -92,7 +92,7 @@ func (m *Manager) listBases(target *record) []graph.Hash {
 
 func (m *Manager) addSource(now clock.Instant, r *record, peer link.Peer) {
 	info := m.config.Links.Info(peer)
-	source := Source{info.Relay, info.Endpoint}
+	source := Source{info.Relay, info.Advertised}
 	if len(r.sources) < maxSources && !slices.Contains(r.sources, source) {
 		r.sources = append(r.sources, source)
 	}

@@ -41,3 +41,8 @@ func SelectInstance(datagram []byte, relays []identity.RelayID) int {
 	}
 	return int(datagram[1]) % len(relays)
 }
+
+// IsInitiation reports whether a datagram starts a handshake with the relay that it names.
+func IsInitiation(datagram []byte) bool {
+	return len(datagram) == initiationSize && datagram[0] == kindInitiation
+}

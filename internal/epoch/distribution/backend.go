@@ -27,7 +27,7 @@ func (b backend) DescribeRelay(ctx context.Context) (bulk.Probe, error) {
 		status := b.manager.Status(now)
 		probe.Active, probe.Epochs = status.Active, status.Epochs
 		for _, peer := range b.samplePeers(bulk.MaxProbePeers) {
-			probe.Peers = append(probe.Peers, peer.Endpoint)
+			probe.Peers = append(probe.Peers, peer.Advertised)
 		}
 		return nil
 	})

@@ -78,7 +78,7 @@ func (p *pair) startRelay(index int, directory string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	p.checkError(err)
 	key, counters := identity.NewPrivateKey(identity.Seed{byte(index)}), new(counter.Set)
-	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Endpoint: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
+	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Advertised: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
 	r.Service, err = Open(Config{
 		Network: p.publisher.Network, Key: key, CacheDirectory: directory, StatePath: filepath.Join(directory, "manifests"),
 		Post: p.postAction, Limits: DefaultLimits(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
@@ -114,7 +114,7 @@ func (p *pair) postAction(action func(clock.Instant)) {
 	}
 }
 
-func (p *pair) listEndpoints() []string { return []string{p.relays[0].info.Endpoint.String()} }
+func (p *pair) listEndpoints() []string { return []string{p.relays[0].info.Advertised.String()} }
 
 func (p *pair) newPublication(content *epoch.Epoch) publisher.Publication {
 	return publisher.Publication{Manifest: p.publisher.SignNext(content, time.Now(), 0), Snapshot: content.Snapshot}
@@ -209,7 +209,7 @@ func TestClientPinsRelayKey(t *testing.T) {
 func TestReachabilityDistinguishesProtocols(t *testing.T) {
 	p := newPair(t, true)
 	r := p.relays[0]
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(r.info.Endpoint))
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(r.info.Advertised))
 	if err != nil {
 		t.Skipf("the UDP port with the listener's number is in use: %v", err)
 	}
@@ -224,8 +224,8 @@ func TestReachabilityDistinguishesProtocols(t *testing.T) {
 				r.HandleDatagram(buffer[:size])
 			}
 		}()
-		actual, err := r.CheckReachability(t.Context(), r.info.Endpoint.Port())
-		if expected := (Reachability{r.info.Endpoint, true, isReceiving}); err != nil || actual != expected || (actual.DescribeProblem() == "") != isReceiving {
+		actual, err := r.CheckReachability(t.Context(), r.info.Advertised.Port())
+		if expected := (Reachability{r.info.Advertised, true, isReceiving}); err != nil || actual != expected || (actual.DescribeProblem() == "") != isReceiving {
 			t.Fatalf("got %+v and error %v, expected %+v", actual, err, expected)
 		}
 	}
