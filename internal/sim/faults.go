@@ -208,7 +208,13 @@ func (w *world) publishNextEpoch(leadTime time.Duration) {
 	}
 	issuedAt := simnet.StartTime.Add(w.network.Now().Sub(simnet.StartInstant))
 	w.manifest = w.publisher.SignNext(content, issuedAt, leadTime)
-	w.uploadEpoch(w.manifest)
+	manifest := w.manifest
+	if manifest.Number == 1 || w.plan.UploadDelay == 0 {
+		w.uploadEpoch(manifest)
+		return
+	}
+	w.submitManifest(manifest, false)
+	w.network.After(w.plan.UploadDelay, func() { w.uploadEpoch(manifest) })
 }
 
 // uploadEpoch hands the latest epoch to one relay, and again whenever no running relay has its
@@ -218,12 +224,20 @@ func (w *world) uploadEpoch(manifest *epoch.SignedManifest) {
 		return
 	}
 	w.network.After(republishInterval, func() { w.uploadEpoch(manifest) })
+	if !slices.ContainsFunc(w.relays, func(r *relay) bool { return r.hasSnapshot(manifest.Number) }) {
+		w.submitManifest(manifest, true)
+	}
+}
+
+func (w *world) submitManifest(manifest *epoch.SignedManifest, includesSnapshot bool) {
 	first := slices.IndexFunc(w.relays, (*relay).IsRunning)
-	if first < 0 || slices.ContainsFunc(w.relays, func(r *relay) bool { return r.hasSnapshot(manifest.Number) }) {
+	if first < 0 {
 		return
 	}
 	r := w.relays[first]
-	r.loader.StoreSnapshot(manifest.Snapshot)
+	if includesSnapshot {
+		r.loader.StoreSnapshot(manifest.Snapshot)
+	}
 	if err := r.node.Epochs.Publish(r.Now(), manifest); err != nil {
 		w.checker.addViolation("relay %d rejected the manifest of epoch %d: %v", first, manifest.Number, err)
 	}

@@ -23,7 +23,10 @@ type Plan struct {
 	// Epochs holds the content of epoch 1, and then that of each Epoch fault.
 	Epochs   []*epoch.Epoch
 	LeadTime time.Duration // from the publication of an epoch to its activation
-	Limits   node.Limits
+	// UploadDelay is how long after each later manifest its snapshot reaches a relay, as when the
+	// relay that took the first upload dies.
+	UploadDelay time.Duration
+	Limits      node.Limits
 	// Warmup is the time from all relays being ready to the start of the trace.
 	Warmup time.Duration
 

@@ -54,6 +54,7 @@ func NewRandomPlan(seed uint64) *Plan {
 		g.addRollback()
 	}
 	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
+	g.orphanEpochs()
 	g.plan.QuietAt = g.computeQuietOffset()
 	g.addSends(0, faultPeriod, 150)
 	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
@@ -164,6 +165,15 @@ func (g *generator) addEpochs() {
 	}
 }
 
+// orphanEpochs sometimes withholds the snapshots, up to longer than an epoch is retained. It has its
+// own random stream, so that the rest of a seed's scenario does not depend on it.
+func (g *generator) orphanEpochs() {
+	random := rand.New(rand.NewPCG(g.plan.Seed, 2))
+	if len(g.plan.Epochs) > 1 && random.IntN(6) == 0 {
+		g.plan.UploadDelay = 20 * time.Minute >> (2 * random.IntN(4))
+	}
+}
+
 // computeQuietOffset allows the slowest relay to embed every epoch after the last fault.
 func (g *generator) computeQuietOffset() time.Duration {
 	offset := faultPeriod
@@ -171,5 +181,5 @@ func (g *generator) computeQuietOffset() time.Duration {
 		offset = max(offset, fault.Offset)
 	}
 	slowest := slices.MaxFunc(g.plan.Relays, func(a, b RelayProfile) int { return cmp.Compare(a.EmbedDelay, b.EmbedDelay) })
-	return offset + time.Duration(len(g.plan.Epochs))*slowest.EmbedDelay
+	return offset + g.plan.UploadDelay + time.Duration(len(g.plan.Epochs))*slowest.EmbedDelay
 }
