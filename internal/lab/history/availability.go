@@ -63,3 +63,23 @@ func (a *availability) areConnected(first, second int32, start, end time.Duratio
 			return p.overlaps(start, end) && p.side[first] != p.side[second]
 		})
 }
+
+// findReconnection returns the end of the last fault between the two relays that had ended by now, or 0.
+func (a *availability) findReconnection(first, second int32, now time.Duration) (latest time.Duration) {
+	addFault := func(fault interval) {
+		if fault.end <= now {
+			latest = max(latest, fault.end)
+		}
+	}
+	for _, relay := range []int32{first, second} {
+		for _, outage := range a.outages[relay] {
+			addFault(outage)
+		}
+	}
+	for _, p := range a.partitions {
+		if p.side[first] != p.side[second] {
+			addFault(p.interval)
+		}
+	}
+	return latest
+}

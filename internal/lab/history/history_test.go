@@ -268,6 +268,24 @@ func TestWorstWindowExposesShortOutage(t *testing.T) {
 	}
 }
 
+func TestBacklogIsTimedFromTheEndOfItsFault(t *testing.T) {
+	report := runScript(t, newWorkload(3, 10_000, 100), func(s *script) {
+		s.RecordPartition(time.Second, []int{1})
+		s.deliver(0)
+		s.RecordPartition(15*time.Second, nil)
+		s.latency = 7 * time.Second
+		s.deliver(1)
+		s.latency = 10 * time.Millisecond
+		s.deliver(2)
+	})
+	if backlog := report.Backlog; backlog.Count != 1 || backlog.Max < 2000 || backlog.Max > 2032 {
+		t.Errorf("backlog = %+v, expected one message after 2 s", backlog)
+	}
+	if later := report.Continuations; later.Count != 1 || later.OneHopShare != 0 {
+		t.Errorf("continuations = %+v, expected only the third message, in 3 hops", later)
+	}
+}
+
 func TestQuantileBoundsExactValue(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var histogram Histogram

@@ -38,6 +38,7 @@ type Report struct {
 	LastDeliverySecond float64        `json:"last_delivery_s"`
 
 	Continuations Continuations `json:"continuations"`
+	Backlog       Backlog       `json:"backlog"`
 
 	Timeline []TimelinePoint `json:"timeline"`
 }
@@ -60,6 +61,22 @@ func mergeContinuations(summaries []*Summary) Continuations {
 	}
 	count := latency.Total()
 	return Continuations{count, float64(hops[1]) / float64(max(count, 1)), latency.Quantile(500), latency.Quantile(990)}
+}
+
+// Backlog describes the delivered messages that waited through a fault of one of their two relays,
+// or a partition between them. Times run from the end of that fault.
+type Backlog struct {
+	Count int          `json:"count"`
+	P99   Milliseconds `json:"p99_ms"`
+	Max   Milliseconds `json:"max_ms"`
+}
+
+func mergeBacklog(summaries []*Summary) Backlog {
+	var delays Histogram
+	for _, summary := range summaries {
+		delays.merge(&summary.BacklogDelay)
+	}
+	return Backlog{delays.Total(), delays.Quantile(990), delays.Quantile(1000)}
 }
 
 // Merge joins the summaries of the shards of a run, given in any order.
@@ -88,7 +105,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 	report.MeanHops, report.StrangerMeanHops = report.Hops.Mean(), report.StrangerHops.Mean()
 	report.DeliveredPerSecond = float64(report.Delivered) / max(report.LastDeliverySecond, time.Millisecond.Seconds())
 	report.addLatency(summaries)
-	report.Continuations = mergeContinuations(summaries)
+	report.Continuations, report.Backlog = mergeContinuations(summaries), mergeBacklog(summaries)
 	return report, nil
 }
 
@@ -216,6 +233,9 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "hops        mean %.2f %v; strangers %.2f %v\n", r.MeanHops, r.Hops, r.StrangerMeanHops, r.StrangerHops)
 	if c := r.Continuations; c.Count > 0 {
 		fmt.Fprintf(output, "continued   %d messages, %.1f%% in one hop, p50 %v, p99 %v\n", c.Count, 100*c.OneHopShare, c.P50, c.P99)
+	}
+	if b := r.Backlog; b.Count > 0 {
+		fmt.Fprintf(output, "backlog     %d messages waited through a fault; after its end, p99 %v, the last %v\n", b.Count, b.P99, b.Max)
 	}
 	fmt.Fprintf(output, "throughput  %.0f delivered/s\n", r.DeliveredPerSecond)
 }

@@ -47,6 +47,9 @@ type Summary struct {
 	ContinuationHops    Counts    `json:"continuation_hops"`
 	ContinuationLatency Histogram `json:"continuation_latency"`
 
+	// BacklogDelay is, for each message that waited through a fault, the time from its end to the arrival.
+	BacklogDelay Histogram `json:"backlog_delay"`
+
 	// HotMessages is the number of messages for the shard's busiest recipient, and BesideHot the
 	// latency of the messages for the other accounts of its relay.
 	HotMessages int       `json:"hot_messages"`
@@ -143,12 +146,20 @@ func (l *ledger) measure(summary *Summary, e *entry, hot workload.Account) {
 		if e.has(flagStranger) {
 			summary.StrangerHops.add(int(e.hops), 1)
 		}
+		l.measureBacklog(summary, e)
 	}
 	if l.isEligible(e) {
 		second.Latency.add(e.receiveDelay, e.hasFiniteLatency())
 		if homes := l.header.Homes; e.recipient != hot && homes[e.recipient] == homes[hot] {
 			summary.BesideHot.add(e.receiveDelay, e.hasFiniteLatency())
 		}
+	}
+}
+
+func (l *ledger) measureBacklog(summary *Summary, e *entry) {
+	receivedAt := e.getScheduledOffset() + e.receiveDelay.getDuration()
+	if end := l.availability.findReconnection(l.header.Homes[e.sender], l.header.Homes[e.recipient], receivedAt); end > e.getScheduledOffset() {
+		summary.BacklogDelay.add(e.receiveDelay-e.measureDelay(end), true)
 	}
 }
 
