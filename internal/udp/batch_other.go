@@ -8,6 +8,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
+// sourceTable is empty, because only on Linux does a relay choose the source address of a datagram.
+type sourceTable struct{}
+
+func (s *Socket) enableControl() error { return nil }
+
 type batchSender struct{ connection *net.UDPConn }
 
 func newBatchSender(socket *Socket) (*batchSender, error) {

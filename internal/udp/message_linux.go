@@ -17,10 +17,7 @@ type messageHeader struct {
 // messageSlot holds what one messageHeader points to.
 type messageSlot struct {
 	vector  unix.Iovec
-	control struct { // UDP_SEGMENT on sending, UDP_GRO on receiving
-		unix.Cmsghdr
-		segmentSize [8]byte
-	}
+	control controlBuffer
 	address socketAddress
 }
 
@@ -30,7 +27,7 @@ func (s *messageSlot) makeHeader(payload []byte) messageHeader {
 	s.vector.SetLen(len(payload))
 	return messageHeader{Msghdr: unix.Msghdr{
 		Name: &s.address[0], Namelen: unix.SizeofSockaddrInet6, Iov: &s.vector, Iovlen: 1,
-		Control: (*byte)(unsafe.Pointer(&s.control)),
+		Control: &s.control.bytes[0],
 	}}
 }
 

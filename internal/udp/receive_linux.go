@@ -1,7 +1,7 @@
 package udp
 
 import (
-	"encoding/binary"
+	"cmp"
 	"net"
 	"os"
 	"slices"
@@ -19,6 +19,7 @@ type batchReceiver struct {
 	headers   [receiveBatchSize]messageHeader
 	slots     [receiveBatchSize]messageSlot
 	memory    []byte
+	sources   *sourceTable
 	datagrams []Datagram
 }
 
@@ -31,11 +32,8 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 		return os.NewSyscallError("mmap", err)
 	}
 	defer func() { _ = unix.Munmap(memory) }()
-	receiver := &batchReceiver{memory: memory}
+	receiver := &batchReceiver{memory: memory, sources: &s.sources}
 	receiver.prepareHeaders(receiveBatchSize)
-	err = s.raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // absent before Linux 5.0
-	})
 	var errno unix.Errno
 	// Returning false waits for the poller. A short batch emptied the socket, so no further call
 	// is spent on learning that.
@@ -70,19 +68,20 @@ func (r *batchReceiver) getBuffer(index int) []byte {
 func (r *batchReceiver) prepareHeaders(count int) {
 	for index := range count {
 		r.headers[index] = r.slots[index].makeHeader(r.getBuffer(index))
-		r.headers[index].SetControllen(unix.CmsgSpace(4))
+		r.headers[index].SetControllen(len(r.slots[index].control.bytes))
 	}
 }
 
 func (r *batchReceiver) splitMessages(count int) []Datagram {
 	r.datagrams = r.datagrams[:0]
 	for index, header := range r.headers[:count] {
-		slot, segmentSize := &r.slots[index], header.size
-		if header.Controllen > 0 && slot.control.Level == unix.SOL_UDP && slot.control.Type == unix.UDP_GRO {
-			segmentSize = binary.NativeEndian.Uint32(slot.control.segmentSize[:])
-		}
+		slot := &r.slots[index]
 		source := slot.address.decode()
-		for payload := range slices.Chunk(r.getBuffer(index)[:header.size], max(int(segmentSize), 1)) {
+		segmentSize, local := parseControl(slot.control.bytes[:header.Controllen])
+		if local.IsValid() {
+			r.sources.recordSource(source, local)
+		}
+		for payload := range slices.Chunk(r.getBuffer(index)[:header.size], cmp.Or(segmentSize, maxCoalescedSize)) {
 			r.datagrams = append(r.datagrams, Datagram{source, payload})
 		}
 	}

@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"encoding/binary"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +13,7 @@ const maxSegments = 54
 // that the kernel segments (GSO), so that they cross the network stack once.
 type batchSender struct {
 	raw          syscall.RawConn
+	sources      *sourceTable
 	segmentLimit int // 1 if the kernel or the network interface cannot segment
 	headers      [sendBatchSize]messageHeader
 	slots        [sendBatchSize]messageSlot
@@ -26,7 +26,7 @@ type batchSender struct {
 }
 
 func newBatchSender(socket *Socket) (*batchSender, error) {
-	sender := &batchSender{raw: socket.raw, segmentLimit: 1}
+	sender := &batchSender{raw: socket.raw, sources: &socket.sources, segmentLimit: 1}
 	sender.transmitFunc = sender.transmit
 	return sender, socket.raw.Control(func(descriptor uintptr) {
 		if _, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT); err == nil {
@@ -53,6 +53,8 @@ func (s *batchSender) transmit(descriptor uintptr) {
 			segmentLimit, s.segmentLimit = 1, 1
 		case s.runLengths[0] > 1 && (errno == unix.EINVAL || errno == unix.EMSGSIZE): // this route's MTU is too small
 			segmentLimit = 1
+		case isSourceError(errno) && s.sources.findSource(s.unsent[0].Endpoint).IsValid():
+			s.sources.forgetSource(s.unsent[0].Endpoint)
 		default:
 			s.refusedCount += s.runLengths[0]
 			sentCount = 1
@@ -63,6 +65,9 @@ func (s *batchSender) transmit(descriptor uintptr) {
 	}
 }
 
+// isSourceError reports whether errno can mean that the host no longer has a source address.
+func isSourceError(errno unix.Errno) bool { return errno == unix.EINVAL || errno == unix.ENETUNREACH }
+
 func (s *batchSender) buildMessages(segmentLimit int) []messageHeader {
 	count := 0
 	for rest := s.unsent; len(rest) > 0; count++ {
@@ -70,12 +75,14 @@ func (s *batchSender) buildMessages(segmentLimit int) []messageHeader {
 		runLength, size := measureRun(rest[:min(len(rest), segmentLimit)])
 		slot.address = encodeSocketAddress(first.Endpoint)
 		s.headers[count], s.runLengths[count] = slot.makeHeader(first.Payload[:size]), runLength
+		control := slot.control.bytes[:0]
 		if runLength > 1 {
-			slot.control.Level, slot.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-			slot.control.SetLen(unix.CmsgLen(2))
-			binary.NativeEndian.PutUint16(slot.control.segmentSize[:], uint16(len(first.Payload)))
-			s.headers[count].SetControllen(unix.CmsgSpace(2))
+			control = appendSegmentSize(control, len(first.Payload))
 		}
+		if source := s.sources.findSource(first.Endpoint); source.IsValid() {
+			control = appendSource(control, source)
+		}
+		s.headers[count].SetControllen(len(control))
 		rest = rest[runLength:]
 	}
 	return s.headers[:count]

@@ -28,6 +28,7 @@ type Datagram struct {
 type Socket struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
+	sources    sourceTable
 }
 
 // Listen opens a socket on address, a host and port.
@@ -39,12 +40,16 @@ func Listen(address string) (*Socket, error) {
 	connection := packetConnection.(*net.UDPConn)
 	// Smaller buffers cost retransmissions, not correctness.
 	_, _ = connection.SetReadBuffer(BufferSize), connection.SetWriteBuffer(BufferSize)
-	raw, err := connection.SyscallConn()
+	socket := &Socket{connection: connection}
+	socket.raw, err = connection.SyscallConn()
+	if err == nil {
+		err = socket.enableControl()
+	}
 	if err != nil {
 		connection.Close()
 		return nil, fmt.Errorf("configure UDP socket %s: %w", address, err)
 	}
-	return &Socket{connection: connection, raw: raw}, nil
+	return socket, nil
 }
 
 // LocalEndpoint returns the address that the socket is bound to.
