@@ -45,7 +45,7 @@ type accountState struct {
 
 	lateFreed map[protocol.Incarnation]uint64 // the highest counter that a late log tail shows as freed
 
-	pending                 pendingCounts
+	sending                 senderState
 	receivedBytes, ownBytes int64 // charges of the events in the mailbox
 	unopenedBytes           int64
 	needsNotification       bool

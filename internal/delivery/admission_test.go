@@ -32,55 +32,50 @@ func TestStandingQueueOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
 func TestStandingQueuesOfSeveralRecipientsRefuseNoOtherConversation(t *testing.T) {
 	w := newWorld(t, 1, 3, 9, nil)
 	sender := w.users[0]
-	w.relays[1].log.isReplicaStalled, sender.home.congestion = true, 3
+	w.relays[1].log.isReplicaStalled = true
 	for index := 1; index < len(w.users); index += 3 {
-		sender.sendUntilRefused(w.users[index], 0, 1000)
+		sender.sendNumbered(w.users[index], strconv.Itoa(index)+"-", 300)
 	}
+	w.runFor(1100 * time.Millisecond)
+	for index := 1; index < len(w.users); index += 3 {
+		expectCode(t, sender.send(w.users[index], "excess").err, message.CodeOverloaded)
+	}
+	expectEqual(t, "refusals", sender.home.getCount("sends_refused.slow_destination"), 3)
 	bodies := sender.sendNumbered(w.users[2], "other", 20)
 	w.runFor(100 * time.Millisecond)
 	w.users[2].expectBodies(bodies...)
 }
 
-// newOverloadedSender returns a sender that has a cached key for the returned recipient, and has just
-// been refused a message for a new one. The other users with odd indexes are on that recipient's relay.
-func newOverloadedSender(t *testing.T, overload func(*testRelay)) (w *world, sender, known *user) {
-	w = newWorld(t, 1, 2, 600, nil)
-	sender, known = w.users[0], w.users[1]
-	sender.send(known, "agreement")
-	w.runFor(time.Second)
-	known.home.log.isReplicaStalled = true
-	overload(sender.home)
-	var err error
-	for index := 3; index < len(w.users) && err == nil; index += 2 {
-		err = sender.send(w.users[index], strconv.Itoa(index)).err
-		w.runFor(time.Millisecond)
+// sendToNewRecipients sends one message to each of count accounts of relay 1, whose receipts do not come.
+func (u *user) sendToNewRecipients(count int) {
+	w := u.world
+	w.relays[1].log.isReplicaStalled = true
+	for number := range count {
+		w.check(u.send(w.users[2*number+1], strconv.Itoa(number)).err)
 	}
-	expectCode(t, err, message.CodeOverloaded)
-	return w, sender, known
 }
 
-func TestOverloadRefusesNewPairsOfBusySendersFirst(t *testing.T) {
-	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.log.isReplicaStalled = true })
-	sender.sendNumbered(known, "known", 20)
-	sender.sendNumbered(w.users[2], "local", 20)
-	idle, stranger := w.users[4], w.users[len(w.users)-1]
+func TestStandingQueueRefusesBusySendersButNotABurst(t *testing.T) {
+	w := newWorld(t, 1, 2, 1200, nil)
+	busy, idle, stranger := w.users[0], w.users[2], w.users[len(w.users)-1]
+	busy.sendToNewRecipients(500)
+	w.runFor(900 * time.Millisecond)
+	w.check(busy.send(stranger, "in the burst").err)
+	w.runFor(200 * time.Millisecond)
+	expectCode(t, busy.send(stranger, "after the burst").err, message.CodeOverloaded)
+	expectEqual(t, "refusals", busy.home.getCount("sends_refused.overload"), 1)
 	w.check(idle.send(stranger, "first").err)
-	expectCode(t, sender.send(stranger, "new").err, message.CodeOverloaded)
-}
 
-func TestLastingOverloadHalvesTheLimitsWhileLinksAreCongested(t *testing.T) {
-	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.congestion = 3 })
-	expectCode(t, sender.send(known, "a").err, message.CodeOverloaded)
-	sender.home.congestion = 0
-	w.check(sender.send(known, "a").err)
+	w.relays[1].log.resumeReplica()
+	w.runFor(100 * time.Millisecond)
+	w.check(busy.send(stranger, "after the queue").err)
 }
 
 func TestQueueLimitGrowsWithTheHostedAccounts(t *testing.T) {
-	w := newWorld(t, 1, 2, 2000, nil)
-	w.relays[0].congestion = 3
-	for index := 1; index < 700; index += 2 {
-		w.check(w.users[0].send(w.users[index], strconv.Itoa(index)).err)
-	}
+	w := newWorld(t, 1, 2, 2400, nil)
+	w.users[0].sendToNewRecipients(500)
+	w.runFor(1100 * time.Millisecond)
+	w.check(w.users[0].send(w.users[len(w.users)-1], "after the burst").err)
 }
 
 func TestFullShareOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
@@ -89,25 +84,27 @@ func TestFullShareOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
 	sender.sendNumbered(w.users[2], "other", 10)
 }
 
-func TestStalledQueueOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
-	w, sender, hot := newPair(t, nil)
-	for _, stalled := range []*user{hot, w.users[2]} {
-		stalled.home.isCutOff = true
-		sender.send(stalled, stalled.handle)
-	}
+func TestWaitingMessagesAreNoStandingQueueEvenDuringCongestion(t *testing.T) {
+	w, sender, offline := newPair(t, nil)
+	offline.home.isCutOff = true
+	sender.sendNumbered(offline, "a", 1000)
 	w.runFor(3 * time.Second)
 	sender.home.congestion = 5
-	sender.sendUntilRefused(hot, 0, 1000)
-	sender.sendNumbered(w.users[2], "other", 100)
-}
-
-func TestSendsOfALongPauseCauseNoRefusalAtFirst(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	sender.home.engine.HandleResume(w.now)
-	sender.home.isCutOff, sender.home.congestion = true, 3
-	for second := range 5 {
-		sender.sendNumbered(recipient, strconv.Itoa(second)+"-", 500)
+	for second := range 3 {
+		sender.sendNumbered(offline, strconv.Itoa(second)+"-", 1000)
+		sender.sendNumbered(w.users[2], strconv.Itoa(second)+"-live", 100)
 		w.runFor(time.Second)
 	}
-	sender.sendUntilRefused(recipient, 0, 500)
+}
+
+func TestBurstAfterALongPauseMayLastFiveSeconds(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.engine.HandleResume(w.now)
+	recipient.home.log.isReplicaStalled = true
+	w.runFor(3 * time.Second)
+	sender.sendNumbered(recipient, "a", 500)
+	w.runFor(1900 * time.Millisecond)
+	sender.sendNumbered(recipient, "b", 500)
+	w.runFor(200 * time.Millisecond)
+	expectCode(t, sender.send(recipient, "c").err, message.CodeOverloaded)
 }

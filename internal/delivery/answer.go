@@ -1,32 +1,34 @@
 package delivery
 
 import (
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 // HandleFailure implements forward.Handler.
 func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	c := e.scheduler.findByToken(token)
-	if c == nil {
-		return
-	}
-	if failure != forward.FailureOverloaded {
-		e.refundRequest(now, c)
-	}
-	switch {
-	case c.queue.Len() == 0: // the attempt was a cancel request
-		c.destination.isWatched = failure == forward.FailureTargetAbsent
+	switch c := e.scheduler.findByToken(token); {
+	case c == nil:
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
 		c.reason = record.ReasonNetworkOverloaded
+	case failure == forward.FailureTargetAbsent:
+		e.applyFailureReport(now, c, flow.FailureAbsent)
 	default:
-		c.destination.isWatched = failure == forward.FailureTargetAbsent
-		e.applyFailureHint(now, c, record.ReasonNoRoute)
+		e.applyFailureReport(now, c, flow.FailureNoRoute)
+	}
+}
+
+// HandleRouteChange probes a destination whose neighbour has reported a route to it.
+func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
+	if target := e.scheduler.destinations[held.Snapshot.ID(recipient)]; target != nil && !target.isOpen() {
+		target.path.recordReturnHint(now)
+		e.flow.RecordReturnHint(now, &target.flow)
 	}
 }
 
@@ -38,10 +40,10 @@ func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
 	case c == nil:
 		e.counters.lateReplies.Increment()
 	case len(payload) == 0:
-		e.applyQueueReport(c)
+		e.counters.reportedQueued.Increment()
+		e.flow.RecordQueueReport(&c.flow)
 	default:
 		c.reason = record.ReasonRecipientBusy
-		e.refundRequest(now, c)
 	}
 }
 
@@ -74,41 +76,62 @@ func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
 
 // applyAnswer handles an authenticated answer, which may be repeated or late.
 func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
-	e.refundRequest(now, c)
 	index := c.findPending(answer.Sequence)
 	if index < 0 || c.queue.At(index).ID != answer.ID {
 		e.settleMessage(now, c, answer)
 		return
 	}
 	answered := c.queue.At(index)
+	isLatest := answer.Attempt == answered.attempts
 	// An answer to an older attempt may be a replay, so it is no evidence of the present state.
-	if !answer.Verdict.IsFinal() && answer.Attempt != answered.attempts {
+	if !answer.Verdict.IsFinal() && !isLatest {
 		return
 	}
-	c.peerWatermark.RaiseTo(watermark)
-	sentAt := answered.sentAt // the times of intermediate attempts are not kept
+	feedback := describeAnswer(answered, answer)
+	feedback.IsLocal = c.channel.local != nil
+	if isLatest && answered.state != attemptHeld {
+		c.destination.path.recordAnswer(now, answered.variation, feedback.SentAt, &e.counters)
+	}
+	e.markResponsive(now, c, feedback)
+	c.loss.peerWatermark.RaiseTo(watermark)
+	e.applyVerdict(now, c, index, answer)
+	if c.sentCount > 0 && c.loss.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
+		// Allow for reordering before the gap counts as a loss.
+		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.flow.GetRoundTrip(&c.flow)/8)))
+	}
+}
+
+// describeAnswer returns what flow control learns from an answer. Only the times of a message's first
+// and latest attempts are kept, and none from before a restart.
+func describeAnswer(answered *outgoing, answer *protocol.Answer) flow.Answer {
+	described := flow.Answer{SentAt: answered.sentAt}
 	if answer.Attempt == 1 {
-		sentAt = answered.firstSentAt
+		described.SentAt = answered.firstSentAt
 	}
-	if answer.Attempt == answered.attempts && !answered.isHeld {
-		e.recordPathAnswer(now, c.destination, answered.variation, sentAt)
+	if answered.state == attemptInFlight {
+		described.ByteCount = answered.getCharge()
 	}
+	isTimeKnown := described.SentAt != 0 && (answer.Attempt == 1 || answer.Attempt == answered.attempts)
+	described.IsSample = isTimeKnown && answer.Verdict == protocol.VerdictDelivered && answered.state != attemptHeld
+	return described
+}
+
+func (e *Engine) applyVerdict(now clock.Instant, c *conversation, index int, answer *protocol.Answer) {
+	answered := c.queue.At(index)
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:
-		if !answered.isHeld && sentAt != 0 && (answer.Attempt == 1 || answer.Attempt == answered.attempts) {
-			e.sampleRoundTrip(now, c, now.Sub(sentAt))
+		c.loss.highestDelivered.RaiseTo(answer.Sequence)
+		if answer.Attempt == answered.attempts {
+			c.loss.deliveredSentAt = max(c.loss.deliveredSentAt, answered.sentAt)
 		}
-		if c.highestDelivered.RaiseTo(answer.Sequence); answer.Attempt == answered.attempts {
-			c.deliveredSentAt = max(c.deliveredSentAt, answered.sentAt)
+		if index == 0 {
+			c.loss.progressAt = now
 		}
 		if c.pausedUntil <= now {
 			c.deferralCount, c.reason = 0, record.ReasonNone
 		}
 		if answer.Attempt == 1 {
 			e.counters.deliveredFirstAttempt.Increment()
-		}
-		if answer.Attempt < answered.attempts && !e.hasLongQueue(c.destination) {
-			e.chargeSpuriousRetry(now)
 		}
 		e.completeMessage(now, c, index)
 	case protocol.VerdictBarred:
@@ -119,44 +142,31 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 		e.counters.failedAsForgotten.Increment()
 		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
 	case protocol.VerdictHeld:
-		answered.isHeld = true
-		c.highestHeld.RaiseTo(answer.Sequence)
+		if index < c.sentCount {
+			c.setState(answered, attemptHeld)
+			c.loss.highestHeld.RaiseTo(answer.Sequence)
+		}
 	case protocol.VerdictBusy:
 		e.applyDeferral(now, c, record.ReasonRecipientBusy)
 	case protocol.VerdictFull:
 		e.applyDeferral(now, c, record.ReasonMailboxFull)
 	}
-	if c.sentCount > 0 && c.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
-		// Allow for reordering before the gap counts as a loss.
-		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.getRoundTrip(c).getMean()/8)))
-	}
-	e.markResponsive(now, c, sentAt)
 }
 
-// markResponsive records that the recipient has answered the request of sentAt.
-func (e *Engine) markResponsive(now clock.Instant, c *conversation, sentAt clock.Instant) {
-	c.timeoutCount, c.hasFailureHint = 0, false
-	c.cancelAt, c.cancelledAt = min(c.cancelAt, now.Add(minCancelInterval)), 0
-	if c.destination.isUnreachable {
-		e.resumeDestination(now, c.destination, sentAt)
-	}
-	e.creditAnswer(now, c, now.Sub(sentAt))
+// markResponsive records that the recipient has answered a request of c.
+func (e *Engine) markResponsive(now clock.Instant, c *conversation, answer flow.Answer) {
+	e.flow.RecordAnswer(now, &c.flow, answer)
+	c.loss.reportedFailure = 0
+	c.destination.reason = record.ReasonNone
+	c.settlement.dueAt = min(c.settlement.dueAt, now.Add(minCancelInterval))
 	e.scheduler.markReady(c)
 }
 
 func (e *Engine) applyDeferral(now clock.Instant, c *conversation, reason record.Reason) {
-	if c.reason = reason; c.sentCount > 0 || c.pausedUntil <= now {
+	c.reason = reason
+	if c.sentCount > 0 || c.pausedUntil <= now {
 		c.rewindWindow()
+		e.flow.ReleaseAll(now, &c.flow)
 		e.deferConversation(now, c)
-	}
-}
-
-func (e *Engine) sampleRoundTrip(now clock.Instant, c *conversation, sample time.Duration) {
-	const sampleInterval = 100 * time.Millisecond // keeps one hot destination from dominating
-	target := c.destination
-	target.roundTrip.inheritSlowdown(&e.scheduler.roundTrip, sample)
-	if target.roundTrip.addSample(now, sample); c.channel.local == nil && now.Sub(target.sampledAt) >= sampleInterval {
-		e.scheduler.roundTrip.addSample(now, sample)
-		target.sampledAt = now
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -79,9 +80,10 @@ func (r *directRelay) Reply(now clock.Instant, path forward.ReturnPath, payload 
 func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 	r.Engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: delivery.DefaultLimits(),
-		Wall:           func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
-		Offload:        func(work func(), done func(clock.Instant)) { work(); done(1) },
-		CheckAdmission: func() *message.Refusal { return nil },
+		Wall:              func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
+		Offload:           func(work func(), done func(clock.Instant)) { work(); done(1) },
+		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return 0 },
+		CheckAdmission:    func() *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)
 	expectEqual(b, "error of Recover", r.Recover(1), nil)

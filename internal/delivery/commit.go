@@ -160,14 +160,6 @@ func (e *Engine) awaitCommit(now clock.Instant, waiter completion) {
 	e.commits.completions.PushBack(waiter)
 }
 
-// measureCommitWait returns how long the oldest unanswered request has waited for its commit.
-func (e *Engine) measureCommitWait(now clock.Instant) time.Duration {
-	if e.commits.completions.Len() == 0 {
-		return 0
-	}
-	return e.limits.CommitTimeout.Duration - e.commits.completions.Front().expiresAt.Sub(now)
-}
-
 // HandleLogProgress must be called whenever Log.Synced or Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
 	if !e.isRecovered() {
@@ -181,7 +173,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
 		queues.markUnnotified(published.owner)
 		if published.conversation != nil {
-			e.closeIfFinished(published.conversation)
+			e.closeIfFinished(now, published.conversation)
 		}
 	}
 	for queues.completions.Len() > 0 && queues.completions.Front().end <= committed {

@@ -7,51 +7,169 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
+
+// destination is a recipient that at least one conversation sends to.
+type destination struct {
+	id                identity.AccountID
+	firstConversation *conversation // see registry.conversations
+	conversationCount int
+	pending           admission.Queue
+	flow              flow.Destination
+	path              pathChoice
+	reason            record.Reason // of the latest failed request
+}
+
+func (d *destination) isOpen() bool { return d.flow.State() == flow.StateOpen }
+
+// senderState is what the sending side keeps for each hosted account.
+type senderState struct {
+	pending admission.Queue
+	flow    flow.Sender
+}
 
 // conversation is the sending half of a pair. It exists while the pair has a pending message, an
 // unsettled one, or an outcome that is not committed.
 type conversation struct {
 	conversationKey
-	token           uint64   // see tokenSlotBits
 	recipientHandle []byte   // in the epoch of the newest message
 	inlineHandle    [24]byte // backs a short recipientHandle
 	channel         channel
 	timer           clock.Timer
+	flow            flow.Flow // see tokenSlotBits for its token
+	pending         admission.Queue
 
 	// queue is in order of sequence, and its front is pending. The first sentCount messages have
-	// been sent, and flightBytes is the charge of those that are still pending.
-	queue       deque.Deque[*outgoing]
-	sentCount   int
-	flightBytes int64
-	pending     pendingCounts
-	unsettled   []*outgoing // failed with an unknown outcome, in order of sequence
+	// been sent, and flightBytes is the charge of those that are still pending. lostCount of them
+	// must be sent again, none before firstLostIndex.
+	queue                                deque.Deque[*outgoing]
+	sentCount, lostCount, firstLostIndex int
+	flightBytes                          int64
+	loss                                 lossEvidence
+	retryAt                              clock.Instant // see detectLosses
+
+	unsettled  []*outgoing // failed with an unknown outcome, in order of sequence
+	settlement settlement
 
 	floor      floorTracker
 	outcomeEnd store.Position // every outcome is committed once Log.Committed reaches it
 
-	// Evidence of loss from the recipient's answers.
-	highestDelivered, highestHeld, peerWatermark protocol.Sequence
-	deliveredSentAt                              clock.Instant // of the latest attempt that was delivered
+	pausedUntil   clock.Instant // no message is sent before
+	deferralCount uint8         // since the last delivery
+	reason        record.Reason
 
-	retryAt, pausedUntil, cancelAt clock.Instant
-	cancelledAt                    clock.Instant // of the last cancel request, if it is unanswered
-	cancelCount                    uint32        // since the last settlement
-	expeditedUntil                 clock.Instant // see expeditedPerMessage
-	expeditedCount                 uint8
-	pacedCount                     uint32 // unanswered requests that the pacer has charged
-	timeoutCount                   uint8  // since the last answer
-	deferralCount                  uint8  // since the last delivery
-	reason                         record.Reason
-	hasFailureHint                 bool // a transit relay reported a failure since the last answer
+	awaitsKey         bool
+	isReady, isClosed bool // see scheduler
+}
 
-	isReady, isParked, awaitsKey, isClosed bool
-	awaitsTurn                             bool // it is in pacing.queue
-	awaitsCredit                           bool // it is in drain.queue
-	isCancelDue                            bool // a cancel request waits for that turn or credit
+// requestKind says what a conversation sends next.
+type requestKind uint8
+
+const (
+	requestNone requestKind = iota
+	requestMessage
+	requestCancel
+)
+
+// findNextRequest keeps a pair within windowBytes of unresolved messages, which the recipient may have
+// to hold, and within one message after a deferral. A probe replaces whatever is in flight.
+func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) requestKind {
+	hasRoom := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
+	isActive := c.queue.Len() > 0 && c.pausedUntil <= now
+	switch {
+	case c.awaitsKey:
+		return requestNone
+	case isActive && !c.destination.isOpen():
+		return requestMessage
+	case len(c.unsettled) > 0 && c.settlement.dueAt <= now:
+		return requestCancel
+	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom):
+		return requestMessage
+	}
+	return requestNone
+}
+
+// getDeadline returns when the conversation must next be served.
+func (c *conversation) getDeadline(now clock.Instant) clock.Instant {
+	deadline := c.retryAt
+	if c.queue.Len() > 0 {
+		deadline = min(deadline, c.queue.Front().expiresAt)
+	}
+	if c.queue.Len() > 0 && c.pausedUntil > now {
+		deadline = min(deadline, c.pausedUntil)
+	}
+	if len(c.unsettled) > 0 && c.settlement.dueAt > now {
+		deadline = min(deadline, c.settlement.dueAt)
+	}
+	return deadline
+}
+
+// seekNextMessage returns the index of the oldest lost message, or else of the oldest unsent one. It is
+// the length of the queue if all that remain have an outcome.
+func (c *conversation) seekNextMessage() int {
+	if c.lostCount > 0 {
+		for c.queue.At(c.firstLostIndex).state != attemptLost {
+			c.firstLostIndex++
+		}
+		return c.firstLostIndex
+	}
+	for c.sentCount < c.queue.Len() && !c.queue.At(c.sentCount).isPending() {
+		c.sentCount++
+	}
+	return c.sentCount
+}
+
+// setState sets the state of a message's latest attempt.
+func (c *conversation) setState(changed *outgoing, state attemptState) {
+	if changed.state == attemptLost {
+		c.lostCount--
+	}
+	if state == attemptLost {
+		c.lostCount++
+	}
+	changed.state = state
+}
+
+func (c *conversation) markSent(index int) {
+	sent := c.queue.At(index)
+	c.setState(sent, attemptInFlight)
+	if index == c.sentCount {
+		c.sentCount++
+		c.flightBytes += sent.getCharge()
+	}
+}
+
+func (c *conversation) markLost(index int) {
+	c.setState(c.queue.At(index), attemptLost)
+	c.firstLostIndex = min(c.firstLostIndex, index)
+}
+
+func (c *conversation) forgetHeld() {
+	for index := range c.sentCount {
+		if sent := c.queue.At(index); sent.state == attemptHeld {
+			c.setState(sent, attemptInFlight)
+		}
+	}
+}
+
+// rewindWindow marks every message as unsent. The caller releases their requests in flow control.
+func (c *conversation) rewindWindow() {
+	for index := range c.sentCount {
+		c.setState(c.queue.At(index), attemptNone)
+	}
+	c.sentCount, c.flightBytes, c.retryAt = 0, 0, clock.Never
+	c.loss.highestHeld = protocol.Sequence{}
+	c.loss.reportedFailure = 0
+}
+
+func (c *conversation) getQueues() admission.Queues {
+	return admission.Queues{Sender: &c.sender.state.sending.pending, Destination: &c.destination.pending, Pair: &c.pending}
 }
 
 // floorTracker computes protocol.Message.Floor. The floor may pass a message only after its outcome
@@ -78,11 +196,11 @@ func (c *conversation) computeFloor(committed store.Position) protocol.Sequence 
 }
 
 // isStalled reports whether the recipient is unreachable or has asked the sender to wait.
-func (c *conversation) isStalled() bool { return c.isParked || c.deferralCount > 0 }
+func (c *conversation) isStalled() bool { return c.flow.IsStalled() || c.deferralCount > 0 }
 
 // getReason returns why the conversation's messages are waiting, if they are.
 func (c *conversation) getReason() record.Reason {
-	if c.isParked {
+	if !c.destination.isOpen() {
 		return cmp.Or(c.reason, c.destination.reason, record.ReasonNoAnswer)
 	}
 	return c.reason
@@ -110,91 +228,84 @@ func (c *conversation) findPrevious(index int) protocol.Sequence {
 	return protocol.Sequence{}
 }
 
-// rewindWindow marks every message as unsent.
-func (c *conversation) rewindWindow() {
-	c.sentCount, c.flightBytes, c.retryAt = 0, 0, clock.Never
-	c.highestHeld, c.timeoutCount, c.hasFailureHint = protocol.Sequence{}, 0, false
-}
-
-// enqueueMessage appends a pending message whose sequence is the conversation's highest.
-func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing) {
-	if c.destination.isUnreachable {
-		e.parkConversation(now, c)
-		if e.takeNewMessageProbe(now, c.destination) {
-			e.expediteProbe(now, c)
-		}
-	}
-	added.conversation, added.isWaiting = c, added.isWaiting || c.isStalled()
-	if added.isShared = !e.hasLongQueue(c.destination); added.isShared {
-		c.destination.shortAt = now
+// enqueueMessage appends a pending message whose sequence is the conversation's highest. A backlog from
+// before a restart or a move is no sign of overload, so it counts as waiting.
+func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, isBacklog bool) {
+	added.conversation = c
+	added.class = e.admission.Add(now, c.getQueues(), isBacklog || c.isStalled())
+	if added.IsRetry() {
+		c.floor.retryCount++
 	}
 	c.queue.PushBack(added)
-	e.countPending(added, 1)
+	if !isBacklog {
+		e.flow.RecordNewMessage(now, &c.flow)
+	}
 	e.scheduler.markReady(c)
+}
+
+// detachMessage undoes what enqueueMessage has done, except for the position in the queue.
+func (e *Engine) detachMessage(removed *outgoing) {
+	c := removed.conversation
+	e.admission.Remove(c.getQueues(), removed.class)
+	if removed.IsRetry() {
+		c.floor.retryCount--
+	}
+	c.setState(removed, attemptNone)
+	removed.conversation = nil
 }
 
 // dequeueMessage gives the pending message at index its outcome, and removes it from the queue.
 // A delivered message is valid only until the next one is created.
-func (e *Engine) dequeueMessage(c *conversation, index int, outcome record.Outcome) *outgoing {
+func (e *Engine) dequeueMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome) *outgoing {
 	removed := c.queue.At(index)
-	e.countPending(removed, -1)
+	e.detachMessage(removed)
 	e.outbox.setOutcome(removed, outcome)
-	removed.conversation = nil
 	if index < c.sentCount {
 		c.flightBytes -= removed.getCharge()
 	}
 	for c.queue.Len() > 0 && !c.queue.Front().isPending() {
 		// A message with a reason has failed, and outbox.failures refers to it.
-		if resolved := c.queue.PopFront(); resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
+		resolved := c.queue.PopFront()
+		if resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
 			e.outbox.spareMessages.put(resolved)
 		}
-		c.sentCount = max(0, c.sentCount-1)
+		c.sentCount, c.firstLostIndex = max(0, c.sentCount-1), max(0, c.firstLostIndex-1)
 	}
-	if c.sentCount == 0 {
-		c.retryAt = clock.Never
-	}
+	e.restartRetryTimer(now, c)
 	return removed
 }
 
+// restartRetryTimer keeps the timeout running while c has a request in flight.
+func (e *Engine) restartRetryTimer(now clock.Instant, c *conversation) {
+	switch {
+	case c.sentCount == 0 && !c.settlement.isInFlight:
+		c.retryAt = clock.Never
+		e.flow.ReleaseAll(now, &c.flow)
+	case c.retryAt == clock.Never:
+		c.retryAt = now.Add(e.flow.GetTimeout(now, &c.flow))
+	}
+}
+
 // markWaiting moves a stalled conversation's active messages, which are a suffix of its queue, to
-// the waiting count.
+// admission.ClassWaiting.
 func (e *Engine) markWaiting(c *conversation) {
-	for index := c.queue.Len() - 1; index >= 0 && !c.queue.At(index).isWaiting; index-- {
+	for index := c.queue.Len() - 1; c.pending.CountActive() > 0; index-- {
 		if queued := c.queue.At(index); queued.isPending() {
-			e.countPending(queued, -1)
-			queued.isWaiting = true
-			e.countPending(queued, 1)
+			e.admission.MarkWaiting(c.getQueues(), &queued.class)
 		}
 	}
 }
 
-// serveConversation does whatever is due, and sets the conversation's timer.
-func (e *Engine) serveConversation(now clock.Instant, c *conversation) {
-	for c.queue.Len() > 0 && c.queue.Front().expiresAt <= now {
-		e.expireMessage(now, c)
+// suspendMessage detaches a message from its conversation, with no outcome. The caller must do the
+// same for the conversation's other messages.
+func (e *Engine) suspendMessage(suspended *outgoing) {
+	c := suspended.conversation
+	if c == nil || !suspended.isPending() {
+		e.stopSettling(suspended)
+		return
 	}
-	if !c.isParked && c.retryAt <= now {
-		e.handleRetryTimer(now, c)
-	}
-	if !c.isParked && c.pausedUntil <= now {
-		e.fillWindow(now, c)
-	}
-	if len(c.unsettled) > 0 && c.cancelAt <= now {
-		e.sendCancels(now, c)
-	}
-	wakeAt := clock.Never
-	if len(c.unsettled) > 0 {
-		wakeAt = c.cancelAt
-	}
-	if c.queue.Len() > 0 {
-		wakeAt = min(wakeAt, c.queue.Front().expiresAt)
-		if !c.isParked {
-			wakeAt = min(wakeAt, c.retryAt)
-		}
-		if c.pausedUntil > now {
-			wakeAt = min(wakeAt, c.pausedUntil)
-		}
-	}
-	e.scheduler.timers.SetTimer(&c.timer, timerOwner{conversation: c}, wakeAt)
-	e.closeIfFinished(c)
+	e.detachMessage(suspended)
+	c.rewindWindow()
+	c.queue.Clear()
+	e.scheduler.markReady(c)
 }

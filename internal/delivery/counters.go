@@ -1,29 +1,40 @@
 package delivery
 
-import "mosaiccommons.example/hypermesh/internal/counter"
+import (
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+)
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned             *counter.Counter
-	deliveredFirstAttempt                                              *counter.Counter
-	firstAttempts, retransmissions, probes, cancels                    *counter.Counter
-	retriesOverBudget, probesOverBudget, paced, reportedQueued         *counter.Counter
-	pathsAvoided, pathsRestored                                        *counter.Counter
-	received, held, earlyExpired                                       *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords                *counter.Counter
-	refusedInvalid, refusedNotReady, refusedBacklog, refusedCongestion *counter.Counter
-	refusedDestination, refusedMailbox, refusedStorage                 *counter.Counter
-	belowFloor, failedAsForgotten                                      *counter.Counter
-	commitTimeouts, staleAnswers                                       *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull          *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies                     *counter.Counter
-	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull       *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned       *counter.Counter
+	deliveredFirstAttempt                                        *counter.Counter
+	firstAttempts, retransmissions, probes, cancels              *counter.Counter
+	reportedQueued                                               *counter.Counter
+	pathsAvoided, pathsRestored                                  *counter.Counter
+	received, held, earlyExpired                                 *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
+	refusedInvalid, refusedNotReady                              *counter.Counter
+	refusedMailbox, refusedStorage                               *counter.Counter
+	refusedByQueues                                              [admission.CauseCount]*counter.Counter
+	receiptLatency                                               *counter.Histogram
+	belowFloor, failedAsForgotten                                *counter.Counter
+	commitTimeouts, staleAnswers                                 *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
+	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
 	registerAttempt := func(cause string) *counter.Counter { return set.RegisterCause("delivery_attempts", cause) }
 	registerRefusal := func(cause string) *counter.Counter { return set.RegisterCause("delivery_sends_refused", cause) }
 	registerRejection := func(cause string) *counter.Counter { return set.RegisterCause("delivery_packets_rejected", cause) }
+	var refusedByQueues [admission.CauseCount]*counter.Counter
+	for cause := admission.CauseNone + 1; cause < admission.CauseCount; cause++ {
+		refusedByQueues[cause] = registerRefusal(queueRefusals[cause].name)
+	}
 	return counters{
+		refusedByQueues:       refusedByQueues,
+		receiptLatency:        set.RegisterHistogram("delivery_receipt_latency"),
 		saved:                 set.Register("delivery_messages_saved"),
 		repeated:              set.Register("delivery_submissions_repeated"),
 		delivered:             set.Register("delivery_messages_delivered"),
@@ -43,22 +54,16 @@ func registerCounters(set *counter.Set) counters {
 		lateRecords:           set.Register("delivery_late_messages"),
 		commitTimeouts:        set.Register("delivery_commit_timeouts"),
 
-		firstAttempts:     registerAttempt("first"),
-		retransmissions:   registerAttempt("retransmission"),
-		retriesOverBudget: set.RegisterCause("delivery_attempts_deferred", "retry_budget"),
-		probesOverBudget:  set.RegisterCause("delivery_attempts_deferred", "probe_budget"),
-		reportedQueued:    set.RegisterCause("delivery_attempts_deferred", "queue_report"),
-		paced:             set.RegisterCause("delivery_attempts_deferred", "pacing"),
-		pathsAvoided:      set.RegisterCause("delivery_path_changes", "dropped"),
-		pathsRestored:     set.RegisterCause("delivery_path_changes", "restored"),
+		firstAttempts:   registerAttempt("first"),
+		retransmissions: registerAttempt("retransmission"),
+		reportedQueued:  set.RegisterCause("delivery_attempts_deferred", "queue_report"),
+		pathsAvoided:    set.RegisterCause("delivery_path_changes", "dropped"),
+		pathsRestored:   set.RegisterCause("delivery_path_changes", "restored"),
 
-		refusedInvalid:     registerRefusal("invalid"),
-		refusedNotReady:    registerRefusal("not_ready"),
-		refusedBacklog:     registerRefusal("backlog"),
-		refusedCongestion:  registerRefusal("congestion"),
-		refusedDestination: registerRefusal("destination_queue"),
-		refusedMailbox:     registerRefusal("unacknowledged_events"),
-		refusedStorage:     registerRefusal("storage"),
+		refusedInvalid:  registerRefusal("invalid"),
+		refusedNotReady: registerRefusal("not_ready"),
+		refusedMailbox:  registerRefusal("unacknowledged_events"),
+		refusedStorage:  registerRefusal("storage"),
 
 		malformed:     registerRejection("malformed"),
 		unauthentic:   registerRejection("unauthentic"),

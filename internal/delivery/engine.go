@@ -3,10 +3,11 @@ package delivery
 import (
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
@@ -54,7 +55,7 @@ type Dependencies struct {
 	Wall     clock.Wall
 	Logger   *slog.Logger
 	Offload  func(work func(), done func(now clock.Instant))
-	// GetLinkCongestion, if set, returns the congestion that the transport measures.
+	// GetLinkCongestion returns the congestion that the transport measures.
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
@@ -85,7 +86,8 @@ type Engine struct {
 	accounts  accountTable
 	outbox    outbox
 	scheduler scheduler
-	pacing    pacing
+	flow      *flow.Controller
+	admission *admission.Controller
 	inbox     inbox
 	commits   commitQueues
 	replies   replyQueues
@@ -113,10 +115,11 @@ var (
 // New returns an Engine that refuses clients and defers arrivals until Recover.
 func New(dependencies Dependencies) *Engine {
 	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
+	random := rand.New(dependencies.Random)
 	return &Engine{
 		network:           dependencies.Sender,
 		log:               dependencies.Log,
-		random:            rand.New(dependencies.Random),
+		random:            random,
 		wall:              dependencies.Wall,
 		logger:            dependencies.Logger,
 		checkAdmission:    dependencies.CheckAdmission,
@@ -127,10 +130,15 @@ func New(dependencies Dependencies) *Engine {
 		keyring:           sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
 		accounts:          newAccountTable(),
 		outbox:            newOutbox(dependencies.Random.Uint64()),
-		scheduler:         newScheduler(&limits),
-		inbox:             newInbox(&limits),
-		commits:           commitQueues{overdueAt: clock.Never},
-		compactor:         compactor{stepAt: clock.Never},
+		scheduler:         newScheduler(),
+		flow: flow.New(flow.Config{
+			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
+			GetCongestion: dependencies.GetLinkCongestion, Random: random,
+		}),
+		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
+		inbox:     newInbox(&limits),
+		commits:   commitQueues{overdueAt: clock.Never},
+		compactor: compactor{stepAt: clock.Never},
 	}
 }
 
@@ -139,9 +147,8 @@ func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
 	e.flushAnswers(now)
-	e.runTimers(now)
-	e.servePacedConversations(now)
 	e.serveConversations(now)
+	e.sendRequests(now)
 	e.keyring.StartBatches()
 	e.expireCommitWaits(now)
 	if now >= e.compactor.stepAt {
@@ -151,10 +158,10 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.scheduler.ready.Len() > 0 || e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+	if e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
-	return min(e.scheduler.timers.Deadline(), e.pacing.getDeadline(), e.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.getDeadline(), e.flow.Deadline(), e.commits.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.
@@ -174,7 +181,7 @@ type Status struct {
 	EarlyBytes        int64 `json:"early_bytes"`
 	LiveLogBytes      int64 `json:"live_log_bytes"`
 
-	RetryTimeout clock.Duration `json:"retry_timeout"`
+	flow.Status
 }
 
 // Status describes the Engine in constant time.
@@ -182,8 +189,8 @@ func (e *Engine) Status() Status {
 	return Status{
 		Ready:             e.isRecovered(),
 		Accounts:          e.accounts.hostedCount,
-		PendingMessages:   e.outbox.pending.getTotal(),
-		WaitingMessages:   e.outbox.pending.waiting,
+		PendingMessages:   e.admission.Total().Len(),
+		WaitingMessages:   e.admission.Total().CountWaiting(),
 		FailedMessages:    e.outbox.failedCount,
 		UnsettledMessages: e.outbox.unsettledCount,
 		HistoryMessages:   e.outbox.history.Len(),
@@ -194,13 +201,13 @@ func (e *Engine) Status() Status {
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.inbox.earlyBytes,
 		LiveLogBytes:      e.estimateLiveBytes(),
-		RetryTimeout:      clock.Duration{Duration: e.scheduler.roundTrip.getTimeout().Round(time.Millisecond)},
+		Status:            e.flow.Status(),
 	}
 }
 
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.outbox.pending.active > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+	return e.admission.Total().CountActive() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
 		e.commits.completions.Len() > 0 || e.commits.publications.Len() > 0
 }

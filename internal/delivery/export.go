@@ -84,21 +84,6 @@ func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase)
 	owner.state.move = nil
 }
 
-// suspendMessage detaches a message from its conversation, with no outcome. The caller must do the
-// same for the conversation's other messages.
-func (e *Engine) suspendMessage(suspended *outgoing) {
-	c := suspended.conversation
-	if c == nil || !suspended.isPending() {
-		e.stopSettling(suspended)
-		return
-	}
-	e.countPending(suspended, -1)
-	suspended.conversation = nil
-	c.queue.Clear()
-	c.rewindWindow()
-	e.scheduler.markReady(c)
-}
-
 // listExportedTokens returns the valid tokens in a form that needs no keys directory.
 func listExportedTokens(owner *account) (tokens []record.Token) {
 	for token := range owner.getValidTokens {

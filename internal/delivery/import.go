@@ -20,7 +20,7 @@ func (e *Engine) BeginImport(now clock.Instant, id identity.AccountID, moveCount
 	switch home := owner.home; {
 	case moveCounter < home.MoveCounter || moveCounter == home.MoveCounter && home.Phase != record.PhaseImporting:
 		return message.Refuse(message.CodeConflict, "account %s has already reached move counter %d on this relay, and the export has %d", id, home.MoveCounter, moveCounter)
-	case home.Phase == record.PhaseActive && owner.state != nil && (len(owner.state.mailbox.Entries()) > 0 || owner.state.pending.getTotal() > 0):
+	case home.Phase == record.PhaseActive && owner.state != nil && (len(owner.state.mailbox.Entries()) > 0 || owner.state.sending.pending.Len() > 0):
 		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete", id)
 	}
 	// An interrupted import must stay repeatable, so it is purged without a change of phase.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 )
 
 // chargeOverhead is added to the size of a message or event wherever bytes are limited, so that a
@@ -14,10 +15,9 @@ const chargeOverhead = 512
 
 func computeCharge(size int) int64 { return int64(size) + chargeOverhead }
 
-// exceedsShare implements the dynamic threshold that makes every shared limit fair: one user may
-// hold no more than what remains free. A single user therefore gets half of the limit, and a
-// user that holds little is admitted until the limit is really exhausted.
-func exceedsShare[T int | int64](own, total, limit T) bool { return own >= limit-total }
+func exceedsShare[T int | int64](own, total, limit T) bool {
+	return admission.ExceedsShare(own, total, limit)
+}
 
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
 // is used. docs/delivery.md lists the defaults.
@@ -27,7 +27,7 @@ type Limits struct {
 	// CommitTimeout is how long a client waits for a commit before it gets CodeUnavailable.
 	CommitTimeout clock.Duration `json:"commit_timeout"`
 	// ProbeInterval is the longest pause between attempts to reach one destination while
-	// ExtraProbesPerSecond allows.
+	// few are unreachable.
 	ProbeInterval clock.Duration `json:"probe_interval"`
 	// MaxProbeInterval is the longest pause otherwise.
 	MaxProbeInterval clock.Duration `json:"max_probe_interval"`
@@ -41,15 +41,8 @@ type Limits struct {
 	PendingMessages int `json:"pending_messages"`
 	// PendingPerDestination limits the pending messages to one recipient.
 	PendingPerDestination int `json:"pending_per_destination"`
-	// WindowBytes limits the unanswered messages of one pair.
+	// WindowBytes limits the unanswered messages of one pair, and the window of one destination.
 	WindowBytes int64 `json:"window_bytes"`
-	// RetriesPerSecond limits retransmissions. Each delivery earns a tenth of one more.
-	RetriesPerSecond int `json:"retries_per_second"`
-	// ProbesPerSecond limits probes of unreachable destinations, and cancel requests.
-	ProbesPerSecond int `json:"probes_per_second"`
-	// ExtraProbesPerSecond limits those of them that come sooner than plain exponential backoff
-	// would. Deliveries and successful probes earn more.
-	ExtraProbesPerSecond int `json:"extra_probes_per_second"`
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
 	// HistoryMessages is the number of delivered messages above which their statuses and
@@ -94,9 +87,6 @@ func DefaultLimits() Limits {
 		PendingMessages:       1 << 20,
 		PendingPerDestination: 1 << 17,
 		WindowBytes:           4 << 20,
-		RetriesPerSecond:      200,
-		ProbesPerSecond:       1000,
-		ExtraProbesPerSecond:  2,
 		FailedMessages:        1 << 18,
 		HistoryMessages:       1 << 15,
 		MaxHistoryMessages:    1 << 25,
@@ -134,3 +124,6 @@ func (l Limits) Validate() error {
 func (l *Limits) getNoticeMargin() time.Duration {
 	return min(5*time.Second, l.MessageTimeout.Duration/10)
 }
+
+// getLifetime returns the time from saving a message to its failure.
+func (l *Limits) getLifetime() time.Duration { return l.MessageTimeout.Duration - l.getNoticeMargin() }

@@ -3,11 +3,11 @@ package delivery
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -33,16 +33,25 @@ type outgoing struct {
 	attempts            uint32
 	size                uint16    // of the record
 	variation           variation // of the latest attempt or cancel request
+	state               attemptState
+	class               admission.Class // while it is pending
 	outcome             record.Outcome
 	reason              record.Reason
 
 	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
 	awaitsCommit   bool // it must not be sent before its record is committed
-	isWaiting      bool // see pendingCounts
-	isShared       bool // see sharedQueue
-	isHeld         bool // the recipient has it in the early buffer
 	isRetained     bool // it is in outbox.messages
 }
+
+// attemptState says what is known about the latest attempt of a pending message.
+type attemptState uint8
+
+const (
+	attemptNone     attemptState = iota // the message is not in its conversation's window
+	attemptInFlight                     // it has no answer yet
+	attemptHeld                         // the recipient has it in the early buffer
+	attemptLost                         // it must be repeated
+)
 
 func (o *outbox) createMessage(sender *account, event *record.Event, entry mailbox.Entry) *outgoing {
 	created := o.spareMessages.get()
@@ -62,7 +71,7 @@ func (m *outgoing) summarize() history.Entry {
 	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.deadline, Account: m.sender.index, Attempts: m.attempts}
 }
 
-// outbox indexes the messages of all hosted senders, and decides whether there is room for more.
+// outbox indexes the messages of all hosted senders.
 type outbox struct {
 	messages map[history.Key]*outgoing
 	history  *history.History
@@ -70,14 +79,8 @@ type outbox struct {
 
 	spareMessages freeList[outgoing]
 
-	pending                     pendingCounts
-	shared                      sharedQueue
 	failedCount, unsettledCount int
 	recordBytes                 int64
-
-	// Deliveries in the current and the previous whole second.
-	throughputSecond                      int64
-	currentDeliveries, previousDeliveries int
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded but did not commit.
@@ -85,7 +88,7 @@ type outbox struct {
 }
 
 func newOutbox(salt uint64) outbox {
-	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt), shared: sharedQueue{shortCount: minShortCount}}
+	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt)}
 }
 
 // findMessage returns the pending or failed message with that ID, or nil.
@@ -173,15 +176,4 @@ func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
 		retention = e.limits.MessageTimeout.Duration
 	}
 	return e.outbox.history.ExpireChunk(now.Add(-retention))
-}
-
-// measureThroughput returns the recent number of deliveries per second. A short pause does not lower
-// it, because the relay then gets the sends of that pause at once.
-func (o *outbox) measureThroughput(now clock.Instant) int {
-	const maxPauseSeconds = 3
-	if second := int64(now) / int64(time.Second); second != o.throughputSecond {
-		o.previousDeliveries = max(o.previousDeliveries*7/8, o.currentDeliveries) >> min(31, max(0, second-o.throughputSecond-maxPauseSeconds))
-		o.throughputSecond, o.currentDeliveries = second, 0
-	}
-	return max(o.currentDeliveries, o.previousDeliveries)
 }

@@ -3,16 +3,9 @@ package delivery
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-)
-
-const (
-	minCancelInterval = time.Second
-	maxCancelInterval = 5 * time.Minute
 )
 
 // appendOutcome appends the event that reports the current outcome of a message.
@@ -41,12 +34,14 @@ func (e *Engine) appendOutcome(now clock.Instant, c *conversation, resolved *out
 
 // completeMessage records the delivery of the pending message at index.
 func (e *Engine) completeMessage(now clock.Instant, c *conversation, index int) {
-	e.appendOutcome(now, c, e.dequeueMessage(c, index, record.OutcomeYes), record.TypeDelivered)
-	e.outbox.measureThroughput(now)
-	e.outbox.currentDeliveries++
-	e.scheduler.retryBudget.Charge(now, -retriesPerDelivery)
-	e.scheduler.probeBudget.creditDelivery(now)
-	e.getPacer(now).RecordSuccess()
+	delivered := e.dequeueMessage(now, c, index, record.OutcomeYes)
+	sojourn := e.limits.getLifetime() - delivered.expiresAt.Sub(now)
+	if c.channel.local == nil {
+		e.admission.RecordSojourn(now, sojourn)
+	}
+	e.counters.receiptLatency.Observe(sojourn)
+	e.appendOutcome(now, c, delivered, record.TypeDelivered)
+	e.admission.RecordDelivery(now)
 	e.counters.delivered.Increment()
 	e.expireOutbox(now)
 }
@@ -58,12 +53,12 @@ func (e *Engine) expireMessage(now clock.Instant, c *conversation) {
 		outcome = record.OutcomeUnknown
 	}
 	e.failMessage(now, c, 0, outcome, cmp.Or(c.getReason(), record.ReasonNoAnswer))
-	c.pausedUntil = min(c.pausedUntil, now.Add(minProbeInterval)) // the next one may have a usable epoch
+	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch
 }
 
 // failMessage gives up on the pending message at index.
 func (e *Engine) failMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome, reason record.Reason) {
-	failed := e.dequeueMessage(c, index, outcome)
+	failed := e.dequeueMessage(now, c, index, outcome)
 	failed.reason = reason
 	e.reportFailure(now, c, failed)
 }
@@ -84,108 +79,10 @@ func (e *Engine) trackFailure(now clock.Instant, failed *outgoing) {
 	}
 	c := e.openConversation(failed.sender, failed.recipient)
 	if len(c.unsettled) == 0 {
-		c.cancelAt = now
+		c.settlement.dueAt = now
 	}
 	index, _ := c.searchUnsettled(failed.Sequence)
 	failed.conversation, c.unsettled = c, slices.Insert(c.unsettled, index, failed)
 	e.outbox.unsettledCount++
 	e.scheduler.markReady(c)
-}
-
-func (c *conversation) searchUnsettled(sequence protocol.Sequence) (index int, found bool) {
-	return slices.BinarySearchFunc(c.unsettled, sequence, func(failed *outgoing, target protocol.Sequence) int {
-		return failed.Sequence.Compare(target)
-	})
-}
-
-// stopSettling removes a failed message from its conversation, if it has one.
-func (e *Engine) stopSettling(failed *outgoing) {
-	c := failed.conversation
-	if c == nil {
-		return
-	}
-	if index, _ := c.searchUnsettled(failed.Sequence); index == 0 {
-		c.unsettled[0], c.unsettled = nil, c.unsettled[1:]
-	} else {
-		c.unsettled = slices.Delete(c.unsettled, index, index+1)
-	}
-	failed.conversation = nil
-	e.outbox.unsettledCount--
-	e.scheduler.markReady(c)
-}
-
-// sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes. The
-// interval between requests is a quarter of the time since the oldest one failed, or, without
-// budget for extra probes, what triples that time.
-func (e *Engine) sendCancels(now clock.Instant, c *conversation) {
-	if e.expireOutbox(now); len(c.unsettled) == 0 {
-		return
-	}
-	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
-	c.cancelAt = now.Add(minCancelInterval + e.addJitter(min(age/4, maxCancelInterval))).RoundUp(time.Second)
-	waited := now.Sub(c.cancelledAt)
-	if c.destination.isWatched && waited < e.computeProbeBackoff(c.destination, age-waited) {
-		return
-	}
-	if !c.isCancelDue && !e.scheduler.probeBudget.takeCancel(now, waited < age*2/3) {
-		e.counters.probesOverBudget.Increment()
-		return
-	}
-	c.isCancelDue = e.sendBacklog(now, c, func() sendResult { return e.transmitCancels(now, c) }) == sendDelayed
-}
-
-func (e *Engine) transmitCancels(now clock.Instant, c *conversation) sendResult {
-	if result := e.openChannel(now, c, e.epochs.active); result != sendStarted {
-		return result
-	}
-	c.cancelledAt = now
-	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
-	for index := range cancels {
-		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
-		if cancels[index] = c.unsettled[index].Descriptor; cancels[index].SavedAt.Epoch > e.epochs.active.Number {
-			return sendBlocked
-		}
-	}
-	e.counters.cancels.Increment()
-	if c.channel.local != nil {
-		e.receiveCancels(now, &source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}, cancels)
-		return sendStarted
-	}
-	if c.cancelCount++; c.cancelCount > 1 {
-		c.destination.path.recordTimeout(c.unsettled[0].variation)
-	}
-	e.buffers.plaintext = protocol.AppendCancels(e.buffers.plaintext[:0], cancels)
-	if !e.sendRequest(now, c, e.epochs.active, c.unsettled[0], c.cancelCount > 1) {
-		return sendRejected
-	}
-	return sendStarted
-}
-
-// settleMessage handles an answer for a message that is no longer pending.
-func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *protocol.Answer) {
-	index, found := c.searchUnsettled(answer.Sequence)
-	if !found || c.unsettled[index].ID != answer.ID || !answer.Verdict.IsFinal() {
-		e.counters.staleAnswers.Increment()
-		return
-	}
-	settled := c.unsettled[index]
-	if index == 0 && c.cancelCount > 0 {
-		e.recordPathAnswer(now, c.destination, settled.variation, c.cancelledAt)
-	}
-	e.stopSettling(settled)
-	e.markResponsive(now, c, cmp.Or(c.cancelledAt, now))
-	e.scheduler.probeBudget.creditSuccess(now)
-	e.getPacer(now).RecordSuccess()
-	c.cancelAt, c.cancelCount = now, 0
-	switch answer.Verdict {
-	case protocol.VerdictForgotten:
-		settled.reason = record.ReasonForgotten // so it is final, although it stays unknown
-		e.counters.abandoned.Increment()
-	case protocol.VerdictDelivered:
-		settled.outcome = record.OutcomeYes
-	default:
-		settled.outcome = record.OutcomeNo
-	}
-	e.appendOutcome(now, c, settled, record.TypeSettled)
-	e.counters.settled.Increment()
 }

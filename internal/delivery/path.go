@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -18,6 +19,8 @@ const (
 	// that loses more than a fifth of its attempts reaches failedScore.
 	lossPenalty, failedScore, maxScore = 4, 12, 24
 
+	maxPlainDraws = 4 // see drawVariation
+
 	minTrialInterval, maxTrialInterval = time.Second, time.Minute
 )
 
@@ -31,15 +34,28 @@ type pathChoice struct {
 	chosenAt        clock.Instant // of the latest varied path
 	variedAt        clock.Instant // since when shortestPath has kept failing
 	trialAt         clock.Instant // when one first attempt tests shortestPath again
+
+	// The first return hint of an outage explains the failures, so attempts need not vary their path before
+	// shortestUntil. Later ones do not, or a relay could attract every attempt with false hints.
+	shortestUntil clock.Instant
 }
 
-// chooseVariation returns the path of the next attempt to reach target.
-func (e *Engine) chooseVariation(now clock.Instant, target *destination, isRetry bool) variation {
-	switch p := &target.path; {
-	case now < target.shortestPathUntil:
+func (p *pathChoice) startOutage() { p.shortestUntil = 0 }
+
+func (p *pathChoice) recordReturnHint(now clock.Instant) {
+	const shortestDuration = 500 * time.Millisecond // covers the next probe
+	if p.shortestUntil == 0 {
+		p.shortestUntil, p.drawCount = now.Add(shortestDuration), 0
+	}
+}
+
+// chooseVariation returns the path of the next attempt.
+func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRetry, isReportedAbsent bool) variation {
+	switch {
+	case now < p.shortestUntil:
 		return shortestPath
 	case isRetry && p.lossScore >= failedScore:
-		return e.drawVariation(p, target.isWatched)
+		return p.drawVariation(random, isReportedAbsent)
 	case !isRetry && p.current != shortestPath && now >= p.trialAt:
 		p.scheduleTrial(now)
 		return shortestPath
@@ -50,14 +66,15 @@ func (e *Engine) chooseVariation(now clock.Instant, target *destination, isRetry
 
 // drawVariation returns a path that has not been tried. Deflected ones can be long, and an absent
 // destination is probed in vain, so they follow one pair of plain ones, or two if it isReportedAbsent.
-func (e *Engine) drawVariation(p *pathChoice, isReportedAbsent bool) variation {
+func (p *pathChoice) drawVariation(random *rand.Rand, isReportedAbsent bool) variation {
 	if p.latest == shortestPath {
-		p.latest = variation(e.random.Uint64())>>2 | 1
+		p.latest = variation(random.Uint64())>>2 | 1
 	}
-	if p.latest++; p.latest%2 == 0 && (p.drawCount >= 4 || p.drawCount >= 2 && !isReportedAbsent) {
+	p.latest++
+	if p.latest%2 == 0 && (p.drawCount >= maxPlainDraws || p.drawCount >= 2 && !isReportedAbsent) {
 		p.latest |= forward.VariationDeflects
 	}
-	p.drawCount = min(p.drawCount+1, maxFailureCount)
+	p.drawCount = min(p.drawCount+1, maxPlainDraws)
 	return p.latest
 }
 
@@ -79,19 +96,19 @@ func (p *pathChoice) recordTimeout(used variation) {
 	}
 }
 
-// recordPathAnswer records an authenticated answer to the attempt of sentAt on the path used.
-func (e *Engine) recordPathAnswer(now clock.Instant, target *destination, used variation, sentAt clock.Instant) {
-	p := &target.path
-	switch p.drawCount = 0; {
+// recordAnswer records an authenticated answer to the attempt of sentAt on the path used.
+func (p *pathChoice) recordAnswer(now clock.Instant, used variation, sentAt clock.Instant, counters *counters) {
+	p.drawCount = 0
+	switch {
 	case used == p.current:
 		p.lossScore = max(p.lossScore, 1) - 1
 	case sentAt < p.chosenAt: // a relay that drops only some attempts would attract them again
 	case used == shortestPath:
-		e.counters.pathsRestored.Increment()
+		counters.pathsRestored.Increment()
 		// One early loss leads back to the former path.
 		p.current, p.latest, p.lossScore = shortestPath, p.current-1, failedScore-1
 	case p.lossScore >= failedScore:
-		e.counters.pathsAvoided.Increment()
+		counters.pathsAvoided.Increment()
 		if p.variedAt == 0 || p.current == shortestPath && now.Sub(p.trialAt) > maxTrialInterval {
 			p.variedAt = now
 		}

@@ -194,8 +194,7 @@ func (e *Engine) resumeMessages(now clock.Instant, keep func(*outgoing) bool) {
 	}
 	for _, stored := range messages {
 		if stored.isPending() {
-			stored.isWaiting = true // a backlog from before the restart is no sign of overload
-			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored)
+			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored, true)
 		} else {
 			e.trackFailure(now, stored)
 		}

@@ -33,7 +33,7 @@ type conversationKey struct {
 }
 
 func (r *registry) findByToken(token uint64) *conversation {
-	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].token == token {
+	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].flow.Token() == token {
 		return r.slots[slot]
 	}
 	return nil
@@ -66,6 +66,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	if target == nil {
 		target = r.spareDestinations.get()
 		*target = destination{id: recipient, path: r.variedPaths[recipient]}
+		e.flow.OpenDestination(&target.flow)
 		delete(r.variedPaths, recipient)
 		r.destinations[recipient] = target
 	} else if existing := r.findConversation(sender, target); existing != nil {
@@ -73,12 +74,13 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	}
 	c := r.spareConversations.get()
 	*c = conversation{
-		conversationKey: conversationKey{sender, target}, token: e.random.Uint64()<<tokenSlotBits | uint64(r.allocateSlot(c)),
-		retryAt: clock.Never, queue: c.queue,
+		conversationKey: conversationKey{sender, target}, retryAt: clock.Never, queue: c.queue,
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
+	e.flow.OpenFlow(&c.flow, e.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getState().sending.flow, &target.flow)
 	c.recipientHandle = c.inlineHandle[:0]
-	if target.conversationCount++; target.firstConversation == nil {
+	target.conversationCount++
+	if target.firstConversation == nil {
 		target.firstConversation = c
 	} else {
 		r.conversations[c.conversationKey] = c
@@ -86,24 +88,26 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	return c
 }
 
-func (e *Engine) closeIfFinished(c *conversation) {
+func (e *Engine) closeIfFinished(now clock.Instant, c *conversation) {
 	const maxSpareQueueCapacity = 64
 	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || e.log.Committed() < c.outcomeEnd {
 		return
 	}
-	r, target, slot := &e.scheduler.registry, c.destination, uint32(c.token%(1<<tokenSlotBits))
+	r, target, slot := &e.scheduler.registry, c.destination, uint32(c.flow.Token()%(1<<tokenSlotBits))
 	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
 	e.scheduler.timers.StopTimer(&c.timer)
+	e.flow.CloseFlow(now, &c.flow)
 	if target.firstConversation == c {
 		target.firstConversation = nil
 	} else {
 		delete(r.conversations, c.conversationKey)
 	}
-	if !c.isParked && !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
+	if !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
 		r.spareConversations.put(c)
 	}
-	if target.conversationCount--; target.conversationCount == 0 {
-		e.scheduler.timers.StopTimer(&target.timer)
+	target.conversationCount--
+	if target.conversationCount == 0 {
+		e.flow.CloseDestination(&target.flow)
 		delete(r.destinations, target.id)
 		r.rememberPath(target)
 		r.spareDestinations.put(target)

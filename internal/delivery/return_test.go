@@ -25,11 +25,11 @@ func (w *world) reportRouteChange(recipient *user) {
 }
 
 func TestNewMessagePrecedesTheBacklogOnTheShortestPath(t *testing.T) {
-	w, recipient, backlog := newOutage(t)
+	w, recipient, _ := newOutage(t)
 	w.dropRequest = func(request forward.Request) bool { return request.VaryPath }
 	w.reportRouteChange(recipient)
 	w.runFor(190 * time.Millisecond) // less than a round trip
-	recipient.expectBodies(backlog[0], "new")
+	recipient.expectBodies("new")
 }
 
 func TestMessagesReleasedByAFalseRouteChangeArriveLater(t *testing.T) {
@@ -45,8 +45,9 @@ func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
 	w, recipient, _ := newOutage(t)
 	w.dropRequest = nil
 	w.reportRouteChange(recipient)
-	w.runFor(250 * time.Millisecond)
+	w.runFor(650 * time.Millisecond) // three round trips
 	w.latency *= 2
+	recipient.readNewEvents()
 	w.runFor(4 * time.Second)
 	expectBetween(t, "messages in 10 round trips with about 8 in flight", len(recipient.readNewEvents()), 40, 100)
 }

@@ -1,43 +1,28 @@
 package delivery
 
 import (
-	"time"
-
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
-const (
-	// The budget can be saved up for this long, so that a crash on a busy path is repaired at once.
-	retryBurstSeconds = 20
-	// Retransmissions beyond Limits.RetriesPerSecond add at most this share to a loaded network.
-	retriesPerDelivery = 0.1
-)
+// stepsPerAdvance bounds the timers, conversations and requests that one Advance handles, each to about
+// a millisecond. After a pause all of them are due, and must not keep the driver from its sockets.
+const stepsPerAdvance = 256
 
-// scheduler decides which conversations and destinations act next.
+// scheduler decides which conversations act next. Their requests are ordered by package flow.
 type scheduler struct {
 	registry
 	ready  deque.Deque[*conversation]
-	timers clock.TimerHeap[timerOwner]
-
-	roundTrip   roundTripEstimator // over all remote destinations
-	retryBudget ratelimit.Bucket
-	probeBudget probeBudget
+	timers clock.TimerHeap[*conversation]
 }
 
-func newScheduler(limits *Limits) scheduler {
-	retries := float64(limits.RetriesPerSecond)
-	return scheduler{
-		registry:    registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
-		retryBudget: ratelimit.NewBucket(retries, retries*retryBurstSeconds),
-		probeBudget: newProbeBudget(limits),
-	}
+func newScheduler() scheduler {
+	return scheduler{registry: registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}}}
 }
 
-// markReady has the next Advance serve a conversation.
+// markReady has a later Advance serve a conversation.
 func (s *scheduler) markReady(c *conversation) {
 	if !c.isReady && !c.isClosed {
 		c.isReady = true
@@ -45,38 +30,65 @@ func (s *scheduler) markReady(c *conversation) {
 	}
 }
 
-func (e *Engine) runTimers(now clock.Instant) {
-	for timers := &e.scheduler.timers; timers.Deadline() <= now; {
-		if due := timers.PopEarliest(); due.conversation != nil {
-			e.scheduler.markReady(due.conversation)
-		} else {
-			e.probeDestination(now, due.destination)
-		}
+func (s *scheduler) getDeadline() clock.Instant {
+	if s.ready.Len() > 0 {
+		return 0
 	}
+	return s.timers.Deadline()
 }
 
 func (e *Engine) serveConversations(now clock.Instant) {
-	retainCapacity(&e.scheduler.ready)
-	for e.scheduler.ready.Len() > 0 {
-		c := e.scheduler.ready.PopFront()
-		if c.isReady = false; !c.isClosed {
+	s := &e.scheduler
+	retainCapacity(&s.ready)
+	for step := 0; step < stepsPerAdvance && s.timers.Deadline() <= now; step++ {
+		e.serveConversation(now, s.timers.PopEarliest())
+	}
+	for step := 0; step < stepsPerAdvance && s.ready.Len() > 0; step++ {
+		c := s.ready.PopFront()
+		c.isReady = false
+		if !c.isClosed {
 			e.serveConversation(now, c)
 		}
 	}
 }
 
-// addJitter returns a random duration between three quarters of interval and interval.
-func (e *Engine) addJitter(interval time.Duration) time.Duration {
-	return interval - time.Duration(e.random.Int64N(int64(interval)/4+1))
+// serveConversation handles the deadlines that have passed.
+func (e *Engine) serveConversation(now clock.Instant, c *conversation) {
+	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0 && c.queue.Front().expiresAt <= now; step++ {
+		e.expireMessage(now, c)
+	}
+	if c.retryAt <= now {
+		e.detectLosses(now, c)
+	}
+	e.scheduleConversation(now, c)
+	e.closeIfFinished(now, c)
 }
 
-// computeBackoff doubles initial for each failure, up to Limits.ProbeInterval.
-func (e *Engine) computeBackoff(initial time.Duration, failureCount uint8) time.Duration {
-	return e.addJitter(min(initial<<min(failureCount, 20), e.limits.ProbeInterval.Duration))
+// scheduleConversation tells flow control whether c has a request to send, and sets its timer.
+func (e *Engine) scheduleConversation(now clock.Instant, c *conversation) {
+	if c.findNextRequest(now, e.limits.WindowBytes) != requestNone {
+		e.flow.Enqueue(now, &c.flow)
+	} else {
+		e.flow.Dequeue(now, &c.flow)
+	}
+	e.scheduler.timers.SetTimer(&c.timer, c, c.getDeadline(now))
 }
 
-// timerOwner is either a conversation or a destination.
-type timerOwner struct {
-	conversation *conversation
-	destination  *destination
+// sendRequests sends the requests that flow control grants.
+func (e *Engine) sendRequests(now clock.Instant) {
+	for step := 0; step < stepsPerAdvance && e.flow.Deadline() <= now; step++ {
+		grant, isGranted := e.flow.Next(now)
+		if !isGranted {
+			continue
+		}
+		c := e.scheduler.findByToken(grant.Flow.Token())
+		switch c.findNextRequest(now, e.limits.WindowBytes) {
+		case requestMessage:
+			e.sendMessage(now, c, grant)
+		case requestCancel:
+			e.sendCancels(now, c, grant)
+		case requestNone:
+		}
+		e.scheduleConversation(now, c)
+	}
 }

@@ -139,9 +139,12 @@ func TestLossInAPipelineIsRepairedWithinThreeRoundTrips(t *testing.T) {
 
 func TestLostWindowIsResentAfterOneTimeout(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.dropRequest = func(forward.Request) bool { return w.requestCount <= 2000 }
-	bodies := sender.sendNumbered(recipient, "m", 2000)
-	w.runFor(700 * time.Millisecond)
+	w.dropRequest = func(forward.Request) bool { return true }
+	bodies := sender.sendNumbered(recipient, "m", 500)
+	w.runFor(100 * time.Millisecond)
+	expectEqual(t, "lost requests", w.requestCount, len(bodies))
+	w.dropRequest = nil
+	w.runFor(600 * time.Millisecond)
 	recipient.expectBodies(bodies...)
 }
 
@@ -256,7 +259,7 @@ func checkOverload(t *testing.T, serviceTime, duration time.Duration) {
 	expectBetween(t, "queueing delay in ms", int(queueDelay.Milliseconds()), 0, 5000)
 }
 
-func TestSpuriousRetriesExhaustTheRetryBudget(t *testing.T) {
+func TestTimeoutAdaptsToALongRoundTrip(t *testing.T) {
 	const messageCount = 6000
 	w := newWorld(t, 1, 2, 400, nil)
 	w.latency = 3 * time.Second // every receipt takes longer than the longest timeout
@@ -270,7 +273,7 @@ func TestSpuriousRetriesExhaustTheRetryBudget(t *testing.T) {
 }
 
 func TestSlowNetworkCausesNoRetryStorm(t *testing.T) {
-	w := newWorld(t, 1, 2, 40, func(limits *delivery.Limits) { limits.RetriesPerSecond, limits.ProbesPerSecond = 10, 50 })
+	w := newWorld(t, 1, 2, 40, nil)
 	const messageCount = 10000
 	for number := range messageCount {
 		if number == 1000 {

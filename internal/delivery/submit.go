@@ -179,9 +179,8 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 	}
 	saved := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
 	saved.mayHaveArrived = mayHaveArrived
-	saved.expiresAt = now.Add(e.limits.MessageTimeout.Duration - e.limits.getNoticeMargin())
-	e.enqueueMessage(now, conversation, saved)
-	conversation.expeditedCount, conversation.expeditedUntil = expeditedPerMessage, now.Add(expeditedDuration)
+	saved.expiresAt = now.Add(e.limits.getLifetime())
+	e.enqueueMessage(now, conversation, saved, false)
 	e.retainMessage(saved)
 	e.counters.saved.Increment()
 	return saved

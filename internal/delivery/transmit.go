@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
@@ -13,12 +14,11 @@ import (
 )
 
 const (
-	// sendQuantum is how many messages a conversation sends before the next one has its turn.
-	sendQuantum = 64
 	// backpressurePause is the wait after the first hop's send buffer was full.
 	backpressurePause  = 5 * time.Millisecond
 	commitPollInterval = 50 * time.Millisecond
 	initialDeferral    = 50 * time.Millisecond
+	maxDeferralCount   = 20 // keeps the doubled initialDeferral from overflowing
 )
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -35,7 +35,6 @@ const (
 	sendStarted  sendResult = iota
 	sendRejected            // the forwarder has no usable first hop
 	sendAwaited             // the conversation is served again after a key agreement or a commit
-	sendDelayed             // the conversation is served again when the pacer allows
 	sendBlocked             // the epoch, a key or the record is unavailable: see conversation.reason
 )
 
@@ -79,71 +78,54 @@ func (e *Engine) awaitChannel(c *conversation, binding sealing.Binding, pair sea
 	}
 	c.awaitsKey = true
 	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
-		c.awaitsKey, c.channel, c.cancelAt = false, channel{binding: binding, key: key}, now
+		c.awaitsKey, c.channel = false, channel{binding: binding, key: key}
 		e.scheduler.markReady(c)
-		if c.isParked && !c.isClosed {
-			e.expediteProbe(now, c)
-		}
 	})
 }
 
-// fillWindow sends the messages that have not been sent, as far as the window allows. After a
-// deferral the window is one message.
-func (e *Engine) fillWindow(now clock.Instant, c *conversation) {
-	for quantum := sendQuantum; c.sentCount < c.queue.Len(); quantum-- {
-		next := c.queue.At(c.sentCount)
-		switch {
-		case c.flightBytes >= e.limits.WindowBytes || c.deferralCount > 0 && c.flightBytes > 0:
-			return
-		case quantum == 0:
-			e.scheduler.markReady(c)
-			return
-		case !next.isPending():
-			c.sentCount++
-			continue
-		}
-		switch result := e.transmitNext(now, c); {
-		case result == sendAwaited || result == sendDelayed:
-			return
-		case result == sendBlocked:
-			e.deferConversation(now, c)
-			return
-		case result == sendRejected && c.flightBytes > 0:
-			c.pausedUntil = now.Add(backpressurePause)
-			return
-		case result == sendRejected:
-			e.applyFailureHint(now, c, record.ReasonNoRoute)
-		}
-		c.sentCount++
-		c.flightBytes += next.getCharge()
-		c.retryAt = min(c.retryAt, now.Add(e.computeAttemptTimeout(c)))
+// sendMessage uses grant for the next message of c.
+func (e *Engine) sendMessage(now clock.Instant, c *conversation, grant flow.Grant) {
+	if !c.destination.isOpen() { // the probe is the oldest message
+		c.rewindWindow()
+		e.flow.ReleaseAll(now, &c.flow)
+	}
+	index := c.seekNextMessage()
+	if index == c.queue.Len() {
+		return
+	}
+	next := c.queue.At(index)
+	isPathWorking := index > 0 && index == c.sentCount
+	switch result := e.transmitMessage(now, c, index); {
+	case result == sendAwaited:
+	case result == sendBlocked:
+		e.deferConversation(now, c)
+	case result == sendRejected && isPathWorking:
+		next.attempts-- // backpressure is no reason to vary the path
+		c.pausedUntil = now.Add(backpressurePause)
+	default:
+		c.markSent(index)
+		e.recordRequest(now, c, grant, next.getCharge(), result)
+	}
+}
+
+// recordRequest starts the timeout of a request. One that the forwarder has rejected fails like one
+// that the next relay rejects.
+func (e *Engine) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) {
+	if !c.destination.isOpen() {
+		e.counters.probes.Increment()
+	}
+	e.flow.RecordSend(now, grant, byteCount)
+	c.retryAt = min(c.retryAt, now.Add(e.flow.GetTimeout(now, &c.flow)))
+	if result == sendRejected {
+		e.applyFailureReport(now, c, flow.FailureNoRoute)
 	}
 }
 
 // deferConversation pauses a conversation whose recipient or epoch is not ready.
 func (e *Engine) deferConversation(now clock.Instant, c *conversation) {
-	c.pausedUntil = now.Add(e.computeBackoff(initialDeferral, c.deferralCount))
-	c.deferralCount = min(c.deferralCount+1, maxFailureCount)
+	c.pausedUntil = now.Add(e.flow.AddJitter(min(initialDeferral<<c.deferralCount, e.limits.ProbeInterval.Duration)))
+	c.deferralCount = min(c.deferralCount+1, maxDeferralCount)
 	e.markWaiting(c)
-}
-
-// transmitNext sends the first message that is not in the window.
-func (e *Engine) transmitNext(now clock.Instant, c *conversation) sendResult {
-	if !c.queue.At(c.sentCount).isWaiting {
-		return e.transmitMessage(now, c, c.sentCount)
-	}
-	if c.expeditedCount == 0 || now >= c.expeditedUntil {
-		return e.sendBacklog(now, c, func() sendResult { return e.transmitMessage(now, c, c.sentCount) })
-	}
-	result := e.transmitPaced(now, c, c.sentCount, classRepair)
-	if result == sendStarted {
-		c.expeditedCount--
-	}
-	return result
-}
-
-func (e *Engine) transmitPaced(now clock.Instant, c *conversation, index int, class requestClass) sendResult {
-	return e.sendPaced(now, c, class, func() sendResult { return e.transmitMessage(now, c, index) })
 }
 
 // transmitMessage makes one attempt to deliver the pending message at index.
@@ -163,7 +145,7 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 		return sendBlocked
 	}
 	sent.attempts++
-	sent.firstSentAt, sent.sentAt, sent.isHeld = cmp.Or(sent.firstSentAt, now), now, false
+	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	attempt := protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(e.log.Committed()),
 		Attempt: sent.attempts, Content: stored.Content,
@@ -173,11 +155,11 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 			recipient: c.channel.local, sender: c.sender.id, senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
 			epochNumber: pinned.Number, route: replyRoute{local: c},
 		}, &attempt)
-	} else if e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0]); !e.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
-		if index == c.sentCount && c.flightBytes > 0 {
-			sent.attempts-- // backpressure on a working path is no reason to vary the path
+	} else {
+		e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0])
+		if !e.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
+			return sendRejected
 		}
-		return sendRejected
 	}
 	sent.mayHaveArrived = true
 	if sent.attempts == 1 {
@@ -190,10 +172,10 @@ func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) 
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
 func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
-	chosen := e.chooseVariation(now, c.destination, isRetry)
-	subject.variation, c.destination.isWatched = chosen, false
+	chosen := c.destination.path.chooseVariation(now, e.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
+	subject.variation = chosen
 	return e.network.Send(now, forward.Request{
-		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.token,
+		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.Token(),
 		Scatter: chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
 		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
 	})

@@ -59,7 +59,6 @@ type Forwarder struct {
 	epochs        []*epoch.Epoch // oldest first
 	peers         []peerState    // indexed by link.Peer
 	seenAttempts  *attemptSet
-	hotDetector   hotDetector
 	transitBudget ratelimit.Bucket
 	watchList     watchList
 	hints         hintSender

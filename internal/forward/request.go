@@ -29,7 +29,6 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		packet.excluded = appendTag(packet.excluded, tag)
 	}
 	f.counters.originated[request.Service].Increment()
-	f.hotDetector.countRequest(now, request.Epoch, &packet)
 	if request.Service != ServiceLookup && f.isHosted(request.Epoch, request.Target) {
 		f.frameBuffer = packet.appendFrame(f.frameBuffer[:0], f.selfTag)
 		f.loopback.push(f.frameBuffer)
@@ -108,7 +107,6 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 		f.fail(now, packet, FailureOverloaded)
 	default:
 		f.counters.transits[packet.service].Increment()
-		f.hotDetector.countRequest(now, held, packet)
 		if packet.service == ServiceTrace {
 			f.replyToTrace(now, held, packet)
 		}
@@ -131,7 +129,6 @@ func (f *Forwarder) forwardOrEnd(now clock.Instant, held *epoch.Epoch, packet *r
 func (f *Forwarder) arrive(now clock.Instant, held *epoch.Epoch, packet *requestPacket) {
 	if packet.service == ServiceDelivery {
 		f.counters.arrivals[packet.progress.Mode].Increment()
-		f.hotDetector.countRequest(now, held, packet)
 	}
 	if packet.service == ServiceTrace {
 		f.replyToTrace(now, held, packet)

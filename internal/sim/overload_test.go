@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,8 +11,60 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
+
+// These are the acceptance tests of flow control and admission. docs/flow-control.md has their results.
+
+var flowSeedCount = flag.Uint64("flow-seeds", 2, "number of seeds in each acceptance test of flow control")
+
+// forEachSeed runs test in parallel, once for each seed.
+func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
+	t.Helper()
+	t.Parallel()
+	for seed := uint64(1); seed <= *flowSeedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+func generateWorkload(t *testing.T, scenario workload.Scenario, content *epoch.Epoch) *workload.Workload {
+	t.Helper()
+	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return load
+}
+
+// runAcceptancePlan logs the figures that ablations compare, and checks the promises.
+func runAcceptancePlan(t *testing.T, plan *Plan) *Result {
+	t.Helper()
+	result := runPlan(t, plan, Options{})
+	t.Logf("saved %d, overloaded %d, failed %d, copies %d, attempts %d; p99 %v, worst window %v, last delivery %.1f s, recovery %.1f s",
+		result.Saved, countOverloaded(result), result.Failed, countRedundantCopies(result), result.Counters["forward_originated.delivery"],
+		result.P99, result.WorstWindowP99, result.LastDeliverySecond, result.RecoverySeconds)
+	if err := result.Err(); err != nil {
+		t.Error(err)
+	}
+	return result
+}
+
+func countOverloaded(result *Result) int { return result.RefusalCauses[string(message.CodeOverloaded)] }
+
+func countRedundantCopies(result *Result) int {
+	return int(result.Counters["delivery_packets_rejected.duplicate"] + result.Counters["delivery_packets_rejected.below_floor"])
+}
+
+func expectAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
+	t.Helper()
+	if actual > limit {
+		t.Errorf("%s is %v, expected at most %v", name, actual, limit)
+	}
+}
 
 const (
 	backlogRelayCount = 60
@@ -19,16 +74,12 @@ const (
 
 // newBacklogPlan returns a plan in which a tenth of the relays return together at returnOffset, to
 // about 100 waiting messages from each relay. Each relay goes on sending one message a second.
-func newBacklogPlan(t *testing.T, capacity simnet.Capacity) *Plan {
+func newBacklogPlan(t *testing.T, seed uint64, capacity simnet.Capacity) *Plan {
 	t.Helper()
 	const backlogDuration = 30 * time.Second
 	content := epochtest.New(10*backlogRelayCount, 1)
-	scenario := workload.NewScenario(1, backlogRelayCount,
-		workload.Phase{Rate: 35 * backlogRelayCount, Duration: backlogDuration}, workload.Phase{Rate: backlogRelayCount, Duration: 90 * time.Second})
-	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	load := generateWorkload(t, workload.NewScenario(seed, backlogRelayCount,
+		workload.Phase{Rate: 35 * backlogRelayCount, Duration: backlogDuration}, workload.Phase{Rate: backlogRelayCount, Duration: 90 * time.Second}), content)
 	var offline []int
 	for index := 9; index < backlogRelayCount; index += 10 {
 		offline = append(offline, index)
@@ -41,11 +92,11 @@ func newBacklogPlan(t *testing.T, capacity simnet.Capacity) *Plan {
 		{Offset: returnOffset, Action: Degrade},
 		{Offset: returnOffset, Action: workload.Restart, Relays: offline},
 	}
-	return newDegradedPlan(load, content, capacity, relaysPerMachine)
+	return newDegradedPlan(seed, load, content, capacity, relaysPerMachine)
 }
 
-func newDegradedPlan(load *workload.Workload, content *epoch.Epoch, capacity simnet.Capacity, machineSize int) *Plan {
-	plan := NewPlan(1, load, content)
+func newDegradedPlan(seed uint64, load *workload.Workload, content *epoch.Epoch, capacity simnet.Capacity, machineSize int) *Plan {
+	plan := NewPlan(seed, load, content)
 	plan.Limits.Overlay.AdvertisedEntries, plan.Limits.Overlay.FollowEntries = 20, 5
 	plan.Degraded, plan.DegradedCapacity, plan.RelaysPerMachine = plan.Conditions, capacity, machineSize
 	plan.QuietAt = returnOffset
@@ -53,78 +104,123 @@ func newDegradedPlan(load *workload.Workload, content *epoch.Epoch, capacity sim
 }
 
 func TestBacklogArrivesWithin15SecondsOnAHealthyMesh(t *testing.T) {
-	t.Parallel()
-	result := runPlan(t, newBacklogPlan(t, simnet.Capacity{}), Options{})
-	t.Logf("the backlog arrived after %.1f s", result.RecoverySeconds)
-	if err := result.Err(); err != nil || result.RecoverySeconds > 15 {
-		t.Errorf("Err() = %v; expected nil and at most 15 s", err)
-	}
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		result := runAcceptancePlan(t, newBacklogPlan(t, seed, simnet.Capacity{}))
+		expectAtMost(t, "recovery in seconds", result.RecoverySeconds, 15)
+	})
 }
 
 // The machines carry about four times the steady load. Saturation shows as delay with a long queue,
-// and as loss with a short one.
+// and as loss with a short one. The recovery counts from 30 s after the return.
 func TestSaturatedMachinesDeliverABacklogWithinAMinute(t *testing.T) {
+	t.Parallel()
 	for name, maxDelay := range map[string]time.Duration{"delay": 30 * time.Second, "loss": 50 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			plan := newBacklogPlan(t, simnet.Capacity{DatagramTime: time.Second / (200 * relaysPerMachine), MaxDelay: maxDelay})
-			plan.QuietAt += time.Minute - recoveryTimeout
-			result := runPlan(t, plan, Options{})
-			if err := result.Err(); err != nil {
-				t.Error(err)
-			}
-			detours, attempts := result.Counters["forward_detours"], result.Counters["forward_originated.delivery"]
-			t.Logf("%d detours for %d attempts; %.1f s beyond the first 30 s", detours, attempts, result.RecoverySeconds)
-			if detours > attempts/4 {
-				t.Error("expected at most one detour for four attempts")
-			}
+			forEachSeed(t, func(t *testing.T, seed uint64) {
+				plan := newBacklogPlan(t, seed, simnet.Capacity{DatagramTime: time.Second / (200 * relaysPerMachine), MaxDelay: maxDelay})
+				plan.QuietAt += time.Minute - recoveryTimeout
+				result := runAcceptancePlan(t, plan)
+				expectAtMost(t, "number of detours", result.Counters["forward_detours"], result.Counters["forward_originated.delivery"]/4)
+			})
 		})
 	}
 }
 
 // Every relay has about 30 messages for one account, and only that account's machine is saturated.
 func TestHotRecipientReturnsToABacklogFromEveryRelay(t *testing.T) {
-	t.Parallel()
-	content := epochtest.New(20*backlogRelayCount, 1)
-	scenario := workload.NewScenario(1, backlogRelayCount, workload.Phase{Rate: backlogRelayCount, Duration: 30 * time.Second})
-	scenario.HotShare, scenario.BodySize = 1, 900
-	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	hotRelays := []int{int(load.Homes[load.Trace[0].Recipient])}
-	load.Faults = []workload.Fault{
-		{Action: workload.Pause, Relays: hotRelays},
-		{Offset: returnOffset, Action: Degrade, Relays: hotRelays},
-		{Offset: returnOffset, Action: workload.Resume, Relays: hotRelays},
-	}
-	plan := newDegradedPlan(load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: time.Second}, 1)
-	plan.QuietAt += 75*time.Second - recoveryTimeout
-	result := runPlan(t, plan, Options{})
-	duplicateCount := int(result.Counters["delivery_packets_rejected.duplicate"])
-	t.Logf("%d redundant copies of %d messages", duplicateCount, result.Saved)
-	if err := result.Err(); err != nil || duplicateCount > result.Saved/2 {
-		t.Errorf("Err() = %v; expected nil and at most one redundant copy for two messages", err)
-	}
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		content := epochtest.New(20*backlogRelayCount, 1)
+		scenario := workload.NewScenario(seed, backlogRelayCount, workload.Phase{Rate: backlogRelayCount, Duration: 30 * time.Second})
+		scenario.HotShare, scenario.BodySize = 1, 900
+		load := generateWorkload(t, scenario, content)
+		hotRelays := []int{int(load.Homes[load.Trace[0].Recipient])}
+		load.Faults = []workload.Fault{
+			{Action: workload.Pause, Relays: hotRelays},
+			{Offset: returnOffset, Action: Degrade, Relays: hotRelays},
+			{Offset: returnOffset, Action: workload.Resume, Relays: hotRelays},
+		}
+		plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: time.Second}, 1)
+		plan.QuietAt += 75*time.Second - recoveryTimeout
+		result := runAcceptancePlan(t, plan)
+		expectAtMost(t, "number of redundant copies", int(result.Counters["delivery_packets_rejected.duplicate"]), result.Saved/2)
+	})
 }
 
 // Each relay sends to the hot recipient too rarely to learn its delay.
 func TestPauseOfAHotRecipientCausesNoRetryStorm(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const relayCount, pauseOffset = 90, 15 * time.Second
+		content := epochtest.New(10*relayCount, 1)
+		scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: relayCount, Duration: time.Minute})
+		scenario.HotShare, scenario.BodySize = 0.3, 900
+		scenario.Faults = []workload.FaultRule{{At: pauseOffset, Action: workload.Pause, Hubs: 1, Duration: 2 * time.Second}}
+		load := generateWorkload(t, scenario, content)
+		load.Faults = slices.Insert(load.Faults, 0, workload.Fault{Action: Degrade, Relays: load.Faults[0].Relays})
+		result := runAcceptancePlan(t, newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: 30 * time.Second}, 1))
+		expectAtMost(t, "number of redundant copies", countRedundantCopies(result), result.Saved/10)
+	})
+}
+
+// Relay 0 hosts 30% of the accounts, and is out of reach for 30 s under load.
+func TestLargeRelayRecoversFromAnOutage(t *testing.T) {
 	t.Parallel()
-	const relayCount, pauseOffset = 90, 15 * time.Second
-	content := epochtest.New(10*relayCount, 1)
-	scenario := workload.NewScenario(1, relayCount, workload.Phase{Rate: relayCount, Duration: time.Minute})
-	scenario.HotShare, scenario.BodySize = 0.3, 900
-	scenario.Faults = []workload.FaultRule{{At: pauseOffset, Action: workload.Pause, Hubs: 1, Duration: 2 * time.Second}}
-	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
-	if err != nil {
-		t.Fatal(err)
+	const relayCount, faultOffset, faultDuration = 24, 5 * time.Second, 30 * time.Second
+	for name, test := range map[string]struct {
+		fault              workload.FaultRule
+		maxRecoverySeconds float64
+	}{
+		"pause":     {workload.FaultRule{Action: workload.Pause, Relays: []int{0}}, 30},
+		"restart":   {workload.FaultRule{Action: workload.Kill, Relays: []int{0}}, 30},
+		"partition": {workload.FaultRule{Action: workload.Partition, Relays: []int{0, 3, 6, 9, 12, 15, 18, 21}}, 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T, seed uint64) {
+				content := epochtest.New(3000, 1)
+				scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: 500, Duration: 50 * time.Second})
+				fault := test.fault
+				fault.At, fault.Duration = faultOffset, faultDuration
+				scenario.Placement, scenario.LargestShare, scenario.Faults = workload.ZipfPlacement, 0.3, []workload.FaultRule{fault}
+				plan := NewPlan(seed, generateWorkload(t, scenario, content), content)
+				plan.QuietAt = faultOffset + faultDuration
+				result := runAcceptancePlan(t, plan)
+				expectAtMost(t, "recovery in seconds", result.RecoverySeconds, test.maxRecoverySeconds)
+				expectAtMost(t, "time of the last delivery", result.LastDeliverySecond, plan.QuietAt.Seconds()+test.maxRecoverySeconds+1)
+				expectAtMost(t, "number of failed or refused messages", result.Failed+countOverloaded(result), 0)
+			})
+		})
 	}
-	load.Faults = slices.Insert(load.Faults, 0, workload.Fault{Action: Degrade, Relays: load.Faults[0].Relays})
-	result := runPlan(t, newDegradedPlan(load, content, simnet.Capacity{DatagramTime: time.Second / 300, MaxDelay: 30 * time.Second}, 1), Options{})
-	duplicateCount := int(result.Counters["delivery_packets_rejected.duplicate"] + result.Counters["delivery_packets_rejected.below_floor"])
-	t.Logf("%d redundant copies of %d messages; p99 %v", duplicateCount, result.Saved, result.P99)
-	if err := result.Err(); err != nil || duplicateCount > result.Saved/10 {
-		t.Errorf("Err() = %v; expected nil and at most one redundant copy for ten messages", err)
-	}
+}
+
+// A sync takes 25 ms, as on a volunteer's disk, and a round trip 80 ms.
+func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const relayCount = 20
+		content := epochtest.New(10*relayCount, 1)
+		load := generateWorkload(t, workload.NewScenario(seed, relayCount, workload.Phase{Rate: 4 * relayCount, Duration: 30 * time.Second}), content)
+		plan := NewPlan(seed, load, content)
+		plan.Relays = slices.Repeat([]RelayProfile{{DiskLatency: 25 * time.Millisecond}}, relayCount)
+		result := runAcceptancePlan(t, plan)
+		expectAtMost(t, "p99 in ms", result.P99, 300)
+		expectAtMost(t, "number of redundant copies and refusals", countRedundantCopies(result)+result.Refused, 0)
+	})
+}
+
+// For 30 s the senders offer about three times what the machines can carry.
+func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const relayCount, offeredRate, duration = 8, 2400, 30 * time.Second
+		content := epochtest.New(20*relayCount, 1)
+		scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: offeredRate, Duration: duration})
+		scenario.BodySize = 900
+		load := generateWorkload(t, scenario, content)
+		load.Faults = []workload.Fault{{Action: Degrade}}
+		plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 2000, MaxDelay: 30 * time.Second}, 1)
+		plan.QuietAt = duration
+		result := runAcceptancePlan(t, plan)
+		t.Logf("%.0f deliveries a second", result.DeliveredPerSecond)
+		if result.DeliveredPerSecond < offeredRate/4 || countOverloaded(result) == 0 {
+			t.Errorf("expected at least %d deliveries a second, and refusals", offeredRate/4)
+		}
+		expectAtMost(t, "number of failed messages", result.Failed, 0)
+	})
 }

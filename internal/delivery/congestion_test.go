@@ -20,9 +20,10 @@ func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
 		sender.sendNumbered(w.users[index], strconv.Itoa(index)+"-", 3)
 	}
 	w.runFor(time.Minute)
-	w.relays[0].congestion, w.relays[1].isCutOff, w.requestCount = 2, false, 0
+	w.relays[0].congestion, w.relays[1].isCutOff, w.requestCount, w.latency = 2, false, 0, 100*time.Millisecond
 	w.runFor(20 * time.Second)
-	expectBetween(t, "requests in 20 s", w.requestCount, 40, 150)
+	expectBetween(t, "requests in 100 round trips", w.requestCount, 40, 150)
+	w.latency = 10 * time.Millisecond
 	w.check(sender.send(last, "new").err)
 	w.runFor(500 * time.Millisecond)
 	last.expectBodies("399-0", "399-1", "399-2", "new")
@@ -43,25 +44,6 @@ func TestBacklogResumesAfterCongestionWithoutNewTraffic(t *testing.T) {
 	w.relays[1].isCutOff, w.relays[0].congestion = false, 0
 	w.runFor(10 * time.Second)
 	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
-}
-
-func TestBacklogForOfflineRecipientCausesNoRefusalInBriefCongestion(t *testing.T) {
-	w := newWorld(t, 1, 3, 3, nil)
-	sender, offline, stalled := w.users[0], w.users[1], w.users[2]
-	offline.home.isCutOff = true
-	sender.sendNumbered(offline, "a", 1000)
-	w.runFor(time.Minute)
-	stalled.home.isCutOff = true
-	sender.sendNumbered(stalled, "b", 1)
-	w.runFor(3 * time.Second)
-	sender.home.congestion = 5
-	sender.sendNumbered(stalled, "c", 200)
-
-	var err error
-	for number := 0; number < 300 && err == nil; number++ {
-		err = sender.send(stalled, strconv.Itoa(number)).err
-	}
-	expectCode(t, err, message.CodeOverloaded)
 }
 
 func TestLateAnswersLimitTheBacklogOfOneDestination(t *testing.T) {

@@ -1,0 +1,217 @@
+// Package admission decides whether a relay takes one more message from a client.
+//
+// Beside the limits on memory it has one rule: a message is refused if it would join a standing queue,
+// which holds over three seconds of work and has not been short for a second. By Little's law the
+// seconds of work are the queue's length divided by the relay's deliveries a second. A burst is
+// admitted, however long, because a queue that drains is no overload (RFC 8289).
+//
+// Messages for stalled recipients are in no such queue. They wait, and only memory limits them.
+package admission
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+const (
+	burstDuration   = time.Second
+	maxShortSojourn = 500 * time.Millisecond
+	resumeDuration  = 5 * time.Second
+	maxQueueSeconds = 3
+	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
+	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
+	minWorkCount       = 64
+	accountsPerMessage = 8
+)
+
+// Cause says why a message is refused.
+type Cause uint8
+
+// The causes. Those up to CauseActiveFull are limits on memory, and the others are standing queues.
+const (
+	CauseNone            Cause = iota
+	CauseDestinationFull       // Limits.PerDestination
+	CauseWaitingFull           // the part of Limits.Pending that stalled recipients may use
+	CausePendingFull           // Limits.Pending
+	CauseActiveFull            // Limits.Active
+	CauseSlowDestination       // the recipient's messages
+	CauseOverload              // the messages for all other recipients
+	CauseCongestion            // the relay's links
+	CauseCount
+)
+
+// Limits bounds the number of pending messages.
+type Limits struct {
+	Pending, PerDestination int
+	Active                  int // two seconds of work are added to it
+}
+
+// Class says how a pending message is counted.
+type Class uint8
+
+const (
+	// ClassShared is in the relay's queue.
+	ClassShared Class = iota
+	// ClassIsolated found a long queue at its destination. It stays out of the relay's, so that a few slow
+	// recipients are refused alone.
+	ClassIsolated
+	// ClassWaiting has or had a stalled recipient.
+	ClassWaiting
+	classCount
+)
+
+// Queue counts the pending messages of a pair, a sender, a destination or the relay. The zero value is empty.
+type Queue struct {
+	counts  [classCount]int32
+	shortAt clock.Instant // when a message last found it short
+}
+
+// Len returns the number of pending messages.
+func (q *Queue) Len() int { return q.CountActive() + q.CountWaiting() }
+
+// CountActive returns the number of messages that are not of ClassWaiting.
+func (q *Queue) CountActive() int { return int(q.counts[ClassShared] + q.counts[ClassIsolated]) }
+
+// CountWaiting returns the number of messages of ClassWaiting.
+func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting]) }
+
+// Queues holds the queues that one message is in, beside the relay's.
+type Queues struct{ Sender, Destination, Pair *Queue }
+
+// Controller is the admission control of one relay.
+type Controller struct {
+	limits       Limits
+	total        Queue
+	accountCount int
+	throughput   throughputMeter
+	resumedUntil clock.Instant // see RecordResume
+}
+
+// New returns a Controller without pending messages.
+func New(limits Limits) *Controller { return &Controller{limits: limits} }
+
+// Total returns the queue of all pending messages.
+func (c *Controller) Total() *Queue { return &c.total }
+
+// SetAccountCount sets the number of hosted accounts.
+func (c *Controller) SetAccountCount(accountCount int) { c.accountCount = accountCount }
+
+// RecordDelivery counts a delivered message towards the throughput.
+func (c *Controller) RecordDelivery(now clock.Instant) { c.throughput.addDelivery(now) }
+
+// RecordSojourn records the time from saving a message to another relay's receipt. A standing queue delays
+// every message, so a quick one shows that the others wait for their recipients, as when a partition begins.
+func (c *Controller) RecordSojourn(now clock.Instant, sojourn time.Duration) {
+	if sojourn < maxShortSojourn {
+		c.total.shortAt = now
+	}
+}
+
+// RecordResume records that the relay runs again after a pause. It then gets the sends of that pause at
+// once and has to replace its links first, so this burst lasts longer than others.
+func (c *Controller) RecordResume(now clock.Instant) { c.resumedUntil = now.Add(resumeDuration) }
+
+// getWorkCount returns the number of messages in one second of work.
+func (c *Controller) getWorkCount() int {
+	return max(minWorkCount+c.accountCount/accountsPerMessage, c.throughput.getRate())
+}
+
+func (c *Controller) hasLongQueue(destination *Queue) bool {
+	return destination.CountActive() >= c.getWorkCount()/2
+}
+
+// Check returns why one more message for queues must be refused, or CauseNone.
+func (c *Controller) Check(now clock.Instant, queues Queues, isStalled bool, congestion ratelimit.Congestion) Cause {
+	sender, destination, total := queues.Sender, queues.Destination, &c.total
+	switch {
+	case ExceedsShare(queues.Pair.Len(), destination.Len(), c.limits.PerDestination):
+		return CauseDestinationFull
+	case congestion.IsSevere():
+		return CauseCongestion
+	case isStalled && ExceedsShare(max(sender.Len(), destination.Len()), total.Len(), c.limits.Pending/4*3):
+		return CauseWaitingFull
+	case isStalled:
+		return CauseNone
+	case total.Len() >= c.limits.Pending:
+		return CausePendingFull
+	// A sender's share is larger than a destination's, so that one destination cannot fill it.
+	case ExceedsShare(max(sender.CountActive()/3, destination.CountActive()), total.CountActive(), c.limits.Active+2*c.throughput.getRate()):
+		return CauseActiveFull
+	case c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt):
+		return CauseSlowDestination
+	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt):
+		return CauseOverload
+	}
+	return CauseNone
+}
+
+func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant) bool {
+	return length >= maxQueueSeconds*c.getWorkCount() && now.Sub(shortAt) > burstDuration && now >= c.resumedUntil
+}
+
+// Add counts a pending message, and returns its class for Remove.
+func (c *Controller) Add(now clock.Instant, queues Queues, isStalled bool) Class {
+	if int(c.total.counts[ClassShared]) < c.getWorkCount() {
+		c.total.shortAt = now
+	}
+	class := ClassShared
+	switch {
+	case isStalled:
+		class = ClassWaiting
+	case c.hasLongQueue(queues.Destination):
+		class = ClassIsolated
+	default:
+		queues.Destination.shortAt = now
+	}
+	c.addCount(queues, class, 1)
+	return class
+}
+
+// Remove stops counting a message.
+func (c *Controller) Remove(queues Queues, class Class) { c.addCount(queues, class, -1) }
+
+// MarkWaiting moves a message to ClassWaiting.
+func (c *Controller) MarkWaiting(queues Queues, class *Class) {
+	c.addCount(queues, *class, -1)
+	*class = ClassWaiting
+	c.addCount(queues, *class, 1)
+}
+
+func (c *Controller) addCount(queues Queues, class Class, change int32) {
+	for _, queue := range [...]*Queue{&c.total, queues.Sender, queues.Destination, queues.Pair} {
+		queue.counts[class] += change
+	}
+}
+
+// ExceedsShare implements the dynamic threshold that makes every shared limit fair: one user may
+// hold no more than what remains free. A single user therefore gets half of the limit, and a
+// user that holds little is admitted until the limit is really exhausted.
+func ExceedsShare[T int | int64](own, total, limit T) bool { return own >= limit-total }
+
+// throughputMeter averages the deliveries of the last few seconds. One second alone would overstate the
+// throughput behind a long queue, from which receipts come in bursts. Seconds without any do not count.
+type throughputMeter struct {
+	second           int64
+	current, average int
+	sampleCount      int // that have raised average, up to its weight
+}
+
+func (m *throughputMeter) addDelivery(now clock.Instant) {
+	const weight = 8
+	if second := int64(now) / int64(time.Second); second != m.second {
+		switch {
+		case m.current > m.average: // the first samples are not averaged with zeros
+			m.sampleCount = min(m.sampleCount+1, weight)
+			m.average += (m.current - m.average) / m.sampleCount
+		case m.current > 0:
+			m.average -= (m.average - m.current) / weight
+		}
+		m.second, m.current = second, 0
+	}
+	m.current++
+}
+
+// getRate follows a rising throughput without waiting for the second to end.
+func (m *throughputMeter) getRate() int { return max(m.average, m.current/maxQueueSeconds) }

@@ -1,0 +1,234 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+const (
+	// initialWindowBytes is about ten small requests, as in TCP (RFC 6928).
+	initialWindowBytes = 8 << 10
+	minWindowBytes     = 1 // one request at a time
+	// maxRelayWindowBytes carries 100,000 small requests a second at a round trip of 200 ms.
+	maxRelayWindowBytes = 16 << 20
+)
+
+// Config holds the settings and dependencies of a Controller.
+type Config struct {
+	// MaxWindowBytes limits the window of one destination.
+	MaxWindowBytes int64
+	// The pause between probes of a destination in StateProbing grows to ProbeInterval, or up to
+	// MaxProbeInterval if there are many such destinations.
+	ProbeInterval, MaxProbeInterval time.Duration
+	// GetCongestion returns the congestion of the relay's links.
+	GetCongestion func(clock.Instant) ratelimit.Congestion
+	Random        *rand.Rand
+}
+
+// Controller is the flow control of one relay. It is a state machine without I/O.
+type Controller struct {
+	config Config
+
+	urgent      list[Flow]
+	urgentBytes int64 // in flight
+	ready       list[Destination]
+	window      Window
+
+	roundTrip relayRoundTrip
+	outages   outageSet
+}
+
+// New returns a Controller without flows.
+func New(config Config) *Controller {
+	return &Controller{config: config, window: NewWindow(initialWindowBytes)}
+}
+
+// OpenDestination initializes d.
+func (c *Controller) OpenDestination(d *Destination) {
+	*d = Destination{node: node[Destination]{item: d}, window: NewWindow(initialWindowBytes)}
+}
+
+// CloseDestination forgets d, whose flows must have been closed.
+func (c *Controller) CloseDestination(d *Destination) {
+	d.node.unlink()
+	c.outages.setState(d, StateOpen)
+}
+
+// OpenFlow initializes f. token identifies it to the caller.
+func (c *Controller) OpenFlow(f *Flow, token uint64, sender *Sender, d *Destination) {
+	*f = Flow{token: token, sender: sender, destination: d, node: node[Flow]{item: f}}
+}
+
+// CloseFlow forgets f and its requests in flight.
+func (c *Controller) CloseFlow(now clock.Instant, f *Flow) {
+	c.Dequeue(now, f)
+	c.ReleaseAll(now, f)
+}
+
+// RecordNewMessage makes the next requests of f urgent. The caller then calls Enqueue.
+func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow) {
+	if now >= f.urgentUntil {
+		f.urgentCredit = 0
+	}
+	f.urgentCredit, f.urgentUntil = max(f.urgentCredit+urgentRequestsPerMessage, minUrgentRequests), now.Add(urgentDuration)
+	if d := f.destination; d.state != StateOpen {
+		c.advanceProbe(now, d, c.getNewMessageProbeInterval(now, d))
+	}
+}
+
+// Enqueue records that f has a request to send. A flow that is already queued keeps its position,
+// unless it has become urgent.
+func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
+	d := f.destination
+	switch isUrgent := f.isUrgent(now); {
+	case f.node.list == &c.urgent:
+		return
+	case isUrgent && d.state == StateOpen:
+		f.node.unlink()
+		c.urgent.pushBack(&f.node)
+	case isUrgent: // it makes the best probe, because its latency still matters
+		f.node.unlink()
+		d.queue.pushFront(&f.node)
+	case f.node.list == nil:
+		d.queue.pushBack(&f.node)
+	}
+	c.updateDestination(now, d)
+}
+
+// Dequeue records that f has no request to send.
+func (c *Controller) Dequeue(now clock.Instant, f *Flow) {
+	if f.node.list != nil {
+		f.node.unlink()
+		c.updateDestination(now, f.destination)
+	}
+}
+
+// updateDestination queues d if it can send, and otherwise has it wait for an answer or its probe.
+func (c *Controller) updateDestination(now clock.Instant, d *Destination) {
+	probeAt := clock.Never
+	switch {
+	case d.queue.isEmpty():
+		d.node.unlink()
+	case !d.canSend(now):
+		d.node.unlink()
+		if d.state != StateOpen {
+			probeAt = d.outage.probeAt
+		}
+	case d.state != StateOpen && d.queue.front.item.isUrgent(now):
+		c.urgent.pushBack(&d.queue.popFront().node)
+		fallthrough
+	default:
+		if d.node.list == nil {
+			c.ready.pushBack(&d.node)
+		}
+	}
+	c.outages.timers.SetTimer(&d.outage.timer, d, probeAt)
+}
+
+// Grant permits one request.
+type Grant struct {
+	Flow     *Flow
+	isUrgent bool
+}
+
+// Deadline returns when Next has a result or other work to do.
+func (c *Controller) Deadline() clock.Instant {
+	if !c.urgent.isEmpty() || !c.ready.isEmpty() && c.window.HasRoom() {
+		return 0
+	}
+	return c.outages.timers.Deadline()
+}
+
+// Next does a constant amount of the work that is due, and may dequeue a flow that can send one
+// request. The caller then calls RecordSend if it does, and Enqueue if the flow has another one.
+// Destinations take turns, and so do the flows of each.
+func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
+	switch {
+	case !c.urgent.isEmpty():
+		f := c.urgent.popFront()
+		if d := f.destination; f.isUrgent(now) && (d.state == StateOpen || d.canSend(now)) {
+			return Grant{f, true}, true
+		}
+		c.Enqueue(now, f)
+	case c.outages.timers.Deadline() <= now:
+		c.updateDestination(now, c.outages.timers.PopEarliest())
+	case !c.ready.isEmpty() && c.window.HasRoom():
+		d := c.ready.popFront()
+		if d.queue.isEmpty() {
+			break
+		}
+		grant.Flow = d.queue.popFront()
+		if !d.queue.isEmpty() {
+			c.ready.pushBack(&d.node)
+		}
+		return grant, true
+	}
+	return Grant{}, false
+}
+
+// RecordSend records that grant was used for a request of byteCount bytes.
+func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) {
+	f, d := grant.Flow, grant.Flow.destination
+	f.urgentCredit = max(f.urgentCredit-1, 0)
+	if grant.isUrgent {
+		c.addUrgentBytes(f, byteCount)
+	} else {
+		f.scheduledBytes += byteCount
+		d.window.Acquire(byteCount)
+		c.window.Acquire(byteCount)
+	}
+	if d.state != StateOpen {
+		d.outage.probedAt = now
+		d.outage.probeCount++
+		c.scheduleProbe(d)
+	}
+	c.updateDestination(now, d)
+}
+
+func (c *Controller) addUrgentBytes(f *Flow, byteCount int64) {
+	f.urgentBytes += byteCount
+	f.sender.urgentBytes += byteCount
+	c.urgentBytes += byteCount
+}
+
+// Release records that a request of byteCount bytes is lost, or needs no answer any more. Requests are
+// not told apart: the flow's scheduled bytes leave first, and never more than it has in flight.
+func (c *Controller) Release(now clock.Instant, f *Flow, byteCount int64) {
+	scheduledBytes := min(byteCount, f.scheduledBytes)
+	f.scheduledBytes -= scheduledBytes
+	f.destination.window.Release(scheduledBytes)
+	c.window.Release(scheduledBytes)
+	c.addUrgentBytes(f, -min(byteCount-scheduledBytes, f.urgentBytes))
+	c.updateDestination(now, f.destination)
+}
+
+// ReleaseAll is Release for every request of f.
+func (c *Controller) ReleaseAll(now clock.Instant, f *Flow) {
+	if byteCount := f.urgentBytes + f.scheduledBytes; byteCount > 0 {
+		c.Release(now, f, byteCount)
+	}
+}
+
+// Status is an operator's view of a Controller.
+type Status struct {
+	WindowBytes         int64          `json:"send_window_bytes"`
+	ProbingDestinations int            `json:"probing_destinations"`
+	AbsentDestinations  int            `json:"absent_destinations"`
+	RetryTimeout        clock.Duration `json:"retry_timeout"` // without its lower bound
+}
+
+// Status describes the Controller in constant time.
+func (c *Controller) Status() Status {
+	return Status{
+		WindowBytes: c.window.Size(), ProbingDestinations: c.outages.counts[StateProbing], AbsentDestinations: c.outages.counts[StateAbsent],
+		RetryTimeout: clock.Duration{Duration: computeTimeout(&c.roundTrip.Estimator).Round(time.Millisecond)},
+	}
+}
+
+// AddJitter returns a random duration between three quarters of interval and interval.
+func (c *Controller) AddJitter(interval time.Duration) time.Duration {
+	return interval - time.Duration(c.config.Random.Int64N(int64(interval)/4+1))
+}

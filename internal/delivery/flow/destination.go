@@ -1,0 +1,81 @@
+package flow
+
+import (
+	"iter"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rtt"
+)
+
+// State says what is known about a destination.
+//
+//	          repeated failures             report of absence
+//	StateOpen ────────────────> StateProbing ─────────────────> StateAbsent
+//	    ^                          │      ^── return hint, or ──────┘ │
+//	    └──────── any answer ──────┴───────── another failure ────────┘
+type State uint8
+
+// The states of a Destination.
+const (
+	// StateOpen sends as far as the windows allow.
+	StateOpen State = iota
+	// StateProbing sends probes under exponential backoff.
+	StateProbing
+	// StateAbsent waits for the hint of the recipient's ring neighbour, and probes rarely in case
+	// that relay fails or lies.
+	StateAbsent
+	stateCount
+)
+
+// Destination is the state of one recipient. It must not be copied after OpenDestination.
+type Destination struct {
+	state State
+	queue list[Flow]        // flows with a scheduled request or a probe to send
+	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window
+
+	window         Window
+	roundTrip      rtt.Estimator
+	answeredSentAt clock.Instant // when the latest request that has been answered was sent
+
+	outage outage // valid unless state is StateOpen
+}
+
+type outage struct {
+	startedAt         clock.Instant
+	probedAt, probeAt clock.Instant // of the latest and the next probe
+	probeCount        int
+	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
+	index             int         // in outageSet.destinations
+}
+
+// State returns the destination's state.
+func (d *Destination) State() State { return d.state }
+
+// ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
+func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
+	return func(yield func(*Flow) bool) {
+		for current := d.queue.front; current != nil && yield(current.item); current = current.next {
+		}
+	}
+}
+
+// canSend reports whether the destination permits a scheduled request.
+func (d *Destination) canSend(now clock.Instant) bool {
+	if d.state == StateOpen {
+		return d.window.HasRoom()
+	}
+	return now >= d.outage.probeAt
+}
+
+const (
+	// New messages share the queue in front of a recipient, so a backlog adds at most about this to it.
+	maxQueueDelay = 150 * time.Millisecond
+	// No path is longer, so such a round trip shows a queue that was there before the first sample.
+	maxPathRoundTrip = 2 * time.Second
+)
+
+// IsQueued reports whether sample shows a queue on a path whose shortest round trip is minimum.
+func IsQueued(sample, minimum time.Duration) bool {
+	return sample > min(minimum+maxQueueDelay, maxPathRoundTrip)
+}

@@ -1,0 +1,113 @@
+package flow
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// Answer describes an authenticated answer.
+type Answer struct {
+	ByteCount int64         // of the request, or 0 if it has been released
+	SentAt    clock.Instant // of the request
+	IsSample  bool          // SentAt is certain, and the recipient did not wait for another request
+	IsLocal   bool          // this relay hosts the recipient
+}
+
+// RecordAnswer opens the destination of f, and adjusts both windows.
+func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, answer Answer) {
+	d, roundTrip := f.destination, now.Sub(answer.SentAt)
+	f.failureCount, d.answeredSentAt = 0, max(d.answeredSentAt, answer.SentAt)
+	if d.state != StateOpen {
+		c.endOutage(now, d)
+	}
+	if answer.IsSample {
+		c.addSample(now, d, roundTrip, answer.IsLocal)
+	}
+	// The queue in front of one recipient shows only in the delay of its answers. The window doubles
+	// in each round trip until it does.
+	switch {
+	case d.queue.isEmpty():
+		d.window.Decay(answer.ByteCount, initialWindowBytes)
+	case !IsQueued(roundTrip, d.roundTrip.Minimum()):
+		d.window.Grow(answer.ByteCount, c.config.MaxWindowBytes)
+	}
+	c.adjustRelayWindow(now, f, answer.ByteCount)
+	c.Release(now, f, answer.ByteCount)
+}
+
+// adjustRelayWindow handles the end of byteCount bytes of f's requests. A full window grows by half in
+// each round trip without congestion, and by whatever urgent requests have shown the network to carry.
+// With congestion it shrinks by a quarter. That may have other causes,
+// so scheduled requests always keep a quarter of what urgent ones have in flight.
+func (c *Controller) adjustRelayWindow(now clock.Instant, f *Flow, byteCount int64) {
+	switch {
+	case c.config.GetCongestion(now).IsPresent():
+		minSize := max(minWindowBytes, c.urgentBytes/4)
+		c.window.Shrink(min(byteCount, f.scheduledBytes)/4, minSize)
+		c.window.Grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
+	case !c.ready.isEmpty() || c.window.size < initialWindowBytes:
+		c.window.Grow(byteCount-min(byteCount, f.scheduledBytes)/2, maxRelayWindowBytes)
+	default:
+		c.window.Decay(byteCount, initialWindowBytes)
+	}
+}
+
+// Failure says how a request failed.
+type Failure uint8
+
+// The failures. Reports come from untrusted relays, so they only change when the next request is sent.
+const (
+	FailureTimeout Failure = iota + 1
+	FailureNoRoute         // a relay on the path reported it
+	FailureAbsent          // the recipient's ring neighbour reported it, and will send a return hint
+)
+
+const (
+	// A destination leaves StateOpen after maxFailureCount failures of one flow in a row. A timeout has
+	// taken longer and a report of absence is more definite, so one less is enough for those.
+	maxFailureCount = 3
+	// firstReportDelay gives the overlay time to repair a route.
+	firstReportDelay = 20 * time.Millisecond
+)
+
+// RecordReport records a relay's report that it has dropped a request of f. It returns how long the
+// caller waits for an answer all the same, before it calls RecordFailure.
+func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
+	c.endRequests(now, f)
+	if f.destination.state != StateOpen {
+		return 0
+	}
+	return firstReportDelay << (2 * f.failureCount)
+}
+
+// RecordQueueReport records a relay's report that a request of f waits in or before the recipient's relay,
+// where a copy would only join it. The report takes the place of the first timeout and its retry.
+func (c *Controller) RecordQueueReport(f *Flow) { f.failureCount = max(f.failureCount, 1) }
+
+func (c *Controller) endRequests(now clock.Instant, f *Flow) {
+	c.adjustRelayWindow(now, f, f.scheduledBytes)
+	c.ReleaseAll(now, f)
+}
+
+// RecordFailure records the failure of the oldest request of f, which was sent at sentAt. If the
+// destination is still in StateOpen, the caller repeats that request. Otherwise it starts over.
+func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Instant, failure Failure) {
+	const maxBackoffCount = 4
+	d := f.destination
+	f.failureCount = min(f.failureCount+1, maxBackoffCount)
+	switch {
+	case d.state != StateOpen:
+		c.recordProbeFailure(d, failure)
+	case d.answeredSentAt > sentAt: // a later request has been answered, so only this one was lost
+	case f.failureCount >= maxFailureCount || f.failureCount == maxFailureCount-1 && failure != FailureNoRoute:
+		c.startOutage(d, sentAt, failure)
+	case failure == FailureTimeout:
+		d.window.Shrink(f.scheduledBytes/2, minWindowBytes)
+	}
+	if d.state != StateOpen {
+		f.failureCount = 1
+	}
+	c.endRequests(now, f)
+	c.updateDestination(now, d)
+}

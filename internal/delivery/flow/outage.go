@@ -1,0 +1,140 @@
+package flow
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rtt"
+)
+
+const (
+	minProbeInterval = 250 * time.Millisecond
+	// ProbeSpacing is the pause between probes for each destination that is probed. So a relay sends two
+	// probes a second in all, within the bounds on the interval.
+	ProbeSpacing = 500 * time.Millisecond
+
+	// A report of absence may be false, so the first probes ignore it. With the retry before them, they
+	// take two pairs of complementary paths.
+	initialProbeCount   = 3
+	absentBackoffFactor = 8
+	maxAbsentInterval   = 2 * time.Minute
+	// New messages probe an absent destination this rarely. If each did, the whole traffic of an offline
+	// popular account would end at its ring neighbour.
+	absentNewMessageInterval = 10 * time.Second
+
+	// probesPerReturn makes probing spread like an epidemic once over an eighth of the unreachable
+	// destinations have returned, as when a partition heals.
+	probesPerReturn = 8
+)
+
+// outageSet holds the destinations that are not in StateOpen.
+type outageSet struct {
+	destinations []*Destination
+	counts       [stateCount]int // except of StateOpen
+	timers       clock.TimerHeap[*Destination]
+	cursor       int // in destinations; see probeOthers
+}
+
+func (s *outageSet) setState(d *Destination, state State) {
+	switch {
+	case state == d.state:
+		return
+	case d.state == StateOpen:
+		d.outage.index, s.destinations = len(s.destinations), append(s.destinations, d)
+	case state == StateOpen:
+		lastIndex := len(s.destinations) - 1
+		moved := s.destinations[lastIndex]
+		moved.outage.index = d.outage.index
+		s.destinations[moved.outage.index] = moved
+		s.destinations[lastIndex] = nil
+		s.destinations = s.destinations[:lastIndex]
+		s.timers.StopTimer(&d.outage.timer)
+	}
+	s.counts[d.state]--
+	s.counts[state]++
+	d.state = state
+}
+
+func (c *Controller) startOutage(d *Destination, sentAt clock.Instant, failure Failure) {
+	d.outage = outage{startedAt: sentAt, probedAt: sentAt}
+	c.outages.setState(d, selectState(failure))
+	c.scheduleProbe(d)
+	if failure == FailureTimeout { // a quick probe would join whatever queue delays the others
+		d.outage.probeAt = sentAt.Add(c.AddJitter(c.config.ProbeInterval))
+	}
+}
+
+func selectState(failure Failure) State {
+	if failure == FailureAbsent {
+		return StateAbsent
+	}
+	return StateProbing
+}
+
+// recordProbeFailure keeps an early probe that advanceProbe has scheduled, unless the state changes.
+func (c *Controller) recordProbeFailure(d *Destination, failure Failure) {
+	if state := selectState(failure); state != d.state {
+		c.outages.setState(d, state)
+		c.scheduleProbe(d)
+	}
+}
+
+// scheduleProbe waits as long as the outage had lasted at the latest probe, which doubles the interval.
+func (c *Controller) scheduleProbe(d *Destination) {
+	age := d.outage.probedAt.Sub(d.outage.startedAt)
+	spacing := time.Duration(c.outages.counts[d.state]) * ProbeSpacing
+	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
+	if d.state == StateAbsent && d.outage.probeCount >= initialProbeCount {
+		interval = min(absentBackoffFactor*max(age, urgentDuration), max(2*spacing, c.config.ProbeInterval), maxAbsentInterval)
+	}
+	d.outage.probeAt = d.outage.probedAt.Add(max(c.AddJitter(interval), minProbeInterval))
+}
+
+// advanceProbe brings the next probe forward to interval after the latest one.
+func (c *Controller) advanceProbe(now clock.Instant, d *Destination, interval time.Duration) {
+	d.outage.probeAt = min(d.outage.probeAt, d.outage.probedAt.Add(interval))
+	c.updateDestination(now, d)
+}
+
+func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destination) time.Duration {
+	if d.state == StateAbsent && now.Sub(d.outage.startedAt) > c.config.ProbeInterval {
+		return absentNewMessageInterval
+	}
+	return minProbeInterval
+}
+
+// RecordReturnHint handles a neighbour's untrusted report that d has a route again.
+func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
+	if d.state != StateOpen {
+		c.outages.setState(d, StateProbing)
+		c.advanceProbe(now, d, minProbeInterval)
+	}
+}
+
+// endOutage opens d. After a long outage every relay may have a backlog for it, so its window starts anew.
+func (c *Controller) endOutage(now clock.Instant, d *Destination) {
+	c.outages.setState(d, StateOpen)
+	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
+		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}
+		c.probeOthers(now, duration)
+	}
+	for current := d.queue.front; current != nil; {
+		f := current.item
+		current = current.next
+		if f.isUrgent(now) {
+			c.Enqueue(now, f)
+		}
+	}
+}
+
+// probeOthers follows the end of an outage of that duration. Destinations that failed together probably
+// return together, and their hints may be lost. An outage that is over twice as long has another cause.
+func (c *Controller) probeOthers(now clock.Instant, duration time.Duration) {
+	outages := &c.outages
+	for range min(probesPerReturn, len(outages.destinations)) {
+		outages.cursor = (outages.cursor + 1) % len(outages.destinations)
+		if other := outages.destinations[outages.cursor]; now.Sub(other.outage.startedAt) <= 2*duration {
+			c.advanceProbe(now, other, c.config.ProbeInterval)
+		}
+	}
+}

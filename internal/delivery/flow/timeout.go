@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rtt"
+)
+
+const (
+	initialRoundTrip = 400 * time.Millisecond
+	// minTimeoutMargin covers a slow sync or a scheduling delay at the recipient.
+	minTimeoutMargin = 150 * time.Millisecond
+	// Hops are acknowledged and failures are reported, so silence mostly means a queue or a lost receipt.
+	// minTimeout is the longest with which a message that is silently lost still arrives within a second.
+	minTimeout = 600 * time.Millisecond
+	// A repeated request waits for backoffFactor timeouts. Backoff and deviation raise a timeout to
+	// maxBackoffTimeout at most, and only a longer mean does so to maxTimeout.
+	backoffFactor     = 3
+	maxBackoffTimeout = 4 * time.Second
+	maxTimeout        = 10 * time.Second
+)
+
+// relayRoundTrip estimates the round trip to a destination that has no sample of its own. Each
+// destination contributes its first sample, so that a busy one does not dominate.
+type relayRoundTrip struct {
+	rtt.Estimator
+	lateSampleAt clock.Instant
+}
+
+// addSample takes at most one sample above the timeout in each timeout interval, and limits it. One
+// pause delays many answers by seconds, and must not slow down the retries that follow it. A lasting
+// slowdown still doubles the timeout in each interval.
+func (r *relayRoundTrip) addSample(now clock.Instant, sample time.Duration) {
+	if timeout := computeTimeout(&r.Estimator); sample > timeout {
+		if now.Sub(r.lateSampleAt) < timeout {
+			return
+		}
+		r.lateSampleAt, sample = now, min(sample, 2*timeout)
+	}
+	r.AddSample(sample)
+}
+
+func (c *Controller) addSample(now clock.Instant, d *Destination, sample time.Duration, isLocal bool) {
+	switch {
+	case sample > maxTimeout: // either relay was paused
+	case d.roundTrip.HasSample():
+		d.roundTrip.AddSample(sample)
+	default:
+		d.roundTrip = rtt.New(sample, sample/4)
+		if !isLocal {
+			c.roundTrip.addSample(now, sample)
+		}
+	}
+}
+
+// computeTimeout keeps a margin of half of the mean, because answers arrive in batches whose samples
+// are alike, which hides the deviation.
+func computeTimeout(estimator *rtt.Estimator) time.Duration {
+	if !estimator.HasSample() {
+		return minTimeout
+	}
+	return max(min(estimator.ComputeTimeout(minTimeoutMargin), maxBackoffTimeout), min(estimator.Smoothed()*3/2, maxTimeout))
+}
+
+func (c *Controller) selectEstimator(f *Flow) *rtt.Estimator {
+	if f.destination.roundTrip.HasSample() {
+		return &f.destination.roundTrip
+	}
+	return &c.roundTrip.Estimator
+}
+
+// GetRoundTrip returns the mean time from a request of f to its answer.
+func (c *Controller) GetRoundTrip(f *Flow) time.Duration {
+	if estimator := c.selectEstimator(f); estimator.HasSample() {
+		return estimator.Smoothed()
+	}
+	return initialRoundTrip
+}
+
+// GetTimeout returns how long a request of f may go unanswered. The links show a growing queue several
+// hops' delay sooner than an answer can, so congestion multiplies the lower bound.
+func (c *Controller) GetTimeout(now clock.Instant, f *Flow) time.Duration {
+	lowerBound := time.Duration(float64(minTimeout) * float64(max(1, c.config.GetCongestion(now))))
+	timeout := max(computeTimeout(c.selectEstimator(f)), min(lowerBound, maxTimeout))
+	if f.failureCount > 0 {
+		return max(timeout, min(backoffFactor*timeout, maxBackoffTimeout))
+	}
+	return timeout
+}
