@@ -193,11 +193,8 @@ func (p *relayPlan) write(written *Relay, network []byte, conditions config.Cond
 	if err := keys.Create(p.settings, network); err != nil {
 		return err
 	}
-	if _, err := relay.EnsureKey(keys); err != nil {
-		return err
-	}
 	written.AdminToken, err = keys.ReadAdminToken()
-	return errors.Join(err, accountstore.Write(keys, p.accounts), keys.WriteConditions(conditions))
+	return errors.Join(err, relay.InitializeAccounts(keys, p.accounts), keys.WriteConditions(conditions))
 }
 
 func (c *Cluster) getPath(elements ...string) string {

@@ -49,7 +49,7 @@ func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 
 func (n *Node) hasResponsivePeer() bool {
 	for peer := range n.Transport.Peers() {
-		if !n.Transport.Info(peer).Silent {
+		if info := n.Transport.Info(peer); !info.Silent && !info.Sibling {
 			return true
 		}
 	}

@@ -44,7 +44,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
 	n.DetectResume(now)
-	advanceDue(now, n.Epochs, n.Overlay, n.Tracer)
+	advanceDue(now, &n.siblings, n.Epochs, n.Overlay, n.Tracer)
 	for range maxRounds {
 		n.reportLogProgress(now)
 		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
@@ -60,7 +60,7 @@ func (n *Node) Deadline() clock.Instant {
 	if n.hasLogProgress() {
 		return 0
 	}
-	return min(n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
+	return min(n.siblings.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
 		n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
 }
 

@@ -43,6 +43,11 @@ type Config struct {
 	Remembered []netip.AddrPort // see overlay.Config
 	Limits     Limits
 
+	// Instance, Hosting and EpochObserver connect the shards of one relay. A node alone needs none.
+	Instance      transport.Instance
+	Hosting       *HostingIndex
+	EpochObserver epoch.Observer
+
 	Output         transport.Output
 	KeyAgreement   noise.DHFunc // see transport.Config
 	Keys, Data     disk.Directory
@@ -66,6 +71,7 @@ type Node struct {
 	Replicator *replica.Replicator
 	Epochs     *epoch.Manager
 
+	siblings        siblings
 	initialAccounts []identity.AccountID // until recovery
 	progress        logProgress
 	refusal         *message.Refusal // why sends are refused, as of the last Advance
@@ -84,10 +90,14 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	if err := n.buildDelivery(now, config); err != nil {
 		return nil, err
 	}
+	observers := []epoch.Observer{&n.siblings, n.Forwarder, n.Overlay, n.Delivery}
+	if config.EpochObserver != nil {
+		observers = append(observers, config.EpochObserver)
+	}
 	var err error
 	n.Epochs, err = epoch.NewManager(now, epoch.Config{
-		Network: config.Network, Links: n.Transport, Loader: config.Loader,
-		Observers: []epoch.Observer{n.Forwarder, n.Overlay, n.Delivery},
+		Network: config.Network, Links: n.ExternalLinks(), Loader: config.Loader,
+		Observers: observers,
 		State:     config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 	})
@@ -96,8 +106,8 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	}
 	n.Transport.Register(link.ProtocolForward, n.Forwarder)
 	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
-	n.Transport.Register(link.ProtocolReplica, n.Replicator)
-	n.Transport.Register(link.ProtocolEpoch, n.Epochs)
+	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, n.Transport})
+	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, n.Transport})
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
 	return n, nil
@@ -106,7 +116,8 @@ func New(now clock.Instant, config Config) (*Node, error) {
 func (n *Node) buildMesh(config Config) {
 	self := identity.RelayID(config.Key.Public())
 	n.Transport = transport.New(transport.Config{
-		Key: config.Key, NetworkID: config.Network.ID(), Output: config.Output, KeyAgreement: config.KeyAgreement,
+		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
+		Output: config.Output, KeyAgreement: config.KeyAgreement,
 		Limits: scaleLinkLimits(config.Limits.Transport, len(config.Accounts)), Random: config.Random, Counters: config.Counters,
 	})
 	n.Forwarder = forward.New(forward.Config{
@@ -116,7 +127,11 @@ func (n *Node) buildMesh(config Config) {
 		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
 			n.Delivery.HandleRouteChange(now, held, target)
 		},
-		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { n.Epochs.ReportMismatch(now, peer) },
+		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) {
+			if !n.Transport.Info(peer).Sibling {
+				n.Epochs.ReportMismatch(now, peer)
+			}
+		},
 	})
 	n.Tracer = forward.NewTracer(n.Forwarder)
 	accounts := make([]identity.Account, len(config.Accounts))
@@ -134,11 +149,15 @@ func (n *Node) buildMesh(config Config) {
 		},
 	})
 	n.Forwarder.SetTopology(n.Overlay)
+	n.siblings = siblings{
+		links: n.Transport, topology: n.Overlay, hosting: config.Hosting,
+		self: config.Instance.Index, relayIDs: config.Instance.Relays[:0], checkAt: clock.Never,
+	}
 }
 
 func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
-		Key: config.Key, Links: n.Transport, Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
+		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		IsBootstrap:       n.Overlay.IsBootstrap,
 		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },

@@ -28,8 +28,9 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	if err != nil {
 		return err
 	}
-	node := a.relay.node
-	export, err := api.AwaitResult(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
+	home := a.relay.getShard(record)
+	node := home.node
+	export, err := api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
 		if node.Delivery.BeginExport(now, record.ID, move, done); node.Delivery.IsRetired(record.ID) {
 			node.Overlay.RemoveAccount(now, record.ID)
 		}
@@ -43,7 +44,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
-		a.relay.run(func(clock.Instant) { piece, offset, err = node.Delivery.ReadExport(record.ID, offset) })
+		home.run(func(clock.Instant) { piece, offset, err = node.Delivery.ReadExport(record.ID, offset) })
 		if isLast = len(piece) == 0; err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}
@@ -67,18 +68,23 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error) {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	header, err := a.importPieces(ctx, export)
+	header, err := a.readHeader(export)
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
-	record, err := a.storeImportedKeys(header)
+	home := a.relay.chooseShard(header.ID)
+	err = importPieces(ctx, home, header, export)
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	record, err := a.storeImportedKeys(header, home)
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
 	isActivated := false
-	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
-		a.relay.node.Delivery.FinishImport(now, header.ID, done)
-		isActivated = !a.relay.node.Delivery.IsRetired(header.ID)
+	err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+		home.node.Delivery.FinishImport(now, header.ID, done)
+		isActivated = !home.node.Delivery.IsRetired(header.ID)
 	})
 	if isActivated { // also after a commit timeout, because the log commits the activation later
 		a.hostAccount(record)
@@ -86,7 +92,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	return a.describeAccount(record), err
 }
 
-func (a *administration) storeImportedKeys(header exportfile.Header) (accountstore.Record, error) {
+func (a *administration) storeImportedKeys(header exportfile.Header, home *shard) (accountstore.Record, error) {
 	record, err := a.relay.accounts.Get(header.ID)
 	if err != nil && !errors.Is(err, accountstore.ErrNotFound) {
 		return record, err
@@ -94,10 +100,11 @@ func (a *administration) storeImportedKeys(header exportfile.Header) (accountsto
 	earlierKeys := record.Keys
 	record.ID, record.Handle, record.Keys, record.MoveCounter = header.ID, header.Handle, header.DeriveKeys(), header.MoveCounter
 	record.AddEarlierKeys(earlierKeys)
+	record.Shard = uint8(home.index)
 	return record, a.relay.accounts.Put(record)
 }
 
-func (a *administration) importPieces(ctx context.Context, export io.Reader) (exportfile.Header, error) {
+func (a *administration) readHeader(export io.Reader) (exportfile.Header, error) {
 	header, err := exportfile.ReadHeader(export)
 	if err != nil {
 		return header, message.Refuse(message.CodeInvalid, "%v", err)
@@ -108,21 +115,25 @@ func (a *administration) importPieces(ctx context.Context, export io.Reader) (ex
 	if self := identity.RelayID(a.relay.key.Public()).Tag(); header.Destination != self {
 		return header, message.Refuse(message.CodeConflict, "account %q was exported to relay %s, and this is relay %s", header.Handle, header.Destination, self)
 	}
-	mover := a.relay.node.Delivery
-	a.relay.run(func(now clock.Instant) { err = mover.BeginImport(now, header.ID, header.MoveCounter) })
+	return header, nil
+}
+
+func importPieces(ctx context.Context, home *shard, header exportfile.Header, export io.Reader) (err error) {
+	mover := home.node.Delivery
+	home.run(func(now clock.Instant) { err = mover.BeginImport(now, header.ID, header.MoveCounter) })
 	for pieceCount := 0; err == nil; pieceCount++ {
 		piece, readError := exportfile.ReadPiece(export)
 		switch {
 		case readError != nil:
-			return header, message.Refuse(message.CodeInvalid, "piece %d: %v", pieceCount, readError)
+			return message.Refuse(message.CodeInvalid, "piece %d: %v", pieceCount, readError)
 		case len(piece) == 0 && pieceCount > 0:
-			return header, nil
+			return nil
 		}
-		err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
+		err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
 			mover.ImportPiece(now, header.ID, piece, done)
 		})
 	}
-	return header, err
+	return err
 }
 
 func (a *administration) DiscardAccount(ctx context.Context, account string, force bool) error {
@@ -136,13 +147,15 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 		return message.Refuse(message.CodeConflict,
 			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or use force", account)
 	}
-	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, _ message.Service, done func(error)) {
-		a.relay.node.Delivery.DiscardExport(now, record.ID, done)
+	home := a.relay.getShard(record)
+	err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+		home.node.Delivery.DiscardExport(now, record.ID, done)
 	})
 	if err != nil {
 		return err
 	}
-	a.relay.run(func(now clock.Instant) { a.relay.node.Delivery.RemoveAccount(now, record.ID) })
+	home.run(func(now clock.Instant) { home.node.Delivery.RemoveAccount(now, record.ID) })
+	a.relay.placement.removeAccount(record.ID)
 	return a.relay.accounts.Delete(record.ID)
 }
 

@@ -33,12 +33,13 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 	if _, err := EnsureKey(directory); err != nil {
 		return client.Enrolment{}, err
 	}
-	store, _, err := accountstore.Open(directory)
+	store, records, err := accountstore.Open(directory)
 	if err != nil {
 		return client.Enrolment{}, err
 	}
 	defer store.Close()
 	record, token := generateRecord(account.Account, deriveAccountID(account))
+	record.Shard = findSmallestShard(records)
 	if err := addRecord(store, record); err != nil {
 		return client.Enrolment{}, err
 	}

@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // maxKeysPerAccount bounds an account's record. Earlier keys are kept for the epochs that list them.
@@ -30,26 +31,31 @@ type administration struct {
 }
 
 func (a *administration) ConfirmFirstStart(context.Context) error {
-	return a.applyOverride(a.relay.node.Replicator.ConfirmFirstStart)
+	return a.applyOverride((*replica.Replicator).ConfirmFirstStart)
 }
 
 func (a *administration) AcceptDataLoss(context.Context) error {
-	return a.applyOverride(a.relay.node.Replicator.AcceptDataLoss)
+	return a.applyOverride((*replica.Replicator).AcceptDataLoss)
 }
 
-func (a *administration) applyOverride(override func(clock.Instant) error) (err error) {
-	a.relay.run(func(now clock.Instant) { err = override(now) })
-	if err != nil {
-		return message.Refuse(message.CodeConflict, "%v", err)
+// applyOverride succeeds if any shard was waiting for override. The others refuse it, and are unchanged.
+func (a *administration) applyOverride(override func(*replica.Replicator, clock.Instant) error) error {
+	var results []error
+	for _, s := range a.relay.listShards() {
+		s.run(func(now clock.Instant) { results = append(results, override(s.node.Replicator, now)) })
+	}
+	if !slices.Contains(results, nil) {
+		return message.Refuse(message.CodeConflict, "%v", results[0])
 	}
 	return nil
 }
 
 // findListedID returns the ID that handle has in the active epoch.
 func (a *administration) findListedID(handle string) (identity.AccountID, bool) {
-	a.relay.mutex.Lock()
-	defer a.relay.mutex.Unlock()
-	if active := a.relay.node.Epochs.Active(); active != nil {
+	primary := a.relay.primary
+	primary.mutex.Lock()
+	defer primary.mutex.Unlock()
+	if active := primary.node.Epochs.Active(); active != nil {
 		if index, found := active.Snapshot.FindHandle(handle); found {
 			return active.Snapshot.ID(index), true
 		}
@@ -86,16 +92,17 @@ func (a *administration) findRecord(name string) (accountstore.Record, error) {
 
 // describeAccount adds the current handle and state to describeRecord.
 func (a *administration) describeAccount(record accountstore.Record) client.HostedAccount {
-	account, node := describeRecord(record), a.relay.node
+	home := a.relay.getShard(record)
+	account, node := describeRecord(record), home.node
 	var listedKey identity.PublicKey
-	a.relay.mutex.Lock()
+	home.mutex.Lock()
 	active, isRecovered, isRetired := node.Epochs.Active(), node.IsRecovered(), node.Delivery.IsRetired(record.ID)
 	if active != nil {
 		if index, found := active.Snapshot.FindID(record.ID); found {
 			account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
 		}
 	}
-	a.relay.mutex.Unlock()
+	home.mutex.Unlock()
 	switch {
 	case !isRecovered:
 	case isRetired:
@@ -115,12 +122,14 @@ func (a *administration) ListAccounts(context.Context) ([]client.HostedAccount, 
 }
 
 func (a *administration) hostAccount(record accountstore.Record) {
-	keys := expandAccounts([]accountstore.Record{record})
-	a.relay.run(func(now clock.Instant) {
-		for _, key := range keys {
-			a.relay.node.AddAccount(now, key)
+	home := a.relay.getShard(record)
+	home.run(func(now clock.Instant) {
+		for _, key := range appendAccountKeys(nil, record) {
+			home.node.AddAccount(now, key)
 		}
 	})
+	a.relay.placement.setShard(record.ID, record.Shard)
+	a.relay.requestGrowth()
 }
 
 func (a *administration) describeEnrolment(record accountstore.Record, token string) client.Enrolment {
@@ -142,6 +151,7 @@ func (a *administration) CreateAccount(_ context.Context, account client.NewAcco
 			"in the active epoch, the identifier of account %q is not %.80q", account.Account, account.ExternalID)
 	}
 	record, token := generateRecord(account.Account, id)
+	record.Shard = uint8(a.relay.chooseShard(id).index)
 	if err := addRecord(a.relay.accounts, record); err != nil {
 		return client.Enrolment{}, err
 	}
@@ -181,7 +191,7 @@ func FormatTokenID(hash message.TokenHash) string { return hex.EncodeToString(ha
 func (a *administration) findTokens(account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
 	record, err = a.findRecord(account)
 	if err == nil {
-		a.relay.Do(func(_ clock.Instant, service message.Service) { hashes, err = service.ListTokens(record.ID) })
+		a.relay.getShard(record).Do(func(_ clock.Instant, service message.Service) { hashes, err = service.ListTokens(record.ID) })
 	}
 	return record, hashes, err
 }
@@ -201,12 +211,12 @@ func (a *administration) CreateToken(ctx context.Context, account string) (clien
 	}
 	token := config.GenerateToken()
 	hash := message.HashToken(token)
-	err = api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
+	err = api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
 		service.AddToken(now, record.ID, hash, done)
 	})
 	if err != nil {
 		// A token that no client holds would never acknowledge, and so would fill the mailbox.
-		a.relay.Do(func(now clock.Instant, service message.Service) {
+		a.relay.getShard(record).Do(func(now clock.Instant, service message.Service) {
 			service.RevokeToken(now, record.ID, hash, func(error) {})
 		})
 		return client.Token{}, err
@@ -223,7 +233,7 @@ func (a *administration) RevokeToken(ctx context.Context, account, tokenID strin
 	if index < 0 {
 		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
 	}
-	return api.AwaitCommit(ctx, a.relay, func(now clock.Instant, service message.Service, done func(error)) {
+	return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
 		service.RevokeToken(now, record.ID, hashes[index], done)
 	})
 }

@@ -2,9 +2,11 @@ package relay
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -18,7 +20,16 @@ const (
 	defaultBatchInterval = 7 * time.Millisecond
 	// batchIntervalLimit keeps the delay of two batching relays below a link's first probe timeout.
 	batchIntervalLimit = 32 * time.Millisecond
+
+	// At the network's peak of 0.15 messages a second for each account, a shard of
+	// defaultAccountsPerShard accounts uses about a third of a core.
+	defaultAccountsPerShard = 32768
+	// defaultMaxShards carries the largest relay of the design. Each shard has its own links to the peers.
+	defaultMaxShards = 8
 )
+
+// coreCount is read before a processorScaler lowers GOMAXPROCS.
+var coreCount = runtime.GOMAXPROCS(0)
 
 // Limits is the form of config.Settings.Limits.
 type Limits struct {
@@ -31,18 +42,42 @@ type Limits struct {
 type ProcessLimits struct {
 	// BatchInterval is how long a busy relay delays work in order to batch it; 0 never delays.
 	BatchInterval clock.Duration `json:"batch_interval"`
+	// AccountsPerShard is the number of accounts for which the relay adds a shard.
+	AccountsPerShard int `json:"accounts_per_shard"`
+	// MaxShards is the number of shards beyond which none is added. The default is one for each core,
+	// up to defaultMaxShards. Lowering it removes no shard.
+	MaxShards int `json:"max_shards"`
+}
+
+func (l ProcessLimits) validate() error {
+	switch {
+	case l.BatchInterval.Duration < 0 || l.BatchInterval.Duration > batchIntervalLimit:
+		return fmt.Errorf("batch_interval is %v, expected 0s to %v", l.BatchInterval, batchIntervalLimit)
+	case l.AccountsPerShard < 1:
+		return fmt.Errorf("accounts_per_shard is %d, expected at least 1", l.AccountsPerShard)
+	case l.MaxShards < 1 || l.MaxShards > api.MaxShards:
+		return fmt.Errorf("max_shards is %d, expected 1 to %d", l.MaxShards, api.MaxShards)
+	}
+	return nil
+}
+
+func (l ProcessLimits) chooseShardCount(accountCount int) int {
+	return min(1+max(accountCount-1, 0)/l.AccountsPerShard, l.MaxShards)
 }
 
 // ParseLimits applies overrides, a JSON object or nothing, to the default limits.
 func ParseLimits(overrides []byte) (Limits, error) {
-	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{BatchInterval: clock.Duration{Duration: defaultBatchInterval}}}
+	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{
+		BatchInterval:    clock.Duration{Duration: defaultBatchInterval},
+		AccountsPerShard: defaultAccountsPerShard, MaxShards: min(coreCount, defaultMaxShards),
+	}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {
 			return limits, fmt.Errorf("limits: %w", err)
 		}
 	}
-	if interval := limits.Process.BatchInterval.Duration; interval < 0 || interval > batchIntervalLimit {
-		return limits, fmt.Errorf("limits.process: batch_interval is %v, expected 0s to %v", interval, batchIntervalLimit)
+	if err := limits.Process.validate(); err != nil {
+		return limits, fmt.Errorf("limits.process: %w", err)
 	}
 	return limits, limits.Validate()
 }
@@ -89,14 +124,10 @@ func (c *configuration) getDataDirectory() string {
 	return c.directory.Resolve(c.settings.DataDirectory)
 }
 
-// expandAccounts lists each key of records.
-func expandAccounts(records []accountstore.Record) []node.Account {
-	accounts := make([]node.Account, 0, len(records))
-	for _, record := range records {
-		for _, key := range record.Keys {
-			account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter}
-			accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
-		}
+func appendAccountKeys(accounts []node.Account, record accountstore.Record) []node.Account {
+	for _, key := range record.Keys {
+		account := identity.Account{ID: record.ID, Key: key, Lineage: record.Lineage, MoveCounter: record.MoveCounter}
+		accounts = append(accounts, node.Account{Account: account, Tokens: record.Tokens})
 	}
 	return accounts
 }

@@ -3,8 +3,10 @@ package relay
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -13,26 +15,35 @@ import (
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
-// driver runs a node in real time.
+// backlogPollInterval is how often a node that resumes from a pause checks whether the socket is empty.
+const backlogPollInterval = time.Millisecond
+
+// driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
+// unless the driver batches.
 //
 // There is no event-loop goroutine. Whichever goroutine has input takes the mutex and runs the
 // state machines itself, because a hand-off to another goroutine can cost a thread wake-up.
 type driver struct {
 	*systemClock
-	fail context.CancelCauseFunc // stops the relay
+	fail           context.CancelCauseFunc // stops the relay
+	fullBatchCount *atomic.Int32           // of datagrams, since the socket was last empty
+	inbox          *inbox
 
-	mutex         sync.Mutex
-	node          *node.Node
-	output        *conditionedOutput
-	random        rand.ChaCha8
-	timer         *rawio.Timer
-	deadline      clock.Instant // that timer is set to
-	stopped       bool
-	processors    processorScaler
-	batcher       batcher
+	mutex       sync.Mutex
+	node        *node.Node
+	output      *conditionedOutput
+	random      rand.ChaCha8
+	timer       *rawio.Timer
+	deadline    clock.Instant // that timer is set to
+	stopped     bool
+	hasSiblings bool
+	processors  processorScaler
+	batcher     batcher
+	lastSource  netip.AddrPort // of this step's latest datagram
+
 	stepDurations *counter.Histogram
-
-	fullBatchCount int // of datagrams, since the socket was last empty
+	busyTime      time.Duration
+	inboxDrops    *counter.Counter
 }
 
 // readWallClock is the node's clock.Wall.
@@ -41,21 +52,34 @@ func (d *driver) readWallClock(instant clock.Instant) time.Time {
 	return wall.Add(instant.Sub(now) + d.output.conditions.Load().ClockOffset.Duration)
 }
 
-// beginStep returns the time of a step, which is one hold of the mutex. It reseeds the node's
-// generator, so that a VM restored with its memory repeats none of the keys and nonces drawn from it.
+// beginStep returns the time of a step. It reseeds the node's generator, so that a VM restored
+// with its memory repeats none of the keys and nonces drawn from it.
 func (d *driver) beginStep() clock.Instant {
 	d.random.Seed(rawio.ReadSeed())
-	d.output.now = d.readClock()
+	d.output.now, d.lastSource = d.readClock(), netip.AddrPort{}
 	return d.output.now
 }
 
-func (d *driver) endStep(start clock.Instant) { d.stepDurations.Observe(d.readClock().Sub(start)) }
+func (d *driver) endStep(start clock.Instant) {
+	duration := d.readClock().Sub(start)
+	d.stepDurations.Observe(duration)
+	d.busyTime += duration
+}
 
 // run calls input under the mutex. The work that it causes follows at once, or with the next batch.
 func (d *driver) run(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.runStep(input)
+}
+
+// post is run for completions of background work, which are dropped once the relay has stopped.
+func (d *driver) post(completion func(now clock.Instant)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.stopped {
+		d.runStep(completion)
+	}
 }
 
 func (d *driver) runStep(input func(now clock.Instant)) {
@@ -68,13 +92,13 @@ func (d *driver) runStep(input func(now clock.Instant)) {
 	}
 }
 
-// post is run for completions of background work, which are dropped once the relay has stopped.
-func (d *driver) post(completion func(now clock.Instant)) {
+// query calls read under the mutex, and starts no step. read must cause no work and draw no random number.
+func (d *driver) query(read func(*node.Node)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if !d.stopped {
-		d.runStep(completion)
-	}
+	start := d.readClock()
+	read(d.node)
+	d.busyTime += d.readClock().Sub(start)
 }
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
@@ -88,38 +112,55 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 	}()
 }
 
-// advanceNode reports whether the relay is still running.
-func (d *driver) advanceNode(now clock.Instant) bool {
-	d.node.Advance(now)
-	d.output.flush()
-	if err := d.node.Err(); err != nil {
-		d.stopped = true
-		d.fail(err)
+// handleDatagram counts a burst from one peer as one input, since that peer has batched it already.
+func (d *driver) handleDatagram(now clock.Instant, source netip.AddrPort, payload []byte) {
+	if d.lastSource.IsValid() && source != d.lastSource {
+		d.batcher.inputCount++
 	}
-	return !d.stopped
+	d.lastSource = source
+	d.node.HandleDatagram(now, source, payload)
 }
 
 // isReadingOldDatagrams reports whether the socket still holds datagrams that arrived during a pause.
 // The node does not advance meanwhile: the last of them end most links that it would answer on.
 func (d *driver) isReadingOldDatagrams(now clock.Instant) bool {
 	const maxBatchCount = 512 // more than the socket's buffer holds
-	return d.fullBatchCount > 0 && d.fullBatchCount < maxBatchCount && d.node.DetectResume(now)
+	count := d.fullBatchCount.Load()
+	return count > 0 && count < maxBatchCount && d.node.DetectResume(now)
 }
 
 func (d *driver) advance(now clock.Instant) {
-	if d.isReadingOldDatagrams(now) {
-		d.batcher.active = false // so that the last datagrams call advance again
+	if d.stopped {
 		return
 	}
-	if d.stopped || !d.advanceNode(now) {
+	isBehind := d.isReadingOldDatagrams(now)
+	if d.hasSiblings {
+		d.inboxDrops.Add(d.inbox.drain(func(source netip.AddrPort, payload []byte) { d.handleDatagram(now, source, payload) }))
+	}
+	if isBehind {
+		d.setDeadline(now.Add(backlogPollInterval))
+		return
+	}
+	d.node.Advance(now)
+	d.output.flush()
+	if err := d.node.Err(); err != nil {
+		d.stopped = true
+		d.fail(err)
 		return
 	}
 	d.processors.adjustCount(now, d.batcher.active)
-	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	d.batcher.updateMode(now)
+	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	if d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.interval)
 	}
+	if d.hasSiblings {
+		d.inbox.setPolled(d.batcher.active)
+	}
+	d.setDeadline(deadline)
+}
+
+func (d *driver) setDeadline(deadline clock.Instant) {
 	if deadline != d.deadline {
 		d.deadline = deadline
 		d.timer.Reset(deadline.Sub(d.readClock()))
@@ -135,5 +176,5 @@ func (d *driver) handleTimer() (suspend bool) {
 	now := d.beginStep()
 	defer d.endStep(now)
 	d.advance(now)
-	return d.batcher.active && !d.stopped && runtime.GOMAXPROCS(0) == 1
+	return d.batcher.active && !d.stopped && !d.hasSiblings && runtime.GOMAXPROCS(0) == 1
 }

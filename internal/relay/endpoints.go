@@ -16,6 +16,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/smallfile"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
@@ -37,12 +38,10 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 	})
 	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
 		bootstrap, remembered := r.resolveBootstrap(ctx), saved
-		r.post(func(now clock.Instant) {
-			if len(bootstrap) > 0 {
-				r.node.Overlay.SetBootstrap(now, bootstrap)
-			}
-			remembered = r.node.Overlay.ListRememberedEndpoints()
-		})
+		if len(bootstrap) > 0 {
+			r.postToAll(func(now clock.Instant, n *node.Node) { n.Overlay.SetBootstrap(now, bootstrap) })
+		}
+		r.primary.post(func(clock.Instant) { remembered = r.primary.node.Overlay.ListRememberedEndpoints() })
 		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
 			r.writeRememberedEndpoints(remembered)
 			saved = remembered
@@ -57,7 +56,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 func (r *Relay) checkReachability(ctx context.Context) {
 	_, port := splitEndpoint(cmp.Or(r.settings.Advertise, r.settings.Listen))
 	if reachability, err := r.distribution.CheckReachability(ctx, port); err == nil {
-		r.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
+		r.primary.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
@@ -44,6 +45,10 @@ func (r *Relay) open(ctx context.Context) error {
 	if r.key, err = EnsureKey(r.directory); err != nil {
 		return err
 	}
+	r.shardKeys = deriveShardKeys(r.key)
+	for _, key := range r.shardKeys {
+		r.shardIDs = append(r.shardIDs, identity.RelayID(key.Public()))
+	}
 	if err := r.openDistribution(); err != nil {
 		return err
 	}
@@ -53,11 +58,10 @@ func (r *Relay) open(ctx context.Context) error {
 	}
 	r.accounts = store
 	r.closeLater(store)
-	endpoints := knownEndpoints{r.resolveAdvertised(ctx), r.resolveBootstrap(ctx), r.readRememberedEndpoints()}
-	if err := r.openShard(r.shard, expandAccounts(accounts), endpoints); err != nil {
+	if err := r.openStoredShards(ctx, accounts); err != nil {
 		return err
 	}
-	r.shard.query(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.Transport) })
+	r.primary.query(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.ExternalLinks()) })
 	return nil
 }
 
@@ -91,14 +95,14 @@ func (r *Relay) openDistribution() error {
 		cacheDirectory = r.directory.Resolve(r.settings.CacheDirectory)
 	}
 	r.distribution, err = distribution.Open(distribution.Config{
-		Network: r.network, Key: r.key, CacheDirectory: cacheDirectory, WorkerCommand: worker,
+		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: worker,
 		StatePath: filepath.Join(r.getDataDirectory(), manifestsFile),
-		Post:      r.post, Limits: r.limits.Snapshots, Counters: &r.counters, Logger: r.logger,
+		Post:      r.primary.post, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,
 	})
 	if err != nil {
 		return err
 	}
 	r.cleanups = append(r.cleanups, r.distribution.Close)
-	r.epochs = newSharedEpochs(r.distribution, r.shard.post, func() time.Duration { return r.conditions.Load().EpochDelay.Duration })
+	r.epochs = newSharedEpochs(r.distribution, r.primary.post, func() time.Duration { return r.conditions.Load().EpochDelay.Duration })
 	return nil
 }

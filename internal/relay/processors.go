@@ -82,6 +82,14 @@ func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	}
 }
 
+// useAll ends the scaling. Several shards are seldom all idle, and each needs a processor at once.
+func (s *processorScaler) useAll() {
+	if s.limit > 1 {
+		s.setCount(s.limit)
+		s.limit = 0
+	}
+}
+
 func (s *processorScaler) setCount(count int) {
 	if count = max(1, count); count != s.count {
 		s.count = count

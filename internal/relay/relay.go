@@ -1,4 +1,4 @@
-// Package relay runs a node as a process: it owns the sockets, files, goroutines and clock, and
+// Package relay runs one or more nodes as a process: it owns the sockets, files, goroutines and clock, and
 // is the backend of the HTTP API.
 package relay
 
@@ -17,6 +17,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
@@ -26,9 +28,8 @@ const (
 	drainPollInterval = 20 * time.Millisecond
 )
 
-// Relay is a running relay.
+// Relay is a running relay: one or more shards behind one socket and one API.
 type Relay struct {
-	*shard
 	configuration
 	systemClock  *systemClock
 	fail         context.CancelCauseFunc // stops the relay
@@ -42,7 +43,18 @@ type Relay struct {
 	background   sync.WaitGroup
 	cleanups     []func() // run in reverse order
 
-	reachabilityProblem string // guarded by the mutex of the first shard
+	primary        *shard // the first shard, which has the relay's own key
+	shards         atomic.Pointer[[]*shard]
+	shardKeys      []*identity.PrivateKey // of api.MaxShards shards, running or not
+	shardIDs       []identity.RelayID     // likewise
+	placement      placement
+	hosting        node.HostingIndex
+	usedShards     atomic.Uint32 // a bit for each shard that reportUsedShard has named
+	growthRequests chan struct{}
+	growth         sync.WaitGroup
+	fullBatchCount atomic.Int32 // see driver
+
+	reachabilityProblem string // guarded by the mutex of primary
 }
 
 // Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
@@ -53,16 +65,15 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := &Relay{configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, logger: logger}
-	relay.conditions.Store(&conditions{})
-	relay.shard = relay.newShard(0)
-	relay.shard.processors = newProcessorScaler()
+	relay := newRelay(loaded, fail, logger)
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
 	}
-	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen)
+	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen,
+		"shard_count", len(relay.listShards()))
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
+	relay.growth.Go(func() { relay.maintainShards(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 
 	serving, stopServing := context.WithCancel(running)
@@ -75,52 +86,58 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		Backend: relay, Administration: &administration{relay: relay},
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
-	relay.pollUntil(running, relay.node.Replicator.Shutdown)
+	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })
 	return errors.Join(context.Cause(running), err)
 }
 
-func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
-	r.post(func(now clock.Instant) {
-		if r.fullBatchCount++; !hasMore {
-			r.fullBatchCount = 0
-		}
-		for index, datagram := range batch {
-			if index > 0 && datagram.Endpoint != batch[index-1].Endpoint {
-				r.batcher.inputCount++ // a burst from one peer is one input, since that peer has batched it already
-			}
-			if !r.distribution.HandleDatagram(datagram.Payload) {
-				r.node.HandleDatagram(now, datagram.Endpoint, datagram.Payload)
-			}
-		}
-	})
+func newRelay(loaded configuration, fail context.CancelCauseFunc, logger *slog.Logger) *Relay {
+	r := &Relay{
+		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, logger: logger,
+		growthRequests: make(chan struct{}, 1),
+	}
+	r.conditions.Store(&conditions{})
+	r.shards.Store(new([]*shard))
+	r.primary = r.newShard(0)
+	r.primary.processors = newProcessorScaler()
+	return r
 }
 
 // drain refuses new sends and gives the messages in flight time to finish. Any that remain are
 // in the log, and resume on the next start.
 func (r *Relay) drain(ctx context.Context) {
 	r.logger.Info("relay is draining")
-	r.pollUntil(ctx, func() bool {
-		r.node.StartDraining()
-		return !r.node.Delivery.HasMessagesInFlight()
+	r.pollUntil(ctx, func(n *node.Node) bool {
+		n.StartDraining()
+		return !n.Delivery.HasMessagesInFlight()
 	})
 }
 
-// pollUntil calls isFinished under the driver's mutex until it returns true, ctx ends or drainTimeout passes.
-func (r *Relay) pollUntil(ctx context.Context, isFinished func() bool) {
+// pollUntil calls isFinished for every shard until it returns true for all, ctx ends or drainTimeout passes.
+func (r *Relay) pollUntil(ctx context.Context, isFinished func(*node.Node) bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for {
 		hasFinished := true
-		r.post(func(clock.Instant) { hasFinished = isFinished() })
+		r.postToAll(func(_ clock.Instant, n *node.Node) { hasFinished = isFinished(n) && hasFinished })
 		if hasFinished || !clock.Sleep(ctx, drainPollInterval) {
 			return
 		}
 	}
 }
 
+// postToAll gives input to one shard after another.
+func (r *Relay) postToAll(input func(now clock.Instant, n *node.Node)) {
+	for _, s := range r.listShards() {
+		s.post(func(now clock.Instant) { input(now, s.node) })
+	}
+}
+
 func (r *Relay) close() {
 	r.fail(nil)
-	r.shard.close()
+	r.growth.Wait()
+	for _, s := range r.listShards() {
+		s.close()
+	}
 	for _, cleanup := range slices.Backward(r.cleanups) {
 		cleanup()
 	}

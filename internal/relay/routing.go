@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sort"
 	"time"
 
@@ -18,10 +19,10 @@ import (
 )
 
 // findAccount looks up a handle in the active epoch. The caller holds the mutex.
-func (r *Relay) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
-	active := r.node.Epochs.Active()
+func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
+	active := s.node.Epochs.Active()
 	if active == nil {
-		return nil, 0, r.node.CheckReady(r.readClock())
+		return nil, 0, s.node.CheckReady(s.readClock())
 	}
 	index, found := active.Snapshot.FindHandle(handle)
 	if !found {
@@ -40,9 +41,10 @@ func describeAddress(held *epoch.Epoch, account graph.Index) client.Address {
 
 // GetAddress implements api.Backend.
 func (r *Relay) GetAddress(handle string) (client.Address, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	active, account, err := r.findAccount(handle)
+	s := r.primary
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	active, account, err := s.findAccount(handle)
 	if err != nil {
 		return client.Address{}, err
 	}
@@ -51,22 +53,33 @@ func (r *Relay) GetAddress(handle string) (client.Address, error) {
 
 // ListRoutes implements api.Backend.
 func (r *Relay) ListRoutes(limit int) client.RouteTable {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	result, active := client.RouteTable{Routes: []client.Route{}}, r.node.Epochs.Active()
+	result, shards := client.RouteTable{Routes: []client.Route{}}, r.listShards()
+	for _, s := range shards {
+		sample := s.sampleRoutes((limit + s.index) / len(shards)) // the shares add up to limit
+		result.Total += sample.Total
+		result.Routes = append(result.Routes, sample.Routes...)
+	}
+	slices.SortFunc(result.Routes, func(a, b client.Route) int { return cmp.Compare(a.Angle, b.Angle) })
+	return result
+}
+
+func (s *shard) sampleRoutes(limit int) client.RouteTable {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result, active := client.RouteTable{Routes: []client.Route{}}, s.node.Epochs.Active()
 	if active == nil {
 		return result
 	}
-	table, credit := r.node.Overlay.Table(active), 0
+	table, credit := s.node.Overlay.Table(active), 0
 	result.Total = table.Len()
 	for entry := range table.All() {
 		if credit += min(limit, result.Total); credit < result.Total {
 			continue
 		}
 		credit -= result.Total
-		host := r.key.Public().String()
+		host := s.relayID.String()
 		if entry.Peer != link.NoPeer {
-			host = r.node.Transport.Info(entry.Peer).Relay.String()
+			host = s.node.Transport.Info(entry.Peer).Relay.String()
 		}
 		result.Routes = append(result.Routes, client.Route{Address: describeAddress(active, entry.Account), Kind: classifyEntry(entry), RelayID: host})
 	}
@@ -87,15 +100,16 @@ func classifyEntry(entry route.Entry) client.RouteKind {
 
 // TraceRoute implements api.Backend.
 func (r *Relay) TraceRoute(ctx context.Context, handle string) (client.Trace, error) {
+	s := r.primary
 	var targetAddress client.Address
 	var err error
 	finished := make(chan forward.Trace, 1)
-	r.run(func(now clock.Instant) {
+	s.run(func(now clock.Instant) {
 		var active *epoch.Epoch
 		var target graph.Index
-		if active, target, err = r.findAccount(handle); err == nil {
+		if active, target, err = s.findAccount(handle); err == nil {
 			targetAddress = describeAddress(active, target)
-			r.node.Tracer.Start(now, active, target, func(trace forward.Trace) { finished <- trace })
+			s.node.Tracer.Start(now, active, target, func(trace forward.Trace) { finished <- trace })
 		}
 	})
 	if err != nil {
@@ -106,12 +120,12 @@ func (r *Relay) TraceRoute(ctx context.Context, handle string) (client.Trace, er
 	case trace = <-finished:
 	case <-ctx.Done():
 	}
-	return r.describeTrace(targetAddress, trace), nil
+	return s.describeTrace(targetAddress, trace), nil
 }
 
-func (r *Relay) describeTrace(target client.Address, trace forward.Trace) client.Trace {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (s *shard) describeTrace(target client.Address, trace forward.Trace) client.Trace {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	result := client.Trace{Target: target, Hops: []client.Hop{}, Reached: trace.Arrived}
 	if trace.Failure != 0 {
 		result.Failure = trace.Failure.String()
@@ -123,7 +137,7 @@ func (r *Relay) describeTrace(target client.Address, trace forward.Trace) client
 		described.Epoch = target.Epoch
 		if hop.Distance != geometry.MaxDistance {
 			described.Radius, described.Angle = hop.Address.Radius.Float64(), hop.Address.Angle.Float64()
-			described.Account, described.RemainingDistance = r.findHandleAt(target.Epoch, hop.Address), hop.Distance.Float64()
+			described.Account, described.RemainingDistance = s.findHandleAt(target.Epoch, hop.Address), hop.Distance.Float64()
 		}
 		result.Hops = append(append(result.Hops, make([]client.Hop, hop.Index-len(result.Hops))...), described)
 	}
@@ -131,8 +145,8 @@ func (r *Relay) describeTrace(target client.Address, trace forward.Trace) client
 }
 
 // findHandleAt returns the account at address, or "" if there is none or the epoch is no longer active.
-func (r *Relay) findHandleAt(epochNumber uint64, address geometry.Address) string {
-	active := r.node.Epochs.Active()
+func (s *shard) findHandleAt(epochNumber uint64, address geometry.Address) string {
+	active := s.node.Epochs.Active()
 	if active == nil || active.Number != epochNumber {
 		return ""
 	}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"runtime"
@@ -10,9 +11,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // shard is one node of a relay, with its own identity, accounts, log and links. Shards share the
@@ -20,6 +22,8 @@ import (
 type shard struct {
 	driver
 	index    int
+	relayID  identity.RelayID
+	service  *shardService
 	counters counter.Set // guarded by the driver's mutex
 	cleanups []func()    // run in reverse order
 }
@@ -30,26 +34,27 @@ type knownEndpoints struct {
 	bootstrap, remembered []netip.AddrPort
 }
 
-// newShard returns a shard without a node, which drops its inputs until openShard succeeds.
+// newShard returns a shard without a node, which drops its inputs until it is started.
 func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
+	s.fullBatchCount, s.inbox = &r.fullBatchCount, newInbox()
+	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
 	s.batcher.interval = r.limits.Process.BatchInterval.Duration
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
 	return s
 }
 
-// openShard holds the shard's mutex throughout, so that no completion runs before the node exists.
+// openShard builds the node of a shard whose mutex is held.
 func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndpoints) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.relayID = r.shardIDs[s.index]
 	sender, err := r.socket.NewSender(&s.counters)
 	if err != nil {
 		return err
 	}
-	s.output = &conditionedOutput{Sender: sender, conditions: &r.conditions}
-	keys, keysError := s.openDirectory(string(r.directory))
-	data, dataError := s.openDirectory(r.getDataDirectory())
+	s.output = &conditionedOutput{Sender: sender, conditions: &r.conditions, sendToSibling: r.sendToSibling}
+	keys, keysError := s.openDirectory(getShardPath(string(r.directory), s.index))
+	data, dataError := s.openDirectory(getShardPath(r.getDataDirectory(), s.index))
 	if err := errors.Join(keysError, dataError); err != nil {
 		return err
 	}
@@ -58,21 +63,24 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	}
 	s.cleanups = append(s.cleanups, s.timer.Close)
 	config := node.Config{
-		Key: r.key, Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
+		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered,
+		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
 		Output: s.output, Keys: keys, Data: data, Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
 		Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	if s.index == 0 {
 		config.SaveEpochState = r.distribution.SaveState
+	} else {
+		config.Logger = r.logger.With("shard", s.index)
 	}
 	// Each worker that has no processor of its own delays every step of a commit by a time slice.
 	config.Limits.Delivery.AgreementWorkers = min(config.Limits.Delivery.AgreementWorkers, runtime.NumCPU())
 	if s.node, err = node.New(s.beginStep(), config); err != nil {
 		return err
 	}
-	s.stopped = false
+	s.service = &shardService{s.node.Delivery, &r.placement, uint8(s.index)}
 	s.timer.Reset(0)
 	return nil
 }
@@ -86,6 +94,31 @@ func (s *shard) openDirectory(path string) (disk.Directory, error) {
 		s.cleanups = append(s.cleanups, directory.Close)
 	}
 	return directory, err
+}
+
+// startInbox makes the shard read its inbox from now on. The caller holds the mutex.
+func (s *shard) startInbox() {
+	if s.hasSiblings {
+		return
+	}
+	s.hasSiblings = true
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cleanups = append(s.cleanups, cancel)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.inbox.arrived:
+				s.post(func(clock.Instant) {})
+			}
+		}
+	}()
+}
+
+func (s *shard) isRecovered() (isRecovered bool) {
+	s.query(func(n *node.Node) { isRecovered = n.IsRecovered() })
+	return isRecovered
 }
 
 // close tells the shard's peers and releases its resources. It accepts a shard that failed to open.
@@ -102,19 +135,4 @@ func (s *shard) close() {
 	for _, cleanup := range slices.Backward(s.cleanups) {
 		cleanup()
 	}
-}
-
-// Do implements api.Backend.
-func (s *shard) Do(work func(now clock.Instant, service message.Service)) {
-	s.run(func(now clock.Instant) {
-		s.node.DetectResume(now) // before the sends of the pause are admitted
-		work(now, s.node.Delivery)
-	})
-}
-
-// query calls read under the mutex. Unlike run, it starts no step, so read must change nothing.
-func (s *shard) query(read func(*node.Node)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	read(s.node)
 }

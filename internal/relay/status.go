@@ -2,10 +2,13 @@ package relay
 
 import (
 	"cmp"
+	"fmt"
 	"runtime/debug"
-	"time"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/node"
 )
 
 // ReadVersion returns the module version that this program was built from.
@@ -16,90 +19,159 @@ func ReadVersion() string {
 	return "(devel)"
 }
 
-// CheckReady implements api.Backend.
-func (r *Relay) CheckReady() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.node.CheckReady(r.readClock())
+// CheckReady implements api.Backend. A relay is ready when all of its shards are.
+func (r *Relay) CheckReady() (err error) {
+	for _, s := range r.listShards() {
+		s.query(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetStatus implements api.Backend.
 func (r *Relay) GetStatus() client.RelayStatus {
-	version := ReadVersion()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	delivery := r.node.Delivery.Status()
 	status := client.RelayStatus{
-		RelayID: r.key.Public().String(), Version: version, UptimeSeconds: time.Since(r.started).Seconds(),
-		Ready: true, Problems: []string{}, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{},
-		Peers: r.node.Transport.PeerCount(), Accounts: delivery.Accounts,
-		PendingMessages: delivery.PendingMessages, UnsettledMessages: delivery.UnsettledMessages,
-		UnacknowledgedEvents: delivery.MailboxEvents, Counters: r.counters.Values(),
+		RelayID: r.key.Public().String(), Version: ReadVersion(), UptimeSeconds: r.systemClock.readClock().Sub(startInstant).Seconds(),
+		Ready: true, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{}, Counters: map[string]uint64{},
 	}
-	if err := r.node.CheckReady(r.readClock()); err != nil {
-		status.Ready, status.Problems = false, []string{"Not ready: " + err.Error() + "."}
+	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
+	problems := make([][]string, len(shards))
+	for _, s := range shards {
+		s.query(func(*node.Node) {
+			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplicas(&status))
+			for histogram := range s.counters.Histograms() {
+				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
+				histograms[histogram.Name].Merge(&histogram)
+			}
+		})
 	}
-	r.describeEpochs(&status)
-	r.describeReplication(&status)
-	if r.reachabilityProblem != "" {
-		status.Problems = append(status.Problems, r.reachabilityProblem)
-	}
+	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
+	r.primary.query(func(*node.Node) {
+		if r.reachabilityProblem != "" {
+			status.Problems = append(status.Problems, r.reachabilityProblem)
+		}
+	})
 	return status
 }
 
-func (r *Relay) describeEpochs(status *client.RelayStatus) {
-	epochs, overlay := r.node.Epochs.Status(r.readClock()), r.node.Overlay.Status()
-	status.Endpoint = cmp.Or(r.settings.Advertise, r.settings.Listen)
-	if r.settings.Advertise == "" && overlay.Endpoint.IsValid() {
-		status.Endpoint = overlay.Endpoint.String()
-	}
-	status.Problems = append(status.Problems, epochs.Problems...)
-	entryCounts := make(map[uint64]int, len(overlay.Epochs))
-	for _, table := range overlay.Epochs {
-		entryCounts[table.Number] = table.RouteEntries
-	}
-	for _, info := range epochs.Epochs {
-		if !info.IsHeld() {
-			continue
+// mergeProblems takes the problems of each shard. It names the shard of those that not all shards have.
+func mergeProblems(byShard [][]string) []string {
+	merged := []string{}
+	for index, problems := range byShard {
+		for _, problem := range problems {
+			if slices.ContainsFunc(byShard, func(others []string) bool { return !slices.Contains(others, problem) }) {
+				merged = append(merged, fmt.Sprintf("Shard %d: %s", index, problem))
+			} else if index == 0 {
+				merged = append(merged, problem)
+			}
 		}
-		held := client.HeldEpoch{
-			Number: info.Number, Hash: info.Hash.String(), Digest: info.Digest.String(),
-			Active: info.Number == epochs.Active, Accounts: info.Accounts, RouteEntries: entryCounts[info.Number],
+	}
+	return merged
+}
+
+func describeHistograms(histograms map[string]*counter.Histogram) map[string]client.Histogram {
+	described := make(map[string]client.Histogram, len(histograms))
+	for name, histogram := range histograms {
+		result, count := client.Histogram{Count: histogram.Count, SumSeconds: histogram.Sum.Seconds()}, uint64(0)
+		for index, bucketCount := range histogram.Buckets {
+			count += bucketCount
+			result.Buckets = append(result.Buckets, client.Bucket{MaxSeconds: counter.GetBucketBound(index).Seconds(), Count: count})
 		}
-		status.HeldEpochs = append(status.HeldEpochs, held)
+		described[name] = result
+	}
+	return described
+}
+
+// addTotals, addEpochs and addReplicas add one shard to status, and return its problems. The caller holds its mutex.
+func (s *shard) addTotals(status *client.RelayStatus) (problems []string) {
+	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
+	described := client.Shard{
+		RelayID: s.relayID.String(), Ready: refusal == nil, Accounts: delivery.Accounts, Peers: s.node.CountOtherRelays(),
+		PendingMessages: delivery.PendingMessages, BusySeconds: s.busyTime.Seconds(),
+	}
+	status.Shards = append(status.Shards, described)
+	status.Peers += described.Peers
+	status.Accounts += delivery.Accounts
+	status.PendingMessages += delivery.PendingMessages
+	status.UnsettledMessages += delivery.UnsettledMessages
+	status.UnacknowledgedEvents += delivery.MailboxEvents
+	for count := range s.counters.All() {
+		status.Counters[count.Key()] += count.Value
+	}
+	if refusal != nil {
+		status.Ready, problems = false, []string{"Not ready: " + refusal.Error() + "."}
+	}
+	if err := s.node.Transport.GetVersionMismatch(s.readClock()); err != nil {
+		problems = append(problems, "Links: "+err.Error()+".")
+	}
+	return problems
+}
+
+// addEpochs lists the epochs of the first shard, with the route entries of all.
+func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []string) {
+	epochs, overlay := s.node.Epochs.Status(s.readClock()), s.node.Overlay.Status()
+	if s == r.primary {
+		status.Endpoint = cmp.Or(r.settings.Advertise, r.settings.Listen)
+		if r.settings.Advertise == "" && overlay.Endpoint.IsValid() {
+			status.Endpoint = overlay.Endpoint.String()
+		}
+		for _, info := range epochs.Epochs {
+			if info.IsHeld() {
+				status.HeldEpochs = append(status.HeldEpochs, client.HeldEpoch{
+					Number: info.Number, Hash: info.Hash.String(), Digest: info.Digest.String(), Active: info.Number == epochs.Active, Accounts: info.Accounts,
+				})
+			}
+		}
+	}
+	for index := range status.HeldEpochs {
+		held := &status.HeldEpochs[index]
+		for _, table := range overlay.Epochs {
+			if table.Number == held.Number {
+				held.RouteEntries += table.RouteEntries
+			}
+		}
 		if held.Active {
 			status.Epoch, status.Digest, status.RouteEntries = held.Number, held.Digest, held.RouteEntries
 		}
 	}
+	return epochs.Problems
 }
 
-// ListPeers implements api.Backend.
-func (r *Relay) ListPeers() []client.Peer {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	peers := make([]client.Peer, 0, r.node.Transport.PeerCount())
-	for peer := range r.node.Transport.Peers() {
-		info, state := r.node.Transport.Info(peer), "up"
-		if info.Silent {
-			state = "silent"
-		}
-		peers = append(peers, client.Peer{
-			RelayID: info.Relay.String(), Endpoint: info.Endpoint.String(), State: state,
-			RoundTripMillis: convertToMillis(info.RoundTrip), RouteEntries: r.node.Overlay.CountPeerEntries(peer),
-		})
-	}
-	return peers
-}
-
-func (r *Relay) describeReplication(status *client.RelayStatus) {
-	replication := r.node.Replicator.Status()
-	status.LogBytes = uint64(replication.LogBytes)
-	if !replication.Healthy {
-		status.Problems = append(status.Problems, "Replication: "+replication.Summary+".")
-	}
+func (s *shard) addReplicas(status *client.RelayStatus) (problems []string) {
+	replication := s.node.Replicator.Status()
+	status.Shards[s.index].LogBytes = uint64(replication.LogBytes)
+	status.LogBytes += uint64(replication.LogBytes)
 	for _, member := range replication.Replicas {
 		status.Replicas = append(status.Replicas, client.Replica{
 			RelayID: member.Relay.String(), Endpoint: member.Endpoint.String(), State: member.State, LagBytes: uint64(member.LagBytes),
 		})
 	}
+	if !replication.Healthy {
+		problems = append(problems, "Replication: "+replication.Summary+".")
+	}
+	return problems
+}
+
+// ListPeers implements api.Backend. A relay that several shards link to is listed once for each.
+func (r *Relay) ListPeers() (peers []client.Peer) {
+	for _, s := range r.listShards() {
+		s.query(func(n *node.Node) { peers = appendPeers(peers, n) })
+	}
+	return peers
+}
+
+func appendPeers(peers []client.Peer, n *node.Node) []client.Peer {
+	for peer := range n.ExternalLinks().Peers() {
+		info, state := n.Transport.Info(peer), "up"
+		if info.Silent {
+			state = "silent"
+		}
+		peers = append(peers, client.Peer{
+			RelayID: info.Relay.String(), Endpoint: info.Endpoint.String(), State: state,
+			RoundTripMillis: convertToMillis(info.RoundTrip), RouteEntries: n.Overlay.CountPeerEntries(peer),
+		})
+	}
+	return peers
 }

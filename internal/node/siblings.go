@@ -1,0 +1,133 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	// A missing link between shards is noticed within siblingCheckInterval, and then awaited more closely.
+	siblingCheckInterval = time.Second
+	siblingDialInterval  = 50 * time.Millisecond
+)
+
+// siblings keeps a node linked to the other shards of its relay, and knows which of them hosts an
+// account. It does nothing while the node is the only shard.
+type siblings struct {
+	links    link.Links
+	topology forward.Topology
+	hosting  *HostingIndex
+	self     int
+	relayIDs []identity.RelayID // of the running shards, by index
+	epochs   []siblingEpoch
+	checkAt  clock.Instant
+}
+
+type siblingEpoch struct {
+	held  *epoch.Epoch
+	table *hostingTable // nil while there is no sibling
+}
+
+// SetShardCount reports that the first count relays of Config.Instance are running. count never falls.
+func (n *Node) SetShardCount(now clock.Instant, count int) {
+	s := &n.siblings
+	s.relayIDs, s.checkAt = s.relayIDs[:count], now
+	for index := range s.epochs {
+		if entry := &s.epochs[index]; entry.table == nil {
+			entry.table = s.hosting.acquireTable(entry.held)
+			s.publishAccounts(*entry)
+		}
+	}
+}
+
+func (s *siblings) publishAccounts(entry siblingEpoch) {
+	for route := range s.topology.Table(entry.held).All() {
+		if route.Peer == link.NoPeer {
+			entry.table.setHosting(route.Account, s.self, true)
+		}
+	}
+}
+
+// CountOtherRelays returns the number of links, without those to the other shards of this relay.
+func (n *Node) CountOtherRelays() int {
+	count := n.Transport.PeerCount()
+	for _, id := range n.siblings.relayIDs {
+		if n.Transport.FindByTag(id.Tag()) != link.NoPeer {
+			count--
+		}
+	}
+	return count
+}
+
+// Deadline returns when Advance is next needed.
+func (s *siblings) Deadline() clock.Instant { return s.checkAt }
+
+// Advance holds the link to each sibling, or dials it.
+func (s *siblings) Advance(now clock.Instant) {
+	s.checkAt = now.Add(1).RoundUp(siblingCheckInterval)
+	for index, id := range s.relayIDs {
+		switch peer := s.links.FindByTag(id.Tag()); {
+		case index == s.self:
+		case peer != link.NoPeer:
+			s.links.Hold(now, peer, link.ProtocolForward, 0)
+		default:
+			s.links.Connect(now, link.SiblingEndpoint, id)
+			s.checkAt = now.Add(siblingDialInterval)
+		}
+	}
+}
+
+func (s *siblings) findTable(held *epoch.Epoch) *hostingTable {
+	for index := range s.epochs {
+		if s.epochs[index].held == held {
+			return s.epochs[index].table
+		}
+	}
+	return nil
+}
+
+// findHost returns the link to the sibling that hosts account, or link.NoPeer.
+func (s *siblings) findHost(held *epoch.Epoch, account graph.Index) link.Peer {
+	table := s.findTable(held)
+	if table == nil {
+		return link.NoPeer
+	}
+	index, found := table.findShard(account)
+	if !found || index >= len(s.relayIDs) {
+		return link.NoPeer
+	}
+	return s.links.FindByTag(s.relayIDs[index].Tag())
+}
+
+func (s *siblings) reportHosting(held *epoch.Epoch, account graph.Index, isHosted bool) {
+	if table := s.findTable(held); table != nil {
+		table.setHosting(account, s.self, isHosted)
+	}
+}
+
+// AddEpoch implements epoch.Observer.
+func (s *siblings) AddEpoch(_ clock.Instant, added *epoch.Epoch) {
+	entry := siblingEpoch{held: added}
+	if len(s.relayIDs) > 0 {
+		entry.table = s.hosting.acquireTable(added)
+	}
+	s.epochs = append(s.epochs, entry)
+}
+
+// ActivateEpoch implements epoch.Observer.
+func (s *siblings) ActivateEpoch(clock.Instant, *epoch.Epoch) {}
+
+// RemoveEpoch implements epoch.Observer.
+func (s *siblings) RemoveEpoch(_ clock.Instant, removed *epoch.Epoch) {
+	if s.findTable(removed) != nil {
+		s.hosting.releaseTable(removed.Tag)
+	}
+	s.epochs = slices.DeleteFunc(s.epochs, func(entry siblingEpoch) bool { return entry.held == removed })
+}

@@ -1,0 +1,199 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/node"
+)
+
+// growthRetryInterval separates attempts to add shards while the existing ones recover, or the disk is full.
+const growthRetryInterval = time.Second
+
+// listShards returns the running shards by index. The slice is immutable, and a later one extends it.
+func (r *Relay) listShards() []*shard { return *r.shards.Load() }
+
+func (r *Relay) getShard(record accountstore.Record) *shard { return r.listShards()[record.Shard] }
+
+// openStoredShards starts every shard of which the keys directory, the data directory or an account has a trace.
+func (r *Relay) openStoredShards(ctx context.Context, records []accountstore.Record) error {
+	count, err := countStoredShards(string(r.directory), r.getDataDirectory())
+	if err != nil {
+		return err
+	}
+	r.placement.shards = make(map[identity.AccountID]uint8, len(records))
+	var accounts [api.MaxShards][]node.Account
+	for _, record := range records {
+		if int(record.Shard) >= api.MaxShards {
+			return fmt.Errorf("account %q is on shard %d, and this program supports %d shards", record.Handle, record.Shard, api.MaxShards)
+		}
+		count = max(count, int(record.Shard)+1)
+		accounts[record.Shard] = appendAccountKeys(accounts[record.Shard], record)
+		r.placement.setShard(record.ID, record.Shard)
+	}
+	return r.startShards(ctx, accounts[:count])
+}
+
+// startShards adds one shard for each list of accounts. The caller excludes other calls, and close.
+func (r *Relay) startShards(ctx context.Context, accounts [][]node.Account) error {
+	endpoints := knownEndpoints{r.resolveAdvertised(ctx), r.resolveBootstrap(ctx), r.readRememberedEndpoints()}
+	existing, added := r.listShards(), make([]*shard, len(accounts))
+	if len(existing)+len(added) > 1 {
+		r.primary.query(func(*node.Node) { r.primary.processors.useAll() })
+	}
+	for offset := range added {
+		added[offset] = r.primary
+		if index := len(existing) + offset; index > 0 {
+			added[offset] = r.newShard(index)
+		}
+		added[offset].mutex.Lock() // no completion may run before all of them exist
+	}
+	failures := make([]error, len(added))
+	var openers sync.WaitGroup
+	for offset, s := range added {
+		openers.Go(func() { failures[offset] = r.openShard(s, accounts[offset], endpoints) })
+	}
+	openers.Wait()
+	err, all := errors.Join(failures...), slices.Concat(existing, added)
+	if err == nil {
+		r.shards.Store(&all)
+	}
+	for _, s := range added {
+		s.stopped = err != nil
+		s.mutex.Unlock()
+		if err != nil {
+			s.close()
+		}
+	}
+	if err == nil && len(all) > 1 {
+		r.linkShards(all)
+	}
+	return err
+}
+
+func (r *Relay) linkShards(all []*shard) {
+	for _, s := range all {
+		s.post(func(now clock.Instant) {
+			s.startInbox()
+			s.node.SetShardCount(now, len(all))
+		})
+	}
+}
+
+// requestGrowth makes maintainShards compare the number of shards with the need.
+func (r *Relay) requestGrowth() {
+	select {
+	case r.growthRequests <- struct{}{}:
+	default:
+	}
+}
+
+// reportUsedShard records evidence that the shard at index has run, although it may have no directory.
+func (r *Relay) reportUsedShard(index int) {
+	r.usedShards.Or(1 << index)
+	r.requestGrowth()
+}
+
+// maintainShards adds shards while the relay runs, until ctx ends.
+func (r *Relay) maintainShards(ctx context.Context) {
+	for {
+		isFinished, err := r.addMissingShards(ctx)
+		if err != nil {
+			r.logger.Warn("cannot add a shard", "error", err)
+		}
+		var retry <-chan time.Time
+		if !isFinished {
+			retry = time.After(growthRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-r.growthRequests:
+		}
+	}
+}
+
+// addMissingShards starts the shards that have run before, and then creates those that the accounts need.
+//
+// A shard that has run must never be created again, because it would start with an empty log. If both
+// directories are older than the shard, only its replicas know of it. They dial it within the time
+// that the restored first shard waits for its own, so nothing is created before all have recovered.
+func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err error) {
+	shards := r.listShards()
+	isRecovered := !slices.ContainsFunc(shards, func(s *shard) bool { return !s.isRecovered() })
+	storedCount, err := countStoredShards(string(r.directory))
+	if err != nil {
+		return false, err
+	}
+	count := max(storedCount, bits.Len32(r.usedShards.Load()))
+	neededCount := r.limits.Process.chooseShardCount(r.placement.countAccounts())
+	if count <= len(shards) && neededCount > len(shards) && isRecovered {
+		count, err = len(shards)+1, initializeShard(string(r.directory), len(shards))
+	}
+	if err != nil || count <= len(shards) {
+		return err == nil && neededCount <= len(shards), err
+	}
+	if err := r.startShards(ctx, make([][]node.Account, count-len(shards))); err != nil {
+		return false, err
+	}
+	r.logger.Info("added shards", "shard_count", count)
+	return false, nil
+}
+
+// chooseShard returns the shard that has data of an account, or else the recovered one with the fewest accounts.
+func (r *Relay) chooseShard(id identity.AccountID) *shard {
+	shards := r.listShards()
+	if index, found := r.placement.findByID(id); found || len(shards) == 1 {
+		return shards[index]
+	}
+	accountCounts, chosen := r.placement.listAccountCounts(len(shards)), r.primary
+	for _, s := range shards {
+		if s.isRecovered() && accountCounts[s.index] < accountCounts[chosen.index] {
+			chosen = s
+		}
+	}
+	return chosen
+}
+
+// InitializeAccounts gives a relay that has never run its key, its shards and records as its accounts.
+// It sets the Shard of each record. The caller has exclusive access to directory.
+func InitializeAccounts(directory config.Directory, records []accountstore.Record) error {
+	loaded, err := loadConfiguration(directory)
+	if err != nil {
+		return err
+	}
+	_, err = EnsureKey(directory)
+	count := loaded.limits.Process.chooseShardCount(len(records))
+	for index := 1; index < count; index++ {
+		err = cmp.Or(err, initializeShard(string(directory), index))
+	}
+	if err != nil {
+		return err
+	}
+	for offset := range records {
+		records[offset].Shard = uint8(offset % count)
+	}
+	return accountstore.Write(directory, records)
+}
+
+// findSmallestShard returns the shard that has the fewest of records, up to the highest that has one.
+func findSmallestShard(records []accountstore.Record) uint8 {
+	counts := []int{0}
+	for _, record := range records {
+		counts = append(counts, make([]int, max(int(record.Shard)+1-len(counts), 0))...)
+		counts[record.Shard]++
+	}
+	return uint8(slices.Index(counts, slices.Min(counts)))
+}
