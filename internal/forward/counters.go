@@ -18,6 +18,7 @@ type counters struct {
 	arrivals                                                   [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
 	failures                                                   [failureLimit]*counter.Counter
 	detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
+	siblingHandoffs                                            *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
@@ -27,6 +28,7 @@ func registerCounters(set *counter.Set) counters {
 		detours:            set.Register("forward_detours"),
 		deflections:        set.Register("forward_deflections"),
 		busyNotices:        set.Register("forward_busy_notices"),
+		siblingHandoffs:    set.Register("forward_sibling_handoffs"),
 		revisits:           set.Register("forward_revisits"),
 		watchListFull:      set.RegisterCause("forward_dropped", "watch_list_full"),
 		malformed:          set.RegisterCause("forward_dropped", "malformed"),

@@ -40,6 +40,8 @@ type Config struct {
 	// HandleRouteChange, if set, receives the untrusted hint that follows FailureTargetAbsent when
 	// another attempt may succeed.
 	HandleRouteChange func(now clock.Instant, held *epoch.Epoch, target graph.Index)
+	// FindSibling, if set, returns the link to the other shard of this relay that hosts target, or link.NoPeer.
+	FindSibling func(held *epoch.Epoch, target graph.Index) link.Peer
 	// ReportEpochMismatch, if set, is called when peer and this relay hold different epochs.
 	ReportEpochMismatch func(now clock.Instant, peer link.Peer)
 }

@@ -9,6 +9,12 @@ import (
 
 // forward sends packet to its next hop. It returns 0, or the reason why there is none.
 func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet requestPacket) Failure {
+	if sibling := f.findSibling(held, &packet); sibling != link.NoPeer {
+		if !f.transmit(now, sibling, &packet) {
+			return FailureOverloaded
+		}
+		return 0
+	}
 	entry, progress, found := f.chooseNextHop(now, held, &packet)
 	if !found {
 		if packet.service == ServiceDelivery {
@@ -31,6 +37,16 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 		f.topology.VerifyEntry(now, held, entry)
 	}
 	return 0
+}
+
+// findSibling returns the usable link to the shard of this relay that hosts the target, or link.NoPeer.
+func (f *Forwarder) findSibling(held *epoch.Epoch, packet *requestPacket) link.Peer {
+	if f.config.FindSibling != nil {
+		if sibling := f.config.FindSibling(held, packet.target); sibling != link.NoPeer && f.isUsable(sibling, packet) {
+			return sibling
+		}
+	}
+	return link.NoPeer
 }
 
 // chooseNextHop applies the routing rule to the responsive peers. A last choice is passed over

@@ -103,6 +103,9 @@ func (f *Forwarder) routeRequest(now clock.Instant, peer link.Peer, packet *requ
 		f.arrive(now, held, packet)
 	case packet.path.count() == maxHops:
 		f.fail(now, packet, FailureHopLimit)
+	case packet.service == ServiceDelivery && f.findSibling(held, packet) != link.NoPeer: // not transit, since it has reached its relay
+		f.counters.siblingHandoffs.Increment()
+		f.forwardOrEnd(now, held, packet)
 	case !f.admitTransit(now, peer, len(packet.payload)):
 		f.fail(now, packet, FailureOverloaded)
 	default:

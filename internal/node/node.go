@@ -127,6 +127,7 @@ func (n *Node) buildMesh(config Config) {
 		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
 			n.Delivery.HandleRouteChange(now, held, target)
 		},
+		FindSibling: n.siblings.findHost,
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) {
 			if !n.Transport.Info(peer).Sibling {
 				n.Epochs.ReportMismatch(now, peer)

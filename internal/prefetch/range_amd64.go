@@ -1,3 +1,0 @@
-package prefetch
-
-func loadRange(address, size uintptr)
