@@ -74,7 +74,7 @@ func runEmbed(command *cobra.Command, snapshotPath string, options embedOptions)
 	if err != nil {
 		return err
 	}
-	result := embedResult{table.Len(), table.Digest(), time.Since(start).Seconds()}
+	result := embedResult{snapshot.Summarize().AccountCount, table.Digest(), time.Since(start).Seconds()}
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "digest %s\n%d accounts in %.2f s\n", result.Digest, result.AccountCount, result.Seconds)
 	})
@@ -102,6 +102,9 @@ func writeAddressCSV(output io.Writer, snapshot *graph.Snapshot, table *embed.Ta
 	writer := csv.NewWriter(output)
 	_ = writer.Write([]string{"account", "radius", "angle"}) // writer.Error reports the first failure
 	for account := range graph.Index(table.Len()) {
+		if snapshot.IsRemoved(account) {
+			continue
+		}
 		handle, address := snapshot.Handle(account), table.Address(account)
 		if strings.ContainsAny(handle[:1], "=+-@") { // a spreadsheet would evaluate it as a formula
 			handle = "'" + handle

@@ -50,11 +50,11 @@ spread from relay to relay. The command needs no key and is safe to run again.`,
 	flags.StringVar(&options.networkPath, "network", config.NetworkFile, "network `file` with the bootstrap endpoints")
 	flags.StringSliceVar(&options.survey.Endpoints, "relay", nil, "`HOST:PORT` of a relay to use instead of the bootstrap endpoints (repeatable)")
 	flags.StringVar(&options.snapshotPath, "snapshot", "", "snapshot `file` of the epoch")
-	flags.StringVar(&options.basePath, "base", "", "snapshot `file` of an earlier epoch, to upload only the difference")
+	flags.StringVar(&options.basePath, "base", "", "snapshot `file` of an earlier epoch, to upload a new base as the difference from it")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the epoch is active on a sample of relays, and compare their digests")
 	flags.IntVar(&options.survey.SampleSize, "sample", 32, "relays that --wait samples")
 	flags.Float64Var(&options.minAdoption, "min-adoption", 0.95, "`share` of the sample that --wait waits for")
-	flags.DurationVar(&options.timeout, "timeout", 9*time.Minute, "time limit of --wait")
+	flags.DurationVar(&options.timeout, "timeout", 9*time.Minute, "time limit of --wait; by default longer by as much as a lead time exceeds 5m, up to 25m")
 	return command
 }
 
@@ -78,6 +78,9 @@ func (o *epochPublishOptions) publishAndReport(command *cobra.Command, manifestP
 		return fmt.Errorf("%w\npass the snapshot with --snapshot", err)
 	} else if err != nil {
 		return err
+	}
+	if !command.Flags().Changed("timeout") {
+		o.timeout += max(0, min(time.Until(manifest.ActivatesAt), publisher.NewBaseLeadTime)-publisher.DefaultLeadTime).Round(time.Second)
 	}
 	if o.wait {
 		result.Adoption, err = o.waitForAdoption(command)

@@ -25,6 +25,7 @@ type epochSignOptions struct {
 	outputPath                         string
 	successorKeys                      []string
 	successorThreshold                 int
+	hasLeadTime                        bool
 	proposal                           publisher.Proposal
 }
 
@@ -50,6 +51,7 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 					options.outputPath = options.proposedPath
 				}
 			}
+			options.hasLeadTime = command.Flags().Changed("activate-in")
 			return options.writeManifest(command)
 		},
 	}
@@ -58,7 +60,7 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 	flags.StringVar(&options.keyPath, "key", defaultPublisherKeyPath, "publisher key `file`")
 	flags.StringVar(&options.snapshotPath, "snapshot", "", "snapshot `file` of the epoch")
 	flags.StringVar(&options.outputPath, "out", "epoch.json", "manifest `file` to write; when co-signing, MANIFEST")
-	flags.DurationVar(&options.proposal.LeadTime, "activate-in", 5*time.Minute, "time that relays get to prepare the epoch")
+	flags.DurationVar(&options.proposal.LeadTime, "activate-in", 0, "time that relays get to prepare the epoch (default: 5m, and 30m for a new base after revisions)")
 	flags.StringVar(&options.previousPath, "previous", "", "manifest `file` to follow (default: the last that the key signed)")
 	flags.Uint64Var(&options.proposal.Number, "number", 0, "epoch number, to skip that of an abandoned manifest")
 	flags.BoolVar(&options.proposal.AllowShrink, "allow-shrink", false, "sign although accounts, keys or follows fell by more than 10%")
@@ -133,5 +135,8 @@ func (o *epochSignOptions) signManifest() (*epoch.SignedManifest, error) {
 		o.proposal.Previous = &previous.Manifest
 	}
 	o.proposal.IssuedAt = time.Now()
+	if !o.hasLeadTime {
+		o.proposal.LeadTime = signer.ChooseLeadTime(o.proposal.Snapshot, o.proposal.IssuedAt)
+	}
 	return signer.ProposeManifest(o.proposal)
 }

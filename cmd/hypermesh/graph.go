@@ -24,8 +24,14 @@ func newGraphImportCommand() *cobra.Command {
 		Use:   "import --follows FILE --out SNAPSHOT",
 		Short: "Build a snapshot from CSV, TSV or SNAP edge lists",
 		Long: `Build a snapshot from exported text files. The result is identical for any row order.
-A file may be gzip-compressed, and "-" reads standard input.`,
+A file may be gzip-compressed, and "-" reads standard input.
+
+With --previous, the result is that snapshot plus a revision that holds the changes. Most accounts
+then keep their angles, and relays do little work. Without it, the result is a new base, which every
+relay embeds afresh. A new base is also started after 1,008 revisions, or when the revisions would be
+larger than their base.`,
 		Example: `  hypermesh graph import --follows follows.csv --accounts accounts.csv --out graph.snapshot
+  hypermesh graph import --follows follows.csv --accounts accounts.csv --previous graph.snapshot --out next.snapshot
   hypermesh graph import --follows edges.txt.gz --undirected --test-keys --out test.snapshot`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -48,6 +54,7 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 	flags.StringVar(&options.FolloweeColumn, "followee-column", "", "its `name` or number, likewise")
 	flags.StringVar(&options.AccountsPath, "accounts", "", "`file` with the columns account,stake and optionally public_key,id")
 	flags.StringVar(&options.EnrolmentsPath, "enrolments", "", "`file` with the columns account,enrolment and optionally submitted")
+	flags.StringVar(&options.PreviousPath, "previous", "", "snapshot `file` of the epoch before, to keep its addresses stable")
 	flags.BoolVar(&options.Undirected, "undirected", false, "read each row as a follow in both directions")
 	flags.BoolVar(&options.TestKeys, "test-keys", false, "derive missing keys from public data; only a test network accepts the snapshot")
 	flags.StringVar(&options.OutputPath, "out", "", "snapshot `file` to write")
@@ -56,6 +63,10 @@ A file may be gzip-compressed, and "-" reads standard input.`,
 }
 
 func writeSnapshotSummary(output io.Writer, summary graph.Summary) {
-	fmt.Fprintf(output, "snapshot %s\n%d accounts (%d enrolled), %d follows\n",
-		summary.Hash, summary.AccountCount, summary.EnrolledCount, summary.FollowCount)
+	kind := "a new base"
+	if summary.RevisionCount > 0 {
+		kind = fmt.Sprintf("revision %d of its base", summary.RevisionCount)
+	}
+	fmt.Fprintf(output, "snapshot %s\n%d accounts (%d enrolled), %d follows; %s\n",
+		summary.Hash, summary.AccountCount, summary.EnrolledCount, summary.FollowCount, kind)
 }

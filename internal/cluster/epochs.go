@@ -76,7 +76,7 @@ func (c *Cluster) PublishEpoch(ctx context.Context, number uint64, snapshotPath 
 		return err
 	}
 	defer publication.Snapshot.Close()
-	if base, err := (cache.Cache{Directory: c.getPath(cacheDirectory)}).OpenSnapshot(network, previous.Snapshot); err == nil {
+	if base, err := (cache.Cache{Directory: c.getPath(cacheDirectory)}).OpenBase(network, previous.Snapshot); err == nil {
 		defer base.Close()
 		publication.Base = base
 	}

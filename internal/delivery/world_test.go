@@ -139,6 +139,7 @@ func (w *world) advanceEngines() clock.Instant {
 }
 
 func (w *world) changeEpoch(change epochtest.Change) *epoch.Epoch {
+	change.NewBase = true // so that indexes shift
 	next := epochtest.Next(w.epochs[len(w.epochs)-1], change)
 	w.activateEpoch(next)
 	return next

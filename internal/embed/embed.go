@@ -9,6 +9,9 @@
 //     fits its neighbours (cost.go), and then all nodes are spread out again (spacing.go).
 //  4. ring.go fixes rotation and reflection, and inserts the accounts that are not nodes.
 //
+// That embeds a snapshot's base. Each revision then places its new accounts, and moves only those
+// whose follows now pull them elsewhere (update.go, insert.go). Radii stay exact (totals.go).
+//
 // The result is a pure function of the snapshot. The package uses integers only, fixed iteration
 // counts and total orders, and no parallel loop reads what another of its iterations writes.
 // docs/addresses.md specifies the function; any change to its result needs a new Version.
@@ -41,12 +44,30 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 	if options.Workers < 0 {
 		return nil, fmt.Errorf("worker count %d is negative", options.Workers)
 	}
+	table, err := computeBase(ctx, snapshot.Base(), options)
+	if err != nil || snapshot.RevisionCount() == 0 {
+		return table, err
+	}
+	updater := NewUpdater(table, ComputeTotals(snapshot.Base(), table))
+	err = snapshot.ReplayRevisions(func(_, after *graph.Snapshot, revision *graph.Revision) error {
+		updater.ApplyRevision(after, revision)
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return updater.BuildTable(), nil
+}
+
+func computeBase(ctx context.Context, snapshot *graph.Snapshot, options Options) (*Table, error) {
 	const minFollowsPerWorker = 1 << 14
 	pool := newWorkerPool(min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), 1+snapshot.FollowCount()/minFollowsPerWorker))
 	pool.done, pool.progress = ctx.Done(), options.ReportProgress
 	addresses := makeArray[geometry.Address](pool, snapshot.AccountCount())
 	weights := computeStakeWeights(pool, snapshot)
-	followCounts := assignRadii(pool, snapshot, weights, addresses)
+	followCounts := sumFollowers(pool, snapshot, weights, func(account graph.Index, weight uint64) {
+		addresses[account].Radius = weights.computeRadius(weight)
+	})
 	network := buildNetwork(pool, snapshot, weights, followCounts)
 	if pool.isCancelled() {
 		return nil, ctx.Err()

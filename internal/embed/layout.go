@@ -38,6 +38,11 @@ type nodeState struct {
 	weight uint16
 }
 
+func newNodeState(angle, degree uint32) nodeState {
+	degree = min(degree, maxDegree)
+	return nodeState{angle: angle, degree: uint16(degree), weight: uint16(fixed.Sqrt(fixed.Sqrt(uint64(degree) << 12)))}
+}
+
 // layout holds the angles of the network's nodes.
 type layout struct {
 	*network
@@ -75,15 +80,14 @@ func newLayout(pool *workerPool, n *network) *layout {
 	}
 	pool.forEachBlock(nodeCount, func(start, end int) {
 		for node := start; node < end; node++ {
-			degree := uint64(min(n.degrees[node], maxDegree))
-			l.states[node] = nodeState{angle: n.seeds[node], degree: uint16(degree), weight: uint16(fixed.Sqrt(fixed.Sqrt(degree << 12)))}
+			l.states[node] = newNodeState(n.seeds[node], n.degrees[node])
 		}
 	})
 	return l
 }
 
-func (l *layout) makeLengthModel(divisor int) lengthModel {
-	return lengthModel{scale: fullTurn << lengthFractionBits / max(1, l.volume) / uint64(divisor), floor: 1}
+func (n *network) makeLengthModel(divisor int) lengthModel {
+	return lengthModel{scale: fullTurn << lengthFractionBits / max(1, n.volume) / uint64(divisor), floor: 1}
 }
 
 // placeCore starts from the spectral order and anneals it: the length floor halves every second

@@ -26,20 +26,15 @@ type stakeWeights struct {
 
 // computeStakeWeights treats a snapshot in which no account has a stake as one with equal stakes.
 func computeStakeWeights(pool *workerPool, snapshot *graph.Snapshot) stakeWeights {
-	weights := makeArray[uint32](pool, snapshot.AccountCount())
-	maxStakes := mapBlocks(pool, len(weights), func(start, end int) (maxStake uint64) {
-		for account := start; account < end; account++ {
-			maxStake = max(maxStake, snapshot.Stake(graph.Index(account)))
-		}
-		return maxStake
-	})
+	stakes, weights := snapshot.Stakes(), makeArray[uint32](pool, snapshot.AccountCount())
+	maxStakes := mapBlocks(pool, len(weights), func(start, end int) uint64 { return slices.Max(stakes[start:end]) })
 	maxStake := slices.Max(append(maxStakes, 0))
 	shift := bits.LeadingZeros64(maxStake) &^ 1 // gives the roots of small stakes fractional bits
 	_, total := pool.sumBlocks(len(weights), func(start, end int) (sum uint64) {
 		for account := start; account < end; account++ {
 			weights[account] = 1
 			if maxStake > 0 {
-				weights[account] = uint32(fixed.Sqrt(snapshot.Stake(graph.Index(account)) << shift))
+				weights[account] = uint32(fixed.Sqrt(stakes[account] << shift))
 			}
 			sum += uint64(weights[account]) // the total is below 2^32 * graph.MaxAccounts = 2^60
 		}
@@ -57,10 +52,10 @@ func (w stakeWeights) computeRadius(followerWeight uint64) geometry.Radius {
 	return geometry.DiskRadius - geometry.Radius(logarithm*uint64(geometry.RadiusUnit)/radiusDivisor>>radiusLogBits)
 }
 
-// assignRadii sets the radius of every address. From the same pass over the followers it returns
-// the number of staked follows from or to each account.
-func assignRadii(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, addresses []geometry.Address) []uint32 {
-	followCounts := make([]uint32, len(addresses))
+// sumFollowers passes store the total weight of each account's followers. From the same pass it
+// returns the number of staked follows from or to each account.
+func sumFollowers(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights, store func(account graph.Index, weight uint64)) []uint32 {
+	followCounts := make([]uint32, snapshot.AccountCount())
 	pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
 		for account := start; account < end; account++ {
 			if next := account + prefetchRowDistance; next < end {
@@ -76,7 +71,8 @@ func assignRadii(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeight
 			if weights.byAccount[account] != 0 {
 				followCount += uint32(len(snapshot.Follows(account)))
 			}
-			addresses[account].Radius, followCounts[account] = weights.computeRadius(followerWeight), followCount
+			followCounts[account] = followCount
+			store(account, followerWeight)
 		}
 	})
 	return followCounts

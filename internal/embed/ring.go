@@ -24,6 +24,14 @@ const (
 	minOverflowLength = 1 << 22
 )
 
+func computeOverflowLength(passiveCount int) uint64 {
+	return max(minOverflowLength, uint64(passiveCount)+1)
+}
+
+func computeGapCapacity(passiveCount, nodeCount int) int {
+	return gapCapacityFactor * (1 + passiveCount/nodeCount)
+}
+
 // assignAngles gives every account a unique angle.
 //
 // An account that is not a node is passive: no staked follow involves it, so it costs nothing to
@@ -39,7 +47,7 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 		return
 	}
 	l.orient()
-	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: max(minOverflowLength, uint64(len(addresses)-nodeCount)+1)}
+	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: computeOverflowLength(len(addresses) - nodeCount)}
 	l.pool.forEachBlock(nodeCount, func(start, end int) {
 		mmap.Prefetch(l.accounts, r.keys[start:end])
 		accounts := make([]graph.Index, 0, blockSize)
@@ -142,7 +150,7 @@ func (r ring) fillGaps(choices []sortKey, addresses []geometry.Address) {
 			addresses[key.getPayload()].Angle = geometry.Angle(start + length*uint64(index+1)/uint64(len(accounts)+1))
 		}
 	}
-	capacity := uint64(gapCapacityFactor * (1 + len(choices)/len(r.keys)))
+	capacity := uint64(computeGapCapacity(len(choices), len(r.keys)))
 	var overflow []sortKey
 	for len(choices) > 0 {
 		rank := choices[0].getValue()

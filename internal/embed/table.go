@@ -39,6 +39,7 @@ type Table struct {
 	mapping      mmap.Region // nil unless OpenTable created the table
 	snapshotHash graph.Hash
 	digest       Digest
+	patch        *tablePatch // nil for a whole table, which alone has the remaining fields
 	addresses    []geometry.Address
 	ranks        []uint32
 	ring         []graph.Index
@@ -50,21 +51,30 @@ func NewTable(snapshotHash graph.Hash, addresses []geometry.Address) (*Table, er
 }
 
 func newTable(s *sorter, snapshotHash graph.Hash, addresses []geometry.Address) (*Table, error) {
-	t := &Table{snapshotHash: snapshotHash}
+	t := allocateTable(s.pool, snapshotHash, len(addresses))
 	var hashing sync.WaitGroup
 	hashing.Go(func() { t.digest = computeDigest(addresses) })
-	t.mapSections(mmap.CastSlice[byte](makeArray[uint64](s.pool, tableHeaderSize/8+bytesPerAccount/8*len(addresses))))
 	t.fillSections(s, addresses)
 	err := t.verifyRing(s.pool)
-	if hashing.Wait(); err != nil {
+	hashing.Wait()
+	if err != nil {
 		return nil, err
 	}
-	header := append(t.data[:0], tableMagic...)
-	header = binary.LittleEndian.AppendUint32(header, tableFormatVersion)
-	header = binary.LittleEndian.AppendUint32(header, Version)
-	header = binary.LittleEndian.AppendUint64(header, uint64(len(addresses)))
-	copy(t.data[len(header):], append(snapshotHash[:], t.digest[:]...))
+	t.appendHeader(t.data[:0], tableFormatVersion)
 	return t, nil
+}
+
+func allocateTable(pool *workerPool, snapshotHash graph.Hash, accountCount int) *Table {
+	t := &Table{snapshotHash: snapshotHash, data: mmap.CastSlice[byte](makeArray[uint64](pool, tableHeaderSize/8+bytesPerAccount/8*accountCount))}
+	t.mapSections(new(wire.NewReader(t.data[tableHeaderSize:])), accountCount)
+	return t
+}
+
+func (t *Table) appendHeader(buffer []byte, formatVersion uint32) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, tableMagic...), formatVersion)
+	buffer = binary.LittleEndian.AppendUint32(buffer, Version)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(t.Len()))
+	return append(append(buffer, t.snapshotHash[:]...), t.digest[:]...)
 }
 
 func (t *Table) fillSections(s *sorter, addresses []geometry.Address) {
@@ -73,8 +83,12 @@ func (t *Table) fillSections(s *sorter, addresses []geometry.Address) {
 			t.addresses[account], s.keys[account] = addresses[account], newSortKey(uint32(addresses[account].Angle), uint32(account))
 		}
 	})
-	keys := s.sortKeys(len(addresses))
-	s.pool.forEachBlock(len(keys), func(start, end int) {
+	t.fillRing(s.pool, s.sortKeys(len(addresses)))
+}
+
+// fillRing takes the (angle, account) keys in ascending order.
+func (t *Table) fillRing(pool *workerPool, keys []sortKey) {
+	pool.forEachBlock(len(keys), func(start, end int) {
 		mmap.Prefetch(t.ranks, keys[start:end])
 		for rank := start; rank < end; rank++ {
 			account := keys[rank].getPayload()
@@ -86,6 +100,15 @@ func (t *Table) fillSections(s *sorter, addresses []geometry.Address) {
 // OpenTable maps the table file at path in constant time. It checks only the header and the size:
 // call Verify before reading a file that may be damaged.
 func OpenTable(path string) (*Table, error) {
+	t, err := mapTable(path)
+	if err == nil && t.patch != nil {
+		_ = t.Close()
+		return nil, fmt.Errorf("%s holds only the changes to another table (\"hypermesh embed --out\" writes a whole one)", path)
+	}
+	return t, err
+}
+
+func mapTable(path string) (*Table, error) {
 	mapping, err := mmap.Open(path)
 	if err != nil {
 		return nil, err
@@ -104,25 +127,30 @@ func decodeTable(data []byte) (*Table, error) {
 	if len(data) < tableHeaderSize || string(reader.Next(len(tableMagic))) != tableMagic {
 		return nil, fmt.Errorf("%w: no header", ErrCorruptTable)
 	}
-	if format, embedding := reader.Uint32(), reader.Uint32(); format != tableFormatVersion || embedding != Version {
-		return nil, fmt.Errorf("address table has format version %d and embedding version %d, expected %d and %d",
-			format, embedding, tableFormatVersion, Version)
+	format, embedding, count := reader.Uint32(), reader.Uint32(), reader.Uint64()
+	if format != tableFormatVersion && format != patchFormatVersion || embedding != Version {
+		return nil, fmt.Errorf("address table has format version %d and embedding version %d, expected %d or %d, and %d",
+			format, embedding, tableFormatVersion, patchFormatVersion, Version)
 	}
-	if count := reader.Uint64(); count > graph.MaxAccounts || uint64(len(data)) != tableHeaderSize+bytesPerAccount*count {
+	t := &Table{data: data, snapshotHash: graph.Hash(reader.Next(sha256.Size)), digest: Digest(reader.Next(sha256.Size))}
+	switch {
+	case count > graph.MaxAccounts:
+		reader.Fail()
+	case format == patchFormatVersion:
+		t.patch = decodePatch(&reader, int(count))
+	default:
+		t.mapSections(&reader, int(count))
+	}
+	if reader.Finish() != nil {
 		return nil, fmt.Errorf("%w: size %d does not match account count %d", ErrCorruptTable, len(data), count)
 	}
-	t := &Table{snapshotHash: graph.Hash(reader.Next(sha256.Size)), digest: Digest(reader.Next(sha256.Size))}
-	t.mapSections(data)
 	return t, nil
 }
 
-func (t *Table) mapSections(data []byte) {
-	body := data[tableHeaderSize:]
-	count := len(body) / bytesPerAccount
-	t.data = data
-	t.addresses = mmap.CastSlice[geometry.Address](body[:8*count])
-	t.ranks = mmap.CastSlice[uint32](body[8*count : 12*count])
-	t.ring = mmap.CastSlice[graph.Index](body[12*count:])
+func (t *Table) mapSections(reader *wire.Reader, accountCount int) {
+	t.addresses = mmap.CastSlice[geometry.Address](reader.Next(8 * accountCount))
+	t.ranks = mmap.CastSlice[uint32](reader.Next(4 * accountCount))
+	t.ring = mmap.CastSlice[graph.Index](reader.Next(4 * accountCount))
 }
 
 func computeDigest(addresses []geometry.Address) Digest {
@@ -131,6 +159,12 @@ func computeDigest(addresses []geometry.Address) Digest {
 
 // Verify detects accidental damage: it checks the digest and the ring order against the addresses.
 func (t *Table) Verify() error {
+	defer t.releasePages()
+	if t.patch != nil && !hasValidChecksum(t.data) {
+		return fmt.Errorf("%w: the checksum is wrong", ErrCorruptTable)
+	} else if t.patch != nil {
+		return t.patch.checkpoint.Verify()
+	}
 	if digest := computeDigest(t.addresses); digest != t.digest {
 		return fmt.Errorf("%w: addresses have digest %s, expected %s", ErrCorruptTable, digest, t.digest)
 	}
@@ -158,16 +192,36 @@ func (t *Table) verifyRanks(start, end int) error {
 }
 
 // Len returns the number of accounts.
-func (t *Table) Len() int { return len(t.addresses) }
+func (t *Table) Len() int {
+	if t.patch != nil {
+		return len(t.patch.depths)
+	}
+	return len(t.addresses)
+}
 
 // Address returns the address of account.
-func (t *Table) Address(account graph.Index) geometry.Address { return t.addresses[account] }
+func (t *Table) Address(account graph.Index) geometry.Address {
+	if t.patch != nil {
+		return t.patch.getAddress(account)
+	}
+	return t.addresses[account]
+}
 
 // Rank returns the number of accounts whose angle is smaller than that of account.
-func (t *Table) Rank(account graph.Index) int { return int(t.ranks[account]) }
+func (t *Table) Rank(account graph.Index) int {
+	if t.patch != nil {
+		return t.patch.getRank(account)
+	}
+	return int(t.ranks[account])
+}
 
 // AccountAtRank is the inverse of Rank.
-func (t *Table) AccountAtRank(rank int) graph.Index { return t.ring[rank] }
+func (t *Table) AccountAtRank(rank int) graph.Index {
+	if t.patch != nil {
+		return t.patch.getAccountAtRank(rank)
+	}
+	return t.ring[rank]
+}
 
 // Digest returns the stored digest, which peers compare to confirm that they computed the same bits.
 func (t *Table) Digest() Digest { return t.digest }
@@ -181,11 +235,21 @@ func (t *Table) WriteTo(output io.Writer) (int64, error) {
 	return int64(written), err
 }
 
-// Close unmaps a table that OpenTable returned. It has no effect on any other table.
-func (t *Table) Close() error {
+func (t *Table) releasePages() {
+	t.mapping.ReleasePages()
+	if t.patch != nil {
+		t.patch.checkpoint.releasePages()
+	}
+}
+
+// Close unmaps a table that OpenTable or OpenUpdate returned. It has no effect on any other table.
+func (t *Table) Close() (err error) {
+	if t.patch != nil && t.patch.checkpoint != nil {
+		err = t.patch.checkpoint.Close()
+	}
 	mapping := t.mapping
 	if mapping != nil {
 		*t = Table{}
 	}
-	return mapping.Close()
+	return errors.Join(err, mapping.Close())
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // SoftwareVersion is compared with Manifest.MinSoftwareVersion. It rises with each release that
-// publishers may need to require.
-const SoftwareVersion = 1
+// publishers may need to require. Version 2 reads snapshots with revisions.
+const SoftwareVersion = 2
 
 // MaxLeadTime is the limit on the time from a manifest's IssuedAt to its ActivatesAt.
 const MaxLeadTime = 30 * 24 * time.Hour
@@ -40,7 +40,7 @@ type Manifest struct {
 func NewManifest(network Network, previous *Manifest, snapshot *graph.Snapshot, issuedAt time.Time, leadTime time.Duration) Manifest {
 	manifest := Manifest{
 		Network: network.ID(), Number: 1, Publishers: network.Publishers,
-		Snapshot: snapshot.Hash(), SnapshotSize: int64(len(snapshot.Bytes())),
+		Snapshot: snapshot.Hash(), SnapshotSize: snapshot.Size(),
 		EmbeddingVersion: embed.Version, MinSoftwareVersion: 1,
 		IssuedAt:    time.UnixMilli(issuedAt.UnixMilli()).UTC(),
 		ActivatesAt: time.UnixMilli(issuedAt.Add(leadTime).UnixMilli()).UTC(),
@@ -63,6 +63,11 @@ func (m *Manifest) NextPublishers() (uint32, Publishers) {
 
 // Hash returns the name of the manifest's epoch. It does not depend on who signed.
 func (m *Manifest) Hash() Hash { return sha256.Sum256(m.encodeStatement()) }
+
+// SnapshotReference returns the hash and the size of the manifest's snapshot.
+func (m *Manifest) SnapshotReference() graph.Reference {
+	return graph.Reference{Hash: m.Snapshot, Size: m.SnapshotSize}
+}
 
 // NewEpoch returns the manifest's epoch, given its snapshot and that snapshot's addresses.
 func (m *Manifest) NewEpoch(snapshot *graph.Snapshot, addresses *embed.Table) *Epoch {

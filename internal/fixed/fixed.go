@@ -1,8 +1,11 @@
-// Package fixed provides integer-only elementary functions. Unlike package math, they return the
+// Package fixed provides elementary functions of integers. Unlike package math, they return the
 // same bits on every architecture. "Qn" denotes a fixed-point value with n fractional bits.
 package fixed
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 const (
 	// One is 1.0 in Q62.
@@ -21,17 +24,15 @@ func Mul(value, factor uint64) uint64 {
 
 // Sqrt returns floor(sqrt(value)).
 func Sqrt(value uint64) uint64 {
-	if value == 0 {
-		return 0
+	// The floating-point root is only a first guess, so the result is the same on every architecture.
+	root := min(uint64(math.Sqrt(float64(value))), math.MaxUint32)
+	for root*root > value {
+		root--
 	}
-	root := uint64(1) << ((bits.Len64(value) + 1) / 2)
-	for { // Newton's iteration decreases strictly from an overestimate until it reaches the floor.
-		next := (root + value/root) / 2
-		if next >= root {
-			return root
-		}
-		root = next
+	for root < math.MaxUint32 && (root+1)*(root+1) <= value {
+		root++
 	}
+	return root
 }
 
 // Log2 returns the base-2 logarithm of a nonzero value with fractionBits (at most 56) fractional

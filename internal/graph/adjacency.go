@@ -45,3 +45,17 @@ func (a *adjacency) normalizeRows() {
 	}
 	a.targets = a.targets[:length]
 }
+
+// allocateWindow gives a the first rows with the given lengths that have at most maxLength targets
+// together, and at least one target if there is any. It reuses the memory of a.
+func (a *adjacency) allocateWindow(rowLengths []uint32, maxLength uint32) {
+	offsets, total := append(slices.Grow(a.offsets[:0], len(rowLengths)+1), 0), uint32(0)
+	for _, length := range rowLengths {
+		if total > 0 && total+length > maxLength {
+			break
+		}
+		total += length
+		offsets = append(offsets, total)
+	}
+	*a = adjacency{offsets, slices.Grow(a.targets[:0], int(total))[:total]}
+}

@@ -28,7 +28,9 @@ func applyDelta(output Output, base *Snapshot, delta []byte, windowLength uint32
 	if err != nil {
 		return err
 	}
-	if info.Base != base.Hash() {
+	if base.stack != nil {
+		return errRevisedDelta
+	} else if info.Base != base.Hash() {
 		return fmt.Errorf("delta applies to snapshot %s, not %s", info.Base, base.Hash())
 	}
 	errMalformed := fmt.Errorf("%w: delta is malformed", ErrCorrupt)

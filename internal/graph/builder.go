@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -51,6 +52,10 @@ type Builder struct {
 	// TestKeys gives every account without a key the key of identity.DeriveTestSeed, and marks
 	// the snapshot so that only a test network accepts it.
 	TestKeys bool
+	// HasTestKeys marks the snapshot as TestKeys does, but derives no key.
+	HasTestKeys bool
+	// Previous, if set, makes the result Revise(Previous, snapshot). The result does not refer to it.
+	Previous *Snapshot
 
 	accounts []Account
 	chunks   [][]edge // from the ordinal of a follower to that of a followee
@@ -84,31 +89,60 @@ func (b *Builder) AddFollow(follower, followee int) {
 
 // Build returns the snapshot in memory and resets the Builder.
 func (b *Builder) Build() (*Snapshot, error) {
-	source, err := b.takeContent()
+	writeFile, size, err := b.takeEncoder()
 	if err != nil {
 		return nil, err
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, source.header.computeFileSize()))
-	if _, err := writeSnapshot(buffer, source); err != nil {
-		return nil, err
-	}
-	return FromBytes(buffer.Bytes())
+	return encodeInMemory(writeFile, size)
 }
 
 // BuildFile atomically writes the snapshot to path, opens it and resets the Builder.
 func (b *Builder) BuildFile(path string) (*Snapshot, error) {
-	source, err := b.takeContent()
+	writeFile, _, err := b.takeEncoder()
 	if err != nil {
 		return nil, err
 	}
-	err = atomicfile.Write(path, 0o644, func(file *os.File) error {
-		_, err := writeSnapshot(file, source)
-		return err
-	})
-	if err != nil {
+	if err := atomicfile.Write(path, fileMode, func(file *os.File) error { return writeFile(file) }); err != nil {
 		return nil, err
 	}
 	return Open(path)
+}
+
+// takeEncoder resets the Builder, and returns a function that writes a snapshot file of the given size.
+func (b *Builder) takeEncoder() (writeFile func(io.Writer) error, size int64, err error) {
+	previous := b.Previous
+	source, err := b.takeContent()
+	if err != nil || previous == nil {
+		return source.writeFile, source.header.computeFileSize(), err
+	}
+	snapshot, err := source.buildSnapshot()
+	if err == nil {
+		snapshot, err = Revise(previous, snapshot)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return func(output io.Writer) error {
+		_, err := snapshot.WriteTo(output)
+		return err
+	}, snapshot.Size(), nil
+}
+
+func (c content) writeFile(output io.Writer) error {
+	_, err := writeSnapshot(output, c)
+	return err
+}
+
+func (c content) buildSnapshot() (*Snapshot, error) {
+	return encodeInMemory(c.writeFile, c.header.computeFileSize())
+}
+
+func encodeInMemory(writeFile func(io.Writer) error, size int64) (*Snapshot, error) {
+	buffer := bytes.NewBuffer(make([]byte, 0, size))
+	if err := writeFile(buffer); err != nil {
+		return nil, err
+	}
+	return FromBytes(buffer.Bytes())
 }
 
 // takeContent moves the Builder's data into canonical order.
@@ -118,8 +152,10 @@ func (b *Builder) takeContent() (content, error) {
 		return content{}, err
 	}
 	accounts, indexes := sortAccounts(b.accounts)
-	if b.TestKeys {
+	if b.TestKeys || b.HasTestKeys {
 		header.flags |= flagTestKeys
+	}
+	if b.TestKeys {
 		deriveTestKeys(accounts)
 	}
 	parallel.ForEachChunk(0, len(b.chunks), 1, func(_, chunk, _ int) {

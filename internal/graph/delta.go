@@ -3,6 +3,7 @@ package graph
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -35,6 +36,8 @@ const (
 	editStake
 	editRemove
 )
+
+var errRevisedDelta = errors.New("a delta needs snapshots without revisions")
 
 // noIndex stands for an account that only one of two snapshots has.
 const noIndex Index = math.MaxUint32
@@ -73,7 +76,11 @@ func readDeltaInfo(reader *wire.Reader) (info DeltaInfo, err error) {
 }
 
 // WriteDelta writes the delta from base to target. Its size is proportional to their difference.
+// Neither may have revisions.
 func WriteDelta(output io.Writer, base, target *Snapshot) error {
+	if base.stack != nil || target.stack != nil {
+		return errRevisedDelta
+	}
 	w := deltaWriter{output: bufio.NewWriterSize(output, 256<<10), base: base, target: target}
 	baseHash, targetHash := base.Hash(), target.Hash()
 	w.writeBytes(append(append(append([]byte(deltaMagic), baseHash[:]...), targetHash[:]...), target.header.encode()...))

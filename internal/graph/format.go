@@ -28,16 +28,18 @@ const (
 	headerSize       = 32
 	flagTestKeys     = 1
 	sectionAlignment = 8
+	fileMode         = 0o644
 )
 
 // ErrCorrupt reports bytes that are not a canonical snapshot or delta.
 var ErrCorrupt = errors.New("corrupt snapshot")
 
-// Index is the position of an account in a snapshot, which sorts accounts by AccountID.
-// It is valid for that snapshot only.
+// Index is the position of an account in a snapshot. A base sorts its accounts by AccountID. A revision
+// keeps every index and appends its new accounts, so an index is valid until the next base.
 type Index uint32
 
-// Hash names a snapshot. It is the SHA-256 of the file without its last 32 bytes, which store it.
+// Hash names a snapshot. It is the SHA-256 of the base or of the last revision, without the last
+// 32 bytes, which store it. A revision holds the hash of the snapshot before it.
 type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }

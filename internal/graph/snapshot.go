@@ -1,17 +1,24 @@
-// Package graph defines the snapshot: the accounts and follows of one epoch in a canonical,
-// memory-mappable form. Equal graphs have equal bytes, so a snapshot is named by its hash.
+// Package graph defines the snapshot: the accounts and follows of one epoch, named by a hash.
+//
+// A snapshot is a base followed by any number of revisions. A base (format.go) is a whole graph in
+// a canonical, memory-mappable form, and travels as a delta (delta.go). A revision (revision.go)
+// holds the changes of one epoch. Queries read the base through layers (layer.go, stack.go), which
+// index the revisions, so that an epoch costs what changed.
 package graph
 
 import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
+	"os"
 	"slices"
 	"strings"
 	"unsafe"
 
 	"golang.org/x/text/unicode/norm"
 
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
@@ -19,10 +26,12 @@ import (
 // Snapshot is an immutable follow graph. It is safe for concurrent use until Close.
 // Returned slices alias the snapshot and must not be modified.
 type Snapshot struct {
-	header  header
-	data    []byte
-	mapping mmap.Region // nil unless Open created the snapshot
+	data        []byte      // see Bytes
+	mapping     mmap.Region // holds data; nil if that is in memory
+	ownsMapping bool        // Open created the snapshot
+	stack       *stack      // nil for a base, which alone uses the remaining fields
 
+	header        header
 	ids           []identity.AccountID
 	keys          []identity.PublicKey
 	stakes        []uint64
@@ -36,8 +45,8 @@ type Snapshot struct {
 	follows, followers adjacency
 }
 
-// Open maps the snapshot file at path in constant time. It checks only the header and the size:
-// call Validate before reading a file from an untrusted source.
+// Open maps the snapshot file at path. For a base it takes constant time, and checks only the header
+// and the size: call Validate before reading a file from an untrusted source.
 func Open(path string) (*Snapshot, error) {
 	mapping, err := mmap.Open(path)
 	if err != nil {
@@ -48,7 +57,8 @@ func Open(path string) (*Snapshot, error) {
 		_ = mapping.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	snapshot.mapping = mapping
+	snapshot.Base().mapping = mapping
+	snapshot.mapping, snapshot.ownsMapping = mapping, true
 	return snapshot, nil
 }
 
@@ -61,12 +71,32 @@ func FromBytes(data []byte) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	if expected := header.computeFileSize(); int64(len(data)) != expected {
-		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrCorrupt, len(data), expected)
+	baseSize := header.computeFileSize()
+	if int64(len(data)) < baseSize || int64(len(data)) > baseSize && !IsRevision(data[baseSize:]) {
+		return nil, fmt.Errorf("%w: size is %d bytes, expected %d", ErrCorrupt, len(data), baseSize)
 	}
 	if uintptr(unsafe.Pointer(&data[0]))%sectionAlignment != 0 {
-		data = append(mmap.CastSlice[byte](make([]uint64, len(data)/8))[:0], data...)
+		data = copyAligned(data)
 	}
+	snapshot := mapBase(header, data[:baseSize])
+	for snapshot.Size() < int64(len(data)) {
+		revision, err := ParseRevision(data[snapshot.Size():])
+		if err == nil {
+			snapshot, err = snapshot.Extend(revision)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	snapshot.data = data
+	return snapshot, nil
+}
+
+func copyAligned(data []byte) []byte {
+	return append(mmap.CastSlice[byte](make([]uint64, (len(data)+7)/8))[:0], data...)
+}
+
+func mapBase(header header, data []byte) *Snapshot {
 	var sections [sectionCount][]byte
 	rest := data[headerSize:]
 	for section, size := range header.computeSectionSizes() {
@@ -88,67 +118,172 @@ func FromBytes(data []byte) (*Snapshot, error) {
 		handleBuckets: mapAdjacency(sectionHandleBuckets, sectionHandleOrder),
 		follows:       mapAdjacency(sectionFollowOffsets, sectionFollows),
 		followers:     mapAdjacency(sectionFollowerOffsets, sectionFollowers),
-	}, nil
+	}
 }
 
 // Close unmaps a snapshot that Open returned. It has no effect on any other snapshot.
 func (s *Snapshot) Close() error {
-	mapping := s.mapping
-	if mapping != nil {
-		*s = Snapshot{}
+	if !s.ownsMapping {
+		return nil
 	}
+	mapping := s.mapping
+	*s = Snapshot{}
 	return mapping.Close()
 }
 
 // ReleasePages removes a mapped snapshot from the process's resident set. It stays readable.
-func (s *Snapshot) ReleasePages() { s.mapping.ReleasePages() }
+func (s *Snapshot) ReleasePages() {
+	s.Base().mapping.ReleasePages()
+	for _, layer := range s.Layers() {
+		layer.mapping.ReleasePages()
+	}
+}
 
-// AccountCount returns the number of accounts.
-func (s *Snapshot) AccountCount() int { return len(s.ids) }
+// AccountCount returns the number of indexes, which includes those of removed accounts.
+func (s *Snapshot) AccountCount() int {
+	if s.stack != nil {
+		return int(s.stack.getTop().last.accountCount)
+	}
+	return len(s.ids)
+}
+
+// IsRemoved reports whether a revision has removed an account. Until the next base it keeps its
+// index and its ID. It has no handle, key, stake, follows or followers, and no lookup finds it.
+func (s *Snapshot) IsRemoved(account Index) bool {
+	if s.countRemoved() == 0 {
+		return false
+	}
+	handle, isEdited := s.stack.findValue(columnHandles, account)
+	return isEdited && len(handle) == 0
+}
+
+func (s *Snapshot) countRemoved() int {
+	if s.stack != nil {
+		return int(s.stack.getTop().last.removedCount)
+	}
+	return 0
+}
 
 // FollowCount returns the number of directed follows.
-func (s *Snapshot) FollowCount() int { return len(s.follows.targets) }
+func (s *Snapshot) FollowCount() int {
+	if s.stack != nil {
+		return int(s.stack.getTop().last.followCount)
+	}
+	return len(s.follows.targets)
+}
 
 // HasTestKeys reports whether some keys are publicly derivable. Only a test network accepts that.
-func (s *Snapshot) HasTestKeys() bool { return s.header.flags&flagTestKeys != 0 }
+func (s *Snapshot) HasTestKeys() bool { return s.Base().header.flags&flagTestKeys != 0 }
 
 // Hash returns the stored hash. VerifyHash and Validate compare it with the content.
-func (s *Snapshot) Hash() Hash { return Hash(s.data[len(s.data)-len(Hash{}):]) }
+func (s *Snapshot) Hash() Hash {
+	if s.stack != nil {
+		return s.stack.getTop().hash
+	}
+	return Hash(s.data[len(s.data)-len(Hash{}):])
+}
 
-// Bytes returns the content of the snapshot's file.
+// Size returns the size of the snapshot's file.
+func (s *Snapshot) Size() int64 {
+	if s.stack != nil {
+		return s.stack.getTop().last.SnapshotSize
+	}
+	return int64(len(s.data))
+}
+
+// Bytes returns the content of the snapshot's file. It is nil if Extend or WithLayers made the snapshot.
 func (s *Snapshot) Bytes() []byte { return s.data }
 
 // WriteTo writes the snapshot's file content to output.
 func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
-	written, err := output.Write(s.data)
-	return int64(written), err
+	if err := s.requireRevisions(); err != nil {
+		return 0, err
+	}
+	parts := net.Buffers{s.Base().data}
+	for _, revision := range s.Revisions() {
+		parts = append(parts, revision.data)
+	}
+	return parts.WriteTo(output)
+}
+
+// WriteFile atomically writes the snapshot's file.
+func (s *Snapshot) WriteFile(path string) error {
+	return atomicfile.Write(path, fileMode, func(file *os.File) error {
+		_, err := s.WriteTo(file)
+		return err
+	})
 }
 
 // ID returns the permanent identifier of an account.
-func (s *Snapshot) ID(account Index) identity.AccountID { return s.ids[account] }
+func (s *Snapshot) ID(account Index) identity.AccountID {
+	if s.stack != nil {
+		return s.stack.getID(account)
+	}
+	return s.ids[account]
+}
 
 // Handle returns a copy of an account's handle, which stays valid after Close.
 func (s *Snapshot) Handle(account Index) string { return strings.Clone(s.viewHandle(account)) }
 
 // PublicKey returns an account's key, or the zero key if the account has not enrolled.
-func (s *Snapshot) PublicKey(account Index) identity.PublicKey { return s.keys[account] }
+func (s *Snapshot) PublicKey(account Index) identity.PublicKey {
+	if s.stack != nil {
+		return s.stack.getPublicKey(account)
+	}
+	return s.keys[account]
+}
 
 // Stake returns an account's stake.
-func (s *Snapshot) Stake(account Index) uint64 { return s.stakes[account] }
+func (s *Snapshot) Stake(account Index) uint64 {
+	if s.stack != nil {
+		return s.stack.getStake(account)
+	}
+	return s.stakes[account]
+}
+
+// Stakes returns the stake of every account. It allocates for a revised snapshot.
+func (s *Snapshot) Stakes() []uint64 {
+	if s.stack != nil {
+		return s.stack.listStakes()
+	}
+	return s.stakes
+}
 
 // Account returns a copy of an account's attributes.
 func (s *Snapshot) Account(account Index) Account {
-	return Account{s.ids[account], s.Handle(account), s.keys[account], s.stakes[account]}
+	return Account{s.ID(account), s.Handle(account), s.PublicKey(account), s.Stake(account)}
 }
 
-// Follows returns the accounts that account follows, in ascending order.
-func (s *Snapshot) Follows(account Index) []Index { return s.follows.getRow(account) }
+// Follows returns the accounts that account follows, in ascending order. If revisions have changed
+// them, each call allocates the list; RowReader avoids that.
+func (s *Snapshot) Follows(account Index) []Index {
+	if s.stack != nil {
+		return new(RowReader).ReadFollows(s, account)
+	}
+	return s.follows.getRow(account)
+}
 
-// Followers returns the accounts that follow account, in ascending order.
-func (s *Snapshot) Followers(account Index) []Index { return s.followers.getRow(account) }
+// Followers returns the accounts that follow account, in ascending order. It allocates as Follows does.
+func (s *Snapshot) Followers(account Index) []Index {
+	if s.stack != nil {
+		return new(RowReader).ReadFollowers(s, account)
+	}
+	return s.followers.getRow(account)
+}
 
 // FindID returns the index of the account with the given ID.
 func (s *Snapshot) FindID(id identity.AccountID) (Index, bool) {
+	account, found := s.findIDOrRemoved(id)
+	if !found || s.IsRemoved(account) {
+		return 0, false
+	}
+	return account, true
+}
+
+func (s *Snapshot) findIDOrRemoved(id identity.AccountID) (Index, bool) {
+	if s.stack != nil {
+		return s.stack.findID(id)
+	}
 	bucket := s.bucketing.locateID(id)
 	start, end := s.idBuckets[bucket], s.idBuckets[bucket+1]
 	position, found := slices.BinarySearchFunc(s.ids[start:end], id, compareIDs)
@@ -168,6 +303,9 @@ func (s *Snapshot) FindHandle(handle string) (Index, bool) {
 }
 
 func (s *Snapshot) findExactHandle(handle string) (Index, bool) {
+	if s.stack != nil {
+		return s.stack.findExactHandle(handle)
+	}
 	bucket := s.handleBuckets.getRow(s.bucketing.locateHandle(handle))
 	position, found := slices.BinarySearchFunc(bucket, handle, func(account Index, handle string) int {
 		return strings.Compare(s.viewHandle(account), handle)
@@ -180,13 +318,16 @@ func (s *Snapshot) findExactHandle(handle string) (Index, bool) {
 
 // viewHandle returns a string that aliases the snapshot.
 func (s *Snapshot) viewHandle(account Index) string {
+	if s.stack != nil {
+		return s.stack.viewHandle(account)
+	}
 	handle := s.handles[s.handleOffsets[account]:s.handleOffsets[account+1]]
 	return unsafe.String(unsafe.SliceData(handle), len(handle))
 }
 
 // viewAccount returns an Account whose Handle aliases the snapshot.
 func (s *Snapshot) viewAccount(account Index) Account {
-	return Account{s.ids[account], s.viewHandle(account), s.keys[account], s.stakes[account]}
+	return Account{s.ID(account), s.viewHandle(account), s.PublicKey(account), s.Stake(account)}
 }
 
 func compareIDs(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) }
@@ -197,13 +338,15 @@ type Summary struct {
 	AccountCount  int  `json:"accounts"`
 	EnrolledCount int  `json:"enrolled"` // accounts with a public key
 	FollowCount   int  `json:"follows"`
+	// RevisionCount is 0 for a base.
+	RevisionCount int `json:"revisions"`
 }
 
 // Summarize reads every account's key to compute the totals.
 func (s *Snapshot) Summarize() Summary {
-	summary := Summary{Hash: s.Hash(), AccountCount: s.AccountCount(), FollowCount: s.FollowCount()}
-	for _, key := range s.keys {
-		if !key.IsZero() {
+	summary := Summary{Hash: s.Hash(), AccountCount: s.AccountCount() - s.countRemoved(), FollowCount: s.FollowCount(), RevisionCount: s.RevisionCount()}
+	for account := range Index(s.AccountCount()) {
+		if !s.PublicKey(account).IsZero() {
 			summary.EnrolledCount++
 		}
 	}

@@ -49,22 +49,11 @@ func (t *fileTransposer) recordRow(follows []Index) []Index {
 // computeFollowers must be called for each account in order, after all rows are in the file.
 func (t *fileTransposer) computeFollowers(account Index) []Index {
 	if account == t.windowStart+t.window.countRows() {
-		t.selectWindow(account)
+		t.windowStart = account
+		t.window.allocateWindow(t.followerCounts[account:], t.windowLength)
 		t.fillWindow()
 	}
 	return t.window.getRow(account - t.windowStart)
-}
-
-func (t *fileTransposer) selectWindow(start Index) {
-	offsets, total := t.window.offsets[:1], uint32(0)
-	for _, count := range t.followerCounts[start:] {
-		if total > 0 && total+count > t.windowLength {
-			break
-		}
-		total += count
-		offsets = append(offsets, total)
-	}
-	t.windowStart, t.window = start, adjacency{offsets, slices.Grow(t.window.targets[:0], int(total))[:total]}
 }
 
 func (t *fileTransposer) fillWindow() {

@@ -27,8 +27,10 @@ func OpenValidated(path string) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-// VerifyHash detects accidental damage: it checks that Hash is the hash of the content.
+// VerifyHash detects accidental damage: it checks that Hash is the hash of the content. It reads
+// only the base, because ParseRevision has checked the revisions.
 func (s *Snapshot) VerifyHash() error {
+	s = s.Base()
 	const pieceSize = 16 << 20
 	digest := sha256.New()
 	for piece := range slices.Chunk(s.data[:len(s.data)-len(Hash{})], pieceSize) {
@@ -42,8 +44,8 @@ func (s *Snapshot) VerifyHash() error {
 	return nil
 }
 
-// Validate checks that the bytes, hash included, are exactly those that a Builder writes for some
-// graph. After it succeeds, no method panics for an Index below AccountCount.
+// Validate checks that the bytes, hash included, are a base exactly as a Builder writes it, and
+// revisions that are consistent with it. After it succeeds, no method panics for an Index below AccountCount.
 // One check is probabilistic: see fingerprintPrime.
 func (s *Snapshot) Validate() error { return s.ValidateAndRead(func() {}) }
 
@@ -52,10 +54,14 @@ func (s *Snapshot) Validate() error { return s.ValidateAndRead(func() {}) }
 func (s *Snapshot) ValidateAndRead(read func()) error {
 	hashResult := make(chan error)
 	go func() { hashResult <- s.VerifyHash() }()
-	err := s.checkStructure()
-	if s.ReleasePages(); err != nil {
+	err := s.Base().checkStructure()
+	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else {
+		err = s.ReplayRevisions(checkRevision)
+	}
+	s.ReleasePages()
+	if err == nil {
 		read()
 	}
 	return cmp.Or(<-hashResult, err)

@@ -154,8 +154,9 @@ func (g *generator) addEpochs() {
 	plan := g.plan
 	plan.LeadTime = choose(g, 0, 10*time.Second, time.Minute)
 	for number := range 1 + g.IntN(3) {
+		seed, rewiredShare := g.Uint64(), choose(g, 0.1, 1)
 		plan.Epochs = append(plan.Epochs, epochtest.Next(plan.Epochs[number], epochtest.Change{
-			Seed: g.Uint64(), RewiredShare: choose(g, 0.1, 1), Add: []string{fmt.Sprint("new", number)},
+			Seed: seed, RewiredShare: rewiredShare, NewBase: rewiredShare == 1, Add: []string{fmt.Sprint("new", number)},
 			Rekey: []graph.Index{graph.Index(g.IntN(len(g.load.Homes)))},
 		}))
 		g.addFault(g.drawDuration(faultPeriod), workload.Epoch)

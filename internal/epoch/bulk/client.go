@@ -41,7 +41,7 @@ func (c Client) FetchProbe(ctx context.Context) (probe Probe, err error) {
 	return probe, err
 }
 
-// DownloadDelta passes consume an unverified delta to target, from one of bases or from the empty snapshot.
+// DownloadDelta passes consume an unverified transfer of target, which omits what it can of bases.
 func (c Client) DownloadDelta(ctx context.Context, target graph.Hash, bases []graph.Hash, consume func(io.Reader) error) error {
 	query := url.Values{}
 	for _, base := range bases {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
-	"os"
 	"strings"
 	"testing"
 
@@ -17,7 +17,7 @@ import (
 // emptyBackend has no snapshot.
 type emptyBackend struct{ Backend }
 
-func (emptyBackend) OpenDelta(graph.Hash, []graph.Hash) (*os.File, error) { return nil, ErrNoSnapshot }
+func (emptyBackend) WriteTransfer(io.Writer, graph.Hash, []graph.Hash) error { return ErrNoSnapshot }
 
 func (emptyBackend) PublishEpoch(*epoch.SignedManifest, io.Reader) error { return ErrNoSnapshot }
 
@@ -27,7 +27,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, hash, query, manifest string) {
 		request := &http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{manifestHeader: {manifest}}}
 		request.SetPathValue("hash", hash)
-		for _, err := range []error{s.handleDownload(nil, request), s.handlePublication(nil, request)} {
+		for _, err := range []error{s.handleDownload(httptest.NewRecorder(), request), s.handlePublication(nil, request)} {
 			if !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, ErrNoSnapshot) {
 				t.Errorf("got error %v", err)
 			}

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -50,9 +49,10 @@ var Rejections = []Rejection{RejectionMalformed, RejectionBusy, RejectionNoSnaps
 // ErrNoSnapshot or ErrRejected is shown to the client, and any other is only logged.
 type Backend interface {
 	DescribeRelay(ctx context.Context) (Probe, error)
-	OpenDelta(target graph.Hash, bases []graph.Hash) (*os.File, error)
-	// PublishEpoch verifies manifest before it reads delta, which is nil if the client sent none.
-	PublishEpoch(manifest *epoch.SignedManifest, delta io.Reader) error
+	// WriteTransfer writes target for a client that has the known snapshots.
+	WriteTransfer(output io.Writer, target graph.Hash, known []graph.Hash) error
+	// PublishEpoch verifies manifest before it reads transfer, which is nil if the client sent none.
+	PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader) error
 	CountRejection(Rejection)
 	// ReserveUplink takes one of the slots that all relays of the machine share, or returns nil.
 	ReserveUplink(slotCount int) (release func())
@@ -158,16 +158,14 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 		return errBusy
 	}
 	defer s.uploads.removeUpload(admitted)
-	delta, err := s.Backend.OpenDelta(hashes[0], hashes[1:])
-	if err != nil {
-		return err
-	}
-	defer delta.Close()
+	output := &uploadWriter{server: s, ctx: ctx, response: response, upload: admitted}
+	defer context.AfterFunc(ctx, output.interrupt)()
 	response.Header().Set("Content-Type", "application/octet-stream")
-	if s.copyThrottled(ctx, response, delta, admitted) != nil {
+	err := s.Backend.WriteTransfer(output, hashes[0], hashes[1:])
+	if err != nil && output.hasStarted {
 		panic(http.ErrAbortHandler) // the client must not see a complete response
 	}
-	return nil
+	return err
 }
 
 func (s *server) handlePublication(response http.ResponseWriter, request *http.Request) error {
@@ -177,12 +175,12 @@ func (s *server) handlePublication(response http.ResponseWriter, request *http.R
 	if err != nil || reader.Finish() != nil {
 		return wire.ErrMalformed
 	}
-	var delta io.Reader
+	var transfer io.Reader
 	if request.ContentLength != 0 {
 		controller := http.NewResponseController(response)
-		delta = &progressReader{input: request.Body, extendDeadline: func() { _ = controller.SetReadDeadline(time.Now().Add(chunkTimeout)) }}
+		transfer = &progressReader{input: request.Body, extendDeadline: func() { _ = controller.SetReadDeadline(time.Now().Add(chunkTimeout)) }}
 	}
-	return s.Backend.PublishEpoch(manifest, delta)
+	return s.Backend.PublishEpoch(manifest, transfer)
 }
 
 func writeJSON(response http.ResponseWriter, value any) {

@@ -26,7 +26,13 @@ type fileBackend struct {
 	uplink     *memoryUplink
 }
 
-func (b fileBackend) OpenDelta(graph.Hash, []graph.Hash) (*os.File, error) { return os.Open(b.path) }
+func (b fileBackend) WriteTransfer(output io.Writer, _ graph.Hash, _ []graph.Hash) error {
+	content, err := os.ReadFile(b.path)
+	if err == nil {
+		_, err = output.Write(content)
+	}
+	return err
+}
 
 func (b fileBackend) ReserveUplink(slotCount int) func() { return b.uplink.reserveSlot(slotCount) }
 

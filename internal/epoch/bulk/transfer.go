@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -26,21 +27,34 @@ func (r *progressReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// copyThrottled sends input as the response body, within a rate limit that all uploads share.
-func (s *server) copyThrottled(ctx context.Context, response http.ResponseWriter, input io.Reader, current *upload) error {
-	controller, chunk := http.NewResponseController(response), make([]byte, chunkSize)
-	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now()) })() // interrupts a blocked write
-	for {
-		count, err := input.Read(chunk)
-		if errors.Is(err, io.EOF) && count == 0 {
-			return nil
+// uploadWriter sends a response body within a rate limit that all uploads share.
+type uploadWriter struct {
+	server     *server
+	ctx        context.Context
+	response   http.ResponseWriter
+	upload     *upload
+	hasStarted bool
+}
+
+// Write flushes, because the client may need no more than it has got when the backend pauses.
+func (w *uploadWriter) Write(data []byte) (total int, err error) {
+	w.hasStarted = true
+	controller := http.NewResponseController(w.response)
+	for chunk := range slices.Chunk(data, chunkSize) {
+		if err := errors.Join(w.server.uploadLimiter.WaitN(w.ctx, len(chunk)), controller.SetWriteDeadline(time.Now().Add(chunkTimeout)), w.ctx.Err()); err != nil {
+			return total, err
 		}
-		if err := errors.Join(err, s.uploadLimiter.WaitN(ctx, count), controller.SetWriteDeadline(time.Now().Add(chunkTimeout)), ctx.Err()); err != nil {
-			return err
-		}
-		s.uploads.recordProgress(current, count)
-		if _, err := response.Write(chunk[:count]); err != nil {
-			return err
+		w.server.uploads.recordProgress(w.upload, len(chunk))
+		written, err := w.response.Write(chunk)
+		total += written
+		if err != nil {
+			return total, err
 		}
 	}
+	return total, controller.Flush()
+}
+
+// interrupt ends a blocked Write.
+func (w *uploadWriter) interrupt() {
+	_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now())
 }

@@ -49,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) storeSnapshot(snapshot *graph.Snapshot) error {
 	var delta bytes.Buffer
 	f.downloadCount.Add(1)
-	return errors.Join(graph.WriteDelta(&delta, graph.NewEmpty(), snapshot), f.StoreDelta(f.t.Context(), f.manifest, &delta))
+	return errors.Join(graph.WriteDelta(&delta, graph.NewEmpty(), snapshot), f.StoreTransfer(f.t.Context(), f.manifest.SnapshotReference(), &delta))
 }
 
 // loadEpoch fetches and opens the epoch as a relay does, and checks its content.

@@ -4,66 +4,107 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/atomicfile"
+	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-// collectionAge protects a snapshot between its fetch and its load, and across a restart. It exceeds
-// markerLifetime, so every use leaves a file that is younger.
+// collectionAge protects a snapshot between its fetch and its load, and across a restart.
 const collectionAge = 10 * time.Minute
 
-// CollectGarbage removes the files of snapshots that no process holds and none has used recently,
-// old deltas, and the temporary files of crashed writers. It ignores files that it does not recognize.
+// recordUse protects a snapshot for collectionAge. Serving a peer is no use, so that no peer can keep
+// old snapshots on the disk. If this fails, as on a full disk, the snapshot may be fetched again.
+func (c Cache) recordUse(hash graph.Hash) {
+	_ = os.WriteFile(c.getPath(hash, useSuffix), nil, fileMode)
+}
+
+// CollectGarbage removes the files that are older than collectionAge, except those needed by a
+// snapshot that a process holds or has used within that time. It ignores files of other programs.
 func (c Cache) CollectGarbage(now time.Time) error {
-	entries, err := os.ReadDir(c.Directory)
-	if err != nil {
-		return err
-	}
-	paths, isRecent := map[graph.Hash][]string{}, map[graph.Hash]bool{}
-	for _, entry := range entries {
-		var hash graph.Hash
-		prefix, _, _ := strings.Cut(entry.Name(), ".")
-		info, statError := entry.Info()
-		path := filepath.Join(c.Directory, entry.Name())
-		switch {
-		case statError != nil || hash.UnmarshalText([]byte(prefix)) != nil:
-		case now.Sub(info.ModTime()) < collectionAge:
-			isRecent[hash] = true
-		case strings.Contains(entry.Name(), deltaSuffix) || strings.HasSuffix(path, atomicfile.TemporarySuffix):
-			err = errors.Join(err, removeFile(path))
-		default:
-			paths[hash] = append(paths[hash], path)
+	files, err := c.listFiles("")
+	isRecent := func(file storedFile) bool { return now.Sub(file.modifiedAt) < collectionAge }
+	roots := map[graph.Hash]bool{}
+	for _, file := range files {
+		if file.path == c.getPath(file.hash, useSuffix) && isRecent(file) {
+			roots[file.hash] = true
 		}
 	}
-	for hash := range paths {
-		if !isRecent[hash] {
-			err = errors.Join(err, c.removeUnpinned(hash, paths[hash]))
+	for _, file := range files {
+		if !roots[file.hash] && file.path == c.getHeadPath(file.hash) && isPinned(file.path) {
+			roots[file.hash] = true
+		}
+	}
+	needed := map[string]bool{}
+	for hash := range roots {
+		for _, path := range c.listNeededFiles(hash) {
+			needed[path] = true
+		}
+	}
+	for _, file := range files {
+		if !isRecent(file) && !needed[strings.TrimSuffix(strings.TrimSuffix(file.path, markerSuffix), lockSuffix)] {
+			err = errors.Join(err, removeFile(file.path))
 		}
 	}
 	return err
 }
 
-func (c Cache) removeUnpinned(hash graph.Hash, paths []string) error {
-	lock, err := filelock.Open(c.getSnapshotPath(hash), os.O_RDONLY, fileMode, filelock.Exclusive)
-	switch {
-	case err == nil:
-		defer lock.Close()
-	case errors.Is(err, filelock.ErrHeld):
-		return nil
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
+func isPinned(path string) bool {
+	lock, err := filelock.Open(path, os.O_RDONLY, fileMode, filelock.Exclusive)
+	if err == nil {
+		lock.Close()
 	}
-	for _, path := range paths {
-		if err := removeFile(path); err != nil {
-			return err
+	return errors.Is(err, filelock.ErrHeld)
+}
+
+// listNeededFiles returns the parts of a snapshot, and the files that computing its addresses, or
+// those of its successor, would start from.
+func (c Cache) listNeededFiles(hash graph.Hash) []string {
+	h := c.readHistory(hash)
+	paths := []string{c.getSnapshotPath(h.getBase()), c.getTablePath(h.getBase())}
+	for _, revision := range h.hashes[1:] {
+		paths = append(paths, c.getRevisionPath(revision))
+	}
+	if newest, found := findNewestFile(h.hashes, c.getTotalsPath); found {
+		paths = append(paths, c.getTotalsPath(newest))
+	}
+	if newest, found := findNewestFile(h.hashes, c.getTablePath); found {
+		derived, _ := c.listDerivedFiles(newest, newest == h.getBase()) // after an error, the rest is rebuilt
+		paths = append(paths, derived...)
+	}
+	return paths
+}
+
+func findNewestFile(hashes []graph.Hash, getPath func(graph.Hash) string) (graph.Hash, bool) {
+	for _, hash := range slices.Backward(hashes) {
+		if fileExists(getPath(hash)) {
+			return hash, true
 		}
 	}
-	return nil
+	return graph.Hash{}, false
+}
+
+// listDerivedFiles returns the layers and the tables that an Entry of the snapshot maps.
+func (c Cache) listDerivedFiles(hash graph.Hash, isBase bool) (paths []string, err error) {
+	if !isBase {
+		layers, err := c.openLayers(hash)
+		if err != nil {
+			return nil, err
+		}
+		defer closeLayers(layers)
+		for _, layer := range layers {
+			paths = append(paths, c.getLayerPath(layer.Hash()))
+		}
+	}
+	table, err := embed.OpenUpdate(hash, c.getTablePath)
+	if err != nil {
+		return paths, err
+	}
+	defer table.Close()
+	return append(paths, c.getTablePath(hash), c.getTablePath(table.CheckpointHash())), nil
 }
 
 // removeFile tolerates a concurrent collection by another process.

@@ -15,12 +15,7 @@ import (
 // Install stores a snapshot, its addresses and its manifest, so that relays that use the cache hold
 // the epoch as soon as they start. They verify the manifest like any other. snapshot must be valid.
 func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epoch.SignedManifest, snapshot *graph.Snapshot) error {
-	err := c.FetchSnapshot(ctx, snapshot.Hash(), func() error {
-		return writeVerified(c.getSnapshotPath(snapshot.Hash()), func(file *pacedFile) error {
-			_, err := snapshot.WriteTo(file)
-			return err
-		})
-	})
+	err := c.FetchSnapshot(ctx, snapshot.Hash(), func() error { return c.storeParts(snapshot) })
 	if err != nil {
 		return err
 	}
@@ -30,6 +25,18 @@ func (c Cache) Install(ctx context.Context, network epoch.Network, manifest *epo
 	}
 	entry.Close()
 	return atomicfile.WriteBytes(c.getManifestPath(network), manifest.EncodeFile(), fileMode)
+}
+
+func (c Cache) storeParts(snapshot *graph.Snapshot) error {
+	for _, revision := range snapshot.Revisions() {
+		if err := atomicfile.WriteBytes(c.getRevisionPath(revision.Hash()), revision.Bytes(), fileMode); err != nil {
+			return err
+		}
+	}
+	return writeVerified(c.getSnapshotPath(snapshot.Base().Hash()), func(file *pacedFile) error {
+		_, err := snapshot.Base().WriteTo(file)
+		return err
+	})
 }
 
 // ReadInstalledManifest returns the manifest of the last Install for network, or nil.

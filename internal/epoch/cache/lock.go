@@ -32,14 +32,19 @@ const (
 // on the machine runs produce, which must verify or replace the file and mark it. Files are replaced
 // atomically by identical content, so the lock saves work but is not needed for correctness.
 func ensureFile(ctx context.Context, path string, produce func() error) error {
+	return ensure(ctx, path, func() bool { return isVerified(path) }, produce)
+}
+
+// ensure is ensureFile for any condition. path only names the lock.
+func ensure(ctx context.Context, path string, isDone func() bool, produce func() error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
 	watcher := lockWatcher{path: path + lockSuffix}
-	for interval := minPollInterval; !isVerified(path); interval = min(2*interval, maxPollInterval) {
+	for interval := minPollInterval; !isDone(); interval = min(2*interval, maxPollInterval) {
 		lock, err := filelock.Open(watcher.path, os.O_CREATE|os.O_RDWR, fileMode, filelock.Exclusive)
 		if err == nil {
-			return produceLocked(lock, path, produce)
+			return produceLocked(lock, isDone, produce)
 		} else if !errors.Is(err, filelock.ErrHeld) {
 			return produce() // intact files stay usable on a full or read-only disk
 		}
@@ -51,9 +56,9 @@ func ensureFile(ctx context.Context, path string, produce func() error) error {
 	return nil
 }
 
-func produceLocked(lock *os.File, path string, produce func() error) error {
+func produceLocked(lock *os.File, isDone func() bool, produce func() error) error {
 	defer lock.Close()
-	if isVerified(path) {
+	if isDone() {
 		return nil
 	}
 	result := make(chan error, 1)

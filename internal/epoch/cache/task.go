@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
-	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
 )
@@ -23,7 +22,7 @@ const (
 	taskEmbed      taskKind = "embed"
 )
 
-// task is a piece of work that reads a whole snapshot. On success it leaves one verified file.
+// task is a piece of work that reads much of a snapshot. On success it leaves verified files.
 type task struct {
 	Cache        Cache
 	Kind         taskKind
@@ -36,30 +35,28 @@ type task struct {
 var emptySnapshot = sync.OnceValue(graph.NewEmpty)
 
 func (t task) execute(ctx context.Context) error {
-	if t.Kind == taskApplyDelta {
-		return t.applyDelta()
-	}
-	snapshot, err := t.openIntactSnapshot(t.Snapshot)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
 	switch t.Kind {
 	case taskVerify:
-		return nil
+		base, err := t.Cache.openIntactBase(t.Snapshot)
+		if err != nil {
+			return err
+		}
+		return base.Close()
+	case taskApplyDelta:
+		return t.applyDelta()
 	case taskWriteDelta:
-		return t.writeDelta(snapshot)
+		return t.writeDelta()
 	case taskEmbed:
-		return t.writeTable(ctx, snapshot)
+		return t.Cache.deriveEpoch(ctx, t.Snapshot)
 	default:
 		return fmt.Errorf("unknown task kind %q", t.Kind)
 	}
 }
 
-// openIntactSnapshot removes the snapshot's file if it is damaged. The hash suffices as a check,
-// because only valid snapshots enter the cache.
-func (t task) openIntactSnapshot(hash graph.Hash) (*graph.Snapshot, error) {
-	path := t.Cache.getSnapshotPath(hash)
+// openIntactBase removes the base's file if it is damaged. The hash suffices as a check, because
+// only valid bases enter the cache.
+func (c Cache) openIntactBase(hash graph.Hash) (*graph.Snapshot, error) {
+	path := c.getSnapshotPath(hash)
 	snapshot, err := graph.Open(path)
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || err == nil && isVerified(path) {
 		return snapshot, err
@@ -78,7 +75,7 @@ func (t task) openBase(hash graph.Hash) (*graph.Snapshot, error) {
 	if hash == emptySnapshot().Hash() {
 		return emptySnapshot(), nil
 	}
-	return t.openIntactSnapshot(hash)
+	return t.Cache.openIntactBase(hash)
 }
 
 func (t task) applyDelta() error {
@@ -102,7 +99,12 @@ func (t task) applyDelta() error {
 	return writeVerified(t.Cache.getSnapshotPath(t.Snapshot), func(file *pacedFile) error { return graph.ApplyDelta(file, base, delta) })
 }
 
-func (t task) writeDelta(target *graph.Snapshot) error {
+func (t task) writeDelta() error {
+	target, err := t.Cache.openIntactBase(t.Snapshot)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
 	base, err := t.openBase(t.Base)
 	if err != nil {
 		return err
@@ -111,29 +113,12 @@ func (t task) writeDelta(target *graph.Snapshot) error {
 	return writeVerified(t.Cache.getDeltaPath(t.Base, t.Snapshot), func(file *pacedFile) error { return graph.WriteDelta(file, base, target) })
 }
 
-// writeTable computes the address table, unless an intact one exists.
-func (t task) writeTable(ctx context.Context, snapshot *graph.Snapshot) error {
-	path := t.Cache.getTablePath(t.Snapshot)
-	if existing, err := embed.OpenTable(path); err == nil {
-		defer existing.Close()
-		if existing.SnapshotHash() == t.Snapshot && existing.Verify() == nil {
-			markVerified(path)
-			return nil
-		}
-	}
-	snapshot.ReleasePages()
-	table, err := embed.Compute(ctx, snapshot, embed.Options{Workers: t.Cache.EmbedWorkers})
-	if err != nil {
-		return err
-	}
-	return writeVerified(path, func(file *pacedFile) error {
-		_, err := table.WriteTo(file)
-		return err
-	})
+func writeFile(path string, fill func(*pacedFile) error) error {
+	return atomicfile.Write(path, fileMode, func(file *os.File) error { return fill(&pacedFile{file: file}) })
 }
 
 func writeVerified(path string, fill func(*pacedFile) error) error {
-	err := atomicfile.Write(path, fileMode, func(file *os.File) error { return fill(&pacedFile{file: file}) })
+	err := writeFile(path, fill)
 	if err == nil {
 		markVerified(path)
 	}

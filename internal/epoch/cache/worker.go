@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,6 +24,10 @@ const WorkerSubcommand = "epoch-worker"
 // workerNiceness gives a worker a tenth of a contended core: forwarding comes first, and an epoch
 // still completes on a saturated machine.
 const workerNiceness = 10
+
+// workerGCPercent keeps the peak memory near the live size. Collections are cheap, because the heap
+// is a few large arrays without pointers.
+const workerGCPercent = 5
 
 // FindWorkerCommand returns the Cache.WorkerCommand of a hypermesh process. It must not be used in
 // another executable, such as a test.
@@ -43,6 +48,7 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 		return fmt.Errorf("read task: %w", err)
 	}
 	disableHugePages()
+	debug.SetGCPercent(workerGCPercent)
 	result := make(chan error, 2)
 	go func() { result <- received.execute(ctx) }()
 	go func() {

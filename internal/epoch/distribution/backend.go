@@ -40,8 +40,22 @@ func (b backend) DescribeRelay(ctx context.Context) (bulk.Probe, error) {
 	return probe, nil
 }
 
-// OpenDelta continues after a client timeout, so that its next request finds the delta in the cache.
-func (b backend) OpenDelta(target graph.Hash, bases []graph.Hash) (*os.File, error) {
+func (b backend) WriteTransfer(output io.Writer, target graph.Hash, known []graph.Hash) error {
+	base, needsBase, err := b.cache.WriteRevisions(output, target, known)
+	if !needsBase {
+		return translateError(err)
+	}
+	delta, err := b.openDelta(base, known)
+	if err != nil {
+		return err
+	}
+	defer delta.Close()
+	_, err = io.Copy(output, delta)
+	return err
+}
+
+// openDelta continues after a client timeout, so that its next request finds the delta in the cache.
+func (b backend) openDelta(target graph.Hash, bases []graph.Hash) (*os.File, error) {
 	b.deltaMutex.Lock()
 	defer b.deltaMutex.Unlock()
 	delta, err := b.cache.OpenDelta(b.ctx, target, bases)
@@ -49,23 +63,26 @@ func (b backend) OpenDelta(target graph.Hash, bases []graph.Hash) (*os.File, err
 }
 
 // PublishEpoch spreads a manifest only after this relay can serve its snapshot.
-func (b backend) PublishEpoch(manifest *epoch.SignedManifest, delta io.Reader) error {
+func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader) error {
 	if err := b.submitManifest(manifest, b.manager.CheckManifest); err != nil {
 		return err
 	}
 	err := b.cache.VerifySnapshot(b.ctx, manifest.Snapshot)
-	if errors.Is(err, cache.ErrNoSnapshot) && delta != nil {
+	if errors.Is(err, cache.ErrNoSnapshot) && transfer != nil {
 		// No cache lock is held here: a slow client must not block a download from peers.
-		err = b.cache.StoreDelta(b.ctx, &manifest.Manifest, delta)
+		err = b.cache.StoreTransfer(b.ctx, manifest.SnapshotReference(), transfer)
+		if err == nil { // a client that is still sending parts that the cache has would miss the response
+			_, _ = io.CopyN(io.Discard, transfer, manifest.SnapshotSize)
+		}
 	}
 	if err != nil {
 		return translateError(err)
 	}
-	snapshot, err := b.cache.OpenSnapshot(b.config.Network, manifest.Snapshot)
+	base, err := b.cache.OpenBase(b.config.Network, manifest.Snapshot)
 	if err != nil {
 		return translateError(err)
 	}
-	defer snapshot.Close()
+	defer base.Close()
 	return b.submitManifest(manifest, b.manager.Publish)
 }
 

@@ -52,8 +52,9 @@ func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) 
 	ctx, cancel := context.WithTimeout(s.ctx, s.downloadTimeout)
 	defer cancel()
 	start, client := time.Now(), bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
-	err := client.DownloadDelta(ctx, request.Manifest.Snapshot, request.Bases, func(delta io.Reader) error {
-		return s.cache.StoreDelta(s.ctx, request.Manifest, delta)
+	missing := s.cache.FindMissingPart(request.Manifest.SnapshotReference())
+	err := client.DownloadDelta(ctx, missing.Hash, s.cache.ListKnownSnapshots(request.Bases), func(transfer io.Reader) error {
+		return s.cache.StoreTransfer(s.ctx, missing, transfer)
 	})
 	if err != nil && ctx.Err() != nil {
 		s.downloadTimeout = min(2*s.downloadTimeout, maxDownloadTimeout)

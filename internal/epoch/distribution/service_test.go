@@ -3,6 +3,7 @@ package distribution
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"log/slog"
@@ -139,7 +140,7 @@ func (p *pair) waitForAdoption(manifest *epoch.SignedManifest) {
 func TestEpochsSpreadAsWholeSnapshotThenDelta(t *testing.T) {
 	p, firstContent := newPair(t, true), epochtest.New(300, 1)
 	first := p.newPublication(firstContent)
-	second := p.newPublication(epochtest.Next(firstContent, epochtest.Change{RewiredShare: 0.1, Add: []string{"new"}, Remove: []graph.Index{3}}))
+	second := p.newPublication(epochtest.Next(firstContent, epochtest.Change{RewiredShare: 0.1, Add: []string{"new"}, Remove: []graph.Index{3}, NewBase: true}))
 	second.Base = first.Snapshot
 	for _, publication := range []publisher.Publication{first, first, second} {
 		p.checkError(p.publishEpoch(publication))
@@ -229,4 +230,38 @@ func TestReachabilityDistinguishesProtocols(t *testing.T) {
 			t.Fatalf("got %+v and error %v, expected %+v", actual, err, expected)
 		}
 	}
+}
+
+func TestRevisionsReachAFollowerAndANewcomer(t *testing.T) {
+	p, content := newPair(t, true), epochtest.New(300, 1)
+	revise := func(change epochtest.Change) publisher.Publication {
+		change.RewiredShare, change.Add = 0.1, []string{fmt.Sprint("new", content.Number)}
+		content = epochtest.Next(content, change)
+		return p.newPublication(content)
+	}
+	publishAndWait := func(publication publisher.Publication) {
+		t.Helper()
+		p.checkError(p.publishEpoch(publication))
+		p.waitForAdoption(publication.Manifest)
+	}
+	publishAndWait(revise(epochtest.Change{})) // the first epoch already has a revision
+	revise(epochtest.Change{})                 // never published
+	publication := revise(epochtest.Change{Remove: []graph.Index{3}})
+	publishAndWait(publication)
+	if served, _ := filepath.Glob(filepath.Join(p.relays[0].cache.Directory, "*.delta")); len(served) != 1 {
+		t.Fatalf("served %v, expected one delta for the base", served)
+	}
+	stopped := p.relays[1]
+	p.postAction(func(clock.Instant) { p.relays[1] = &testRelay{} })
+	stopped.Service.Close()
+	p.startRelay(1, t.TempDir())
+	p.waitForAdoption(publication.Manifest)
+
+	earlierBase := content.Snapshot.Base().Hash()
+	publication = revise(epochtest.Change{NewBase: true})
+	publishAndWait(publication)
+	if served, _ := filepath.Glob(filepath.Join(p.relays[0].cache.Directory, fmt.Sprintf("%s.%s.delta", content.Snapshot.Hash(), earlierBase))); len(served) != 1 {
+		t.Fatalf("served %v, expected a delta from the earlier base", served)
+	}
+	publishAndWait(revise(epochtest.Change{}))
 }

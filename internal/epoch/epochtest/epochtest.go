@@ -39,18 +39,22 @@ func FromSnapshot(number uint64, snapshot *graph.Snapshot) *epoch.Epoch {
 // Change describes a successor epoch. Its indexes refer to the previous epoch.
 type Change struct {
 	Seed         uint64
-	RewiredShare float64                // share of accounts that replace all their follows, and so move
+	RewiredShare float64                // share of accounts that replace all their follows; some of them move
 	Add          []string               // handles of new accounts, which follow random accounts
 	Remove       []graph.Index          // accounts that disappear
 	Rename       map[graph.Index]string // new handles; the IDs stay
 	Rekey        []graph.Index          // accounts that get another key, or a first one
 	Unenrol      []graph.Index          // accounts that lose their key
+	NewBase      bool                   // embed afresh, which may change every index and angle
 }
 
-// Next returns the successor of previous. Indexes shift when accounts are added or removed.
+// Next returns the successor of previous: a revision of it, unless change.NewBase is set.
 func Next(previous *epoch.Epoch, change Change) *epoch.Epoch {
 	random := rand.New(rand.NewPCG(change.Seed, previous.Number))
-	var builder graph.Builder
+	builder := graph.Builder{HasTestKeys: previous.Snapshot.HasTestKeys()}
+	if !change.NewBase {
+		builder.Previous = previous.Snapshot
+	}
 	ordinals := copyAccounts(&builder, previous.Snapshot, change)
 	followRandomAccounts := func(follower, count int) {
 		for range count {
@@ -83,7 +87,7 @@ func Next(previous *epoch.Epoch, change Change) *epoch.Epoch {
 func copyAccounts(builder *graph.Builder, snapshot *graph.Snapshot, change Change) []int {
 	ordinals := make([]int, snapshot.AccountCount())
 	for index := range graph.Index(len(ordinals)) {
-		if slices.Contains(change.Remove, index) {
+		if slices.Contains(change.Remove, index) || snapshot.IsRemoved(index) {
 			ordinals[index] = -1
 			continue
 		}

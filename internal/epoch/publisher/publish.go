@@ -19,7 +19,7 @@ import (
 type Publication struct {
 	Manifest *epoch.SignedManifest
 	Snapshot *graph.Snapshot // may be nil if the relay has it
-	Base     *graph.Snapshot // optional: if the relay has it, only the difference is uploaded
+	Base     *graph.Snapshot // optional: if the relay has it, only the difference between the bases is uploaded
 	Progress io.Writer       // optional: receives the progress of the upload
 }
 
@@ -50,14 +50,14 @@ func (p Publication) Publish(ctx context.Context, endpoints []string) (string, e
 }
 
 func (p Publication) uploadSnapshot(ctx context.Context, client bulk.Client) error {
-	base := p.selectBase(ctx, client)
+	held := listHeldSnapshots(ctx, client)
 	reader, writer := io.Pipe()
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
 		meter := progress.NewMeter(p.Progress, "uploading to "+client.Endpoint, 0)
 		defer meter.Close()
-		writer.CloseWithError(graph.WriteDelta(io.MultiWriter(writer, meter), base, p.Snapshot))
+		writer.CloseWithError(p.writeTransfer(io.MultiWriter(writer, meter), held))
 	}()
 	err := client.PublishEpoch(ctx, p.Manifest, reader)
 	reader.Close()
@@ -65,13 +65,27 @@ func (p Publication) uploadSnapshot(ctx context.Context, client bulk.Client) err
 	return err
 }
 
-func (p Publication) selectBase(ctx context.Context, client bulk.Client) *graph.Snapshot {
-	if p.Base != nil {
-		probe, err := client.FetchProbe(ctx)
-		holdsBase := func(info epoch.Info) bool { return info.Snapshot == p.Base.Hash() && info.IsHeld() }
-		if err == nil && slices.ContainsFunc(probe.Epochs, holdsBase) {
-			return p.Base
+func listHeldSnapshots(ctx context.Context, client bulk.Client) (held []graph.Hash) {
+	probe, _ := client.FetchProbe(ctx) // without an answer, everything is uploaded
+	for _, info := range probe.Epochs {
+		if info.IsHeld() {
+			held = append(held, info.Snapshot)
 		}
 	}
-	return graph.NewEmpty()
+	return held
+}
+
+// writeTransfer writes the revisions from the newest backwards and then the base, until the relay
+// holds the rest.
+func (p Publication) writeTransfer(output io.Writer, held []graph.Hash) error {
+	for _, revision := range slices.Backward(p.Snapshot.Revisions()) {
+		if _, err := output.Write(revision.Bytes()); err != nil || slices.Contains(held, revision.Previous.Hash) {
+			return err
+		}
+	}
+	earlier := graph.NewEmpty()
+	if p.Base != nil && slices.Contains(held, p.Base.Hash()) {
+		earlier = p.Base.Base()
+	}
+	return graph.WriteDelta(output, earlier, p.Snapshot.Base())
 }

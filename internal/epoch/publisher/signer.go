@@ -65,6 +65,27 @@ func OpenSigner(keyPath string, network epoch.Network) (*Signer, error) {
 // Close releases the key.
 func (s *Signer) Close() error { return s.lock.Close() }
 
+const (
+	// DefaultLeadTime is the time that relays get for an ordinary epoch.
+	DefaultLeadTime = 5 * time.Minute
+	// NewBaseLeadTime is the time that they get to download and embed a new base, and replace most links.
+	NewBaseLeadTime = 30 * time.Minute
+)
+
+// ChooseLeadTime returns NewBaseLeadTime for a base that replaces a revised snapshot. A revision
+// gets DefaultLeadTime, but does not cut short the lead time of its base.
+func (s *Signer) ChooseLeadTime(snapshot *graph.Snapshot, now time.Time) time.Duration {
+	last := s.ledger.Networks[s.network.ID()]
+	switch {
+	case snapshot.RevisionCount() > 0:
+		return max(DefaultLeadTime, min(last.Manifest.ActivatesAt.Sub(now), NewBaseLeadTime))
+	case last.Snapshot.RevisionCount > 0:
+		return NewBaseLeadTime
+	default:
+		return DefaultLeadTime
+	}
+}
+
 // ProposeManifest creates and signs a manifest. If the proposal repeats the key's last one, it
 // returns that manifest again, so that an interrupted run can be repeated.
 func (s *Signer) ProposeManifest(proposal Proposal) (*epoch.SignedManifest, error) {
@@ -103,7 +124,7 @@ func (s *Signer) CosignManifest(proposed *epoch.SignedManifest, terms Terms) (*e
 	switch {
 	case proposed.Network != s.network.ID():
 		return nil, errors.New("manifest belongs to another network")
-	case proposed.Snapshot != terms.Snapshot.Hash() || proposed.SnapshotSize != int64(len(terms.Snapshot.Bytes())):
+	case proposed.Snapshot != terms.Snapshot.Hash() || proposed.SnapshotSize != terms.Snapshot.Size():
 		return nil, fmt.Errorf("manifest names snapshot %s, but the given snapshot is %s", proposed.Snapshot, terms.Snapshot.Hash())
 	case !proposed.Successors.Equal(terms.Successors):
 		return nil, fmt.Errorf("manifest names the successor keys %v with threshold %d; --successor and --successor-threshold must match",

@@ -27,6 +27,7 @@ type Options struct {
 	FollowsPath    string
 	AccountsPath   string // optional
 	EnrolmentsPath string // optional
+	PreviousPath   string // optional: the snapshot of the epoch before; see graph.Revise. It may equal OutputPath.
 	OutputPath     string // if empty, the snapshot is built in memory
 	// FollowerColumn and FolloweeColumn, if set, are two names in the header of the follows file,
 	// or two numbers from 1 if it has no header.
@@ -62,6 +63,14 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 	}
 	m := &importer{options: options, ordinals: map[string]int32{}, unlistedStake: defaultStake, commentedWords: map[string]string{}}
 	m.builder.TestKeys = options.TestKeys
+	if options.PreviousPath != "" {
+		previous, err := graph.OpenValidated(options.PreviousPath)
+		if err != nil {
+			return nil, err
+		}
+		defer previous.Close()
+		m.builder.Previous = previous
+	}
 	for _, readInput := range []func(context.Context) error{m.readAccounts, m.readFollows, m.readEnrolments} {
 		if err := readInput(ctx); err != nil {
 			return nil, err

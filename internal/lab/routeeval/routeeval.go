@@ -136,7 +136,8 @@ func transformAddresses(table *embed.Table, config Config) (*embed.Table, error)
 func assignHomes(snapshot *graph.Snapshot, config Config, random *rand.Rand) []int32 {
 	homes := slices.Repeat([]int32{workload.NoRelay}, snapshot.AccountCount())
 	if config.Placement == nil {
-		for index, account := range random.Perm(len(homes)) {
+		isRemoved := func(account int) bool { return snapshot.IsRemoved(graph.Index(account)) }
+		for index, account := range slices.DeleteFunc(random.Perm(len(homes)), isRemoved) {
 			homes[account] = int32(index % config.RelayCount)
 		}
 		return homes

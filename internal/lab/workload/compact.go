@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -24,6 +25,9 @@ const (
 	deltaExtension  = ".delta"
 	scenarioVersion = 2
 )
+
+// NewBasePrefix starts the name of an Epoch fault's file whose graph is published as a new base.
+const NewBasePrefix = "base-"
 
 type scenarioFile struct {
 	Version int `json:"version"`
@@ -64,7 +68,7 @@ func Open(ctx context.Context, directory string, shard Shard) (*Workload, *graph
 		return nil, nil, err
 	}
 	load.Restrict(shard)
-	snapshot, err := load.importFollows(ctx, FollowsFile, "")
+	snapshot, err := load.importFollows(ctx, FollowsFile)
 	return load, snapshot, err
 }
 
@@ -97,22 +101,44 @@ func openCompact(directory string, scenarioText []byte, shard Shard) (*Workload,
 	return load, snapshot, nil
 }
 
-func (w *Workload) importFollows(ctx context.Context, name, outputPath string) (*graph.Snapshot, error) {
-	return importer.Import(ctx, importer.Options{FollowsPath: w.GetPath(name), AccountsPath: w.GetAccountsPath(), OutputPath: outputPath, TestKeys: true})
+func (w *Workload) importFollows(ctx context.Context, name string) (*graph.Snapshot, error) {
+	return importer.Import(ctx, importer.Options{FollowsPath: w.GetPath(name), AccountsPath: w.GetAccountsPath(), TestKeys: true})
 }
 
-// BuildEpoch writes the snapshot that an Epoch fault publishes to outputPath, and opens it. previous
-// is the snapshot of the epoch before.
+// BuildEpoch writes the snapshot that an Epoch fault publishes to outputPath, and opens it. It is a
+// revision of previous, the snapshot of the epoch before, unless the fault's file has NewBasePrefix.
 func (w *Workload) BuildEpoch(ctx context.Context, fault Fault, previous *graph.Snapshot, outputPath string) (*graph.Snapshot, error) {
-	if filepath.Ext(fault.File) != deltaExtension {
-		return w.importFollows(ctx, fault.File, outputPath)
-	}
-	delta, err := os.ReadFile(w.GetPath(fault.File))
+	current, err := w.readEpochGraph(ctx, fault.File, previous, outputPath)
 	if err != nil {
 		return nil, err
 	}
-	if err := atomicfile.Write(outputPath, fileMode, func(file *os.File) error { return graph.ApplyDelta(file, previous, delta) }); err != nil {
-		return nil, fmt.Errorf("apply %s: %w", w.GetPath(fault.File), err)
+	defer current.Close()
+	next := current
+	if !strings.HasPrefix(fault.File, NewBasePrefix) {
+		if next, err = graph.Revise(previous, current); err != nil {
+			return nil, err
+		}
+	}
+	if err := next.WriteFile(outputPath); err != nil {
+		return nil, err
 	}
 	return graph.Open(outputPath)
+}
+
+// readEpochGraph returns the graph in an Epoch fault's file, as a base. It may write scratchPath.
+func (w *Workload) readEpochGraph(ctx context.Context, name string, previous *graph.Snapshot, scratchPath string) (*graph.Snapshot, error) {
+	if filepath.Ext(name) != deltaExtension {
+		return w.importFollows(ctx, name)
+	}
+	delta, err := os.ReadFile(w.GetPath(name))
+	if err != nil {
+		return nil, err
+	}
+	if previous, err = previous.Flatten(); err != nil {
+		return nil, err
+	}
+	if err := atomicfile.Write(scratchPath, fileMode, func(file *os.File) error { return graph.ApplyDelta(file, previous, delta) }); err != nil {
+		return nil, fmt.Errorf("apply %s: %w", w.GetPath(name), err)
+	}
+	return graph.Open(scratchPath)
 }
