@@ -48,6 +48,8 @@ func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {
 	return position
 }
 
+func (l *ringLog) IsBacklogged(clock.Instant) bool { return false }
+
 func (l *ringLog) ScheduleCommit(clock.Instant) {}
 
 func (l *ringLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {

@@ -30,8 +30,9 @@ func (d *destination) isOpen() bool { return d.flow.State() == flow.StateOpen }
 
 // senderState is what the sending side keeps for each hosted account.
 type senderState struct {
-	pending admission.Queue
-	flow    flow.Sender
+	pending     admission.Queue
+	flow        flow.Sender
+	submissions senderSubmissions
 }
 
 // conversation is the sending half of a pair. It exists while the pair has a pending message, an
@@ -228,8 +229,8 @@ func (c *conversation) findPrevious(index int) protocol.Sequence {
 	return protocol.Sequence{}
 }
 
-// enqueueMessage appends a pending message whose sequence is the conversation's highest. A backlog from
-// before a restart or a move is no sign of overload, so it counts as waiting.
+// enqueueMessage appends a pending message whose sequence is the conversation's highest. A backlog has already
+// waited, for a restart, a move or its turn at the log. It is neither urgent nor a sign of overload.
 func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, isBacklog bool) {
 	added.conversation = c
 	added.class = e.admission.Add(now, c.getQueues(), isBacklog || c.isStalled())

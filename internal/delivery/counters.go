@@ -16,6 +16,7 @@ type counters struct {
 	refusedInvalid, refusedNotReady                              *counter.Counter
 	refusedMailbox, refusedStorage                               *counter.Counter
 	refusedByQueues                                              [admission.CauseCount]*counter.Counter
+	queuedSubmissions, refusedLogQueue                           *counter.Counter
 	receiptLatency                                               *counter.Histogram
 	belowFloor, failedAsForgotten                                *counter.Counter
 	commitTimeouts, staleAnswers                                 *counter.Counter
@@ -60,10 +61,12 @@ func registerCounters(set *counter.Set) counters {
 		pathsAvoided:    set.RegisterCause("delivery_path_changes", "dropped"),
 		pathsRestored:   set.RegisterCause("delivery_path_changes", "restored"),
 
-		refusedInvalid:  registerRefusal("invalid"),
-		refusedNotReady: registerRefusal("not_ready"),
-		refusedMailbox:  registerRefusal("unacknowledged_events"),
-		refusedStorage:  registerRefusal("storage"),
+		queuedSubmissions: set.Register("delivery_submissions_queued"),
+		refusedLogQueue:   registerRefusal("log_queue"),
+		refusedInvalid:    registerRefusal("invalid"),
+		refusedNotReady:   registerRefusal("not_ready"),
+		refusedMailbox:    registerRefusal("unacknowledged_events"),
+		refusedStorage:    registerRefusal("storage"),
 
 		malformed:     registerRejection("malformed"),
 		unauthentic:   registerRejection("unauthentic"),

@@ -44,6 +44,8 @@ type Log interface {
 	DataLossGeneration() uint64
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
+	// IsBacklogged reports whether a record appended now would wait long behind uncommitted ones.
+	IsBacklogged(now clock.Instant) bool
 }
 
 // Dependencies is everything that an Engine uses.
@@ -82,18 +84,19 @@ type Engine struct {
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
 
-	epochs    epochSet
-	accounts  accountTable
-	outbox    outbox
-	scheduler scheduler
-	flow      *flow.Controller
-	admission *admission.Controller
-	inbox     inbox
-	commits   commitQueues
-	replies   replyQueues
-	compactor compactor
-	replay    replayProgress
-	buffers   buffers
+	epochs      epochSet
+	accounts    accountTable
+	outbox      outbox
+	submissions submissionQueue
+	scheduler   scheduler
+	flow        *flow.Controller
+	admission   *admission.Controller
+	inbox       inbox
+	commits     commitQueues
+	replies     replyQueues
+	compactor   compactor
+	replay      replayProgress
+	buffers     buffers
 }
 
 // buffers is scratch space. No content is valid across calls of the Engine.
@@ -147,6 +150,7 @@ func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
 	e.flushAnswers(now)
+	e.saveQueuedSubmissions(now)
 	e.serveConversations(now)
 	e.sendRequests(now)
 	e.keyring.StartBatches()
@@ -158,10 +162,11 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+	if e.hasAnswersToFlush() || e.canSaveQueuedSubmission() || e.keyring.CanStartBatch() {
 		return 0
 	}
-	return min(e.scheduler.getDeadline(), e.flow.Deadline(), e.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.getDeadline(), e.flow.Deadline(), e.submissions.getTimeoutDeadline(e.limits.CommitTimeout.Duration),
+		e.commits.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.
@@ -208,6 +213,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.admission.Total().CountActive() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+	return e.admission.Total().CountActive() > 0 || e.submissions.senders.Len() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
 		e.commits.completions.Len() > 0 || e.commits.publications.Len() > 0
 }

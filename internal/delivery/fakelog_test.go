@@ -101,3 +101,5 @@ func (l *fakeLog) truncate(position store.Position) [][]byte {
 	l.synced, l.committed, l.flushAt = l.end, l.end, 0
 	return lost
 }
+
+func (l *fakeLog) IsBacklogged(clock.Instant) bool { return l.end-l.committed > 128<<10 }

@@ -43,6 +43,8 @@ type Limits struct {
 	PendingPerDestination int `json:"pending_per_destination"`
 	// WindowBytes limits the unanswered messages of one pair, and the window of one destination.
 	WindowBytes int64 `json:"window_bytes"`
+	// QueuedSubmissionBytes limits the submissions that wait for their turn at a backlogged log.
+	QueuedSubmissionBytes int64 `json:"queued_submission_bytes"`
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
 	// HistoryMessages is the number of delivered messages above which their statuses and
@@ -87,6 +89,7 @@ func DefaultLimits() Limits {
 		PendingMessages:       1 << 20,
 		PendingPerDestination: 1 << 17,
 		WindowBytes:           4 << 20,
+		QueuedSubmissionBytes: 64 << 20,
 		FailedMessages:        1 << 18,
 		HistoryMessages:       1 << 15,
 		MaxHistoryMessages:    1 << 25,

@@ -15,10 +15,35 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// Submit implements message.Service. Every refusal except CodeUnavailable happens during the call.
-func (e *Engine) Submit(now clock.Instant, session message.Session, submission *message.Submission, done func(message.Saved, error)) {
-	saved, err := e.saveSubmission(now, session, submission)
-	e.confirmSaved(now, saved, err, done)
+var (
+	errLogQueue    = refuseOverloaded("this account sends faster than the relay can save and replicate")
+	errStillQueued = refuseTemporarily(message.CodeUnavailable, "an earlier send with this idempotency_key is still waiting to be saved")
+)
+
+// Submit implements message.Service. Every temporary refusal except CodeUnavailable happens during the call.
+func (e *Engine) Submit(now clock.Instant, session message.Session, request *message.Submission, done func(message.Saved, error)) {
+	added, err := e.prepareSubmission(now, session, request)
+	if err != nil {
+		done(message.Saved{}, err)
+		return
+	}
+	if request.IdempotencyKey != "" && e.answerRepetition(now, &added, request.IdempotencyKey, done) {
+		return
+	}
+	own := &added.sender.state.sending.submissions
+	switch err := e.admitMessage(now, added.sender, added.recipient); {
+	case err != nil:
+		done(message.Saved{}, err)
+	case !own.mustWait(now, e.log):
+		e.saveSubmission(now, &added, done)
+	case e.submissions.hasRoom(now, own, e.limits.QueuedSubmissionBytes):
+		e.counters.queuedSubmissions.Increment()
+		key := e.outbox.history.GetKey(added.sender.index, added.id)
+		e.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})
+	default:
+		e.counters.refusedLogQueue.Increment()
+		done(message.Saved{}, errLogQueue)
+	}
 }
 
 // Retry implements message.Service. A message that is pending or delivered is only confirmed.
@@ -35,52 +60,94 @@ func (e *Engine) confirmSaved(now clock.Instant, saved history.Entry, err error,
 	e.awaitCommit(now, completion{doneSaving: done, saved: saved})
 }
 
-func (e *Engine) saveSubmission(now clock.Instant, session message.Session, submission *message.Submission) (history.Entry, error) {
+// prepareSubmission validates and encodes request. The result's content is valid until the next call.
+func (e *Engine) prepareSubmission(now clock.Instant, session message.Session, request *message.Submission) (submission, error) {
 	sender, err := e.checkSession(session)
 	if err != nil {
-		return history.Entry{}, err
+		return submission{}, err
 	}
-	recipient, err := e.validateSubmission(sender, submission)
+	recipient, err := e.validateSubmission(sender, request)
 	if err != nil {
 		e.counters.refusedInvalid.Increment()
-		return history.Entry{}, err
-	}
-	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: recipient}
-	event.ID, event.Content = e.encodeSubmission(sender, recipient, submission)
-	if submission.IdempotencyKey != "" {
-		if earlier, found := e.outbox.findSaved(sender, event.ID); found && earlier.ID == event.ID {
-			e.counters.repeated.Increment()
-			return earlier, nil
-		} else if found {
-			e.counters.refusedInvalid.Increment()
-			return earlier, message.Refuse(message.CodeConflict,
-				"idempotency_key %q belongs to message %s, which has another recipient or content", submission.IdempotencyKey, earlier.ID)
-		}
-	}
-	if err := e.admitMessage(now, sender, recipient); err != nil {
-		return history.Entry{}, err
+		return submission{}, err
 	}
 	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
-	mayHaveArrived := submission.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
-	return e.saveMessage(now, sender, &event, submission.To, mayHaveArrived).summarize(), nil
+	mayHaveArrived := request.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
+	id, content := e.encodeSubmission(sender, recipient, request)
+	return submission{sender: sender, recipient: recipient, handle: request.To, id: id, content: content, mayHaveArrived: mayHaveArrived}, nil
 }
 
-func (e *Engine) validateSubmission(sender *account, submission *message.Submission) (identity.AccountID, error) {
+// answerRepetition calls done if an earlier submission has the idempotency key of added, and reports whether it did.
+func (e *Engine) answerRepetition(now clock.Instant, added *submission, key string, done func(message.Saved, error)) bool {
+	earlier, isSaved := e.outbox.findSaved(added.sender, added.id)
+	queued := e.submissions.byKey[e.outbox.history.GetKey(added.sender.index, added.id)]
+	if queued != nil {
+		earlier.ID = queued.id
+	}
+	switch {
+	case isSaved && earlier.ID == added.id:
+		e.counters.repeated.Increment()
+		e.confirmSaved(now, earlier, nil, done)
+	case queued != nil && earlier.ID == added.id:
+		done(message.Saved{}, errStillQueued)
+	case isSaved || queued != nil:
+		e.counters.refusedInvalid.Increment()
+		done(message.Saved{}, message.Refuse(message.CodeConflict,
+			"idempotency_key %q belongs to message %s, which has another recipient or content", key, earlier.ID))
+	default:
+		return false
+	}
+	return true
+}
+
+// saveSubmission saves added, and confirms it if done is not nil.
+func (e *Engine) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
+	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
+	event.ID = added.id
+	saved := e.saveMessage(now, added.sender, &event, added.handle, added.isQueued)
+	saved.mayHaveArrived = added.mayHaveArrived
+	if done != nil {
+		e.confirmSaved(now, saved.summarize(), nil, done)
+	}
+}
+
+func (e *Engine) canSaveQueuedSubmission() bool {
+	return e.submissions.canPop(e.log) && e.epochs.active != nil
+}
+
+// saveQueuedSubmissions appends queued submissions until the log is backlogged again.
+func (e *Engine) saveQueuedSubmissions(now clock.Instant) {
+	for step := 0; step < stepsPerAdvance && e.canSaveQueuedSubmission(); step++ {
+		if e.log.IsBacklogged(now) {
+			e.submissions.blockedAt = e.log.Committed() + 1
+			break
+		}
+		switch next, done := e.submissions.pop(); {
+		case next.sender.isServed():
+			e.saveSubmission(now, &next, done)
+		case done != nil:
+			done(message.Saved{}, errUnauthorized)
+		}
+	}
+	e.submissions.expireWaits(now, e.limits.CommitTimeout.Duration, e.counters.commitTimeouts)
+}
+
+func (e *Engine) validateSubmission(sender *account, request *message.Submission) (identity.AccountID, error) {
 	var none identity.AccountID
 	switch {
-	case len(submission.Body) > message.MaxBodySize:
-		return none, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(submission.Body), message.MaxBodySize)
-	case len(submission.ContentType) > message.MaxContentTypeSize || len(submission.IdempotencyKey) > message.MaxIdempotencyKeySize:
+	case len(request.Body) > message.MaxBodySize:
+		return none, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(request.Body), message.MaxBodySize)
+	case len(request.ContentType) > message.MaxContentTypeSize || len(request.IdempotencyKey) > message.MaxIdempotencyKeySize:
 		return none, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
 			message.MaxContentTypeSize, message.MaxIdempotencyKeySize)
-	case !protocol.IsValidText(&submission.Content):
+	case !protocol.IsValidText(&request.Content):
 		return none, message.Refuse(message.CodeInvalid, "body or content_type is not valid UTF-8")
 	case e.epochs.active == nil:
 		return none, errNoEpoch
 	}
-	index, found := e.epochs.active.Snapshot.FindHandle(submission.To)
+	index, found := e.epochs.active.Snapshot.FindHandle(request.To)
 	if !found {
-		return none, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", submission.To, e.epochs.active.Number)
+		return none, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, e.epochs.active.Number)
 	}
 	return e.epochs.active.Snapshot.ID(index), e.checkEnrolment(sender, index)
 }
@@ -99,13 +166,13 @@ func (e *Engine) checkEnrolment(sender *account, recipient graph.Index) error {
 
 // encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
 // only on the sender and the idempotency key, so one index finds a message by either.
-func (e *Engine) encodeSubmission(sender *account, recipient identity.AccountID, submission *message.Submission) (id message.ID, content []byte) {
+func (e *Engine) encodeSubmission(sender *account, recipient identity.AccountID, request *message.Submission) (id message.ID, content []byte) {
 	input := append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender.id[:]...)
-	input = wire.AppendBytes(input, submission.IdempotencyKey)
+	input = wire.AppendBytes(input, request.IdempotencyKey)
 	keyEnd := len(input)
-	input = protocol.AppendContent(append(input, recipient[:]...), &submission.Content)
+	input = protocol.AppendContent(append(input, recipient[:]...), &request.Content)
 	e.buffers.content = input
-	if submission.IdempotencyKey == "" {
+	if request.IdempotencyKey == "" {
 		binary.LittleEndian.PutUint64(id[:], e.random.Uint64())
 		binary.LittleEndian.PutUint64(id[8:], e.random.Uint64())
 	} else {
@@ -133,6 +200,10 @@ func (e *Engine) saveRetry(now clock.Instant, session message.Session, id messag
 	if err == nil {
 		err = e.admitMessage(now, sender, failed.recipient)
 	}
+	if err == nil && sender.state.sending.submissions.mustWait(now, e.log) {
+		e.counters.refusedLogQueue.Increment()
+		err = errLogQueue
+	}
 	if err != nil {
 		return saved, err
 	}
@@ -146,7 +217,8 @@ func (e *Engine) saveRetry(now clock.Instant, session message.Session, id messag
 	if mayHaveArrived {
 		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt
 	}
-	retried := e.saveMessage(now, sender, &event, handle, mayHaveArrived)
+	retried := e.saveMessage(now, sender, &event, handle, false)
+	retried.mayHaveArrived = mayHaveArrived
 	// If it were sent and then lost in a crash, the earlier send could be settled as "no" wrongly.
 	retried.awaitsCommit = true
 	return retried.summarize(), nil
@@ -166,7 +238,7 @@ func (e *Engine) validateRetry(sender *account, recipient identity.AccountID) (h
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
 // has set the event's Roles, ID, Peer and Content, and for a retry Origin and SavedAt.
-func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, mayHaveArrived bool) *outgoing {
+func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, isBacklog bool) *outgoing {
 	conversation := e.openConversation(sender, event.Peer)
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
 	savedAt := e.wall(now).UnixMicro()
@@ -178,9 +250,9 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 		event.Origin, event.SavedAt = event.Sequence, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt}
 	}
 	saved := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
-	saved.mayHaveArrived = mayHaveArrived
+	sender.state.sending.submissions.recordAppend(saved.position, e.log.Committed(), int(saved.size))
 	saved.expiresAt = now.Add(e.limits.getLifetime())
-	e.enqueueMessage(now, conversation, saved, false)
+	e.enqueueMessage(now, conversation, saved, isBacklog)
 	e.retainMessage(saved)
 	e.counters.saved.Increment()
 	return saved

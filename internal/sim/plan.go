@@ -56,6 +56,7 @@ type RelayProfile struct {
 	EmbedDelay  time.Duration // for each epoch from the start of the trace until Plan.QuietAt
 	DiskLatency time.Duration // 0 selects 1 ms
 	Latency     time.Duration // added to the paths from and to the relay
+	Uplink      simnet.Uplink
 }
 
 // ClientProfile describes how an account's client behaves. The zero value submits each message

@@ -72,6 +72,7 @@ func newRelay(w *world) *relay {
 	binary.LittleEndian.PutUint64(seed[:], w.network.Random.Uint64())
 	profile := getProfile(w.plan.Relays, r.Index)
 	r.key, r.ClockSkew = identity.NewPrivateKey(seed), profile.ClockSkew
+	r.Uplink = profile.Uplink
 	for _, directory := range []**disk.Memory{&r.keys, &r.data} {
 		*directory = disk.NewMemory(w.network.Random.Uint64(), r.scheduleInput)
 		(*directory).Latency = cmp.Or(profile.DiskLatency, time.Millisecond)

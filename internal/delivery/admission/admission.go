@@ -189,29 +189,3 @@ func (c *Controller) addCount(queues Queues, class Class, change int32) {
 // hold no more than what remains free. A single user therefore gets half of the limit, and a
 // user that holds little is admitted until the limit is really exhausted.
 func ExceedsShare[T int | int64](own, total, limit T) bool { return own >= limit-total }
-
-// throughputMeter averages the deliveries of the last few seconds. One second alone would overstate the
-// throughput behind a long queue, from which receipts come in bursts. Seconds without any do not count.
-type throughputMeter struct {
-	second           int64
-	current, average int
-	sampleCount      int // that have raised average, up to its weight
-}
-
-func (m *throughputMeter) addDelivery(now clock.Instant) {
-	const weight = 8
-	if second := int64(now) / int64(time.Second); second != m.second {
-		switch {
-		case m.current > m.average: // the first samples are not averaged with zeros
-			m.sampleCount = min(m.sampleCount+1, weight)
-			m.average += (m.current - m.average) / m.sampleCount
-		case m.current > 0:
-			m.average -= (m.average - m.current) / weight
-		}
-		m.second, m.current = second, 0
-	}
-	m.current++
-}
-
-// getRate follows a rising throughput without waiting for the second to end.
-func (m *throughputMeter) getRate() int { return max(m.average, m.current/maxQueueSeconds) }

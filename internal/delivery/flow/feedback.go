@@ -25,11 +25,13 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, answer Answer) {
 		c.addSample(now, d, roundTrip, answer.IsLocal)
 	}
 	// The queue in front of one recipient shows only in the delay of its answers. The window doubles
-	// in each round trip until it does.
+	// in each round trip until it does, and then shrinks by a quarter.
 	switch {
+	case IsQueued(roundTrip, d.roundTrip.Minimum()):
+		d.window.Shrink(answer.ByteCount/4, initialWindowBytes)
 	case d.queue.isEmpty():
 		d.window.Decay(answer.ByteCount, initialWindowBytes)
-	case !IsQueued(roundTrip, d.roundTrip.Minimum()):
+	default:
 		d.window.Grow(answer.ByteCount, c.config.MaxWindowBytes)
 	}
 	c.adjustRelayWindow(now, f, answer.ByteCount)

@@ -14,18 +14,12 @@ import (
 )
 
 const (
-	// An agreement takes about 30 µs, so inline ones occupy the state machine for 12% of the time
-	// at most. Below this rate, waking a worker would cost more than it saves.
-	inlinePerSecond = 4000
-	inlineBurst     = 32
-	batchSize       = 32
-	// A local key that finds the inline budget empty leaves it to the others for inlineExclusionTime.
-	inlineExclusionTime = time.Second
-	// A further worker starts when backlogPerWorker agreements wait for each busy one. While one keeps
-	// up, more would only take processors from the state machine.
-	backlogPerWorker = 4 * batchSize
-	// The last worker may share a core with the state machine, whose every step then waits for a time slice.
-	lastWorkerBacklog = 12 * batchSize
+	// An agreement takes about 50 µs. A relay with under inlinePerSecond of them saves the wake-up of a worker,
+	// and spends at most 1% of its time on them. A busier one runs none inline.
+	inlinePerSecond = 200
+	inlineBurst     = 8
+	// batchSize bounds the wait of one account behind the others' agreements to 2 ms.
+	batchSize = 32
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -79,8 +73,6 @@ type Keyring struct {
 	current, previous map[pairName]Key // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
 	inlineBudget      ratelimit.Bucket
-	excludedKey       *identity.PrivateKey // gets no inline agreement before excludedUntil
-	excludedUntil     clock.Instant
 	agreements        *counter.Counter
 
 	jobs        map[Pair]*job
@@ -118,11 +110,6 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 // Len returns the number of cache entries.
 func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
 
-// HasKey reports whether the pair's key is cached.
-func (k *Keyring) HasKey(pair Pair) bool {
-	return !k.current[pair.getName()].IsZero() || !k.previous[pair.getName()].IsZero()
-}
-
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
@@ -131,7 +118,7 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	}
 	if key, ready = k.previous[pair.getName()]; !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
-		if k.jobs[pair] != nil || !k.admitInline(now, pair.Local) {
+		if k.jobs[pair] != nil || !k.admitInline(now) {
 			return Key{}, false
 		}
 		key = pair.DeriveKey()
@@ -141,15 +128,13 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	return key, true
 }
 
-func (k *Keyring) admitInline(now clock.Instant, local *identity.PrivateKey) bool {
-	if local == k.excludedKey && now < k.excludedUntil {
-		return false
+// admitInline charges every agreement, inline or not, so the budget stays empty while the relay is busy.
+func (k *Keyring) admitInline(now clock.Instant) bool {
+	available := k.inlineBudget.Available(now)
+	if available > -inlineBurst {
+		k.inlineBudget.Charge(now, 1)
 	}
-	if k.inlineBudget.Take(now, 1) {
-		return true
-	}
-	k.excludedKey, k.excludedUntil = local, now.Add(inlineExclusionTime)
-	return false
+	return available >= 1
 }
 
 // AwaitKey calls done with pair.DeriveKey() after a later StartBatches. Callbacks for one pair run
@@ -171,12 +156,9 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 	pending.waiters = append(pending.waiters, done)
 }
 
-// CanStartBatch reports whether StartBatches has work to do.
+// CanStartBatch reports whether StartBatches has work to do. A further worker starts only for a full batch.
 func (k *Keyring) CanStartBatch() bool {
-	if k.busyWorkers > 0 && k.busyWorkers == k.workerCount-1 {
-		return k.queuedCount > lastWorkerBacklog
-	}
-	return k.queuedCount > k.busyWorkers*backlogPerWorker && k.busyWorkers < k.workerCount
+	return k.busyWorkers < k.workerCount && (k.queuedCount >= batchSize || k.queuedCount > 0 && k.busyWorkers == 0)
 }
 
 // StartBatches hands queued agreements to idle workers.

@@ -94,8 +94,8 @@ func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
 		keyring.AwaitKey(newTestPair(0, remote), func(clock.Instant, Key) {})
 	}
 	for keyring.StartBatches(); len(batches) > 0; batches = batches[1:] {
-		if len(batches) >= workerCount {
-			t.Fatalf("%d batches are in progress, expected fewer than %d below lastWorkerBacklog", len(batches), workerCount)
+		if len(batches) > workerCount {
+			t.Fatalf("%d batches are in progress, expected at most %d", len(batches), workerCount)
 		}
 		batches[0]()
 	}
@@ -104,14 +104,25 @@ func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
 	}
 }
 
-func TestHotAccountLeavesTheInlineBudgetToOthers(t *testing.T) {
-	keyring, hotKey := NewKeyring(1000, 1, nil, &counter.Counter{}), newTestPair(0, 0).Local
+func TestOnlyAQuietRelayComputesAgreementsInline(t *testing.T) {
+	keyring := NewKeyring(1000, 1, nil, &counter.Counter{})
 	var now clock.Instant
-	for remote := range byte(100) {
-		now = now.Add(time.Second / inlinePerSecond / 10)
-		keyring.GetKey(now, Pair{hotKey, newTestPair(0, remote).Remote})
+	var remote byte
+	countInline := func(count int, perSecond time.Duration) (inlineCount int) {
+		for range count {
+			now, remote = now.Add(time.Second/perSecond), remote+1
+			if _, ready := keyring.GetKey(now, newTestPair(0, remote)); ready {
+				inlineCount++
+			}
+		}
+		return inlineCount
 	}
-	if _, ready := keyring.GetKey(now, newTestPair(1, 2)); !ready {
-		t.Fatal("another account's agreement was not computed inline")
+	countInline(4*inlineBurst, 2*inlinePerSecond)
+	if inlineCount := countInline(100, 2*inlinePerSecond); inlineCount != 0 {
+		t.Errorf("a busy relay computed %d of 100 agreements inline, expected 0", inlineCount)
+	}
+	countInline(2*inlineBurst, inlinePerSecond/2)
+	if inlineCount := countInline(50, inlinePerSecond/2); inlineCount != 50 {
+		t.Errorf("a quiet relay computed %d of 50 agreements inline, expected all", inlineCount)
 	}
 }

@@ -1,0 +1,152 @@
+package delivery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+const (
+	// While the log is backlogged, a sender may append maxUncommittedBytes in the time of one commit. The
+	// slowest uplink, 5 Mbit/s, copies that to two replicas in 0.2 s.
+	maxUncommittedBytes = 64 << 10
+	// maxSubmissionWait is how long a sender's queue may stand before it takes no more.
+	maxSubmissionWait = 3 * time.Second
+)
+
+// submissionQueue is fair queueing in front of the log. The log commits in order, so one account's burst
+// would delay every other account's sends and arrivals until all of it had reached a replica. So the
+// submissions of a sender that has used its share of a backlogged log wait here, and such senders take turns.
+type submissionQueue struct {
+	senders    deque.Deque[*senderSubmissions]
+	unanswered deque.Deque[*queuedSubmission] // in order of arrival; some have been answered
+	byKey      map[history.Key]*queuedSubmission
+	byteCount  int64
+	// blockedAt is one more than the Log.Committed at which the log was last found backlogged.
+	blockedAt store.Position
+}
+
+// senderSubmissions is one sender's part of a submissionQueue.
+type senderSubmissions struct {
+	first, last *queuedSubmission
+	queuedBytes int64
+	// appendedBytes were appended from position appendedFrom on.
+	appendedFrom  store.Position
+	appendedBytes int
+}
+
+// submission is a message that has been admitted, and is not in the log yet.
+type submission struct {
+	sender         *account
+	recipient      identity.AccountID
+	handle         string // of recipient
+	id             message.ID
+	content        []byte
+	mayHaveArrived bool
+	isQueued       bool // it is bulk, and so is sent as a backlog
+}
+
+type queuedSubmission struct {
+	submission
+	key      history.Key
+	queuedAt clock.Instant
+	done     func(message.Saved, error) // nil once it has been called, or passed on
+	next     *queuedSubmission
+}
+
+func (s *senderSubmissions) recordAppend(position, committed store.Position, size int) {
+	if s.appendedBytes == 0 || s.appendedFrom < committed {
+		s.appendedFrom, s.appendedBytes = position, 0
+	}
+	s.appendedBytes += size
+}
+
+// mustWait reports whether the sender's next submission must be queued.
+func (s *senderSubmissions) mustWait(now clock.Instant, log Log) bool {
+	return s.first != nil || s.appendedBytes >= maxUncommittedBytes && s.appendedFrom >= log.Committed() && log.IsBacklogged(now)
+}
+
+// hasRoom reports whether the queue takes another submission of s.
+func (q *submissionQueue) hasRoom(now clock.Instant, s *senderSubmissions, maxBytes int64) bool {
+	isStanding := s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait
+	return !isStanding && !admission.ExceedsShare(s.queuedBytes, q.byteCount, maxBytes)
+}
+
+// push takes ownership of added, and copies its content.
+func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
+	added.content, added.handle = slices.Clone(added.content), strings.Clone(added.handle)
+	added.isQueued = true
+	if s.first == nil {
+		s.first = added
+		q.senders.PushBack(s)
+	} else {
+		s.last.next = added
+	}
+	s.last = added
+	s.queuedBytes += computeCharge(len(added.content))
+	q.byteCount += computeCharge(len(added.content))
+	q.unanswered.PushBack(added)
+	if q.byKey == nil {
+		q.byKey = map[history.Key]*queuedSubmission{}
+	}
+	q.byKey[added.key] = added
+}
+
+// pop removes the oldest submission of the sender whose turn it is. done is nil if it has timed out.
+func (q *submissionQueue) pop() (removed submission, done func(message.Saved, error)) {
+	s := q.senders.PopFront()
+	first := s.first
+	s.first = first.next
+	if s.first != nil {
+		q.senders.PushBack(s)
+	} else {
+		s.last = nil
+	}
+	s.queuedBytes -= computeCharge(len(first.content))
+	q.byteCount -= computeCharge(len(first.content))
+	delete(q.byKey, first.key)
+	removed, done = first.submission, first.done
+	*first = queuedSubmission{}
+	for q.unanswered.Len() > 0 && q.unanswered.Front().done == nil {
+		q.unanswered.PopFront()
+	}
+	if q.senders.Len() == 0 {
+		q.byKey = nil
+	}
+	return removed, done
+}
+
+// canPop reports whether a submission waits, and the log may have room for it.
+func (q *submissionQueue) canPop(log Log) bool {
+	return q.senders.Len() > 0 && q.blockedAt != log.Committed()+1
+}
+
+// getTimeoutDeadline returns when the oldest unanswered submission has waited for timeout.
+func (q *submissionQueue) getTimeoutDeadline(timeout time.Duration) clock.Instant {
+	if q.unanswered.Len() == 0 {
+		return clock.Never
+	}
+	return q.unanswered.Front().queuedAt.Add(timeout)
+}
+
+// expireWaits tells the clients that have waited for timeout that the outcome is unknown. Their submissions
+// stay queued, as those in the log would, so that later ones cannot overtake them.
+func (q *submissionQueue) expireWaits(now clock.Instant, timeout time.Duration, timeouts *counter.Counter) {
+	for q.getTimeoutDeadline(timeout) <= now {
+		if expired := q.unanswered.PopFront(); expired.done != nil {
+			timeouts.Increment()
+			expired.done(message.Saved{}, errCommitTimeout)
+			expired.done = nil
+		}
+	}
+}
