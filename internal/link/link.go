@@ -42,7 +42,8 @@ const (
 	ProtocolOverlay
 	ProtocolReplica
 	ProtocolEpoch
-	ProtocolLimit // one above the highest protocol
+	ProtocolShortcut // holds links, and has no frames
+	ProtocolLimit    // one above the highest protocol
 )
 
 // Info describes an established link.
@@ -93,6 +94,9 @@ type Links interface {
 	// sequence of frames, which starts at 1. The caller may send to other peers meanwhile.
 	Unacknowledged(peer Peer) iter.Seq2[uint64, []byte]
 
+	// GetOwnEndpoint returns where other relays should dial this one: the endpoint that it advertises,
+	// or else the one that most peers observe. It is zero until either is known.
+	GetOwnEndpoint() netip.AddrPort
 	// Info describes a link.
 	Info(peer Peer) Info
 	// FindByTag returns the link to the relay with that tag, or NoPeer.

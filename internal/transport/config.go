@@ -38,6 +38,8 @@ type Config struct {
 	Random    *rand.ChaCha8
 	Counters  *counter.Set
 	Output    Output
+	// Offload, if set, runs work on another goroutine and then done under the driver's serialisation.
+	Offload func(work func(), done func(now clock.Instant))
 	// KeyAgreement replaces X25519 in simulations, where it would take most of the run time.
 	// A relay leaves it nil.
 	KeyAgreement noise.DHFunc

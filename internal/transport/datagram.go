@@ -31,11 +31,12 @@ const (
 	keySize            = 32
 	tagSize            = 16
 	cookieSize         = 16
+	endpointsSize      = 2 * len(packedEndpoint{}) // see appendEndpoints
 	prefixSize         = 1 + 4
 	helloSize          = prefixSize + keySize + cookieSize
 	responderTagOffset = prefixSize + 8
-	initiationSize     = responderTagOffset + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + len(packedEndpoint{}) + tagSize)
-	responseSize       = prefixSize + 1 + keySize + (3*4 + len(packedEndpoint{}) + tagSize)
+	initiationSize     = responderTagOffset + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + endpointsSize + tagSize)
+	responseSize       = prefixSize + 1 + keySize + (3*4 + endpointsSize + tagSize)
 	dataHeaderSize     = prefixSize + 8
 	minDataSize        = dataHeaderSize + 1 + tagSize
 	maxPacketSize      = MaxDatagramSize - dataHeaderSize - tagSize

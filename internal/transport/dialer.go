@@ -26,10 +26,16 @@ const (
 
 // dialer holds the handshakes that this relay initiates.
 type dialer struct {
-	queue   []dialTarget
-	running []*session
-	targets map[dialTarget]struct{} // queued or running
-	rate    ratelimit.Bucket
+	queue        []dialTarget
+	targets      map[dialTarget]struct{} // queued or running
+	runningCount int
+	byRelay      map[identity.RelayID][]*session // the running ones whose responder is known
+	byEndpoint   map[netip.AddrPort]int          // counts the running ones
+	rate         ratelimit.Bucket
+}
+
+func newDialer(rate ratelimit.Bucket) dialer {
+	return dialer{targets: map[dialTarget]struct{}{}, byRelay: map[identity.RelayID][]*session{}, byEndpoint: map[netip.AddrPort]int{}, rate: rate}
 }
 
 // dialTarget holds the arguments of Connect.
@@ -41,29 +47,38 @@ type dialTarget struct {
 type dialState struct {
 	target       dialTarget
 	handshake    *noise.HandshakeState // nil until the responder's key is known
-	message      []byte
+	message      []byte                // nil until it has been computed
+	isComputing  bool                  // an agreementStep owns handshake
 	cookie       [cookieSize]byte
 	sentAt       []clock.Instant // indexed by the attempt number that a response echoes
 	timeoutCount int
 }
 
 func (d *dialer) find(relay identity.RelayID) *session {
-	for _, s := range d.running {
-		if s.relay == relay {
-			return s
-		}
+	if running := d.byRelay[relay]; len(running) > 0 {
+		return running[0]
 	}
 	return nil
 }
 
-func (d *dialer) isDialing(endpoint netip.AddrPort) bool {
-	return slices.ContainsFunc(d.running, func(s *session) bool { return s.endpoint == endpoint })
+func (d *dialer) add(s *session) {
+	d.targets[s.dial.target] = struct{}{}
+	d.byEndpoint[s.dial.target.endpoint]++
+	d.runningCount++
 }
 
 func (d *dialer) remove(s *session) {
-	index := slices.Index(d.running, s)
-	d.running = slices.Delete(d.running, index, index+1)
-	delete(d.targets, s.dial.target)
+	target := s.dial.target
+	delete(d.targets, target)
+	d.runningCount--
+	d.byEndpoint[target.endpoint]--
+	if d.byEndpoint[target.endpoint] == 0 {
+		delete(d.byEndpoint, target.endpoint)
+	}
+	d.byRelay[s.relay] = slices.DeleteFunc(d.byRelay[s.relay], func(running *session) bool { return running == s })
+	if len(d.byRelay[s.relay]) == 0 {
+		delete(d.byRelay, s.relay)
+	}
 }
 
 // Connect implements link.Links.
@@ -96,7 +111,7 @@ func (t *Transport) needsHandshake(now clock.Instant, target dialTarget) bool {
 }
 
 func (t *Transport) getDialDeadline() clock.Instant {
-	if len(t.dialer.queue) == 0 || len(t.dialer.running) >= t.limits.MaxHandshakes {
+	if len(t.dialer.queue) == 0 || t.dialer.runningCount >= t.limits.MaxHandshakes {
 		return clock.Never
 	}
 	return t.dialer.rate.ReadyAt(1)
@@ -119,28 +134,35 @@ func (t *Transport) startHandshake(now clock.Instant, target dialTarget) {
 	t.counters.handshakesStarted.Increment()
 	t.dialer.rate.Charge(now, 1)
 	s := t.addSession(&session{state: stateDialing, endpoint: target.endpoint, openedAt: now, dial: &dialState{target: target}})
-	t.dialer.targets[target] = struct{}{}
-	t.dialer.running = append(t.dialer.running, s)
+	t.dialer.add(s)
 	if target.relay == (identity.RelayID{}) || t.prepareInitiation(now, s, target.relay) {
 		t.retryHandshake(now, s)
 	}
 }
 
-// prepareInitiation computes the first Noise message for relay. On failure it removes s.
+// prepareInitiation has the first Noise message for relay computed and sent. On failure it removes s.
 func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay identity.RelayID) bool {
 	if !t.admitLink(now, relay, false) {
 		t.removeSession(s)
 		return false
 	}
 	handshake := t.noise.newHandshake(relay, true)
-	payload := binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex))
-	message, _, _, err := handshake.WriteMessage(nil, append(payload, t.advertised[:]...))
-	if err != nil {
-		t.counters.rejectedIdentity.Increment()
-		t.removeSession(s)
-		return false
-	}
-	s.relay, s.dial.handshake, s.dial.message = relay, handshake, message
+	s.relay, s.dial.handshake, s.dial.isComputing = relay, handshake, true
+	t.dialer.byRelay[relay] = append(t.dialer.byRelay[relay], s)
+	payload := t.appendEndpoints(binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex)), s)
+	var message []byte
+	var err error
+	t.agreements.addStep(func() { message, _, _, err = handshake.WriteMessage(nil, payload) }, func(now clock.Instant) {
+		switch {
+		case s.state != stateDialing:
+		case err != nil:
+			t.counters.rejectedIdentity.Increment()
+			t.removeSession(s)
+		default:
+			s.dial.message, s.dial.isComputing = message, false
+			t.sendInitiation(now, s, s.endpoint)
+		}
+	})
 	return true
 }
 
@@ -162,7 +184,7 @@ func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 
 func (t *Transport) sendInitiation(now clock.Instant, s *session, to netip.AddrPort) {
 	attempt := len(s.dial.sentAt)
-	if attempt == maxHandshakeDatagrams {
+	if s.dial.isComputing || attempt == maxHandshakeDatagrams {
 		return
 	}
 	s.dial.sentAt = append(s.dial.sentAt, now)
@@ -197,15 +219,30 @@ func (t *Transport) handleCookie(now clock.Instant, index sessionIndex, reader *
 
 func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
 	s, attempt := t.sessions[index], int(reader.Uint8())
-	if s == nil || s.state != stateDialing || attempt >= len(s.dial.sentAt) {
+	if s == nil || s.state != stateDialing || s.dial.isComputing || attempt >= len(s.dial.sentAt) {
 		t.counters.rejectedUnknownSession.Increment()
 		return
 	}
-	payload, send, receive, err := s.dial.handshake.ReadMessage(nil, reader.Rest())
-	if err != nil {
-		t.counters.rejectedAuthentication.Increment()
-		return
-	}
+	handshake, message, roundTrip := s.dial.handshake, slices.Clone(reader.Rest()), now.Sub(s.dial.sentAt[attempt])
+	var payload []byte
+	var send, receive *noise.CipherState
+	var err error
+	s.dial.isComputing = true
+	t.agreements.addStep(func() { payload, send, receive, err = handshake.ReadMessage(nil, message) }, func(now clock.Instant) {
+		switch {
+		case s.state != stateDialing:
+		case err != nil:
+			t.counters.rejectedAuthentication.Increment()
+			s.dial.isComputing = false
+		default:
+			s.keys.send.secret, s.keys.receive.secret, s.endpoint = send.UnsafeKey(), receive.UnsafeKey(), from
+			t.acceptResponse(now, s, payload, roundTrip)
+		}
+	})
+}
+
+// acceptResponse opens the link of an authenticated response, or removes s.
+func (t *Transport) acceptResponse(now clock.Instant, s *session, payload []byte, roundTrip time.Duration) {
 	fields := wire.NewReader(payload)
 	s.remoteIndex = sessionIndex(fields.Uint32())
 	if t.isSuperseded(s, sessionIndex(fields.Uint32()), sessionIndex(fields.Uint32())) {
@@ -217,10 +254,9 @@ func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index
 		t.removeSession(s)
 		return
 	}
-	s.keys.send.secret, s.keys.receive.secret = send.UnsafeKey(), receive.UnsafeKey()
-	s.endpoint, s.advertised = from, packedEndpoint(fields.Rest())
+	s.readEndpoints(&fields)
 	s.pendingFlags = flagPing // confirms the session to the responder
-	t.openLink(now, s, now.Sub(s.dial.sentAt[attempt]))
+	t.openLink(now, s, roundTrip)
 }
 
 // isSuperseded reports whether both ends already share another session, after a false hint or a
@@ -243,7 +279,7 @@ func (t *Transport) handleUnknownSession(now clock.Instant, from netip.AddrPort,
 		return
 	}
 	target := dialTarget{from, s.relay}
-	if _, exists := t.dialer.targets[target]; !exists && now >= s.nextHintAt && len(t.dialer.running) < t.limits.MaxHandshakes {
+	if _, exists := t.dialer.targets[target]; !exists && now >= s.nextHintAt && t.dialer.runningCount < t.limits.MaxHandshakes {
 		s.nextHintAt = now.Add(hintInterval)
 		t.startHandshake(now, target)
 	}

@@ -117,3 +117,46 @@ func (t *Transport) handleLinkFrame(s *session, frame []byte) {
 	}
 	s.advertised = packedEndpoint(frame[2:])
 }
+
+// appendEndpoints ends a handshake's payload with this relay's advertised endpoint, and the one at
+// which it reaches the peer.
+func (t *Transport) appendEndpoints(payload []byte, s *session) []byte {
+	observed := packEndpoint(s.endpoint)
+	return append(append(payload, t.advertised[:]...), observed[:]...)
+}
+
+func (s *session) readEndpoints(reader *wire.Reader) {
+	reader.Fill(s.advertised[:])
+	reader.Fill(s.observed[:])
+}
+
+// endpointVote finds the endpoint that most of the latest peers have observed, by the majority vote
+// of Boyer and Moore.
+type endpointVote struct {
+	endpoint netip.AddrPort
+	lead     int
+}
+
+const maxEndpointLead = 4
+
+// addVote counts an inbound link only while no other has voted, because anyone can open one.
+func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
+	if v.lead == 0 {
+		v.endpoint = observed
+	}
+	switch {
+	case isInbound:
+	case observed == v.endpoint:
+		v.lead = min(v.lead+1, maxEndpointLead)
+	default:
+		v.lead--
+	}
+}
+
+// GetOwnEndpoint implements link.Links.
+func (t *Transport) GetOwnEndpoint() netip.AddrPort {
+	if advertised := t.advertised.unpack(); advertised.Port() != 0 {
+		return advertised
+	}
+	return t.observed.endpoint
+}

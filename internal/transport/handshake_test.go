@@ -276,3 +276,17 @@ func TestPeersLearnTheAdvertisedEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnEndpointIsWhatMostPeersObserve(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, time.Millisecond)
+	if a.Transport.GetOwnEndpoint() != a.Endpoint || b.Transport.GetOwnEndpoint() != b.Endpoint {
+		t.Fatalf("own endpoints are %v and %v", a.Transport.GetOwnEndpoint(), b.Transport.GetOwnEndpoint())
+	}
+	a.ChangeEndpoint()
+	for range 5 {
+		a.ConnectTo(addRelay(network).Relay)
+	}
+	if actual := a.Transport.GetOwnEndpoint(); actual != a.Endpoint {
+		t.Fatalf("own endpoint is %v after a change, expected %v", actual, a.Endpoint)
+	}
+}

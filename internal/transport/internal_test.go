@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -135,7 +137,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		a.Advance(testInstant)
 		datagram := append([]byte(nil), input...)
 		if len(datagram) >= prefixSize { // a fuzzer cannot guess a session index
-			indexes := []sessionIndex{a.peers[1].localIndex, a.peers[1].remoteIndex, a.dialer.running[0].localIndex, a.dialer.running[1].localIndex, 0}
+			indexes := append(slices.Sorted(maps.Keys(a.sessions)), a.peers[1].remoteIndex, 0)
 			copy(datagram, a.beginDatagram(datagram[0], indexes[int(sessionChoice)%len(indexes)]))
 		}
 		a.HandleDatagram(testInstant, b.endpoint, datagram)
@@ -225,5 +227,30 @@ func BenchmarkHandshake(b *testing.B) {
 	}
 	if actual := int(responder.counters.opened.Value); actual != b.N+1 {
 		b.Fatalf("%d links opened, expected %d", actual, b.N+1)
+	}
+}
+
+func TestManyHandshakesRunOnWorkers(t *testing.T) {
+	const peerCount = 50
+	hub, peers := newBufferedRelay(1), []*bufferedRelay{}
+	var jobs []func()
+	hub.agreements.offload = func(work func(), done func(clock.Instant)) {
+		jobs = append(jobs, func() { work(); done(testInstant) })
+	}
+	for number := range uint16(peerCount) {
+		peers = append(peers, newBufferedRelay(2+number))
+		peers[number].Connect(testInstant, hub.endpoint, hub.self)
+		peers[number].transferTo(hub)
+	}
+	hub.Advance(testInstant)
+	if len(hub.sizes) != 0 || len(jobs) != maxWorkerCount || hub.Deadline() <= testInstant {
+		t.Fatalf("Advance sent %d datagrams and started %d jobs, expected 0 and %d", len(hub.sizes), len(jobs), maxWorkerCount)
+	}
+	for ; len(jobs) > 0; jobs = jobs[1:] {
+		jobs[0]()
+		hub.Advance(testInstant)
+	}
+	if len(hub.sizes) != peerCount {
+		t.Fatalf("%d responses, expected %d", len(hub.sizes), peerCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -24,7 +25,7 @@ const (
 
 // listener holds the handshakes that other relays initiate.
 type listener struct {
-	unconfirmed map[initiationKey]*session
+	unconfirmed map[initiationKey]*session // nil until the initiation has been read
 	rate        ratelimit.Bucket
 	cookieMAC   hash.Hash
 }
@@ -37,7 +38,7 @@ type initiationKey struct {
 
 type acceptState struct {
 	key         initiationKey
-	message     []byte
+	message     []byte // nil until it has been computed
 	respondedAt clock.Instant
 }
 
@@ -63,7 +64,7 @@ func (l *listener) isValidCookie(now clock.Instant, endpoint netip.AddrPort, coo
 // hasAnswered reports whether an unconfirmed session answers the initiation that relay calls index.
 func (l *listener) hasAnswered(relay identity.RelayID, index sessionIndex) bool {
 	for _, s := range l.unconfirmed {
-		if s.remoteIndex == index && s.relay == relay {
+		if s != nil && s.remoteIndex == index && s.relay == relay {
 			return true
 		}
 	}
@@ -93,16 +94,19 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	isUnexpected := t.IsResuming(now) && !t.dialer.isDialing(from)
+	isUnexpected := t.IsResuming(now) && t.dialer.byEndpoint[from] == 0
 	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1 ||
 		isUnexpected
+	answered, isRepeated := l.unconfirmed[key]
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()
 	case recipient != t.self.Tag():
 		t.counters.rejectedRecipient.Increment()
-	case l.unconfirmed[key] != nil:
-		t.sendResponse(now, l.unconfirmed[key], attempt)
+	case isRepeated:
+		if answered != nil && answered.accept.message != nil {
+			t.sendResponse(now, answered, attempt)
+		}
 	case isUnexpected && t.resumingUntil.Sub(now) > resumeDuration-redialDuration:
 		t.counters.rejectedHandshakeLimit.Increment()
 	case isLoaded && !l.isValidCookie(now, from, cookie):
@@ -110,18 +114,33 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 	case len(l.unconfirmed) >= t.limits.MaxHandshakes || !l.rate.Take(now, 1):
 		t.counters.rejectedHandshakeLimit.Increment()
 	default:
-		t.answerInitiation(now, key, attempt, message)
+		t.readInitiation(key, attempt, slices.Clone(message))
 	}
 }
 
-func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, message []byte) {
+// readInitiation has an initiation authenticated, and then answered.
+func (t *Transport) readInitiation(key initiationKey, attempt uint8, message []byte) {
 	handshake := t.noise.newHandshake(t.self, false)
-	payload, _, _, err := handshake.ReadMessage(nil, message)
-	if err != nil || identity.PublicKey(payload).X25519() != [keySize]byte(handshake.PeerStatic()) {
-		t.counters.rejectedAuthentication.Increment()
-		return
-	}
-	relay := identity.RelayID(payload)
+	var payload []byte
+	var isAuthentic bool
+	t.listener.unconfirmed[key] = nil
+	t.agreements.addStep(func() {
+		var err error
+		payload, _, _, err = handshake.ReadMessage(nil, message)
+		isAuthentic = err == nil && identity.PublicKey(payload).X25519() == [keySize]byte(handshake.PeerStatic())
+	}, func(now clock.Instant) {
+		delete(t.listener.unconfirmed, key)
+		if isAuthentic {
+			t.answerInitiation(now, key, attempt, handshake, payload)
+		} else {
+			t.counters.rejectedAuthentication.Increment()
+		}
+	})
+}
+
+func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, handshake *noise.HandshakeState, payload []byte) {
+	fields := wire.NewReader(payload)
+	relay := identity.RelayID(fields.Next(keySize))
 	if own := t.dialer.find(relay); own != nil && isLowerID(t.self, relay) {
 		// In a simultaneous open the lower ID initiates. Its own attempt may have used a stale endpoint.
 		t.sendInitiation(now, own, key.from)
@@ -132,21 +151,16 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 	}
 	s := t.addSession(&session{
 		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from, openedAt: now,
-		remoteIndex: sessionIndex(binary.LittleEndian.Uint32(payload[keySize:])),
-		advertised:  packedEndpoint(payload[keySize+4:]),
-		accept:      &acceptState{key: key},
+		remoteIndex: sessionIndex(fields.Uint32()), accept: &acceptState{key: key},
 	})
-	if err := t.prepareResponse(s, handshake); err != nil {
-		t.counters.rejectedAuthentication.Increment()
-		t.removeSession(s)
-		return
-	}
+	s.readEndpoints(&fields)
 	t.listener.unconfirmed[key] = s
 	t.timers.SetTimer(&s.timer, s, now.Add(confirmTimeout).RoundUp(time.Second))
-	t.sendResponse(now, s, attempt)
+	t.prepareResponse(s, attempt, handshake)
 }
 
-func (t *Transport) prepareResponse(s *session, handshake *noise.HandshakeState) error {
+// prepareResponse has the second Noise message computed and sent.
+func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *noise.HandshakeState) {
 	var openIndex, dialingIndex sessionIndex
 	if open := t.findLink(s.relay); open != nil {
 		openIndex = open.remoteIndex
@@ -156,13 +170,21 @@ func (t *Transport) prepareResponse(s *session, handshake *noise.HandshakeState)
 	}
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
-	payload = binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex))
-	message, receive, send, err := handshake.WriteMessage(nil, append(payload, t.advertised[:]...))
-	if err != nil {
-		return err
-	}
-	s.accept.message, s.keys.send.secret, s.keys.receive.secret = message, send.UnsafeKey(), receive.UnsafeKey()
-	return nil
+	payload = t.appendEndpoints(binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex)), s)
+	var message []byte
+	var send, receive *noise.CipherState
+	var err error
+	t.agreements.addStep(func() { message, receive, send, err = handshake.WriteMessage(nil, payload) }, func(now clock.Instant) {
+		switch {
+		case s.state != stateUnconfirmed:
+		case err != nil:
+			t.counters.rejectedAuthentication.Increment()
+			t.removeSession(s)
+		default:
+			s.accept.message, s.keys.send.secret, s.keys.receive.secret = message, send.UnsafeKey(), receive.UnsafeKey()
+			t.sendResponse(now, s, attempt)
+		}
+	})
 }
 
 func (t *Transport) sendResponse(now clock.Instant, s *session, attempt uint8) {

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -14,6 +16,7 @@ import (
 // noiseParameters is what all handshakes of one relay share.
 type noiseParameters struct {
 	config     noise.Config
+	random     *rand.ChaCha8
 	networkTag uint64 // rejects another network's datagrams cheaply; the prologue is what binds
 }
 
@@ -25,9 +28,9 @@ func newNoiseParameters(config Config) noiseParameters {
 	private, public := config.Key.X25519(), config.Key.Public().X25519()
 	return noiseParameters{
 		networkTag: binary.LittleEndian.Uint64(config.NetworkID[:]),
+		random:     config.Random,
 		config: noise.Config{
 			CipherSuite:   noise.NewCipherSuite(agreement, noise.CipherAESGCM, noise.HashSHA256),
-			Random:        config.Random,
 			Pattern:       noise.HandshakeIK,
 			Prologue:      slices.Concat([]byte("hypermesh link v2\x00"), config.NetworkID[:]),
 			StaticKeypair: noise.DHKey{Private: private[:], Public: public[:]},
@@ -40,6 +43,9 @@ func newNoiseParameters(config Config) noiseParameters {
 func (p *noiseParameters) newHandshake(responder identity.RelayID, isInitiator bool) *noise.HandshakeState {
 	config := p.config
 	config.Initiator, config.Prologue = isInitiator, slices.Concat(config.Prologue, responder[:])
+	ephemeralKey := make([]byte, keySize) // drawn now, because the handshake may continue on a worker
+	_, _ = p.random.Read(ephemeralKey)    // documented never to fail
+	config.Random = bytes.NewReader(ephemeralKey)
 	if isInitiator {
 		responderKey := identity.PublicKey(responder).X25519()
 		config.PeerStatic = responderKey[:]

@@ -12,7 +12,7 @@ import (
 // handleData authenticates a data datagram and processes its packet.
 func (t *Transport) handleData(now clock.Instant, from netip.AddrPort, index sessionIndex, number uint64, datagram []byte) {
 	s := t.sessions[index]
-	if s == nil || s.state == stateDialing {
+	if s == nil || s.state == stateDialing || !s.hasKeys() {
 		t.counters.rejectedUnknownSession.Increment()
 		t.commitDatagram(from, t.beginDatagram(kindUnknown, index))
 		return

@@ -30,6 +30,7 @@ type session struct {
 	endpoint       netip.AddrPort
 	nextAtEndpoint *session
 	advertised     packedEndpoint
+	observed       packedEndpoint // where the peer reached this relay in the handshake
 	localIndex     sessionIndex
 	remoteIndex    sessionIndex
 	peer           link.Peer
@@ -73,6 +74,9 @@ type session struct {
 	sender  *sender
 	streams [streamCount]stream
 }
+
+// hasKeys reports whether the handshake has replaced the zero secrets, which anyone could seal with.
+func (s *session) hasKeys() bool { return s.keys.receive.secret != [keySize]byte{} }
 
 // packetStamp records when a packet was sent or received.
 type packetStamp struct {
@@ -163,6 +167,9 @@ func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Durat
 	s.roundTrip = newRoundTripEstimator(roundTrip)
 	s.congestion.Restart()
 	s.isSibling = t.instance.isSibling(s.relay)
+	if observed := s.observed.unpack(); !s.isSibling && link.GetScope(observed) != link.ScopeNone {
+		t.observed.addVote(observed, s.isInbound)
+	}
 	if isAdvertisedStale {
 		t.sendAdvertised(now, s.peer)
 	}

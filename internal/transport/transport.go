@@ -41,11 +41,13 @@ type Transport struct {
 
 	advertised   packedEndpoint
 	advertisedAt clock.Instant // of its last change
+	observed     endpointVote
 	versions     versionMonitor
 
-	noise    noiseParameters
-	dialer   dialer
-	listener listener
+	noise      noiseParameters
+	agreements agreementQueue
+	dialer     dialer
+	listener   listener
 
 	timers            clock.TimerHeap[*session]
 	silentProbeBudget ratelimit.Bucket
@@ -79,7 +81,8 @@ func New(config Config) *Transport {
 		byEndpoint: endpointIndex{},
 		bans:       map[identity.RelayID]clock.Instant{},
 		noise:      newNoiseParameters(config),
-		dialer:     dialer{targets: map[dialTarget]struct{}{}, rate: config.Limits.newHandshakeBucket()},
+		agreements: agreementQueue{offload: config.Offload},
+		dialer:     newDialer(config.Limits.newHandshakeBucket()),
 		listener:   newListener(config.Random, config.Limits.newHandshakeBucket()),
 
 		silentProbeBudget: ratelimit.NewBucket(silentProbesPerSecond, silentProbeBurst),
@@ -133,6 +136,8 @@ func (t *Transport) Advance(now clock.Instant) {
 			t.runLinkTimers(now, s)
 		}
 	}
+	t.startQueuedHandshakes(now)
+	t.agreements.startSteps(now)
 	for i := 0; i < len(t.flushQueue); i++ { // HandlePeerDown can extend the queue
 		s := t.flushQueue[i]
 		t.flushQueue[i], s.isFlushQueued = nil, false
@@ -146,12 +151,11 @@ func (t *Transport) Advance(now clock.Instant) {
 		}
 	}
 	t.flushQueue = t.flushQueue[:0]
-	t.startQueuedHandshakes(now)
 }
 
 // Deadline returns when Advance is next needed.
 func (t *Transport) Deadline() clock.Instant {
-	if len(t.flushQueue) > 0 {
+	if len(t.flushQueue) > 0 || t.agreements.isDue() {
 		return 0
 	}
 	return min(t.timers.Deadline(), t.getDialDeadline())
@@ -161,9 +165,11 @@ func (t *Transport) Deadline() clock.Instant {
 // abandons all handshakes. It calls no Handler: the Transport must not be used afterwards.
 func (t *Transport) CloseAll(now clock.Instant) {
 	clear(t.handlers[:])
-	t.dialer.queue = nil
-	for len(t.dialer.running) > 0 {
-		t.removeSession(t.dialer.running[0])
+	t.dialer.queue, t.agreements.steps = nil, nil
+	for _, s := range t.sessions {
+		if s.state < stateOpen {
+			t.removeSession(s)
+		}
 	}
 	for peer := range t.Peers() {
 		t.Close(now, peer, 0)

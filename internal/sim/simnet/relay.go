@@ -45,7 +45,7 @@ func (r *Relay) Restart() {
 	r.Kill()
 	r.Random, r.Counters, r.machines = r.network.NewRandom(), new(counter.Set), nil
 	r.Transport = transport.New(transport.Config{
-		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host,
+		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host, Offload: r.Offload,
 	})
 	r.boot(r)
 	r.Start(relayProcess{r})
