@@ -18,6 +18,7 @@ type RelayStatus struct {
 	RouteEntries int       `json:"route_entries"` // in the active epoch
 	Accounts     int       `json:"accounts"`      // hosted here
 	Replicas     []Replica `json:"replicas"`
+	HeldLogs     []HeldLog `json:"held_logs,omitempty"` // of other relays
 
 	PendingMessages      int    `json:"pending_messages"`      // saved, and neither delivered nor failed
 	UnsettledMessages    int    `json:"unsettled_messages"`    // failed, with unknown delivery
@@ -68,10 +69,20 @@ type HeldEpoch struct {
 
 // Replica is a peer that stores a copy of a relay's log.
 type Replica struct {
-	RelayID  string `json:"relay_id"`
+	RelayID     string `json:"relay_id"`
+	Endpoint    string `json:"endpoint"`
+	State       string `json:"state"`
+	LagBytes    uint64 `json:"lag_bytes"`              // log bytes that it has not confirmed
+	Primary     bool   `json:"primary,omitempty"`      // commits wait for this replica
+	SameMachine bool   `json:"same_machine,omitempty"` // as the relay itself
+}
+
+// HeldLog is a relay's copy of another relay's log.
+type HeldLog struct {
+	RelayID  string `json:"relay_id"` // of the log's owner
 	Endpoint string `json:"endpoint"`
-	State    string `json:"state"`
-	LagBytes uint64 `json:"lag_bytes"` // log bytes that it has not confirmed
+	Linked   bool   `json:"linked"` // whether the owner is connected
+	Bytes    uint64 `json:"bytes"`  // of disk space
 }
 
 // Peer is one link of a relay.

@@ -144,6 +144,7 @@ func (o *clusterUpOptions) start(command *cobra.Command, launched *cluster.Clust
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "%d relays with %d accounts are ready after %.1f s. Their URLs and tokens are in %s.\n",
 			result.Relays, result.Accounts, result.Seconds, result.Descriptor)
+		fmt.Fprintln(output, "A test cluster allows relays on one machine to be each other's replicas, so it does not survive the loss of that disk.")
 		launched.WriteGuide(output)
 	})
 }

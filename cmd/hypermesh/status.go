@@ -70,7 +70,18 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 		}
 	}
 	for _, replica := range status.Replicas {
-		table.AddRow("replica", fmt.Sprintf("%s at %s, %s, %d bytes behind", abbreviateID(replica.RelayID), replica.Endpoint, replica.State, replica.LagBytes))
+		description := fmt.Sprintf("%s at %s, %s, %d bytes behind", abbreviateID(replica.RelayID), replica.Endpoint, replica.State, replica.LagBytes)
+		if replica.SameMachine {
+			description += ", on this machine"
+		}
+		table.AddRow("replica", description)
+	}
+	for _, held := range status.HeldLogs {
+		description := fmt.Sprintf("%.1f MiB for %s at %s", float64(held.Bytes)/(1<<20), abbreviateID(held.RelayID), held.Endpoint)
+		if !held.Linked {
+			description += ", which is offline"
+		}
+		table.AddRow("held log", description)
 	}
 }
 

@@ -45,7 +45,7 @@ func scaleOverlayLimits(placement *workload.Placement) overlay.Limits {
 
 // BuildLimits returns the limits member of each relay's settings.
 func (o *Options) BuildLimits(placement *workload.Placement) (json.RawMessage, error) {
-	sections := map[string]map[string]any{}
+	sections := map[string]map[string]any{"replica": {"allow_same_machine": true}}
 	if !o.ProductLimits {
 		scaled := scaleOverlayLimits(placement)
 		sections["overlay"] = map[string]any{

@@ -67,7 +67,8 @@ type Info struct {
 	Size int64
 	// CreationID is constant for the life of a file, and differs in a copy of it.
 	CreationID uint64
-	// ChangeID differs in a copy too, and also changes when the file is overwritten in place.
+	// ChangeID differs in a copy too, and also changes when the file is overwritten in place or its
+	// owner or mode is set.
 	ChangeID uint64
 }
 

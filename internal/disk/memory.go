@@ -159,6 +159,13 @@ func (m *Memory) LosePower() {
 // Erase ends the process and deletes every file.
 func (m *Memory) Erase() { m.RestoreFiles(Backup{}) }
 
+// ChangeAttributes changes the ChangeID of every file, as chown -R would.
+func (m *Memory) ChangeAttributes() {
+	for _, name := range listNames(m.files) {
+		m.files[name].info.ChangeID = m.random.Uint64()
+	}
+}
+
 // FlipBit inverts one bit of the named file, which must exist.
 func (m *Memory) FlipBit(name string, bitOffset int64) {
 	var value [1]byte

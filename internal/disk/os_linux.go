@@ -24,10 +24,24 @@ func callWithDescriptor(file *os.File, operation string, call func(descriptor in
 	return controlErr
 }
 
+// disableCopyOnWrite makes btrfs overwrite the empty file's future blocks in place. Otherwise every
+// write needs new space, and allocated space is no reserve. Other file systems refuse or ignore the flag.
+func disableCopyOnWrite(file *os.File) {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
+	_ = callWithDescriptor(file, "ioctl", func(descriptor int) error {
+		flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS)
+		if err != nil {
+			return err
+		}
+		return unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	})
+}
+
 func allocateSpace(file *os.File, size int64) error {
 	if size == 0 {
 		return nil
 	}
+	disableCopyOnWrite(file)
 	err := callWithDescriptor(file, "fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, 0, 0, size)
 	})

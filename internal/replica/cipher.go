@@ -18,9 +18,11 @@ import (
 //
 //	term (8) | salt (4) | commit lag (4) | AES-256-GCM ciphertext and tag
 //
-// The key is derived from the relay's key and the term. The nonce is the position and the salt,
-// and the header is authenticated. A run never reuses a position, and draws 64 random bits (half of
-// the term, and the salt), so no rollback of any disk repeats a nonce under the same key.
+// The key is derived from the relay's key and the term. The nonce is the position and the salt, and
+// the header is authenticated. A run never reuses a position, and draws 64 random bits (half of the
+// term, and a salt), so no rollback of a disk repeats a nonce under the same key. A rollback of the
+// process's memory does reuse all of those. So each record's salt also depends on a keyed hash of
+// its contents, and two different records share a nonce with probability 2^-32.
 const (
 	recordHeaderSize = 16
 	nonceSize        = 12
@@ -43,6 +45,11 @@ type recordHeader struct {
 
 func (h recordHeader) isMarker() bool { return h.commitLag == markerLag }
 
+func (h recordHeader) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(h.term))
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, h.salt), h.commitLag)
+}
+
 func parseRecordHeader(sealed []byte) recordHeader {
 	reader := wire.NewReader(sealed)
 	return recordHeader{term(reader.Uint64()), reader.Uint32(), reader.Uint32()}
@@ -53,12 +60,17 @@ type keyring struct {
 	seed          identity.Seed
 	membershipKey cipher.AEAD
 	recordKeys    map[term]cipher.AEAD
+	saltHasher    *blake3.Hasher
 	nonce         [nonceSize]byte
+	digest        [32]byte
 }
 
 func newKeyring(key *identity.PrivateKey) *keyring {
 	k := &keyring{seed: key.Seed(), recordKeys: map[term]cipher.AEAD{}}
 	k.membershipKey = k.deriveKey("hypermesh replica v1 membership", 0)
+	var saltKey [32]byte
+	blake3.DeriveKey("hypermesh replica v1 salt", k.seed[:], saltKey[:])
+	k.saltHasher, _ = blake3.NewKeyed(saltKey[:]) // fails only for an invalid key size
 	return k
 }
 
@@ -86,10 +98,13 @@ func (k *keyring) buildNonce(position store.Position, salt uint32) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(k.nonce[:0], uint64(position)), salt)
 }
 
-// sealRecord returns the sealed form of record in buffer's memory.
+// sealRecord returns the sealed form of record in buffer's memory. header has the run's salt.
 func (k *keyring) sealRecord(buffer []byte, header recordHeader, position store.Position, record []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer[:0], uint64(header.term))
-	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, header.salt), header.commitLag)
+	k.saltHasher.Reset()
+	buffer = append(appendPosition(header.appendTo(buffer[:0]), position), record...)
+	_, _ = k.saltHasher.Write(buffer) // never fails
+	header.salt = binary.LittleEndian.Uint32(k.saltHasher.Sum(k.digest[:0]))
+	buffer = header.appendTo(buffer[:0])
 	return k.getRecordKey(header.term).Seal(buffer, k.buildNonce(position, header.salt), record, buffer)
 }
 

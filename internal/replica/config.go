@@ -35,8 +35,11 @@ type Config struct {
 	PreviewLateRecord func(record []byte)
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
-	// LocalAddresses are this machine's own. Peers at them or on loopback are the last choice.
-	LocalAddresses []netip.Addr
+	// IsEndpointAllowed, if set, reports whether an endpoint that a peer has named may be dialled.
+	IsEndpointAllowed func(endpoint netip.AddrPort) bool
+	// GetReservedBytes, if set, returns the disk space that other relays' logs must leave for the next snapshot.
+	GetReservedBytes func() int64
+	Machine
 }
 
 // Limits bounds disk use, memory and the waiting at a start.
@@ -48,6 +51,9 @@ type Limits struct {
 	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
+	// AllowSameMachine lets the relays of a test cluster hold each other's logs on one machine whenever
+	// no other machine will, and keeps Status from reporting that. One failed disk then loses records.
+	AllowSameMachine bool `json:"allow_same_machine"`
 	// MinCommitInterval is the least time from the start of one commit to that of the next. It trades
 	// latency for fewer syncs where many relays share a disk (journal/commit-rule.md).
 	MinCommitInterval clock.Duration `json:"min_commit_interval"`
@@ -93,10 +99,10 @@ func (l Limits) Validate() error {
 }
 
 type counters struct {
-	ownSyncs, heldSyncs                   *counter.Counter
-	sentBytes, restoredBytes, lateRecords *counter.Counter
-	recruitments, failovers, probes       *counter.Counter
-	expiredLogs, unreliableLogs           *counter.Counter
+	ownSyncs, heldSyncs                          *counter.Counter
+	sentBytes, restoredBytes, lateRecords        *counter.Counter
+	recruitments, failovers, probes, slowMembers *counter.Counter
+	expiredLogs, unreliableLogs                  *counter.Counter
 
 	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
 	refusedSpread, refusedSpace                                          *counter.Counter
@@ -113,6 +119,7 @@ func registerCounters(set *counter.Set) counters {
 		recruitments:       set.Register("replica_recruitments"),
 		failovers:          set.Register("replica_failovers"),
 		probes:             set.Register("replica_probes"),
+		slowMembers:        set.Register("replica_slow_members"),
 		expiredLogs:        set.Register("replica_expired_logs"),
 		unreliableLogs:     set.Register("replica_unreliable_logs"),
 		rejectedMalformed:  set.RegisterCause(rejected, "malformed"),

@@ -29,7 +29,7 @@ func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
 }
 
 // locateMember precedes each repeated attempt to connect to an awaited relay, whose endpoint may have
-// changed. Neither a witness nor a replica that has lost its copy contacts the owner.
+// changed. A relay that has lost its disk does not contact the owner, and none can if the owner has moved.
 func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 	if c.reportedEndpoint.IsValid() {
 		o.Links.Connect(now, c.reportedEndpoint, m.id)
@@ -41,6 +41,10 @@ func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 }
 
 func (o *owner) handleLocation(located member) {
+	if o.IsEndpointAllowed == nil || !o.IsEndpointAllowed(located.endpoint) {
+		o.counters.rejectedUnexpected.Increment()
+		return
+	}
 	if r := o.findRemoteByID(located.id); r != nil && r.endpoint != located.endpoint {
 		r.reportedEndpoint = located.endpoint
 	}

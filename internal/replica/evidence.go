@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -31,15 +32,21 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	state.synced = max(state.synced, o.commitMark.getPosition(saved.lineage.getLastTerm()))
 	// A register that lacks its own identity is trusted only beside a log that is provably the original.
 	dataProblem := o.findDataProblem(state, saved.lineage)
-	isOriginal := state.keysStamp != 0 && state.keysStamp == o.keysStamp.id &&
+	keysMatch := o.keysStamp.compareID(state.keysStamp, state.hasLegacyStamps)
+	isOriginal := keysMatch != stampReplaced &&
 		(state.registerID == 0 && dataProblem == "" || state.registerID != 0 && state.registerID == o.register.CreationID())
-	o.recovery = recovery{areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm}
-	o.recovery.hasRebooted = state.bootID == 0 || state.bootID != o.Data.BootID()
+	o.recovery = recovery{
+		areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm, branchStart: state.branchStart,
+	}
+	if keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
+		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
+	}
+	o.recovery.hasRebooted = o.recovery.bootID == 0 || o.recovery.bootID != o.Data.BootID()
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
 	}
 	o.membership = saved
-	return nil
+	return o.discardBranch()
 }
 
 func (o *owner) findDataProblem(state savedState, lineage history) string {
@@ -48,9 +55,11 @@ func (o *owner) findDataProblem(state savedState, lineage history) string {
 		return "the data directory holds no log"
 	case health == store.Damaged:
 		return fmt.Sprintf("the log is damaged at position %d", o.log.End())
+	case state.branchStart != 0:
+		return "the last run was overtaken by another with the same key"
 	case state.dataStamp == 0:
 		return "the last recovery did not finish"
-	case health == store.Copied || state.dataStamp != o.dataStamp.id:
+	case health == store.Copied || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampReplaced:
 		return "the data directory is a copy and may be out of date"
 	case o.log.End() < state.synced || o.log.history.getLastTerm() < lineage.getLastTerm():
 		return problemOutdated
@@ -63,18 +72,24 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 	switch {
 	case o.phase == phaseDiscovering && o.membership.isBefore(learned.version):
 		o.adoptMembership(now, learned)
-	case o.phase != phaseDiscovering && o.phase != phaseSuperseded && learned.term > o.header.term:
-		o.phase, o.recovery.successor = phaseSuperseded, learned
-	default:
-		return
+		o.recovery.areKeysCurrent = false
+		o.requestReview()
+	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
+		o.endRun(learned, cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
+			ErrSuperseded, o.header.term.getGeneration(), learned.term.getGeneration()))
+	case o.isFromOtherBranch(learned.version):
+		o.suspectBranch(now, learned)
 	}
-	o.recovery.areKeysCurrent = false
-	o.requestReview()
 }
 
-// learnCommitted takes note of what a replica's copy proves to have been committed.
-func (o *owner) learnCommitted(held extent) {
-	if o.phase <= phaseFencing && o.recovery.dataProblem == "" && min(held.committed, held.findUsableEnd(o.membership.lineage)) > o.log.End() {
+// learnCommitted takes note of what a replica's copy proves to have been committed. That includes
+// all that precedes a suffix.
+func (o *owner) learnCommitted(held report) {
+	committed := held.committed
+	if held.isSuffix {
+		committed = max(committed, held.start)
+	}
+	if o.phase <= phaseFencing && o.recovery.dataProblem == "" && min(committed, held.findUsableEnd(o.membership.lineage)) > o.log.End() {
 		o.recovery.dataProblem = problemOutdated
 	}
 }

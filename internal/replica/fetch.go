@@ -9,13 +9,15 @@ import (
 )
 
 // fetch is a transfer of the records [start, end) from a replica: into the log during recovery,
-// and into the spool of late records afterwards.
+// and afterwards into the spool of late records or for a comparison.
 type fetch struct {
 	id               requestID
 	start, next, end store.Position
 	limit            store.Position // of the requests so far
 	progressAt       clock.Instant
 	needsReset       bool // the records replace the whole local log
+	// acceptRecord receives the authentic record at next, and reports whether it was expected.
+	acceptRecord func(now clock.Instant, f *fetch, sealed, record []byte) bool
 }
 
 func (o *owner) beginFetch(now clock.Instant, r *remote, start, end store.Position) {
@@ -44,9 +46,8 @@ func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, b
 		o.counters.rejectedStale.Increment()
 		return
 	}
-	f, acceptRecord := r.fetch, o.spoolRecord
+	f := r.fetch
 	if o.phase == phaseRestoring {
-		acceptRecord = o.restoreRecord
 		defer o.log.ScheduleSync(now)
 	}
 	for position, sealed := range batch.All() {
@@ -54,11 +55,11 @@ func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, b
 			break
 		}
 		record, isAuthentic := o.keyring.openRecord(o.scratch, position, sealed)
-		if o.scratch = record; !isAuthentic || !acceptRecord(now, f, sealed, record) {
+		if o.scratch = record; !isAuthentic || !f.acceptRecord(now, f, sealed, record) {
 			o.counters.rejectedForged.Increment()
 			o.Logger.Warn("a replica sent a record that is not part of the log", "replica", r.id, "position", position)
 			o.failRemote(now, r)
-			r.retryAt = now.Add(fetchTimeout)
+			r.retryAt, r.hasForged = now.Add(fetchTimeout), true
 			return
 		}
 		f.next, f.progressAt = position.Next(sealed), now

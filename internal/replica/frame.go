@@ -11,7 +11,7 @@ import (
 // frameKind is the second byte of a frame. A request ID follows it.
 type frameKind uint8
 
-// The frames of wire version 1. An owner receives report, ack, records and location, and sends the others.
+// An owner receives report, ack, records, location, no-space and witnessing frames, and sends the others.
 const (
 	kindQuery frameKind = iota + 1
 	kindConfigure
@@ -26,6 +26,10 @@ const (
 	kindLocate
 	kindLocation
 	kindAnnounceLazily
+	kindNoSpace
+	kindMachine
+	kindWitnessing
+	kindDismiss
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -68,15 +72,16 @@ type configureFrame struct {
 	version version
 	// maxHeldLogs makes a relay refuse a new log if it already holds that many.
 	maxHeldLogs      uint8
+	logBytes         int64 // makes it refuse a new log for which it has no space
 	sealedMembership []byte
 }
 
 func (f configureFrame) appendTo(buffer []byte) []byte {
-	return wire.AppendBytes(append(appendVersion(buffer, f.version), f.maxHeldLogs), f.sealedMembership)
+	return wire.AppendBytes(appendPosition(append(appendVersion(buffer, f.version), f.maxHeldLogs), store.Position(f.logBytes)), f.sealedMembership)
 }
 
 func readConfigureFrame(reader *wire.Reader) configureFrame {
-	f := configureFrame{readVersion(reader), reader.Uint8(), reader.Bytes()}
+	f := configureFrame{readVersion(reader), reader.Uint8(), int64(readPosition(reader)), reader.Bytes()}
 	if len(f.sealedMembership) == 0 || len(f.sealedMembership) > maxSealedMembershipSize {
 		reader.Fail()
 	}
@@ -90,16 +95,19 @@ type rewindFrame struct {
 	position store.Position
 	isReset  bool
 	// completeAt is the position that the replica must reach before it may report itself complete.
-	completeAt store.Position
+	completeAt  store.Position
+	fingerprint uint64 // of the owner's record before position, or 0
+	isSuffix    bool   // the owner has live records before the copy
 }
 
 func (f rewindFrame) appendTo(buffer []byte) []byte {
 	buffer = appendPosition(binary.LittleEndian.AppendUint64(buffer, uint64(f.term)), f.position)
-	return appendPosition(wire.AppendBool(buffer, f.isReset), f.completeAt)
+	buffer = appendPosition(wire.AppendBool(buffer, f.isReset), f.completeAt)
+	return wire.AppendBool(binary.LittleEndian.AppendUint64(buffer, f.fingerprint), f.isSuffix)
 }
 
 func readRewindFrame(reader *wire.Reader) rewindFrame {
-	return rewindFrame{term(reader.Uint64()), readPosition(reader), reader.Bool(), readPosition(reader)}
+	return rewindFrame{term(reader.Uint64()), readPosition(reader), reader.Bool(), readPosition(reader), reader.Uint64(), reader.Bool()}
 }
 
 // urgency says when a replica syncs and how it acknowledges.
@@ -131,15 +139,21 @@ func readAppendHeader(reader *wire.Reader) appendHeader {
 
 // ackFrame says that a replica has synced the stream up to a position.
 type ackFrame struct {
-	synced       store.Position
-	isLowOnSpace bool
+	synced store.Position
+	space  spaceLevel
 }
 
 func (f ackFrame) appendTo(buffer []byte) []byte {
-	return wire.AppendBool(appendPosition(buffer, f.synced), f.isLowOnSpace)
+	return append(appendPosition(buffer, f.synced), byte(f.space))
 }
 
-func readAckFrame(reader *wire.Reader) ackFrame { return ackFrame{readPosition(reader), reader.Bool()} }
+func readAckFrame(reader *wire.Reader) ackFrame {
+	f := ackFrame{readPosition(reader), spaceLevel(reader.Uint8())}
+	if f.space > spaceOverdrawn {
+		reader.Fail()
+	}
+	return f
+}
 
 // fetchFrame requests the records that start in [from, limit). Repeating the request ID only
 // raises the limit.
@@ -168,8 +182,9 @@ type report struct {
 	state            copyState
 	sealedMembership []byte
 	extent
-	// mayHaveEvicted qualifies copyAbsent. It is encoded only if it is set.
-	mayHaveEvicted bool
+	fingerprint    uint64 // of the last record
+	isSuffix       bool   // live records precede the copy
+	mayHaveEvicted bool   // qualifies copyAbsent
 }
 
 // isReliable reports whether the relay's disk shows no sign of having lost a later membership.
@@ -178,16 +193,13 @@ func (r report) isReliable() bool { return r.state == copyRetired || r.state == 
 func (r report) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(r.state)), r.sealedMembership)
 	buffer = appendHistory(appendPosition(appendPosition(appendPosition(buffer, r.start), r.end), r.committed), r.history)
-	if r.mayHaveEvicted {
-		buffer = wire.AppendBool(buffer, true)
-	}
-	return buffer
+	return wire.AppendBool(wire.AppendBool(binary.LittleEndian.AppendUint64(buffer, r.fingerprint), r.isSuffix), r.mayHaveEvicted)
 }
 
 func readReport(reader *wire.Reader) report {
 	r := report{state: copyState(reader.Uint8()), sealedMembership: reader.Bytes()}
 	r.start, r.end, r.committed, r.history = readPosition(reader), readPosition(reader), readPosition(reader), readHistory(reader)
-	r.mayHaveEvicted = reader.Len() > 0 && reader.Bool()
+	r.fingerprint, r.isSuffix, r.mayHaveEvicted = reader.Uint64(), reader.Bool(), reader.Bool()
 	if r.state > copyComplete || r.start > r.end || r.history.countSpansBefore(r.end) != len(r.history) {
 		reader.Fail()
 	}

@@ -38,8 +38,10 @@ type node struct {
 	// wrapLinks, if set, intercepts what the relay sends from its next start on.
 	wrapLinks func(link.Links) link.Links
 	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
-	nonNeighbour *node
-	scanDuration time.Duration // of opening the logs at a start
+	nonNeighbour  *node
+	reservedBytes int64
+	machine       Machine
+	scanDuration  time.Duration // of opening the logs at a start
 
 	isAlive, isRecovered bool
 	writeInterval        time.Duration // zero for no background writes
@@ -211,6 +213,9 @@ func (n *node) buildConfig() Config {
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
 		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.offloadScan,
 		IsBootstrap:       func(netip.AddrPort) bool { return false },
+		IsEndpointAllowed: func(endpoint netip.AddrPort) bool { return !endpoint.Addr().IsLoopback() },
+		GetReservedBytes:  func() int64 { return n.reservedBytes },
+		Machine:           n.machine,
 		PreviewLateRecord: func(record []byte) { previewed[n.decodeRecord(record)] = true },
 		HandleLateRecord: func(_ clock.Instant, record []byte) {
 			if n.Advance(0); !previewed[n.decodeRecord(record)] {

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
-	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -11,38 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
-	"mosaiccommons.example/hypermesh/internal/wire"
 )
-
-const heldMetadataVersion = 1
-
-// heldMetadata is stored in the manifest of a held log.
-type heldMetadata struct {
-	version          version // the fence: frames of an earlier term are rejected
-	sealedMembership []byte
-	isRetired        bool
-	// completeAt is the position from which the copy is complete. It is store.MaxPosition for a
-	// copy that is new, damaged or itself restored from a backup, until the owner has compared it.
-	completeAt    store.Position
-	dataStamp     uint64
-	ownerEndpoint netip.AddrPort
-	absentHours   uint64 // of this relay's running time since the owner last configured it
-}
-
-func (m heldMetadata) encode() []byte {
-	buffer := wire.AppendBytes(appendVersion([]byte{heldMetadataVersion}, m.version), m.sealedMembership)
-	buffer = binary.LittleEndian.AppendUint64(appendPosition(wire.AppendBool(buffer, m.isRetired), m.completeAt), m.dataStamp)
-	return binary.AppendUvarint(wire.AppendEndpoint(buffer, m.ownerEndpoint), m.absentHours)
-}
-
-func decodeHeldMetadata(encoded []byte) (heldMetadata, error) {
-	reader := wire.NewReader(encoded)
-	if version := reader.Uint8(); version != heldMetadataVersion {
-		return heldMetadata{}, fmt.Errorf("%w %d", store.ErrVersion, version)
-	}
-	m := heldMetadata{readVersion(&reader), reader.Bytes(), reader.Bool(), readPosition(&reader), reader.Uint64(), reader.Endpoint(), reader.Uvarint()}
-	return m, reader.Finish()
-}
 
 // heldLog is this relay's copy of one owner's log.
 type heldLog struct {
@@ -57,7 +23,8 @@ type heldLog struct {
 
 // ownerSession is the state that ends with the link to the owner.
 type ownerSession struct {
-	peer link.Peer
+	peer           link.Peer
+	announcedBytes int64 // the size of the log, until the copy is complete
 
 	isReportDue       bool
 	reportID          requestID
@@ -65,7 +32,7 @@ type ownerSession struct {
 
 	streamID     requestID // zero if no stream is open
 	acknowledged store.Position
-	isLowOnSpace bool           // as last acknowledged
+	space        spaceLevel     // as last acknowledged
 	isProbed     bool           // an acknowledgement is due even without progress
 	reliableEnd  store.Position // acknowledgements are reliable until one reaches it
 
@@ -87,7 +54,7 @@ func (h *heldLog) loadMetadata() (err error) {
 
 // mayLackRecords reports whether a log that has just been opened is damaged, or a file copy.
 func (h *heldLog) mayLackRecords() bool {
-	return !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.id == 0 || h.metadata.dataStamp != h.dataStamp.id)
+	return !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.compareID(h.metadata.dataStamp, h.metadata.hasLegacyStamp) == stampReplaced)
 }
 
 func (h *heldLog) saveMetadata() {
@@ -121,12 +88,13 @@ func (h *heldLog) configure(now clock.Instant, frame configureFrame, isRetired b
 	if isRetired || frame.version.term != m.version.term {
 		h.streamID, h.fetchID = 0, 0
 	}
+	h.announcedBytes = frame.logBytes
 	if isRetired {
 		h.log.Reset(0)
-		m.completeAt = store.MaxPosition
+		m.completeAt, m.isSuffix, h.announcedBytes, h.space = store.MaxPosition, false, 0, spaceAmple
 	}
 	m.version, m.sealedMembership, m.isRetired = frame.version, slices.Clone(frame.sealedMembership), isRetired
-	m.ownerEndpoint, m.absentHours = h.Links.Info(h.peer).Endpoint, 0
+	m.ownerEndpoint, m.absentHours = newMember(h.Links.Info(h.peer)).endpoint, 0
 	h.saveMetadata()
 	h.updateHold(now, h.peer)
 }
@@ -139,14 +107,24 @@ func (h *heldLog) rewind(id requestID, frame rewindFrame) {
 	case frame.position < h.log.Start() || frame.position > h.log.Synced():
 		h.counters.rejectedUnexpected.Increment()
 		return
+	case h.differsAt(frame.position, frame.fingerprint):
+		h.log.Reset(0)
+		h.markIncomplete()
+		return
 	case h.log.Truncate(frame.position) != nil:
 		h.discardDamagedRecords(frame.position)
 		return
 	}
-	h.streamID, h.acknowledged, h.reliableEnd, h.isLowOnSpace = id, frame.position, 0, false
-	h.metadata.completeAt = frame.completeAt
+	h.streamID, h.acknowledged, h.reliableEnd, h.space = id, frame.position, 0, spaceAmple
+	h.metadata.completeAt, h.metadata.isSuffix = frame.completeAt, frame.isSuffix
 	h.log.ExpectBacklog(frame.completeAt)
 	h.saveMetadata()
+}
+
+// differsAt reports whether the copy follows a branch that the owner has abandoned (branch.go).
+func (h *heldLog) differsAt(position store.Position, fingerprint uint64) bool {
+	own := h.log.ReadFingerprint(position)
+	return own != 0 && fingerprint != 0 && own != fingerprint
 }
 
 func (h *heldLog) discardDamagedRecords(position store.Position) {
@@ -173,7 +151,7 @@ func (h *heldLog) appendBatch(now clock.Instant, header appendHeader, batch stor
 	h.wakeAt = 0
 }
 
-func (h *heldLog) advance(now clock.Instant, isOverCap bool) {
+func (h *heldLog) advance(now clock.Instant) {
 	h.wakeAt = clock.Never
 	h.sendRecords(now)
 	if h.isReportDue && h.streamID == 0 {
@@ -184,8 +162,8 @@ func (h *heldLog) advance(now clock.Instant, isOverCap bool) {
 		return
 	}
 	h.sendReports(now)
-	if h.streamID != 0 && (!h.isReportDue || h.reportID != h.streamID) {
-		h.sendAck(now, isOverCap || !h.log.HasRoom())
+	if h.log.Synced() >= h.metadata.completeAt {
+		h.announcedBytes = 0
 	}
 	if h.streamID == 0 && h.fetchID == 0 && !h.metadata.isRetired {
 		h.contactOwner(now)
@@ -208,6 +186,7 @@ func (h *heldLog) sendReports(now clock.Instant) {
 		return
 	}
 	current := report{state: copyIncomplete, sealedMembership: h.metadata.sealedMembership, extent: h.log.getExtent()}
+	current.fingerprint, current.isSuffix = h.log.ReadFingerprint(current.end), h.metadata.isSuffix
 	if h.metadata.isRetired {
 		current.state = copyRetired
 	} else if current.end >= h.metadata.completeAt {
@@ -222,9 +201,12 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	h.contactAt = now.Add(maxContactInterval).RoundUp(time.Second)
 }
 
-func (h *heldLog) sendAck(now clock.Instant, isLowOnSpace bool) {
-	ack := ackFrame{h.log.Synced(), isLowOnSpace}
-	isForced := h.isProbed || isLowOnSpace != h.isLowOnSpace
+func (h *heldLog) sendAck(now clock.Instant, space spaceLevel) {
+	if h.err != nil || h.streamID == 0 || h.isReportDue && h.reportID == h.streamID {
+		return
+	}
+	ack := ackFrame{h.log.Synced(), space}
+	isForced := h.isProbed || space != h.space
 	if ack.synced == h.acknowledged && !isForced {
 		return
 	}
@@ -234,7 +216,7 @@ func (h *heldLog) sendAck(now clock.Instant, isLowOnSpace bool) {
 	} else if !h.sendToOwner(now, h.frame) {
 		return
 	}
-	h.acknowledged, h.isLowOnSpace, h.isProbed = ack.synced, isLowOnSpace, false
+	h.acknowledged, h.space, h.isProbed = ack.synced, space, false
 }
 
 func (h *heldLog) sendRecords(now clock.Instant) {

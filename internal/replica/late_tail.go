@@ -49,6 +49,7 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	if r.fetch == nil {
 		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
 		o.beginFetch(now, r, start, r.report.end)
+		r.fetch.acceptRecord = o.spoolRecord
 	}
 	o.continueFetch(now, r, o.spool.Synced()+fetchWindow >= o.spool.End())
 	o.scheduleReview(now.Add(spoolPollInterval))
@@ -71,11 +72,15 @@ func (o *owner) spoolRecord(now clock.Instant, f *fetch, sealed, _ []byte) bool 
 	if header.term == o.membership.lineage.getTermAt(f.next) || o.isTermForgotten(header.term) {
 		return false
 	}
-	if !header.isMarker() {
-		o.spool.Append(append(appendPosition(nil, f.next), sealed...))
+	o.spoolEntry(now, f.next, sealed)
+	return true
+}
+
+func (o *owner) spoolEntry(now clock.Instant, position store.Position, sealed []byte) {
+	if !parseRecordHeader(sealed).isMarker() {
+		o.spool.Append(append(appendPosition(nil, position), sealed...))
 		o.spool.ScheduleSync(now)
 	}
-	return true
 }
 
 // drainSpool passes late records on, and empties the spool once their effects are committed.

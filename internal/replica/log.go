@@ -49,6 +49,11 @@ func (l *Log) HasRoom() bool {
 		int64(l.End()-l.committed) < l.Limits.MaxUncommittedBytes
 }
 
+// GetCapacity returns the size to which the log could grow on the local disk, as last measured.
+func (l *Log) GetCapacity() int64 {
+	return min(l.Limits.MaxLogBytes, l.log.AllocatedBytes()+max(0, l.freeBytes-l.Limits.MinFreeBytes))
+}
+
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
 // An urgent record is committed at once, with all earlier ones; any other within about a second.
 func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Position {
@@ -68,7 +73,7 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 // IsBacklogged reports whether a record appended now would wait for more than the log has lately
 // committed in backlogDelay. Whatever appends in bulk must then wait, so that other records stay prompt.
 func (l *Log) IsBacklogged(now clock.Instant) bool {
-	return l.End()-l.committed > max(l.throughput.getRecentBytes(now), minBacklogSize)
+	return l.End()-l.committed > l.throughput.getBacklogLimit(now)
 }
 
 // Read returns the record at position in buffer's memory, and the position of the next record.

@@ -42,6 +42,7 @@ type membership struct {
 	members []member
 	// primary is the member that holds every committed record.
 	primary identity.RelayID
+	base    base // qualifies that while the primary has only a suffix
 	// lineage is the history of the owner's log, trimmed terms included.
 	lineage history
 	// lossTerm is the last term that started without a required replica or found a late tail, or 0.
@@ -84,6 +85,9 @@ func (m *membership) listNewcomers(previous *membership) (newcomers []identity.R
 	return newcomers
 }
 
+// isRequired reports whether a restore needs the copy of the member id.
+func (m *membership) isRequired(id identity.RelayID) bool { return id == m.primary || id == m.base.id }
+
 func (m *membership) hasMember(id identity.RelayID) bool {
 	return slices.ContainsFunc(m.members, func(other member) bool { return other.id == id })
 }
@@ -121,10 +125,10 @@ func (m *membership) encode() []byte {
 	for _, relay := range m.listRelays() {
 		buffer = wire.AppendBool(buffer, slices.Contains(m.newcomers, relay.id))
 	}
-	return buffer
+	return m.base.appendTo(buffer)
 }
 
-// decodeMembership also accepts an encoding that ends before the witnesses.
+// decodeMembership also accepts an encoding that ends before the witnesses or the base.
 func decodeMembership(encoded []byte) (membership, error) {
 	reader := wire.NewReader(encoded)
 	m := membership{version: readVersion(&reader), members: readMembers(&reader)}
@@ -137,6 +141,9 @@ func decodeMembership(encoded []byte) (membership, error) {
 				m.newcomers = append(m.newcomers, relay.id)
 			}
 		}
+	}
+	if reader.Len() > 0 {
+		m.base = readBase(&reader)
 	}
 	return m, reader.Finish()
 }

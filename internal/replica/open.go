@@ -40,9 +40,12 @@ func New(config Config) (*Replicator, error) {
 	if config.Limits.RemovedRebootQuorum {
 		config.Logger.Warn("the limit replica.reboot_quorum is ignored, because it could serve an old log; a start after a clean shutdown needs only a quorum anyway")
 	}
-	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters)}, opening: &opening{}}
+	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters), freeBytes: config.Limits.MaxLogBytes}, opening: &opening{}}
 	r.getKeepalive = r.chooseKeepalive
-	r.owner = &owner{environment: &r.environment, keyring: newKeyring(config.Key), flushAt: clock.Never, streamAt: clock.Never}
+	r.owner = &owner{
+		environment: &r.environment, id: identity.RelayID(config.Key.Public()), keyring: newKeyring(config.Key),
+		hasOtherKernel: map[link.Peer]bool{}, flushAt: clock.Never, streamAt: clock.Never,
+	}
 	r.service = &service{environment: &r.environment}
 	var err error
 	config.Offload(func() { err = r.openFiles() }, func(now clock.Instant) {
@@ -76,6 +79,7 @@ func (o *owner) openFiles() (err error) {
 		return err
 	}
 	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
+	options.MinFreeBytes = o.Limits.MinFreeBytes
 	options.MinRecentBytes = min(2*lazyBatchSize, o.Limits.MinSegmentBytes) // followers are served from memory
 	if o.log, err = openIndexedLog(ownLogName, options); err != nil {
 		return err

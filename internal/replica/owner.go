@@ -8,6 +8,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -22,8 +24,8 @@ const (
 	phaseRestoring                // copies records from a member
 	phaseMarking                  // syncs the term's marker
 	phaseRunning
-	phaseClosed     // records a clean shutdown
-	phaseSuperseded // records the later generation, and then stops
+	phaseClosed // records a clean shutdown
+	phaseEnding // records that another run has overtaken this one, and then stops
 )
 
 // owner replicates the relay's own log. Its data path (stream.go) runs on every append and
@@ -31,6 +33,7 @@ const (
 // and runs only after an event or a timer that could change the outcome.
 type owner struct {
 	*environment
+	id         identity.RelayID
 	keyring    *keyring
 	log        *indexedLog
 	bundles    bundleCache
@@ -38,27 +41,31 @@ type owner struct {
 	register   *store.Register
 	commitMark commitMark
 
-	phase    phase
-	header   recordHeader // of this run's records
-	recovery recovery
+	phase      phase
+	header     recordHeader // of this run's records
+	recovery   recovery
+	overtaking *overtaking // nil unless another branch is known
+	ending     ending
 
 	membership       membership // durable, from phaseFencing on
 	sealedMembership []byte
 	saving           *pendingSave // nil unless the register is being written
 
-	remotes   []*remote
-	placement placement
+	remotes        []*remote
+	placement      placement
+	hasOtherKernel map[link.Peer]bool
 	witnessSet
 	announcer
 	lastRequestID requestID
 
 	// recoveredEnd follows this term's marker. Nothing counts as committed before all of that does.
-	recoveredEnd    store.Position
-	committed       store.Position
-	flushed         store.Position // the records before it are due to be committed
-	requestedTrim   store.Position
-	stagedTrim      store.Position // the requestedTrim that is applied next
-	areReplicasFull bool
+	recoveredEnd     store.Position
+	committed        store.Position
+	lastInterruption store.Position // the required end when the primary was last not responsive
+	flushed          store.Position // the records before it are due to be committed
+	requestedTrim    store.Position
+	stagedTrim       store.Position // the requestedTrim that is applied next
+	areReplicasFull  bool
 
 	nextCommitAt clock.Instant // see Limits.MinCommitInterval
 	throughput   throughputMeter
@@ -116,12 +123,14 @@ func (o *owner) review(now clock.Instant) {
 		if o.hasPassed(now, o.saving.retryAt) {
 			o.writeRegister()
 		}
+	case o.phase == phaseRunning && o.overtaking != nil:
+		o.reviewOvertaking(now)
 	case o.phase == phaseRunning:
 		o.reviewMembership(now)
 	case o.keysStamp.id != 0 && o.dataStamp.id != 0:
 		o.advanceRecovery(now)
 	}
-	if o.isReady() {
+	if o.isReady() && o.phase == phaseRunning {
 		o.drainSpool(now)
 	}
 	for _, r := range slices.Clone(o.remotes) {
@@ -149,7 +158,7 @@ func (o *owner) deriveMembership() membership {
 func (o *owner) saveMembership(next membership) {
 	state := savedState{
 		bootID: o.recovery.bootID, registerID: o.register.CreationID(), closedTerm: o.recovery.closedTerm,
-		synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next),
+		branchStart: o.recovery.branchStart, synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next),
 	}
 	if o.recovery.areKeysCurrent {
 		state.keysStamp = o.keysStamp.id

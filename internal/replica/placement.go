@@ -15,18 +15,28 @@ type placement struct {
 	isSettled        bool             // no acknowledgement can change the membership
 	isSearching      bool             // a new peer could become a member
 
-	exclusions         []identity.RelayID // recently tried candidates, oldest first
-	exclusionsExpireAt clock.Instant
-	refusalCount       int // since the membership was last settled
-	recruitCount       int // likewise
-	recruitAt          clock.Instant
-	upgradeAt          clock.Instant
-	upgradeInterval    time.Duration
-	worstPenalty       int // of a member, at the last search for an upgrade
+	exclusions                      []identity.RelayID // recently tried candidates, oldest first
+	exclusionsExpireAt              clock.Instant
+	refusalCount                    int // since the membership was last settled
+	recruitCount, spaceRefusalCount int // likewise
+	refusalCountAtUpgrade           int
+	recruitAt                       clock.Instant
+	upgradeAt                       clock.Instant
+	upgradeInterval                 time.Duration
+	worstPenalty                    penalty // of a member, at the last search for an upgrade
 }
 
 // census sorts the members by their condition.
-type census struct{ caughtUp, catchingUp, failed []*remote }
+type census struct{ caughtUp, catchingUp, suffixes, failed []*remote }
+
+func (c census) countHealthy() int { return len(c.caughtUp) + len(c.catchingUp) + len(c.suffixes) }
+
+// acceptsUpgrade reports whether the members are as good as they will become by themselves.
+func (c census) acceptsUpgrade() bool {
+	isProgressing := func(r *remote) bool { return r.slowUntil == 0 }
+	return len(c.failed)+len(c.suffixes) == 0 && !slices.ContainsFunc(c.catchingUp, isProgressing) &&
+		(len(c.catchingUp) == 0 || c.countHealthy() <= replicaCount)
+}
 
 func (o *owner) takeCensus(now clock.Instant) (c census) {
 	for _, r := range o.remotes {
@@ -41,11 +51,16 @@ func (o *owner) takeCensus(now clock.Instant) (c census) {
 			continue
 		}
 		info := o.Links.Info(r.peer)
-		r.failedSince, r.endpoint, r.minRoundTrip = 0, info.Endpoint, min(r.minRoundTrip, info.RoundTrip)
-		if r.isCaughtUp() {
-			r.hasCaughtUp = true
+		r.failedSince, r.member, r.minRoundTrip = 0, newMember(info), min(r.minRoundTrip, info.RoundTrip)
+		if r.slowUntil != 0 && o.hasPassed(now, r.slowUntil) {
+			r.slowUntil = 0
+		}
+		switch {
+		case r.stream.isSuffix():
+			c.suffixes = append(c.suffixes, r)
+		case r.isCaughtUp():
 			c.caughtUp = append(c.caughtUp, r)
-		} else {
+		default:
 			c.catchingUp = append(c.catchingUp, r)
 		}
 	}
@@ -61,11 +76,16 @@ func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 // reviewMembership saves a new membership if the members' condition calls for one.
 func (o *owner) reviewMembership(now clock.Instant) {
 	p, c, next := &o.placement, o.takeCensus(now), o.deriveMembership()
+	if !o.isPrimaryResponsive() {
+		o.lastInterruption = o.getRequiredEnd()
+	}
 	next.primary = o.choosePrimary(c)
+	next.base = o.chooseBase(next.primary)
+	o.endSuffixes(c)
 	o.announceMembership(now)
 	next.members = nil
 	for _, r := range o.remotes {
-		if r.isMember && (r.id == next.primary || r.id == o.membership.primary || !o.isDispensable(c, r)) {
+		if r.isMember && (next.isRequired(r.id) || o.membership.isRequired(r.id) || !o.isDispensable(now, c, r)) {
 			next.members = append(next.members, r.member)
 		}
 	}
@@ -76,11 +96,14 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		}
 	}
 
-	hasSpace := func(r *remote) bool { return !r.stream.isLowOnSpace }
+	hasSpace := func(r *remote) bool { return r.stream.space == spaceAmple }
 	o.areReplicasFull = len(c.caughtUp) > 0 && !slices.ContainsFunc(c.caughtUp, hasSpace)
-	p.isSettled = len(c.catchingUp) == 0 && p.preferredPrimary == noRelay && o.isPrimaryResponsive()
+	p.isSettled = len(c.catchingUp)+len(c.suffixes) == 0 && p.preferredPrimary == noRelay && o.isPrimaryResponsive()
 	if len(c.caughtUp) == replicaCount && len(next.members) == replicaCount && len(o.membership.members) == replicaCount {
-		p.refusalCount, p.recruitCount = 0, 0
+		p.recruitCount, p.spaceRefusalCount = 0, 0
+		if worst := o.getMemberCost(o.findWorstMember(c.caughtUp)).penalty; worst&^o.getAcceptedPenalties() == 0 {
+			p.refusalCount = 0
+		}
 	}
 
 	isChanged := len(next.members) != len(o.membership.members) ||
@@ -89,7 +112,7 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.counters.failovers.Increment()
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
-	isChanged = isChanged || next.primary != o.membership.primary
+	isChanged = isChanged || next.primary != o.membership.primary || next.base != o.membership.base
 	if o.chooseWitnesses(now, &next, isChanged); isChanged || !slices.Equal(next.witnesses, o.membership.witnesses) {
 		next.newcomers = next.listNewcomers(&o.membership)
 		o.saveMembership(next)
@@ -103,8 +126,8 @@ func (o *owner) reviewMembership(now clock.Instant) {
 func (o *owner) choosePrimary(c census) identity.RelayID {
 	current := o.findRemoteByID(o.membership.primary)
 	o.placement.preferredPrimary, o.isConfirmationAwaited = noRelay, false
-	for _, r := range c.caughtUp {
-		if r == current || !isResponsive(r) {
+	for _, r := range slices.Concat(c.caughtUp, c.suffixes) {
+		if r == current || !isResponsive(r) || !r.isCaughtUp() || r.stream.isSuffix() && !o.acceptsSuffixPrimary(r, c) {
 			continue
 		}
 		isPreferred := isResponsive(current) && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
@@ -121,17 +144,38 @@ func (o *owner) choosePrimary(c census) identity.RelayID {
 	return o.membership.primary
 }
 
-// isDispensable keeps a failed member until it is replaced and commits go on, unless it is a recruit
-// that never received the log or its slot is needed.
-func (o *owner) isDispensable(c census, r *remote) bool {
+// isDispensable reports whether r may leave the membership, provided that a restore does not require it.
+func (o *owner) isDispensable(now clock.Instant, c census, r *remote) bool {
 	switch {
 	case r.failedSince != 0:
-		isSlotNeeded := len(o.membership.members) == maxMembers
-		return len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || isSlotNeeded || r.isRecruit && !r.hasCaughtUp
-	case len(c.caughtUp) < replicaCount, o.isFailoverBlocked() && o.membership.isEstablished(r.id):
+		return o.isFailedMemberDispensable(now, c, r)
+	case o.isFailoverBlocked() && o.membership.isEstablished(r.id), r.stream.isSuffix():
 		return false
+	case o.isHarmful(r):
+		return true
 	case slices.Contains(c.caughtUp, r):
 		return len(c.caughtUp) > replicaCount && r == o.findWorstMember(c.caughtUp)
+	case len(c.caughtUp) >= replicaCount:
+		return r.slowUntil != 0 || !o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(o.findWorstMember(c.caughtUp)))
 	}
-	return !o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(o.findWorstMember(c.caughtUp)))
+	// The newest member is on trial against a slow one.
+	newest := o.findRemoteByID(o.membership.members[len(o.membership.members)-1].id)
+	return r.slowUntil != 0 && len(c.caughtUp)+len(c.catchingUp) > replicaCount && (r == newest || newest.isCaughtUp())
+}
+
+// isFailedMemberDispensable keeps r until it is replaced and commits go on, unless its slot is needed.
+// A recruit that has begun its copy gets the time to resume it.
+func (o *owner) isFailedMemberDispensable(now clock.Instant, c census, r *remote) bool {
+	if len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || len(o.membership.members) == maxMembers {
+		return true
+	}
+	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.hasPassed(now, r.failedSince.Add(replacementDelay)))
+}
+
+// isHarmful reports whether a second replica is worse than none: it needs its space back, or a failover
+// would leave both copies on this machine.
+func (o *owner) isHarmful(r *remote) bool {
+	primary := o.findRemoteByID(o.membership.primary)
+	return isResponsive(primary) && r.id != o.placement.preferredPrimary &&
+		(r.stream.space == spaceOverdrawn || o.isLocal(r.member) && !o.isLocal(primary.member) && !o.Limits.AllowSameMachine)
 }

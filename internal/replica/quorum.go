@@ -9,6 +9,9 @@ import (
 
 // isAwaited reports whether recovery cannot safely go on without hearing more from member r.
 func (o *owner) isAwaited(r *remote) bool {
+	if r.id == o.membership.base.id && o.isBaseAwaited() {
+		return true
+	}
 	// A relay that looks intact needs only answers: if the primary has lost its copy, then the
 	// primary's disk is the one that failed.
 	needsCopy := r.id == o.membership.primary && o.hasRollbackEvidence()
@@ -42,12 +45,11 @@ func (o *owner) isHistoryUnknown() bool {
 func (o *owner) mayBeFirstStart() bool { return o.isHistoryUnknown() && o.log.committed == 0 }
 
 func (o *owner) isBlocked() bool {
-	if required, lineage := o.recovery.requiredEnd, o.recovery.lineage; required > 0 {
-		if _, sourceEnd := o.chooseSource(lineage); max(sourceEnd, o.log.getExtent().findUsableEnd(lineage)) >= required {
-			return false
-		}
+	if required := o.recovery.requiredEnd; required > 0 && o.findReachableEnd(o.recovery.lineage) >= required {
+		return false
 	}
-	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
+	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) ||
+		o.isBaseAwaited() || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
 }
 
 // needsParticularRelays reports whether only certain relays, or the operator, can end the current wait.
@@ -62,10 +64,8 @@ func (o *owner) canProceed() bool {
 }
 
 func (o *owner) hasResponsivePeer() bool {
-	for peer := range o.Links.Peers() {
-		if !o.Links.Info(peer).Silent {
-			return true
-		}
+	for range o.listPeers() {
+		return true
 	}
 	return false
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -23,6 +22,8 @@ type recovery struct {
 	bootID      uint64 // of the last run that finished recovery
 	hasRebooted bool   // since then, and no read quorum has shown the keys directory to be current
 	closedTerm  term   // of a run that shut down cleanly, until another has finished recovery
+	// branchStart is where the log may leave the one that another run has continued, or 0 (branch.go).
+	branchStart store.Position
 
 	isLossAccepted, isFirstStartConfirmed bool // by the operator
 
@@ -33,7 +34,6 @@ type recovery struct {
 	// requiredEnd covers every committed record of the lineage. Once the required members have
 	// established it, any copy that reaches it will do. It is zero before then.
 	requiredEnd store.Position
-	successor   membership // in phaseSuperseded
 }
 
 func (o *owner) advanceRecovery(now clock.Instant) {
@@ -63,13 +63,8 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 		}
 	case phaseClosed:
 		o.saveShutdown()
-	case phaseSuperseded:
-		if o.membership.version != o.recovery.successor.version {
-			o.saveMembership(o.recovery.successor)
-			return
-		}
-		o.fail(fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
-			ErrSuperseded, o.header.term.getGeneration(), o.membership.term.getGeneration()))
+	case phaseEnding:
+		o.advanceEnding()
 	}
 }
 
@@ -84,7 +79,7 @@ func (o *owner) beginTerm(now clock.Instant) {
 	random := o.Random.Uint64()
 	o.header = recordHeader{term: term(generation<<32 | random>>32), salt: uint32(random)}
 	next := o.deriveMembership()
-	if o.isBlocked() {
+	if o.isBlocked() || o.recovery.branchStart != 0 && o.spool.End() > 0 {
 		next.lossTerm = next.term
 	}
 	o.phase = phaseFencing
@@ -110,9 +105,9 @@ func (o *owner) compareLogs(now clock.Instant) {
 		lineage = local.history.addAncestors(lineage)
 	}
 	localEnd := local.findUsableEnd(lineage)
-	source, sourceEnd := o.chooseSource(lineage)
+	source, sourceEnd := o.chooseSource(lineage, localEnd)
 	if o.recovery.lineage = lineage; o.recovery.requiredEnd == 0 && o.recovery.dataProblem != "" && !o.isBlocked() {
-		o.recovery.requiredEnd = max(localEnd, sourceEnd)
+		o.recovery.requiredEnd = o.findReachableEnd(lineage)
 	}
 	isBehind := sourceEnd > localEnd
 	isAppendOnly := isBehind && localEnd == local.end && max(source.report.start, source.report.committed) <= localEnd
@@ -131,14 +126,16 @@ func (o *owner) compareLogs(now clock.Instant) {
 		o.phase = phaseRestoring
 		o.beginFetch(now, source, max(localEnd, source.report.start), sourceEnd)
 		o.log.ExpectBacklog(sourceEnd)
+		source.fetch.acceptRecord = o.restoreRecord
 		source.fetch.needsReset = localEnd == 0 || source.report.start > localEnd
 		o.Logger.Info("restoring the log", "replica", source.id, "bytes", sourceEnd-source.fetch.next, "reason", o.recovery.dataProblem)
 	}
 }
 
-func (o *owner) chooseSource(lineage history) (source *remote, end store.Position) {
+// chooseSource returns the member that can extend a log that ends at localEnd farthest.
+func (o *owner) chooseSource(lineage history, localEnd store.Position) (source *remote, end store.Position) {
 	for _, r := range o.remotes {
-		if !r.isMember || !o.hasAnswered(r) {
+		if !r.isMember || !o.hasAnswered(r) || r.report.isSuffix && r.report.start > localEnd {
 			continue
 		}
 		if usableEnd := r.report.findUsableEnd(lineage); usableEnd > end || usableEnd == end && r.id == o.membership.primary {
@@ -163,7 +160,7 @@ func (o *owner) beginRunning() {
 	next := o.deriveMembership()
 	next.lineage = o.log.history.addAncestors(next.lineage).getRecentSpans()
 	if next.lossTerm == next.term {
-		o.Logger.Error("starting without a required replica on the operator's order; committed records may be lost")
+		o.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
 	}
 	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.Data.BootID()}
 	o.saveMembership(next)

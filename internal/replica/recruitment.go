@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
@@ -19,47 +20,24 @@ const (
 	// forms the same links again, and so meets its replicas.
 	heldLinkWeight = 64
 
-	maxExclusions  = 64
+	maxExclusions = 64
+	// The pause between recruitments grows to maxRecruitStep while commits wait for one.
 	maxRecruitStep = time.Second
-	// nearerMargin keeps noise in round-trip times from moving a log.
-	nearerMargin = 15 * time.Millisecond
 )
 
-// cost ranks a relay as a replica.
-type cost struct {
-	penalty   int // for lack of space, and for sharing the owner's machine
-	roundTrip time.Duration
-}
-
-func (c cost) isMuchBetterThan(other cost) bool {
-	return c.penalty < other.penalty || c.penalty == other.penalty && 2*c.roundTrip+nearerMargin < other.roundTrip
-}
-
-func (o *owner) getPeerCost(info link.Info) cost {
-	if address := info.Endpoint.Addr(); address.IsLoopback() || slices.Contains(o.LocalAddresses, address) {
-		return cost{1, info.RoundTrip}
+// considerPeer has a new peer examined at once if the membership could use it.
+func (o *owner) considerPeer(now clock.Instant, peer link.Peer) {
+	p, machine := &o.placement, o.getMachinePenalty(peer, newMember(o.Links.Info(peer)))
+	if machine < p.worstPenalty&penaltySameMachine {
+		p.upgradeAt = 0
+		o.requestReview()
 	}
-	return cost{0, info.RoundTrip}
-}
-
-func (o *owner) getMemberCost(r *remote) cost {
-	c := o.getPeerCost(link.Info{Endpoint: r.endpoint, RoundTrip: r.minRoundTrip})
-	if r.stream.isLowOnSpace {
-		c.penalty = 2
+	// Until a relay has its witnesses, a partition from its two replicas stops its commits.
+	hasLocalWitness := slices.ContainsFunc(o.membership.witnesses, o.isLocal)
+	if o.needsPeers() || len(o.witnesses) < witnessCount || hasLocalWitness && machine&penaltyLocalAddress == 0 {
+		o.selectionAt = now
+		o.requestReview()
 	}
-	return c
-}
-
-// findWorstMember never returns the primary, unless it is much worse than every other.
-func (o *owner) findWorstMember(members []*remote) *remote {
-	var worst *remote
-	for _, r := range members {
-		if worst == nil || o.getMemberCost(worst).isMuchBetterThan(o.getMemberCost(r)) ||
-			r.id != o.membership.primary && !o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(worst)) {
-			worst = r
-		}
-	}
-	return worst
 }
 
 // chooseRecruit returns a peer to add: to replace a member, or because it is much better than one.
@@ -67,57 +45,73 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 	if confirmer, found := o.findSoleConfirmer(now); found {
 		return confirmer, true
 	}
-	p, healthyCount := &o.placement, len(c.caughtUp)+len(c.catchingUp)
-	expectedCount := healthyCount
-	for _, r := range c.failed {
-		if healthyCount > 0 && !r.hasFailed && !o.isDispensable(c, r) && !o.hasPassed(now, r.failedSince.Add(replacementDelay)) {
-			expectedCount++
-		}
-	}
-	if p.isSearching = expectedCount < replicaCount; p.isSearching {
-		if !o.hasPassed(now, p.recruitAt) {
-			return member{}, false
-		}
-		recruit, found = o.chooseCandidate(now, cost{penalty: math.MaxInt})
-	} else if len(c.catchingUp)+len(c.failed) == 0 {
-		recruit, found = o.chooseUpgrade(now, o.getMemberCost(o.findWorstMember(c.caughtUp)))
+	p := &o.placement
+	p.isSearching = o.countExpectedMembers(now, c) < replicaCount || o.needsSuffixMember()
+	switch {
+	case p.isSearching && o.hasPassed(now, p.recruitAt):
+		recruit, found = o.chooseCandidate(now, cost{penalty: penaltyLimit}, noRelay)
+	case !p.isSearching && c.acceptsUpgrade():
+		recruit, found = o.chooseUpgrade(now, o.findWorstMember(slices.Concat(c.caughtUp, c.catchingUp)))
 	}
 	if found {
+		maxStep := maxRecruitStep
+		if o.isPrimaryResponsive() {
+			maxStep = maxContactInterval
+		}
 		p.recruitCount++
-		p.recruitAt = now.Add(min(time.Duration(p.recruitCount/8)*minAckTimeout, maxRecruitStep))
+		p.recruitAt = now.Add(min(time.Duration(p.recruitCount/8)*minAckTimeout, maxStep))
 		p.exclusions = append(p.exclusions[max(0, len(p.exclusions)+1-maxExclusions):], recruit.id)
 		p.exclusionsExpireAt = now.Add(retryInterval)
 	}
 	return recruit, found
 }
 
-// chooseUpgrade looks for a much better peer at growing intervals.
-func (o *owner) chooseUpgrade(now clock.Instant, worst cost) (recruit member, found bool) {
-	p := &o.placement
-	if worst.penalty > p.worstPenalty {
+// countExpectedMembers includes the failed members that may still return, unless all have failed.
+func (o *owner) countExpectedMembers(now clock.Instant, c census) int {
+	count := c.countHealthy()
+	for _, r := range c.failed {
+		if c.countHealthy() > 0 && !r.hasFailed && !o.isDispensable(now, c, r) && !o.hasPassed(now, r.failedSince.Add(replacementDelay)) {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseUpgrade looks for a much better peer than worst at growing intervals. Only a copy shows whether
+// a peer is faster, and that costs bandwidth that may be scarce at this end, so those intervals grow faster.
+func (o *owner) chooseUpgrade(now clock.Instant, worst *remote) (recruit member, found bool) {
+	p, bound := &o.placement, o.getMemberCost(worst)
+	if bound.penalty > p.worstPenalty {
 		p.upgradeAt, p.upgradeInterval = 0, 0
 	}
-	p.worstPenalty = worst.penalty
+	p.worstPenalty = bound.penalty
 	if !o.hasPassed(now, p.upgradeAt) {
 		return member{}, false
 	}
-	p.upgradeInterval = min(p.upgradeInterval+p.upgradeInterval/4+time.Second/4, maxUpgradeInterval)
+	growth := p.upgradeInterval/4 + time.Second/4
+	if bound.penalty&penaltySlow != 0 && p.refusalCount == p.refusalCountAtUpgrade {
+		growth = p.upgradeInterval + time.Second
+	}
+	p.upgradeInterval, p.refusalCountAtUpgrade = min(p.upgradeInterval+growth, maxUpgradeInterval), p.refusalCount
 	p.upgradeAt = now.Add(p.upgradeInterval).RoundUp(time.Second)
 	o.scheduleReview(p.upgradeAt)
-	return o.chooseCandidate(now, worst)
+	return o.chooseCandidate(now, bound, worst.id)
 }
 
 // chooseCandidate returns a random one of the best peers that are much better than bound.
 // Peers that were tried recently are tried again only once all others have been.
-func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member, found bool) {
+func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity.RelayID) (candidate member, found bool) {
 	p, best, totalWeight, hasExcluded := &o.placement, bound, uint64(0), false
-	for peer := range o.Links.Peers() {
-		info := o.Links.Info(peer)
-		switch c := o.getPeerCost(info); {
-		case info.Silent || !c.isMuchBetterThan(bound) || best.isMuchBetterThan(c) || o.membership.hasMember(info.Relay):
+	acceptsLocal := o.acceptsLocalPeers()
+	for peer, info := range o.listPeers() {
+		relay := newMember(info)
+		switch c := o.getPeerCost(peer, info, replaced); {
+		case !c.isMuchBetterThan(bound) || !acceptsLocal && o.isLocal(relay) || slices.ContainsFunc(o.membership.members, relay.sharesProcess):
 			continue
-		case slices.Contains(p.exclusions, info.Relay):
+		case slices.Contains(p.exclusions, relay.id):
 			hasExcluded = true
+			continue
+		case best.isMuchBetterThan(c):
 			continue
 		case c.isMuchBetterThan(best):
 			best, totalWeight = c, 0
@@ -127,24 +121,36 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost) (candidate member
 			weight = heldLinkWeight
 		}
 		if totalWeight += weight; o.Random.Uint64()%totalWeight < weight {
-			candidate = member{info.Relay, info.Endpoint}
+			candidate = relay
 		}
 	}
 	switch {
 	case totalWeight > 0:
 	case hasExcluded && o.hasPassed(now, p.exclusionsExpireAt):
 		p.exclusions = nil
-		p.refusalCount += refusalsPerStep
-		return o.chooseCandidate(now, bound)
+		p.refusalCount = min(2*p.refusalCount+refusalsPerStep, math.MaxUint8*refusalsPerStep)
+		return o.chooseCandidate(now, bound, replaced)
 	case p.isSearching:
 		o.scheduleReview(now.Add(maxContactInterval).RoundUp(time.Second))
 	}
 	return candidate, totalWeight > 0
 }
 
-// getMaxHeldLogs gives up on an even spread while commits are stopped.
+// sharesProcess reports whether the two are one relay, or shards of one large relay.
+func (m member) sharesProcess(other member) bool {
+	return m.id == other.id || m.endpoint == other.endpoint
+}
+
+func (o *owner) handleNoSpace(peer link.Peer, id requestID) {
+	if r := o.findRemote(peer); r != nil && r.request.id == id {
+		o.placement.spaceRefusalCount++
+	}
+}
+
+// getMaxHeldLogs gives up on an even spread while commits are stopped or a replica is on this machine.
 func (o *owner) getMaxHeldLogs() uint8 {
-	if o.isReady() && !o.hasRemote(isResponsive) || o.isFailoverBlocked() {
+	isLeavingMachine := !o.placement.isSearching && o.placement.worstPenalty&penaltySameMachine&^o.getAcceptedPenalties() != 0
+	if o.isReady() && !o.hasRemote(isResponsive) || o.isFailoverBlocked() || isLeavingMachine {
 		return math.MaxUint8
 	}
 	return uint8(min(fairHeldLogs+o.placement.refusalCount/refusalsPerStep, math.MaxUint8))

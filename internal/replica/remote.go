@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // remote is the owner's view of a member, or of a former member that may still hold a copy.
@@ -19,11 +20,16 @@ type remote struct {
 	peer         link.Peer
 	isSilent     bool
 	minRoundTrip time.Duration
+	verifiedEnd  store.Position // its last acknowledgement, on any link
+	// firstMembership is the one that it stored when the link came up.
+	firstMembership *membership
 
+	hasForged   bool          // a record, since its copy was last discarded
 	hasFailed   bool          // it refused or mishandled a request, and has acknowledged nothing since
 	isRecruit   bool          // this run made it a member
 	hasCaughtUp bool          // at some time since it became a member
 	failedSince clock.Instant // zero while it is healthy
+	slowUntil   clock.Instant // zero unless it has lately failed to keep up
 	retryAt     clock.Instant // no request is sent earlier
 }
 
@@ -87,8 +93,8 @@ func (o *owner) ensureRemote(now clock.Instant, m member) *remote {
 
 func (o *owner) attachLink(r *remote, peer link.Peer) {
 	info := o.Links.Info(peer)
-	r.peer, r.endpoint, r.isSilent, r.minRoundTrip = peer, info.Endpoint, info.Silent, info.RoundTrip
-	r.connectAt, r.connectInterval = 0, 0
+	r.peer, r.member, r.isSilent, r.minRoundTrip = peer, newMember(info), info.Silent, info.RoundTrip
+	r.connectAt, r.connectInterval, r.firstMembership = 0, 0, nil
 	o.requestReview()
 }
 
@@ -106,11 +112,8 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 	if o.recovery.firstPeerAt == 0 {
 		o.recovery.firstPeerAt = now
 	}
-	// Until a relay has its witnesses, a partition from its two replicas stops its commits.
-	if o.needsPeers() || len(o.witnesses) < witnessCount {
-		o.selectionAt = now
-		o.requestReview()
-	}
+	o.sendMachineTag(now, peer)
+	o.considerPeer(now, peer)
 }
 
 func (o *owner) handlePeerSilent(peer link.Peer, isSilent bool) {
@@ -126,6 +129,7 @@ func (o *owner) handlePeerSilent(peer link.Peer, isSilent bool) {
 func (o *owner) needsPeers() bool { return o.phase != phaseRunning || o.placement.isSearching }
 
 func (o *owner) handlePeerDown(peer link.Peer) {
+	delete(o.hasOtherKernel, peer)
 	if w := o.findWitness(peer); w != nil {
 		w.peer = link.NoPeer
 		o.requestReview()
@@ -155,6 +159,9 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:
+	case r.stream.id == 0 && o.mayHoldOtherBranch(r.report):
+		o.compareBranches(now, r)
+	case o.overtaking != nil:
 	case r.isMember && (r.version != o.membership.version || r.report.state < copyIncomplete):
 		o.sendRequest(now, r, kindConfigure, o.buildConfigureFrame().appendTo)
 	case o.phase == phaseRestoring && r.fetch != nil:
@@ -172,7 +179,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 }
 
 func (o *owner) buildConfigureFrame() configureFrame {
-	return configureFrame{o.membership.version, o.getMaxHeldLogs(), o.sealedMembership}
+	return configureFrame{o.membership.version, o.getMaxHeldLogs(), int64(o.log.End() - o.log.Start()), o.sealedMembership}
 }
 
 func (o *owner) sendRequest(now clock.Instant, r *remote, kind frameKind, appendBody func([]byte) []byte) {
@@ -194,15 +201,20 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 	received.sealedMembership = nil // it aliases the frame
 	if isAuthentic {
 		o.learnMembership(now, held)
-		o.learnCommitted(received.extent)
-		sender := member{o.Links.Info(peer).Relay, o.Links.Info(peer).Endpoint}
+		o.learnCommitted(received)
+		sender := newMember(o.Links.Info(peer))
 		o.recordConfirmation(now, sender, held.version)
 		if r == nil && received.state >= copyIncomplete && len(o.remotes) < maxRemotes {
 			r = o.ensureRemote(now, sender)
 		}
+		if r != nil && r.firstMembership == nil {
+			r.firstMembership = &held
+		}
 	} else if received.state != copyAbsent {
 		o.counters.rejectedForged.Increment()
 		received = report{}
+	} else {
+		received.extent = extent{}
 	}
 	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
 		w.answer = witnessAnswer{true, received.isReliable(), held.term}
@@ -239,5 +251,6 @@ func (o *owner) checkReply(now clock.Instant, r *remote, id requestID) {
 		o.failRemote(now, r)
 	case r.request.kind == kindRewind:
 		r.stream.id, r.hasFailed = id, false
+		r.hasCaughtUp = r.hasCaughtUp || r.isCaughtUp()
 	}
 }

@@ -47,6 +47,7 @@ type environment struct {
 	counters             counters
 	keysStamp, dataStamp stamp
 	frame                []byte // scratch space for the frame that is being sent
+	freeBytes            int64  // on the data directory's disk, as last measured
 	err                  error
 	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
 }
@@ -100,7 +101,7 @@ func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 		return
 	}
 	r.owner.handlePeerUp(now, peer)
-	r.service.handlePeerUp(peer)
+	r.service.handlePeerUp(now, peer)
 	if r.getKeepalive(peer) > 0 {
 		r.updateHold(now, peer)
 	}
@@ -171,6 +172,22 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 		if batch := readBatch(&reader); reader.Finish() == nil {
 			r.owner.handleRecords(now, peer, id, batch)
 		}
+	case kindNoSpace:
+		if reader.Finish() == nil {
+			r.owner.handleNoSpace(peer, id)
+		}
+	case kindMachine:
+		if tag := reader.Uint64(); reader.Finish() == nil {
+			r.owner.handleMachine(now, peer, tag)
+		}
+	case kindWitnessing:
+		if reader.Finish() == nil {
+			r.owner.handleWitnessing(now, peer)
+		}
+	case kindDismiss:
+		if reader.Finish() == nil {
+			r.service.witnessTable.forgetOwner(r.Links.Info(peer).Relay)
+		}
 	case kindLocate:
 		var relay identity.RelayID
 		if reader.Fill(relay[:]); reader.Finish() == nil {
@@ -213,7 +230,7 @@ func (e *environment) updateHold(now clock.Instant, peer link.Peer) {
 
 func (e *environment) buildStoreOptions(maxBytes int64, syncs *counter.Counter) store.Options {
 	return store.Options{
-		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes, MinFreeBytes: e.Limits.MinFreeBytes,
+		Directory: e.Data, Syncs: syncs, MaxBytes: maxBytes,
 		MinSegmentBytes: e.Limits.MinSegmentBytes, MaxSegmentBytes: e.Limits.MaxSegmentBytes,
 	}
 }

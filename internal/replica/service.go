@@ -20,11 +20,14 @@ type service struct {
 	*environment
 	held         []*heldLog
 	witnessTable *witnessTable
+	spare        spareSpace
 }
 
 func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 	name := fmt.Sprintf("%s%x", heldLogPrefix, ownerID[:])
-	log, err := openIndexedLog(name, s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs))
+	options := s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs)
+	options.CanAllocate = s.canAllocate
+	log, err := openIndexedLog(name, options)
 	if err != nil {
 		return nil, err
 	}
@@ -63,44 +66,37 @@ func (s *service) isLinkNeeded(peer link.Peer) bool {
 	return h != nil && !h.metadata.isRetired
 }
 
-// measureUsage returns the number of logs that are not retired, and the size of their records.
-func (s *service) measureUsage() (logCount int, byteCount int64) {
-	for _, h := range s.held {
-		if !h.metadata.isRetired {
-			logCount, byteCount = logCount+1, byteCount+h.getSize()
-		}
-	}
-	return logCount, byteCount
-}
-
 func (s *service) getDeadline() clock.Instant {
-	deadline := s.witnessTable.getDeadline()
+	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt)
 	for _, h := range s.held {
 		deadline = min(deadline, h.getDeadline())
+		if h.space != spaceAmple {
+			deadline = min(deadline, s.spare.measureAt)
+		}
 	}
 	return deadline
 }
 
-// advance reports a lack of space well before the cap, which leaves an owner time to move its log,
-// and room for notices if it cannot.
 func (s *service) advance(now clock.Instant) {
 	if now >= s.witnessTable.getDeadline() {
 		s.witnessTable.writeRegister(s.confirmAnnouncement)
 	}
+	if now >= s.witnessTable.contactAt {
+		s.witnessTable.contactOwners(now)
+	}
+	if now >= s.spare.measureAt {
+		s.measureSpareSpace(now)
+	}
 	for _, h := range s.held {
 		if now >= h.getDeadline() {
-			h.advance(now, s.exceedsShare(h, s.Limits.MaxHeldBytes/8*7))
+			h.advance(now)
+			h.sendAck(now, s.getSpaceLevel(h))
 		}
 	}
 }
 
-// exceedsShare reports whether the held records exceed maxBytes and h is one of the larger logs.
-func (s *service) exceedsShare(h *heldLog, maxBytes int64) bool {
-	logCount, byteCount := s.measureUsage()
-	return byteCount > maxBytes && h.getSize()*int64(logCount) >= byteCount
-}
-
-func (s *service) handlePeerUp(peer link.Peer) {
+func (s *service) handlePeerUp(now clock.Instant, peer link.Peer) {
+	s.witnessTable.handlePeerUp(now, peer)
 	id := s.Links.Info(peer).Relay
 	for _, h := range s.held {
 		if h.ownerID == id {
@@ -111,6 +107,7 @@ func (s *service) handlePeerUp(peer link.Peer) {
 }
 
 func (s *service) handlePeerDown(now clock.Instant, peer link.Peer) {
+	s.witnessTable.handlePeerDown(now, peer)
 	if h := s.findHeldLog(peer); h != nil {
 		h.ownerSession, h.absentSince, h.wakeAt = ownerSession{}, now, 0
 	}
@@ -132,7 +129,12 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 	case h != nil && (isRetired || !h.metadata.isRetired):
 		h.configure(now, frame, isRetired)
 		s.limitRetiredLogs()
-	case isRetired || !s.makeRoom(int(frame.maxHeldLogs)):
+	case isRetired:
+	case !s.makeRoom(now, frame.logBytes):
+		s.counters.refusedSpace.Increment()
+		s.sendFrame(now, peer, beginFrame(s.frame, kindNoSpace, id))
+	case !s.isFairShare(peer, int(frame.maxHeldLogs)) || s.dataStamp.id == 0:
+		s.counters.refusedSpread.Increment()
 	case h != nil:
 		h.configure(now, frame, false)
 	default:
@@ -149,30 +151,33 @@ func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configu
 	}
 }
 
-// makeRoom reports whether another log may be held. If a cap forbids it, abandoned logs are deleted.
-func (s *service) makeRoom(maxHeldLogs int) bool {
+// makeRoom reports whether another log of logBytes may be held. If a cap forbids it, abandoned logs are deleted.
+func (s *service) makeRoom(now clock.Instant, logBytes int64) bool {
 	for {
-		logCount, byteCount := s.measureUsage()
-		freeBytes, err := s.Data.FreeBytes()
-		if logCount < s.Limits.MaxHeldLogs && byteCount < s.Limits.MaxHeldBytes/4*3 && (err != nil || freeBytes >= 2*s.Limits.MinFreeBytes) {
-			break
+		s.measureSpareSpace(now)
+		if logCount, _ := s.measureUsage(); logCount < s.Limits.MaxHeldLogs && s.hasSpaceFor(logBytes) {
+			return true
 		}
 		if !s.expireAbandonedLog() {
-			s.counters.refusedSpace.Increment()
 			return false
 		}
 	}
-	activeCount := 0
+}
+
+// isFairShare reports whether the log of peer keeps this relay within the bound that peer has set.
+// The shards of a large relay have one endpoint, and at first each must find a replica of its own.
+func (s *service) isFairShare(peer link.Peer, maxHeldLogs int) bool {
+	activeCount, endpoint := 0, s.Links.Info(peer).Endpoint
 	for _, h := range s.held {
-		if h.peer != link.NoPeer && !h.metadata.isRetired {
-			activeCount++
+		if h.peer == link.NoPeer || h.metadata.isRetired {
+			continue
+		}
+		activeCount++
+		if s.Links.Info(h.peer).Endpoint == endpoint && maxHeldLogs <= fairHeldLogs+1 {
+			return false
 		}
 	}
-	if activeCount >= maxHeldLogs || s.dataStamp.id == 0 {
-		s.counters.refusedSpread.Increment()
-		return false
-	}
-	return true
+	return activeCount < maxHeldLogs
 }
 
 // expireAbandonedLog deletes the log whose owner has been absent longest, if that exceeds

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io/fs"
 	"time"
@@ -13,12 +12,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// StampName is the file that identifies a directory. Every directory that has been in use has one.
-const StampName = "replication.stamp"
-
 const (
 	stateName    = "replication.state"
-	stateVersion = 2
+	stateVersion = 3
 
 	fullRetryInterval = time.Second
 )
@@ -27,75 +23,43 @@ const (
 type savedState struct {
 	// keysStamp and dataStamp are the stamps of the directories that are known to be current.
 	// Zero means that a recovery has yet to establish that.
-	keysStamp, dataStamp uint64
+	keysStamp, dataStamp stampID
+	hasLegacyStamps      bool // see stamp.compareID
 	bootID               uint64
 	// registerID is the register's own CreationID, or 0 if it is unknown. It reveals a restore by a
 	// program that skips unchanged files, and therefore the stamp.
 	registerID       uint64
 	closedTerm       term           // see recovery
+	branchStart      store.Position // see recovery
 	synced           store.Position // a lower bound of the log's synced position
 	sealedMembership []byte         // empty before the first start
 }
 
 func (s savedState) encode() []byte {
 	buffer := []byte{stateVersion}
-	for _, field := range []uint64{s.keysStamp, s.dataStamp, s.bootID, s.registerID, uint64(s.closedTerm)} {
+	for _, field := range []uint64{uint64(s.keysStamp), uint64(s.dataStamp), s.bootID, s.registerID, uint64(s.closedTerm), uint64(s.branchStart)} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
 	return append(appendPosition(buffer, s.synced), s.sealedMembership...)
 }
 
-// decodeSavedState also accepts version 1, which has neither registerID nor closedTerm.
+// decodeSavedState also accepts version 2, which has no branchStart, and version 1, which has neither
+// registerID nor closedTerm.
 func decodeSavedState(encoded []byte) (savedState, error) {
 	reader := wire.NewReader(encoded)
 	version := reader.Uint8()
 	if version < 1 || version > stateVersion {
 		return savedState{}, fmt.Errorf("%w %d", store.ErrVersion, version)
 	}
-	state := savedState{keysStamp: reader.Uint64(), dataStamp: reader.Uint64(), bootID: reader.Uint64()}
+	state := savedState{keysStamp: stampID(reader.Uint64()), dataStamp: stampID(reader.Uint64()), bootID: reader.Uint64(), hasLegacyStamps: version < 3}
 	if version > 1 {
 		state.registerID, state.closedTerm = reader.Uint64(), term(reader.Uint64())
 	}
+	if version > 2 {
+		state.branchStart = store.Position(reader.Uint64())
+	}
 	state.synced, state.sealedMembership = readPosition(&reader), reader.Rest()
 	return state, reader.Err()
-}
-
-// stamp is an empty file that is never modified. Its ChangeID tells a directory from a copy of it,
-// which may be out of date although its contents are valid.
-type stamp struct {
-	directory disk.Directory
-	id        uint64        // zero until the file exists
-	createAt  clock.Instant // Never unless the file has yet to be created
-}
-
-func openStamp(directory disk.Directory) (stamp, error) {
-	file, err := directory.Open(StampName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return stamp{directory: directory}, nil
-	} else if err != nil {
-		return stamp{}, err
-	}
-	defer file.Close()
-	return stamp{directory, file.Info().ChangeID, clock.Never}, nil
-}
-
-// create creates the file if that is due. A full disk postpones it, and does not call done.
-func (s *stamp) create(now clock.Instant, done func(err error)) {
-	if now < s.createAt {
-		return
-	}
-	s.createAt = clock.Never
-	s.directory.Create(StampName, 0, func(now clock.Instant, file disk.File, err error) {
-		if errors.Is(err, disk.ErrFull) {
-			s.createAt = now.Add(fullRetryInterval)
-			return
-		}
-		if err == nil {
-			s.id = file.Info().ChangeID
-			file.Close()
-		}
-		done(err)
-	})
 }
 
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not
@@ -118,7 +82,7 @@ func InitializeKeys(directory disk.Directory, done disk.Completion) {
 			done(now, err)
 			return
 		}
-		state := savedState{keysStamp: file.Info().ChangeID, bootID: directory.BootID()}
+		state := savedState{keysStamp: newStampID(file.Info()), bootID: directory.BootID()}
 		file.Close()
 		register, existing, err := store.OpenRegister(directory, stateName)
 		if existing != nil {

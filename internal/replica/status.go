@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // Status describes replication for the operator.
@@ -17,9 +19,11 @@ type Status struct {
 	State   string `json:"state"`
 	Summary string `json:"summary"`
 	// Healthy means ready, with room, and with at least one replica that is caught up.
-	Healthy            bool   `json:"healthy"`
-	Generation         uint64 `json:"generation"`
-	DataLossGeneration uint64 `json:"data_loss_generation,omitempty"`
+	Healthy bool `json:"healthy"`
+	// Warnings are conditions that need attention although the log may be healthy.
+	Warnings           []string `json:"warnings,omitempty"`
+	Generation         uint64   `json:"generation"`
+	DataLossGeneration uint64   `json:"data_loss_generation,omitempty"`
 
 	LogBytes         int64 `json:"log_bytes"`
 	AllocatedBytes   int64 `json:"allocated_bytes"`
@@ -30,6 +34,15 @@ type Status struct {
 	Replicas  []MemberStatus `json:"replicas"`
 	HeldLogs  int            `json:"held_logs"`
 	HeldBytes int64          `json:"held_bytes"`
+	Held      []HeldStatus   `json:"held"` // the largest first
+}
+
+// HeldStatus describes this relay's copy of another relay's log.
+type HeldStatus struct {
+	Owner          identity.RelayID `json:"owner"`
+	Endpoint       netip.AddrPort   `json:"endpoint"`
+	IsLinked       bool             `json:"linked"`
+	AllocatedBytes int64            `json:"allocated_bytes"`
 }
 
 // MemberStatus describes one replica of the relay's own log.
@@ -37,9 +50,10 @@ type MemberStatus struct {
 	Relay    identity.RelayID `json:"relay"`
 	Endpoint netip.AddrPort   `json:"endpoint"`
 	Primary  bool             `json:"primary"`
-	// State is "unreachable", "comparing", "catching_up" or "caught_up".
+	// State is "unreachable", "comparing", "catching_up", "suffix" or "caught_up".
 	State           string  `json:"state"`
 	Awaited         bool    `json:"awaited,omitempty"` // recovery cannot go on without it
+	SameMachine     bool    `json:"same_machine,omitempty"`
 	LagBytes        int64   `json:"lag_bytes"`
 	RoundTripMillis float64 `json:"round_trip_ms"`
 }
@@ -56,6 +70,7 @@ func (r *Replicator) Status() Status {
 		UncommittedBytes: int64((*Log)(o).End() - max(o.committed, o.log.Start())),
 	}
 	status.HeldLogs, status.HeldBytes = r.service.measureUsage()
+	status.Held, status.Warnings = r.service.describeHeldLogs(), o.listWarnings()
 	caughtUpCount := 0
 	for _, remote := range o.remotes {
 		if remote.isMember {
@@ -93,6 +108,7 @@ func (o *owner) describeMember(r *remote) MemberStatus {
 	status := MemberStatus{
 		Relay: r.id, Endpoint: r.endpoint, Primary: r.id == o.membership.primary, State: "catching_up",
 		Awaited:         o.phase <= phaseFencing && o.isAwaited(r),
+		SameMachine:     o.isOnSameMachine(r),
 		LagBytes:        int64(o.log.End() - max(o.getAcknowledged(r.id), o.log.Start())),
 		RoundTripMillis: float64(r.minRoundTrip) / float64(time.Millisecond),
 	}
@@ -101,10 +117,42 @@ func (o *owner) describeMember(r *remote) MemberStatus {
 		status.State = "unreachable"
 	case r.stream.id == 0:
 		status.State = "comparing"
+	case r.stream.isSuffix():
+		status.State = "suffix"
 	case r.isCaughtUp():
 		status.State = "caught_up"
 	}
 	return status
+}
+
+// isOnSameMachine waits for a stream, by which time r has sent its machine tag.
+func (o *owner) isOnSameMachine(r *remote) bool {
+	return o.isLocal(r.member) || r.stream.id != 0 && o.getMachinePenalty(r.peer, r.member) != 0
+}
+
+func (o *owner) listWarnings() (warnings []string) {
+	primary := o.findRemoteByID(o.membership.primary)
+	if primary != nil && o.isOnSameMachine(primary) && !o.Limits.AllowSameMachine {
+		warnings = append(warnings, fmt.Sprintf("the primary replica %v is on the same machine as this relay, so one failed disk can lose saved messages; "+
+			"it moves as soon as a peer on another machine takes the log", primary.member))
+	}
+	if o.membership.base.id != noRelay && o.phase == phaseRunning {
+		warnings = append(warnings, "the replicas failed, and the older part of the log is still being copied to a new one")
+	}
+	if count := o.placement.spaceRefusalCount; count > 0 && (o.placement.isSearching || o.areReplicasFull) {
+		warnings = append(warnings, fmt.Sprintf("a replica is needed, and peers have answered %d times that they have no space for a log of %d bytes", count, o.log.End()-o.log.Start()))
+	}
+	return warnings
+}
+
+func (s *service) describeHeldLogs() (held []HeldStatus) {
+	for _, h := range s.held {
+		if !h.metadata.isRetired {
+			held = append(held, HeldStatus{h.ownerID, h.metadata.ownerEndpoint, h.peer != link.NoPeer, h.log.AllocatedBytes()})
+		}
+	}
+	slices.SortStableFunc(held, func(a, b HeldStatus) int { return cmp.Compare(b.AllocatedBytes, a.AllocatedBytes) })
+	return held
 }
 
 func (o *owner) describeRunning(caughtUpCount int) string {
@@ -151,7 +199,7 @@ func (o *owner) logBlockage(now clock.Instant) {
 }
 
 func (o *owner) describeAwaitedAnswers() string {
-	reason := cmp.Or(o.recovery.dataProblem, "the machine restarted, so its disk may be an older image")
+	reason := cmp.Or(o.recovery.dataProblem, "the machine restarted or the attributes of the files changed, so its disk may be an older image")
 	if !o.recovery.areKeysCurrent {
 		reason = "the keys directory may be out of date"
 	}

@@ -9,12 +9,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// stream is the flow of records to one member, whose copy is a prefix of the owner's log.
+// stream is the flow of records to one member, whose copy is a gapless range of the owner's log.
 type stream struct {
 	id requestID // zero until the member has confirmed the rewind
 	// acknowledged <= requested <= sent: what the member has synced, was told to sync, and was sent.
 	acknowledged, requested, sent store.Position
-	catchUpEnd                    store.Position // the required end when the stream was opened
+	catchUpEnd                    store.Position // a recent required end; it stays once the member has reached it
+	suffixStart                   store.Position // zero if the copy is whole
 	lazyEnd                       store.Position // what is due to be sent even in a small batch
 	lazyAt                        clock.Instant  // when lazyEnd next moves; zero if it is at the end
 
@@ -25,7 +26,8 @@ type stream struct {
 	waitingSince clock.Instant // for any progress towards requested; zero if that is reached
 	latency      time.Duration // smoothed time from a request to progress
 	isOverdue    bool
-	isLowOnSpace bool
+	lag          lagMeter
+	space        spaceLevel
 }
 
 // getRequiredEnd returns how much of the log a member needs in order to be the primary.
@@ -45,7 +47,7 @@ func (o *owner) isPrimaryCurrent() bool {
 // sendRewind opens a stream at the end of what r's copy has in common with the log.
 func (o *owner) sendRewind(now clock.Instant, r *remote) {
 	fork, isRelated := r.report.findFork(o.membership.lineage)
-	frame := rewindFrame{term: o.header.term, position: fork, completeAt: o.getRequiredEnd()}
+	frame := rewindFrame{term: o.header.term, position: fork, completeAt: o.getRequiredEnd(), fingerprint: o.log.ReadFingerprint(fork)}
 	// What the replica trimmed is live again if the replacements were in a tail that has been lost.
 	_, hasLateTail := o.findLateTail(r.report.extent)
 	lacksLiveRecords := (hasLateTail || r.report.state != copyComplete) && r.report.start > o.log.Start()
@@ -55,9 +57,13 @@ func (o *owner) sendRewind(now clock.Instant, r *remote) {
 	case r.id == o.membership.primary && r.report.state == copyComplete:
 		frame.completeAt = o.committed // it stays complete while it receives what was never committed
 	}
-	r.fetch = nil
-	r.stream = stream{acknowledged: frame.position, requested: frame.position, sent: frame.position, latency: r.minRoundTrip}
-	r.stream.catchUpEnd = o.getRequiredEnd()
+	suffixStart := o.planSuffix(r, &frame)
+	r.fetch, r.hasForged = nil, false
+	r.stream = stream{
+		acknowledged: frame.position, requested: frame.position, sent: frame.position,
+		catchUpEnd: o.getRequiredEnd(), suffixStart: suffixStart, latency: r.minRoundTrip,
+	}
+	o.requestReview() // a long copy may call for a suffix beside it
 	o.sendRequest(now, r, kindRewind, frame.appendTo)
 }
 
@@ -114,7 +120,11 @@ func (o *owner) advanceCommit(now clock.Instant) {
 	if o.saving != nil {
 		end = min(end, o.getAcknowledged(o.saving.membership.primary))
 	}
-	if end < o.getRequiredEnd() || !o.isReady() && !o.findRemoteByID(o.membership.primary).namesPrimary {
+	// A more distant successor would never have all that is committed, unless commits wait for it.
+	if r := o.findRemoteByID(o.placement.preferredPrimary); isResponsive(r) && o.isReady() && o.membership.isEstablished(r.id) && o.isNearEnd(now, r) {
+		end = min(end, r.stream.acknowledged)
+	}
+	if end < o.getRequiredEnd() || o.overtaking != nil || !o.isReady() && !o.findRemoteByID(o.membership.primary).namesPrimary {
 		return
 	}
 	if !o.isReady() {
@@ -137,7 +147,7 @@ func (o *owner) applyTrim() {
 		return r.stream.id != 0 && r.stream.sent < o.stagedTrim && o.requestedTrim-r.stream.sent < maxTrimDelay ||
 			r.request.id != 0 && r.request.kind == kindRewind && r.failedSince == 0
 	}
-	if o.stagedTrim > o.log.Start() && o.stagedTrim < o.committed && !o.hasRemote(isBehind) {
+	if o.stagedTrim > o.log.Start() && o.stagedTrim < o.committed && o.stagedTrim <= o.getTrimLimit() && !o.hasRemote(isBehind) {
 		o.log.Trim(o.stagedTrim)
 		o.streamAt = 0
 	}
@@ -149,7 +159,7 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
 		o.failRemote(now, r)
 		return
 	}
-	for s.trim != o.log.Start() && s.acknowledged >= s.trimGuard {
+	for !s.isSuffix() && s.trim != o.log.Start() && s.acknowledged >= s.trimGuard {
 		s.trim, s.stagedTrim, s.trimGuard = s.stagedTrim, o.log.Start(), o.committed
 	}
 	switch {
@@ -164,6 +174,7 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
 		o.sendAppend(now, r, urgencyLazy, s.sent)
 	}
 	o.checkProgress(now, r, isUrgent)
+	o.checkLag(now, r, isUrgent)
 }
 
 func (o *owner) sendLazily(now clock.Instant, r *remote) {
@@ -220,14 +231,17 @@ func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
 	if s.waitingSince == 0 {
 		s.waitingSince = now
 	}
-	margin := min(3*o.log.SyncLatency(), maxOverloadMargin)
-	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency + margin); now < deadline {
+	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency + o.getOverloadMargin()); now < deadline {
 		o.streamAt = min(o.streamAt, deadline)
 	} else if o.sendAppend(now, r, urgencyProbe, s.sent) {
 		s.isOverdue = true
 		o.counters.probes.Increment()
 		o.requestReview()
 	}
+}
+
+func (o *owner) getOverloadMargin() time.Duration {
+	return min(3*o.log.SyncLatency(), maxOverloadMargin)
 }
 
 func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack ackFrame) {
@@ -242,7 +256,7 @@ func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack a
 		o.failRemote(now, r)
 		return
 	}
-	if s.isOverdue || s.isLowOnSpace != ack.isLowOnSpace || !o.placement.isSettled {
+	if s.isOverdue || s.space != ack.space || !o.placement.isSettled {
 		o.requestReview()
 	}
 	if ack.synced > s.acknowledged || s.isOverdue {
@@ -251,10 +265,20 @@ func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack a
 		}
 		s.waitingSince, s.isOverdue = 0, false
 	}
-	s.acknowledged, s.isLowOnSpace = ack.synced, ack.isLowOnSpace
+	wasCaughtUp := r.isCaughtUp()
+	s.acknowledged, s.space, r.verifiedEnd = ack.synced, ack.space, ack.synced
+	if !wasCaughtUp && r.isCaughtUp() && !o.isNearEnd(now, r) {
+		s.catchUpEnd = o.getRequiredEnd()
+	}
+	r.hasCaughtUp = r.hasCaughtUp || r.isCaughtUp()
 	o.streamAt = 0
 }
 
 func (r *remote) isCaughtUp() bool {
 	return r.stream.id != 0 && r.stream.acknowledged >= r.stream.catchUpEnd
+}
+
+// isNearEnd reports whether r lacks no more committed records than take backlogDelay to commit.
+func (o *owner) isNearEnd(now clock.Instant, r *remote) bool {
+	return r.stream.acknowledged+o.throughput.getBacklogLimit(now) >= o.getRequiredEnd()
 }

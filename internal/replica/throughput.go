@@ -27,10 +27,10 @@ func (m *throughputMeter) addBytes(now clock.Instant, count store.Position) {
 	m.current += count
 }
 
-// getRecentBytes returns the greater count of the last two windows.
-func (m *throughputMeter) getRecentBytes(now clock.Instant) store.Position {
+// getBacklogLimit returns the greater count of the last two windows, and at least minBacklogSize.
+func (m *throughputMeter) getBacklogLimit(now clock.Instant) store.Position {
 	rotated := m.rotateWindows(now)
-	return max(rotated.current, rotated.previous)
+	return max(rotated.current, rotated.previous, minBacklogSize)
 }
 
 func (m *throughputMeter) rotateWindows(now clock.Instant) throughputMeter {

@@ -104,11 +104,11 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	canConfirm := len(slices.DeleteFunc(o.membership.listEstablished(), isUnlinked)) >= confirmationCount
 	next.witnesses = nil
 	for _, w := range o.witnesses {
-		if r := o.findRemoteByID(w.id); next.hasMember(w.id) && r != nil && r.isCaughtUp() {
+		if o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
 			continue
 		}
 		if w.peer != link.NoPeer {
-			w.endpoint = o.Links.Info(w.peer).Endpoint
+			w.member = newMember(o.Links.Info(w.peer))
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
@@ -117,29 +117,46 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}
-	if len(next.witnesses) < witnessCount && (isSaving || now >= o.selectionAt) {
-		o.selectionAt = now.Add(witnessSelectionInterval)
-		o.addWitnesses(next)
+	if isSaving || now >= o.selectionAt {
+		o.addWitnesses(now, next, canConfirm)
 	}
 }
 
 // addWitnesses picks at random, regardless of distance, so that few partitions cut off all of them.
-// It skips mere visits to a bootstrap relay, which would otherwise be every relay's witness.
-func (o *owner) addWitnesses(next *membership) {
-	isCandidate := func(info link.Info) bool {
-		return (info.Held || !o.IsBootstrap(info.Endpoint)) && !next.hasRelay(info.Relay)
+// It prefers other machines, and if canReplace gives them the slot of one witness on this machine.
+func (o *owner) addWitnesses(now clock.Instant, next *membership, canReplace bool) {
+	localIndex := slices.IndexFunc(next.witnesses, o.isLocal)
+	if len(next.witnesses) < witnessCount || localIndex >= 0 {
+		o.selectionAt = now.Add(witnessSelectionInterval)
 	}
-	for _, peer := range o.samplePeers(witnessCount-len(next.witnesses), isCandidate) {
-		info := o.Links.Info(peer)
-		next.witnesses = append(next.witnesses, member{info.Relay, info.Endpoint})
+	if len(next.witnesses) == witnessCount && localIndex >= 0 && canReplace && len(next.newcomers) == 0 && o.addWitness(next, false) {
+		next.witnesses = slices.Delete(next.witnesses, localIndex, localIndex+1)
 	}
+	for len(next.witnesses) < witnessCount {
+		if !o.addWitness(next, false) && (!o.acceptsLocalPeers() || !o.addWitness(next, true)) {
+			return
+		}
+	}
+}
+
+// addWitness skips mere visits to a bootstrap relay, which would otherwise be every relay's witness.
+func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
+	named := next.listRelays()
+	sample := o.samplePeers(1, func(info link.Info) bool {
+		relay := newMember(info)
+		return (info.Held || !o.IsBootstrap(info.Endpoint)) && o.isLocal(relay) == isLocal && !slices.ContainsFunc(named, relay.sharesProcess)
+	})
+	for _, peer := range sample {
+		next.witnesses = append(next.witnesses, newMember(o.Links.Info(peer)))
+	}
+	return len(sample) > 0
 }
 
 // samplePeers returns up to count random peers that are eligible and not silent.
 func (o *owner) samplePeers(count int, isEligible func(link.Info) bool) (sample []link.Peer) {
 	eligibleCount := uint64(0)
-	for peer := range o.Links.Peers() {
-		if info := o.Links.Info(peer); info.Silent || !isEligible(info) {
+	for peer, info := range o.listPeers() {
+		if !isEligible(info) {
 			continue
 		}
 		if eligibleCount++; len(sample) < count {

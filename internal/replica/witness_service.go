@@ -20,19 +20,23 @@ func (s *service) isStale(peer link.Peer, announced version) bool {
 // handleAnnounce stores a membership as a witness: in the owner's held log if there is one, and
 // otherwise in the witness table. An urgent one is synced at once, and answered with a report.
 func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame configureFrame, isUrgent bool) {
-	h := s.findHeldLog(peer)
+	h, owner, lazyWriteAt := s.findHeldLog(peer), newMember(s.Links.Info(peer)), now.Add(witnessSyncDelay).RoundUp(time.Second)
 	switch {
 	case s.isStale(peer, frame.version):
 		s.counters.rejectedStale.Increment()
 		isUrgent = true // the report tells the owner that it is superseded
 	case h != nil:
 		h.configure(now, frame, h.metadata.isRetired)
+		s.witnessTable.recordOwner(owner, lazyWriteAt)
 	default:
-		writeAt := now
-		if !isUrgent {
-			writeAt = now.Add(witnessSyncDelay).RoundUp(time.Second)
+		writeAt := lazyWriteAt
+		if isUrgent {
+			writeAt = now
 		}
-		s.witnessTable.storeEntry(witnessEntry{s.Links.Info(peer).Relay, frame.version, slices.Clone(frame.sealedMembership), isUrgent}, writeAt)
+		s.witnessTable.storeEntry(witnessEntry{owner.id, frame.version, slices.Clone(frame.sealedMembership), isUrgent}, writeAt)
+		if s.witnessTable.entries.findEntry(owner.id).version == frame.version {
+			s.witnessTable.recordOwner(owner, writeAt)
+		}
 		return
 	}
 	if isUrgent && (h == nil || !h.isReportDue) {
@@ -50,6 +54,6 @@ func (s *service) confirmAnnouncement(now clock.Instant, ownerID identity.RelayI
 // handleLocate replies only if this relay has a link to relay.
 func (s *service) handleLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
 	if located := s.findPeer(relay); located != link.NoPeer && !s.Links.Info(located).Silent {
-		s.sendFrame(now, peer, appendMember(beginFrame(s.frame, kindLocation, 0), member{relay, s.Links.Info(located).Endpoint}))
+		s.sendFrame(now, peer, appendMember(beginFrame(s.frame, kindLocation, 0), newMember(s.Links.Info(located))))
 	}
 }

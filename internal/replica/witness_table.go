@@ -16,7 +16,7 @@ import (
 
 const (
 	witnessTableName    = "memberships"
-	witnessTableVersion = 2
+	witnessTableVersion = 3
 
 	maxWitnessTableBytes = 4 << 20
 	witnessEntryOverhead = 256 // bytes charged for an entry, which bounds the number of small ones
@@ -53,8 +53,9 @@ type ownerPrefix [2]byte
 
 // witnessState is the value of the register.
 type witnessState struct {
-	entries witnessEntries // the least recently announced first
-	evicted []ownerPrefix  // of every owner whose entry was ever evicted; append-only
+	entries witnessEntries   // the least recently announced first
+	evicted []ownerPrefix    // of every owner whose entry was ever evicted; append-only
+	owners  []witnessedOwner // each has an entry or a held log
 }
 
 func (s witnessState) encode() []byte {
@@ -62,22 +63,33 @@ func (s witnessState) encode() []byte {
 	for _, prefix := range s.evicted {
 		buffer = append(buffer, prefix[:]...)
 	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(s.owners)))
+	for _, owner := range s.owners {
+		buffer = appendMember(buffer, owner.member)
+	}
 	for _, e := range s.entries {
 		buffer = wire.AppendBytes(appendVersion(append(buffer, e.ownerID[:]...), e.version), e.sealedMembership)
 	}
 	return buffer
 }
 
-// decodeWitnessState also accepts version 1, which has only the entries.
+// decodeWitnessState also accepts version 2, which has no owners, and version 1, which has only the entries.
 func decodeWitnessState(encoded []byte) (s witnessState, err error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.Uint8(); version == witnessTableVersion {
-		s.evicted = make([]ownerPrefix, reader.Count(len(ownerPrefix{})))
-	} else if version != 1 {
+	version := reader.Uint8()
+	if version < 1 || version > witnessTableVersion {
 		return s, fmt.Errorf("%w %d", store.ErrVersion, version)
+	}
+	if version > 1 {
+		s.evicted = make([]ownerPrefix, reader.Count(len(ownerPrefix{})))
 	}
 	for index := range s.evicted {
 		reader.Fill(s.evicted[index][:])
+	}
+	if version > 2 {
+		for _, owner := range readMembers(&reader) {
+			s.owners = append(s.owners, witnessedOwner{member: owner})
+		}
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
 		var e witnessEntry
@@ -97,6 +109,7 @@ type witnessTable struct {
 	synced    witnessEntries // the register's entries, from which queries are answered
 	writeAt   clock.Instant
 	isWriting bool
+	contactAt clock.Instant // of the next owner
 }
 
 func openWitnessTable(environment *environment) (t *witnessTable, err error) {
@@ -137,6 +150,7 @@ func (t *witnessTable) markRestored() {
 // it has stored no later membership.
 func (t *witnessTable) evictOwner(ownerID identity.RelayID) {
 	t.entries, t.writeAt = t.entries.omitOwner(ownerID), 0
+	t.forgetOwner(ownerID)
 	if prefix := ownerPrefix(ownerID[:]); !slices.Contains(t.evicted, prefix) {
 		t.evicted = append(t.evicted, prefix)
 	}
@@ -180,7 +194,7 @@ func (t *witnessTable) getDeadline() clock.Instant {
 func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID identity.RelayID)) {
 	written := slices.Clone(t.entries)
 	t.isWriting, t.writeAt = true, clock.Never
-	t.register.Write(witnessState{written, t.evicted}.encode(), func(now clock.Instant, err error) {
+	t.register.Write(witnessState{written, t.evicted, t.owners}.encode(), func(now clock.Instant, err error) {
 		if t.isWriting = false; errors.Is(err, disk.ErrFull) {
 			t.writeAt = now.Add(fullRetryInterval)
 			return

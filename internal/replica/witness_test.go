@@ -90,7 +90,7 @@ func TestKeysOfStateVersion1WaitForWitnessesOnlyAfterARestore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	register.Write(slices.Concat([]byte{1}, encoded[1:1+3*8], encoded[1+5*8:]), func(clock.Instant, error) {})
+	register.Write(slices.Concat([]byte{1}, encoded[1:1+3*8], encoded[1+6*8:]), func(clock.Instant, error) {})
 	c.RunFor(time.Second)
 	keys, data := owner.keys.TakeBackup(), owner.data.TakeBackup()
 	witnesses[0].stop()
@@ -296,4 +296,33 @@ func TestNewRelayCommitsWithoutItsFirstReplicas(t *testing.T) {
 	c.RunFor(1500 * time.Millisecond)
 	applyToNodes((*node).stop, c.nodes[1:3])
 	owner.commitRecords(1)
+}
+
+func TestWitnessThatNoPeerCanLocateMakesContact(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	owner.losePower()
+	c.RunFor(time.Minute)
+	moved := witnesses[0]
+	for _, n := range c.nodes[1:] {
+		if n != moved {
+			c.Cut(n.Host, moved.Host)
+			c.Cut(moved.Host, n.Host)
+		}
+	}
+	owner.nonNeighbour, moved.nonNeighbour = moved, owner
+	moved.ChangeEndpoint()
+	moved.start()
+	c.RunFor(5 * time.Minute)
+	owner.start()
+	owner.expectRecoveryWithin(15 * time.Second)
+}
+
+func TestFormerWitnessIsDismissed(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	witnesses[0].stop()
+	c.RunFor(3 * time.Minute)
+	witnesses[0].start()
+	if c.RunFor(10 * time.Second); witnesses[0].replicator.service.witnessTable.findOwner(owner.ID) >= 0 {
+		t.Fatal("the former witness still dials the owner")
+	}
 }

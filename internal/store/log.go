@@ -30,6 +30,8 @@ type Options struct {
 	MinSegmentBytes, MaxSegmentBytes int64
 	// HasRoom is false while the records exceed MaxBytes or the disk has less than MinFreeBytes.
 	MaxBytes, MinFreeBytes int64
+	// CanAllocate, if set, may refuse a segment of size bytes, with the effect of a full disk.
+	CanAllocate func(now clock.Instant, size int64) bool
 	// MinRecentBytes of synced records stay in memory for Read; more at a high write rate. Zero keeps none.
 	MinRecentBytes int64
 }

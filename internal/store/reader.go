@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,6 +74,16 @@ func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next
 		return buffer, from, l.describeDamage(from)
 	}
 	return buffer[:len(buffer)+int(next-from)], next, nil
+}
+
+// ReadFingerprint returns the last 8 bytes of the record that ends at position end, or 0 if the log
+// does not have them.
+func (l *Log) ReadFingerprint(end Position) uint64 {
+	var last [8 + 1]byte // with the entry's trailer
+	if end < l.start+Position(len(last)) || end > l.end || l.copyBytes(last[:], end-Position(len(last))) < len(last) {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(last[:])
 }
 
 func (l *Log) checkRange(position Position) error {

@@ -15,6 +15,8 @@ const (
 	// segmentLifetime is how long a segment should take to fill.
 	segmentLifetime  = 8 * time.Second
 	maxSegmentGrowth = 4
+	// spaceCheckInterval bounds how often writes check whether another process has filled the disk.
+	spaceCheckInterval = 250 * time.Millisecond
 )
 
 // segment is a preallocated file that holds the bytes [start, start+size) of the log.
@@ -42,6 +44,7 @@ type allocator struct {
 	segmentSize int64
 	allocatedAt clock.Instant // zero unless the time since then shows the write rate
 	backlogEnd  Position      // see ExpectBacklog
+	checkAt     clock.Instant // of the free space, by the next write
 	isEnabled   bool          // a record was appended since Open or Reset
 	isBlocked   bool          // by a full disk
 	isLow       bool
@@ -94,7 +97,12 @@ func (l *Log) needsSegment() bool {
 
 func (l *Log) allocateSegment(now clock.Instant) {
 	a := &l.allocator
-	a.segmentSize, a.allocatedAt = l.chooseSegmentSize(now), now
+	size := l.chooseSegmentSize(now)
+	if l.options.CanAllocate != nil && !l.options.CanAllocate(now, size) {
+		l.checkResult(now, disk.ErrFull, &a.isBlocked)
+		return
+	}
+	a.segmentSize, a.allocatedAt = size, now
 	if l.end <= a.backlogEnd {
 		a.allocatedAt = 0
 	}
@@ -129,7 +137,7 @@ func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
 
 // checkFreeSpace updates isLow. If the free space is unknown, only a failed allocation sets it.
 func (l *Log) checkFreeSpace(now clock.Instant) {
-	l.allocator.isLow = false
+	l.allocator.isLow, l.allocator.checkAt = false, now.Add(spaceCheckInterval)
 	freeBytes, err := l.options.Directory.FreeBytes()
 	if err == nil && l.allocator.isEnabled && freeBytes < max(l.options.MinFreeBytes, l.options.MinSegmentBytes) {
 		l.reportLowSpace(now)

@@ -132,6 +132,9 @@ func (l *Log) completeWrite(now clock.Instant, err error) {
 		return
 	}
 	l.options.Syncs.Increment()
+	if l.options.MinFreeBytes > 0 && !l.allocator.isLow && now >= l.allocator.checkAt {
+		l.checkFreeSpace(now)
+	}
 	w.written = w.issued
 	if w.endsAtRecord {
 		l.synced = w.written

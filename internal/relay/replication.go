@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/replica"
+)
+
+// identifyMachine returns what shows that a peer runs on this machine. Where the platform has no
+// boot ID, only the addresses do.
+func identifyMachine(data disk.Directory) (replica.Machine, error) {
+	machine := replica.Machine{MachineID: data.BootID()}
+	if machine.MachineID == 0 {
+		machine.MachineID = rand.Uint64()
+	}
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return machine, fmt.Errorf("list the addresses of this machine: %w", err)
+	}
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+			machine.LocalAddresses = append(machine.LocalAddresses, prefix.Addr().Unmap())
+		}
+	}
+	return machine, nil
+}
+
+// addReplication adds the replicas and held logs of one shard to status, and returns its problems.
+func addReplication(status *client.RelayStatus, replication replica.Status) (problems []string) {
+	status.LogBytes += uint64(replication.LogBytes)
+	for _, member := range replication.Replicas {
+		status.Replicas = append(status.Replicas, client.Replica{
+			RelayID: member.Relay.String(), Endpoint: member.Endpoint.String(), State: member.State,
+			LagBytes: uint64(member.LagBytes), Primary: member.Primary, SameMachine: member.SameMachine,
+		})
+	}
+	for _, held := range replication.Held {
+		status.HeldLogs = append(status.HeldLogs, client.HeldLog{
+			RelayID: held.Owner.String(), Endpoint: held.Endpoint.String(), Linked: held.IsLinked, Bytes: uint64(held.AllocatedBytes),
+		})
+	}
+	if !replication.Healthy {
+		problems = append(problems, "Replication: "+replication.Summary+".")
+	}
+	for _, warning := range replication.Warnings {
+		problems = append(problems, "Replication: "+warning+".")
+	}
+	return problems
+}

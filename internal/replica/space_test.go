@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+)
+
+const smallDiskSize = 4 << 20
+
+func startSmallSegmentCluster(t *testing.T, nodeCount int) *cluster {
+	c := newCluster(t, 1)
+	c.limits.MaxSegmentBytes = smallDiskSize / 64
+	c.addNodes(nodeCount)
+	c.waitUntilStable()
+	return c
+}
+
+// fillLog commits records until the log has no room, or is size bytes long.
+func (n *node) fillLog(size int64) {
+	for n.maxRecordSize = 20_000; n.getLog().HasRoom() && n.replicator.Status().LogBytes < size; {
+		n.commitRecords(1)
+	}
+}
+
+func TestHeldLogsLeaveSpaceForTheOwnLogAndTheNextSnapshot(t *testing.T) {
+	c := startSmallSegmentCluster(t, 2)
+	large, volunteer := c.nodes[0], c.nodes[1]
+	volunteer.data.Capacity, volunteer.reservedBytes = smallDiskSize, smallDiskSize/4
+	large.fillLog(smallDiskSize)
+	status := volunteer.replicator.Status()
+	if status.HeldBytes < smallDiskSize/4 || status.HeldBytes > smallDiskSize*3/8 || status.Held[0].Owner != large.ID || status.Held[0].AllocatedBytes < status.HeldBytes {
+		t.Fatalf("the volunteer's status is %+v", status)
+	}
+
+	for range 1000 { // as an owner that ignores the lack of space would
+		large.appendRecord(true)
+		c.RunFor(10 * time.Millisecond)
+	}
+	if freeBytes, _ := volunteer.data.FreeBytes(); freeBytes < volunteer.reservedBytes {
+		t.Fatalf("%d bytes are free, expected at least %d", freeBytes, volunteer.reservedBytes)
+	}
+	if volunteer.fillLog(smallDiskSize / 8); !volunteer.getLog().HasRoom() {
+		t.Fatalf("the volunteer's status is %+v", volunteer.replicator.Status())
+	}
+}
+
+func TestIdleLogMovesWhenItsReplicaNeedsTheSpace(t *testing.T) {
+	c := startSmallSegmentCluster(t, 3)
+	owner := c.nodes[0]
+	owner.fillLog(smallDiskSize / 4)
+	volunteer := owner.listMembers()[0]
+	volunteer.data.Capacity = smallDiskSize
+	volunteer.fillLog(smallDiskSize * 5 / 8)
+	if c.RunFor(10 * time.Second); volunteer.findCopy(owner).getSize() != 0 || !volunteer.getLog().HasRoom() || !owner.getLog().HasRoom() {
+		t.Fatalf("the volunteer's status is %+v, and the owner's %+v", volunteer.replicator.Status(), owner.replicator.Status())
+	}
+}
+
+func TestLogIsNotSentToPeersWithoutSpaceForIt(t *testing.T) {
+	c := startSmallSegmentCluster(t, 8)
+	owner := c.nodes[0]
+	owner.fillLog(smallDiskSize / 2)
+	c.RunFor(10 * time.Second)
+	members := owner.listMembers()
+	applyToNodes(func(n *node) { n.data.Capacity = smallDiskSize }, c.nodes[1:])
+	members[0].data.Capacity *= 4
+	members[1].stop()
+	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes.Value = 0
+	if c.RunFor(time.Minute); sentBytes.Value > 0 || !owner.hasWarning("no space") {
+		t.Fatalf("%d bytes were sent; status: %+v", sentBytes.Value, owner.replicator.Status())
+	}
+	owner.commitRecords(1)
+	c.addNodes(1)
+	c.waitUntil("the log is on two replicas", time.Minute, func() bool { return owner.replicator.Status().Summary == "the log is on 2 of 2 replicas" })
+}
+
+func TestDiskThatAnotherProcessFillsIsNoticedByTheNextWrite(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MinSegmentBytes = 1 << 20
+	c.addNodes(2)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	c.RunFor(time.Second)
+	owner.data.Capacity = owner.data.UsedBytes() + disk.BlockSize
+	if owner.commitRecords(1); owner.getLog().HasRoom() {
+		t.Fatal("the log has room on a full disk")
+	}
+}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// When all replicas of a large log have failed, commits do not wait for a new copy. One recruit receives
+// the whole log, and another only a suffix, with which it becomes the primary. The former primary stays
+// a member as the base: it holds every committed record before the suffix, so a restore needs both.
+//
+//	owner     |==========================|=======>
+//	base      |===========================|         unreachable
+//	primary                              |=======>
+//	recruit   |=========>                           replaces both once it has caught up
+
+// base is the member that holds every committed record before end. Its zero value means that the
+// primary holds them all.
+type base struct {
+	id  identity.RelayID
+	end store.Position
+}
+
+func (b base) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(append(buffer, b.id[:]...), uint64(b.end))
+}
+
+func readBase(reader *wire.Reader) (b base) {
+	reader.Fill(b.id[:])
+	b.end = readPosition(reader)
+	return b
+}
+
+func (s *stream) isSuffix() bool { return s.suffixStart != 0 }
+
+// getSuffixStart returns where a new suffix must start, or 0 if nothing is known to be committed. It
+// includes a committed record, by whose term the copy can be compared.
+func (o *owner) getSuffixStart() store.Position {
+	last := max(o.committed, o.log.committed, 1) - 1
+	if o.membership.base.id != noRelay {
+		last = min(last, o.membership.base.end)
+	}
+	if last < o.log.Start() || o.membership.primary == noRelay {
+		return 0
+	}
+	return o.log.findEntryStart(last)
+}
+
+// isCopyAwaited reports whether commits wait for whole copies, each of which lacks over a segment more
+// than a suffix would. ignored does not count.
+func (o *owner) isCopyAwaited(ignored *remote) bool {
+	isCopying := false
+	for _, r := range o.remotes {
+		switch {
+		case r == ignored || !r.isMember || r.failedSince != 0:
+		case r.stream.catchUpEnd == 0 || r.stream.isSuffix() || r.isCaughtUp():
+			return false
+		case r.stream.acknowledged+store.Position(o.Limits.MinSegmentBytes) >= o.getSuffixStart():
+			return false
+		default:
+			isCopying = true
+		}
+	}
+	return isCopying
+}
+
+func (o *owner) needsSuffixMember() bool { return o.isCopyAwaited(nil) }
+
+// planSuffix turns the rewind of r into that of a suffix, or of a whole copy in place of one.
+func (o *owner) planSuffix(r *remote, frame *rewindFrame) (suffixStart store.Position) {
+	m := &o.membership
+	isPrimary := r.id == m.primary || o.saving != nil && r.id == o.saving.membership.primary
+	switch {
+	case isPrimary && r.report.isSuffix && !frame.isReset:
+		suffixStart = r.report.start
+	case !isPrimary && !m.isRequired(r.id) && (frame.isReset || r.report.isSuffix) && o.isCopyAwaited(r):
+		suffixStart = o.getSuffixStart()
+		frame.position, frame.isReset = suffixStart, true
+	case r.report.isSuffix:
+		frame.position, frame.isReset = o.log.Start(), true
+	}
+	frame.isSuffix = suffixStart != 0
+	return suffixStart
+}
+
+// acceptsSuffixPrimary reports whether r's suffix continues the base, and no whole copy can serve instead.
+func (o *owner) acceptsSuffixPrimary(r *remote, c census) bool {
+	b := o.membership.base
+	return (b.id == noRelay || r.stream.suffixStart <= b.end) && !slices.ContainsFunc(c.caughtUp, isResponsive)
+}
+
+// chooseBase returns the base of a membership whose primary is next.
+func (o *owner) chooseBase(next identity.RelayID) base {
+	switch r, m := o.findRemoteByID(next), &o.membership; {
+	case r == nil || r.stream.id == 0:
+	case !r.stream.isSuffix() && r.stream.acknowledged >= o.getRequiredEnd():
+		return base{}
+	case r.stream.isSuffix() && m.base.id == noRelay:
+		return base{m.primary, r.stream.suffixStart}
+	}
+	return o.membership.base
+}
+
+// endSuffixes has every suffix replaced by a whole copy once the primary has one.
+func (o *owner) endSuffixes(c census) {
+	if o.membership.base.id == noRelay && o.isPrimaryResponsive() && o.isPrimaryCurrent() {
+		for _, r := range c.suffixes {
+			r.resetSession()
+			o.requestReview()
+		}
+	}
+}
+
+// getTrimLimit keeps the records that only the base or a whole copy can supply to a restore.
+func (o *owner) getTrimLimit() store.Position {
+	limit := store.MaxPosition
+	if o.membership.base.id != noRelay {
+		limit = o.membership.base.end
+	}
+	for _, r := range o.remotes {
+		if r.stream.isSuffix() {
+			limit = min(limit, r.stream.suffixStart)
+		}
+	}
+	return limit
+}
+
+// findReachableEnd returns how far a restore could follow lineage, if need be from a whole copy and
+// then from a suffix.
+func (o *owner) findReachableEnd(lineage history) store.Position {
+	end := o.log.getExtent().findUsableEnd(lineage)
+	for {
+		source, sourceEnd := o.chooseSource(lineage, end)
+		if source == nil || sourceEnd <= end {
+			return end
+		}
+		end = sourceEnd
+	}
+}
+
+// isBaseAwaited reports whether a restore lacks the records before the primary's suffix.
+func (o *owner) isBaseAwaited() bool {
+	primary := o.findRemoteByID(o.membership.primary)
+	return o.hasRollbackEvidence() && primary != nil && primary.report != nil && primary.report.isSuffix &&
+		o.findReachableEnd(o.membership.lineage) < primary.report.start
+}

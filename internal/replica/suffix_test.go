@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// startLargeLog returns an owner whose log takes about 10 s to copy, while it commits 30 records a second.
+func startLargeLog(t *testing.T) (c *cluster, owner *node) {
+	c, owner, _ = startClusterWithWitnesses(t, 8)
+	owner.fillLog(2 << 20)
+	c.RunFor(10 * time.Second)
+	for _, n := range c.nodes[1:] {
+		n.replicator.Limits.MaxSegmentBytes = 16 << 10 // each takes four operations of the disk
+		n.data.Latency = 20 * time.Millisecond
+	}
+	c.Conditions.Latency = 40 * time.Millisecond
+	owner.maxRecordSize, owner.writeInterval = 300, 30*time.Millisecond
+	c.RunFor(10 * time.Second)
+	owner.latencies = nil
+	return c, owner
+}
+
+func (n *node) hasBase() bool { return n.replicator.owner.membership.base.id != noRelay }
+
+func (n *node) commitOnASuffix() {
+	n.cluster.t.Helper()
+	n.cluster.waitUntil("the primary has a suffix", 3*time.Second, n.hasBase)
+	if n.commitRecords(1); !n.hasBase() {
+		n.failTest("the whole log was copied too soon")
+	}
+}
+
+func TestCommitsContinueWhileALargeLogIsCopied(t *testing.T) {
+	c, owner := startLargeLog(t)
+	applyToNodes((*node).stop, owner.listMembers())
+	owner.writeInterval = 0
+	owner.appendRecord(true)
+	owner.commitOnASuffix()
+	owner.writeInterval = 30 * time.Millisecond
+	copyTime := c.waitUntil("the primary has the whole log", time.Minute, func() bool { return !owner.hasBase() })
+	c.waitUntilStable()
+	t.Logf("the copy took %v, and the slowest commit %v", copyTime, slices.Max(owner.latencies))
+	if slices.Max(owner.latencies) > 2*time.Second || copyTime < 5*time.Second {
+		t.Fatal("expected a copy of over 5 s, and no commit of over 2 s")
+	}
+	owner.data.Erase()
+	owner.start()
+	owner.waitUntilRecovered()
+}
+
+func TestLargeLogRestartsWithoutItsReplicas(t *testing.T) {
+	_, owner := startLargeLog(t)
+	applyToNodes((*node).stop, owner.listMembers())
+	owner.start()
+	owner.expectRecoveryWithin(4 * time.Second)
+}
+
+func TestRestoreNeedsTheBaseAndTheSuffix(t *testing.T) {
+	for name, damage := range map[string]func(owner *node){
+		"empty":    func(owner *node) { owner.data.Erase() },
+		"bit flip": func(owner *node) { owner.data.FlipBit("log.00000000.segment", 8000) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, owner := startLargeLog(t)
+			former := owner.listMembers()
+			owner.writeInterval = 0
+			applyToNodes((*node).stop, former)
+			owner.appendRecord(true)
+			owner.commitOnASuffix()
+			first := owner.listMembers()[0]
+			first.stop()
+			owner.commitRecords(1)
+			if !owner.hasBase() || owner.listMembers()[0] == first {
+				t.Fatalf("expected a second suffix; status: %+v", owner.replicator.Status())
+			}
+
+			applyToNodes((*node).stop, owner.listMembers()[1:])
+			damage(owner)
+			owner.start()
+			owner.expectBlocked(former[0].Endpoint.String())
+			former[0].start()
+			owner.expectRecoveryWithoutLoss(len(owner.committed))
+		})
+	}
+}
+
+func TestTrimWaitsForTheWholeCopy(t *testing.T) {
+	c, owner := startLargeLog(t)
+	owner.writeInterval = 0
+	applyToNodes((*node).stop, owner.listMembers())
+	owner.appendRecord(true)
+	owner.commitOnASuffix()
+	owner.commitRecords(2)
+	owner.trimRecords(len(owner.committed) - 1)
+	log := owner.replicator.owner.log
+	c.waitUntil("the log is trimmed", time.Minute, func() bool { return log.Start() > 0 })
+	if owner.hasBase() {
+		t.Fatal("records that only the base has were trimmed")
+	}
+}
+
+func TestInterruptedCopyResumes(t *testing.T) {
+	c, owner := startLargeLog(t)
+	owner.writeInterval = 0
+	former, size := owner.listMembers(), owner.getLog().End()
+	former[1].stop()
+	owner.replicator.counters.sentBytes.Value = 0
+	var recruit *node
+	c.waitUntil("half of the log is copied", time.Minute, func() bool {
+		recruit = owner.listMembers()[len(owner.listMembers())-1]
+		return !slices.Contains(former, recruit) && owner.replicator.owner.getAcknowledged(recruit.ID) > size/2
+	})
+	synced := recruit.findCopy(owner).log.Synced()
+	recruit.stop()
+	c.RunFor(3 * time.Second)
+	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes.Value = 0
+	recruit.start()
+	if c.waitUntilStable(); sentBytes.Value > uint64(size-synced)*11/10 {
+		t.Fatalf("%d more bytes were sent, although the recruit lacked %d", sentBytes.Value, size-synced)
+	}
+}
+
+func TestLogLeavesReplicasThatCannotKeepUp(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 8)
+	slow := owner.listMembers()
+	c.limits.MaxSegmentBytes = 16 << 10
+	for _, n := range slow {
+		n.data.Latency = 20 * time.Millisecond
+		n.start()
+	}
+	c.limits.MaxSegmentBytes = DefaultLimits().MaxSegmentBytes
+	c.waitUntilStable()
+	owner.maxRecordSize, owner.writeInterval = 10_000, 10*time.Millisecond
+	c.RunFor(30 * time.Second)
+	t.Logf("the slowest commit took %v", slices.Max(owner.latencies))
+	owner.latencies = nil
+	c.RunFor(5 * time.Second)
+	if slices.ContainsFunc(owner.listMembers(), func(n *node) bool { return slices.Contains(slow, n) }) || slices.Max(owner.latencies) > 50*time.Millisecond {
+		t.Fatalf("the slowest commit took %v; status: %+v", slices.Max(owner.latencies), owner.replicator.Status())
+	}
+}
