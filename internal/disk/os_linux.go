@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -56,6 +57,9 @@ func readInfo(file *os.File) (Info, error) {
 	err := callWithDescriptor(file, "statx", func(descriptor int) error {
 		return unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
 	})
+	if errors.Is(err, unix.ENOSYS) {
+		err = fmt.Errorf("%w: Linux 4.11 or later is required", err)
+	}
 	return Info{
 		Size:       int64(status.Size),
 		CreationID: hashValues(status.Ino, status.Btime.Sec, status.Btime.Nsec),

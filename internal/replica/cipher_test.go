@@ -80,6 +80,11 @@ func (l recordingLinks) Send(now clock.Instant, peer link.Peer, frame []byte) bo
 	return l.Links.Send(now, peer, frame)
 }
 
+func (l recordingLinks) SendBulk(now clock.Instant, peer link.Peer, frame []byte) bool {
+	l.frames[frame[1]] = bytes.Clone(frame)
+	return l.Links.SendBulk(now, peer, frame)
+}
+
 // No frame from a peer, which is both an owner and a replica, stops a relay or damages its log.
 func FuzzHandleFrame(f *testing.F) {
 	c, frames := startCluster(f, 2), map[byte][]byte{}

@@ -226,7 +226,7 @@ func (h *heldLog) sendRecords(now clock.Instant) {
 			h.endTransfers()
 			return
 		}
-		if h.Links.Backlog(h.peer) >= maxLinkBacklog {
+		if h.Links.BulkBacklog(h.peer) >= maxLinkBacklog {
 			h.wakeAt = min(h.wakeAt, now.Add(sendRetryInterval))
 			return
 		}
@@ -235,8 +235,10 @@ func (h *heldLog) sendRecords(now clock.Instant) {
 		if err != nil {
 			h.discardDamagedRecords(h.fetchNext)
 			h.endTransfers()
+			return
 		}
-		if err != nil || !h.sendToOwner(now, frame) {
+		if !h.sendRecordFrame(now, h.peer, frame) {
+			h.wakeAt = min(h.wakeAt, now.Add(minAckTimeout))
 			return
 		}
 		h.fetchNext = next

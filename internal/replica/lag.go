@@ -17,15 +17,19 @@ const (
 // over an interval, which a burst does not raise.
 type lagMeter struct {
 	intervalEnd clock.Instant
-	startBytes  store.Position // unacknowledged when the interval began
-	hasKeptUp   bool           // at some time in the interval
+	// The unacknowledged bytes and the acknowledged position when the interval began.
+	startBytes, startPosition store.Position
+	hasKeptUp                 bool // at some time in the interval
+	// laggingBytes is what the member acknowledged in the last interval, or 0 if it kept up.
+	laggingBytes store.Position
 
 	sampleEnd store.Position // the records before it were due at sampleAt
 	sampleAt  clock.Instant
 }
 
 // checkLag marks r as slow if its throughput, and not its distance, limits the log. A new copy keeps
-// up as long as it gains on the log.
+// up as long as it gains on the log, and is twice as fast as a slow member. If it is not, the
+// bottleneck is probably the owner's own uplink.
 func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 	m, byteCount := &r.stream.lag, o.flushed-min(o.flushed, r.stream.acknowledged)
 	if r.stream.acknowledged >= m.sampleEnd {
@@ -33,20 +37,40 @@ func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 		m.sampleEnd, m.sampleAt = o.flushed, now
 	}
 	if byteCount < minBacklogSize/2 || !isUrgent && now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent) {
-		m.hasKeptUp = true
+		m.hasKeptUp, m.laggingBytes = true, 0
 	}
 	if now < m.intervalEnd {
 		return
 	}
-	isGaining := !r.isCaughtUp() && byteCount < m.startBytes
+	progress := r.stream.acknowledged - m.startPosition
+	isGaining := !r.isCaughtUp() && byteCount < m.startBytes && progress >= 2*o.findLaggingBytes()
+	m.laggingBytes = 0
 	if !m.hasKeptUp && !isGaining && m.startBytes >= minBacklogSize/2 {
 		if r.slowUntil == 0 {
 			o.counters.slowMembers.Increment()
-			o.requestReview()
 		}
-		r.slowUntil = now.Add(slowMemory)
+		r.slowUntil, m.laggingBytes = now.Add(slowMemory), max(progress, 1)
+		o.requestReview()
 	}
-	m.intervalEnd, m.startBytes, m.hasKeptUp = now.Add(lagInterval), byteCount, false
+	m.intervalEnd, m.startBytes, m.startPosition, m.hasKeptUp = now.Add(lagInterval), byteCount, r.stream.acknowledged, false
+}
+
+// findLaggingBytes returns the least progress of a whole copy that is behind at present, or 0.
+func (o *owner) findLaggingBytes() (least store.Position) {
+	for _, r := range o.remotes {
+		if byteCount := r.stream.lag.laggingBytes; r.isCaughtUp() && byteCount > 0 && (least == 0 || byteCount < least) {
+			least = byteCount
+		}
+	}
+	return least
+}
+
+// getLinkBacklogLimit keeps a new copy that may be abandoned from leaving much in the link's buffer.
+func (o *owner) getLinkBacklogLimit(now clock.Instant, r *remote) int {
+	if r.isCaughtUp() {
+		return maxLinkBacklog
+	}
+	return int(min(2*r.stream.throughput.getBacklogLimit(now), maxLinkBacklog))
 }
 
 // getExpectedLag is below backlogDelay for a near primary, because senders may be held back at that.

@@ -124,3 +124,17 @@ func TestLocationOutsideTheEndpointFilterIsNotDialled(t *testing.T) {
 		t.Fatalf("counters: %v", owner.Counters.Values())
 	}
 }
+
+func TestMembershipNamesTheAdvertisedEndpoint(t *testing.T) {
+	c := newCluster(t, 1)
+	owner, forwarded := c.addNode(), c.addNode()
+	forwarded.Advertise = netip.AddrPortFrom(forwarded.Endpoint.Addr(), 17400)
+	applyToNodes((*node).start, c.nodes)
+	c.waitUntilStable()
+	if named := owner.replicator.Status().Replicas[0].Endpoint; named != forwarded.Advertise {
+		t.Errorf("the replica is named at %v, expected %v", named, forwarded.Advertise)
+	}
+	if named := owner.findCopy(forwarded).metadata.ownerEndpoint; named != forwarded.Advertise {
+		t.Errorf("the held log names its owner at %v, expected %v", named, forwarded.Advertise)
+	}
+}

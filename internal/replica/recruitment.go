@@ -81,6 +81,9 @@ func (o *owner) countExpectedMembers(now clock.Instant, c census) int {
 // a peer is faster, and that costs bandwidth that may be scarce at this end, so those intervals grow faster.
 func (o *owner) chooseUpgrade(now clock.Instant, worst *remote) (recruit member, found bool) {
 	p, bound := &o.placement, o.getMemberCost(worst)
+	if worst.stream.lag.laggingBytes == 0 {
+		bound.penalty &^= penaltySlow
+	}
 	if bound.penalty > p.worstPenalty {
 		p.upgradeAt, p.upgradeInterval = 0, 0
 	}

@@ -97,7 +97,7 @@ func (r *Replicator) Deadline() clock.Instant {
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
-	if r.opening != nil {
+	if r.opening != nil || r.Links.Info(peer).Sibling {
 		return
 	}
 	r.owner.handlePeerUp(now, peer)
@@ -216,6 +216,12 @@ func (e *environment) fail(err error) {
 func (e *environment) sendFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
 	e.frame = frame
 	return e.Links.Send(now, peer, frame)
+}
+
+// sendRecordFrame is sendFrame for append and records frames, which no other frame waits for.
+func (e *environment) sendRecordFrame(now clock.Instant, peer link.Peer, frame []byte) bool {
+	e.frame = frame
+	return e.Links.SendBulk(now, peer, frame)
 }
 
 func (e *environment) updateHold(now clock.Instant, peer link.Peer) {

@@ -27,6 +27,7 @@ type stream struct {
 	latency      time.Duration // smoothed time from a request to progress
 	isOverdue    bool
 	lag          lagMeter
+	throughput   throughputMeter // of acknowledgements
 	space        spaceLevel
 }
 
@@ -201,7 +202,7 @@ func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end stor
 		if s.sent-s.acknowledged >= streamWindow || r.isSilent {
 			return false
 		}
-		if o.Links.Backlog(r.peer) >= maxLinkBacklog {
+		if o.Links.BulkBacklog(r.peer) >= o.getLinkBacklogLimit(now, r) {
 			o.streamAt = min(o.streamAt, now.Add(sendRetryInterval))
 			return false
 		}
@@ -211,7 +212,7 @@ func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end stor
 			return false
 		}
 	}
-	if !o.sendFrame(now, r.peer, frame) {
+	if !o.sendRecordFrame(now, r.peer, frame) {
 		o.streamAt = min(o.streamAt, now.Add(sendRetryInterval))
 		return false
 	}
@@ -265,6 +266,7 @@ func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack a
 		}
 		s.waitingSince, s.isOverdue = 0, false
 	}
+	s.throughput.addBytes(now, ack.synced-s.acknowledged)
 	wasCaughtUp := r.isCaughtUp()
 	s.acknowledged, s.space, r.verifiedEnd = ack.synced, ack.space, ack.synced
 	if !wasCaughtUp && r.isCaughtUp() && !o.isNearEnd(now, r) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
 // startLargeLog returns an owner whose log takes about 10 s to copy, while it commits 30 records a second.
@@ -140,5 +142,24 @@ func TestLogLeavesReplicasThatCannotKeepUp(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	if slices.ContainsFunc(owner.listMembers(), func(n *node) bool { return slices.Contains(slow, n) }) || slices.Max(owner.latencies) > 50*time.Millisecond {
 		t.Fatalf("the slowest commit took %v; status: %+v", slices.Max(owner.latencies), owner.replicator.Status())
+	}
+}
+
+func TestBurstOnASlowUplinkReplacesNoReplica(t *testing.T) {
+	const burstSize, bitsPerSecond = 8 << 20, 5e6
+	c, owner, _ := startClusterWithWitnesses(t, 12)
+	members, counters := owner.listMembers(), owner.replicator.counters
+	c.Conditions.Latency, owner.Uplink = 10*time.Millisecond, simnet.Uplink{BitsPerSecond: bitsPerSecond, MaxDelay: 100 * time.Millisecond}
+	for owner.maxRecordSize = 32_000; owner.getLog().End() < burstSize; {
+		owner.appendRecord(true)
+	}
+	elapsed := c.waitUntil("the burst is committed", 2*time.Minute, func() bool { return len(owner.pending) == 0 })
+	c.RunFor(time.Minute)
+	t.Logf("committed after %v, with %d bytes sent and %d recruitments", elapsed, counters.sentBytes.Value, counters.recruitments.Value)
+	if copyTime := burstSize * 8 * time.Second / bitsPerSecond; elapsed > 3*copyTime || counters.sentBytes.Value > 3*burstSize {
+		t.Errorf("the burst took %v and %d bytes, expected at most three copies", elapsed, counters.sentBytes.Value)
+	}
+	if current := owner.listMembers(); len(current) != replicaCount || !slices.Contains(members, current[0]) {
+		t.Errorf("status: %+v", owner.replicator.Status())
 	}
 }

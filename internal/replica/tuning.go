@@ -42,7 +42,7 @@ const (
 	absentContactInterval = 15 * time.Second
 	maxUpgradeInterval    = 10 * time.Minute
 
-	maxLinkBacklog = 2 << 20  // bytes in a link's send buffer, which other protocols share
+	maxLinkBacklog = 7 << 19  // bytes in the buffer of a link's bulk stream
 	streamWindow   = 16 << 20 // bytes that a replica has been sent but has not synced
 	fetchWindow    = 8 << 20
 	// maxTrimDelay is how many dead bytes the owner keeps for a replica that has not been sent them.
