@@ -24,11 +24,11 @@ type Machine struct {
 // newMember returns the peer as a membership names it.
 func newMember(info link.Info) member { return member{info.Relay, info.Advertised} }
 
-// listPeers yields the peers that answer, apart from the other shards of this relay.
+// listPeers yields the peers that answer.
 func (e *environment) listPeers() iter.Seq2[link.Peer, link.Info] {
 	return func(yield func(link.Peer, link.Info) bool) {
 		for peer := range e.Links.Peers() {
-			if info := e.Links.Info(peer); !info.Silent && !info.Sibling && !yield(peer, info) {
+			if info := e.Links.Info(peer); !info.Silent && !yield(peer, info) {
 				return
 			}
 		}

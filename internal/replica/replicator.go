@@ -97,7 +97,7 @@ func (r *Replicator) Deadline() clock.Instant {
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
-	if r.opening != nil || r.Links.Info(peer).Sibling {
+	if r.opening != nil {
 		return
 	}
 	r.owner.handlePeerUp(now, peer)

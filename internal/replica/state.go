@@ -65,14 +65,18 @@ func decodeSavedState(encoded []byte) (savedState, error) {
 // InitializeKeysDirectory records that the keys at path are new, so that the first start need not
 // wait to learn whether replicas exist. It must not be called for a key that has been in use.
 func InitializeKeysDirectory(path string) error {
-	directory, err := disk.OpenOS(path, func(completion func(clock.Instant)) { completion(1) })
+	completions := make(chan func(clock.Instant))
+	directory, err := disk.OpenOS(path, func(completion func(clock.Instant)) { completions <- completion })
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	result := make(chan error, 1)
-	InitializeKeys(directory, func(_ clock.Instant, err error) { result <- err })
-	return <-result
+	isDone := false
+	InitializeKeys(directory, func(_ clock.Instant, result error) { isDone, err = true, result })
+	for !isDone {
+		(<-completions)(1)
+	}
+	return err
 }
 
 // InitializeKeys is InitializeKeysDirectory for any disk.Directory.
