@@ -42,6 +42,7 @@ type Config struct {
 	Bootstrap  []netip.AddrPort
 	Remembered []netip.AddrPort // see overlay.Config
 	Limits     Limits
+	Machine    replica.Machine
 
 	// Instance, Hosting and EpochObserver connect the shards of one relay. A node alone needs none.
 	Instance      transport.Instance
@@ -160,7 +161,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		IsBootstrap:       n.Overlay.IsBootstrap,
+		Machine: config.Machine, GetReservedBytes: n.estimateSnapshotSpace,
+		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		HandleLateRecord:  func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
 	})

@@ -1,10 +1,16 @@
 package node
 
-// estimateSnapshotSpace returns the disk space that the next epoch needs: its snapshot, which may
-// have grown, beside a delta and an address table.
+// Upper estimates of the size of a snapshot and its address table.
+const (
+	snapshotBytesPerAccount = 128
+	snapshotBytesPerFollow  = 8
+)
+
+// estimateSnapshotSpace returns the disk space that the next epoch needs. It may be twice the present one.
 func (n *Node) estimateSnapshotSpace() int64 {
-	if active := n.Epochs.Active(); active != nil {
-		return 2 * int64(len(active.Snapshot.Bytes()))
+	active := n.Epochs.Active()
+	if active == nil {
+		return 0
 	}
-	return 0
+	return 2 * (snapshotBytesPerAccount*int64(active.Snapshot.AccountCount()) + snapshotBytesPerFollow*int64(active.Snapshot.FollowCount()))
 }

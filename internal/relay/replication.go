@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -13,25 +12,26 @@ import (
 
 // identifyMachine returns what shows that a peer runs on this machine. Where the platform has no
 // boot ID, only the addresses do.
-func identifyMachine(data disk.Directory) (replica.Machine, error) {
+func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	machine := replica.Machine{MachineID: data.BootID()}
 	if machine.MachineID == 0 {
 		machine.MachineID = rand.Uint64()
 	}
 	addresses, err := net.InterfaceAddrs()
 	if err != nil {
-		return machine, fmt.Errorf("list the addresses of this machine: %w", err)
+		r.logger.Warn("the addresses of this machine are unknown", "error", err)
 	}
 	for _, address := range addresses {
 		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
 			machine.LocalAddresses = append(machine.LocalAddresses, prefix.Addr().Unmap())
 		}
 	}
-	return machine, nil
+	return machine
 }
 
-// addReplication adds the replicas and held logs of one shard to status, and returns its problems.
-func addReplication(status *client.RelayStatus, replication replica.Status) (problems []string) {
+func (s *shard) addReplication(status *client.RelayStatus) (problems []string) {
+	replication := s.node.Replicator.Status()
+	status.Shards[s.index].LogBytes = uint64(replication.LogBytes)
 	status.LogBytes += uint64(replication.LogBytes)
 	for _, member := range replication.Replicas {
 		status.Replicas = append(status.Replicas, client.Replica{

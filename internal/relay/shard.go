@@ -66,7 +66,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered,
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
-		Output: s.output, Keys: keys, Data: data, Offload: s.offload,
+		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
 		Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}

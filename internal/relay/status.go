@@ -40,7 +40,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	problems := make([][]string, len(shards))
 	for _, s := range shards {
 		s.query(func(*node.Node) {
-			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplicas(&status))
+			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplication(&status))
 			for histogram := range s.counters.Histograms() {
 				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
 				histograms[histogram.Name].Merge(&histogram)
@@ -84,7 +84,7 @@ func describeHistograms(histograms map[string]*counter.Histogram) map[string]cli
 	return described
 }
 
-// addTotals, addEpochs and addReplicas add one shard to status, and return its problems. The caller holds its mutex.
+// addTotals, addEpochs and addReplication add one shard to status, and return its problems. The caller holds its mutex.
 func (s *shard) addTotals(status *client.RelayStatus) (problems []string) {
 	delivery, refusal := s.node.Delivery.Status(), s.node.CheckReady(s.readClock())
 	described := client.Shard{
@@ -137,21 +137,6 @@ func (r *Relay) addEpochs(s *shard, status *client.RelayStatus) (problems []stri
 		}
 	}
 	return epochs.Problems
-}
-
-func (s *shard) addReplicas(status *client.RelayStatus) (problems []string) {
-	replication := s.node.Replicator.Status()
-	status.Shards[s.index].LogBytes = uint64(replication.LogBytes)
-	status.LogBytes += uint64(replication.LogBytes)
-	for _, member := range replication.Replicas {
-		status.Replicas = append(status.Replicas, client.Replica{
-			RelayID: member.Relay.String(), Endpoint: member.Endpoint.String(), State: member.State, LagBytes: uint64(member.LagBytes),
-		})
-	}
-	if !replication.Healthy {
-		problems = append(problems, "Replication: "+replication.Summary+".")
-	}
-	return problems
 }
 
 // ListPeers implements api.Backend. A relay that several shards link to is listed once for each.

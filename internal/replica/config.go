@@ -35,9 +35,9 @@ type Config struct {
 	PreviewLateRecord func(record []byte)
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
-	// IsEndpointAllowed, if set, reports whether an endpoint that a peer has named may be dialled.
+	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.
 	IsEndpointAllowed func(endpoint netip.AddrPort) bool
-	// GetReservedBytes, if set, returns the disk space that other relays' logs must leave for the next snapshot.
+	// GetReservedBytes returns the disk space that other relays' logs must leave for the next snapshot.
 	GetReservedBytes func() int64
 	Machine
 }

@@ -41,7 +41,7 @@ func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 }
 
 func (o *owner) handleLocation(located member) {
-	if o.IsEndpointAllowed == nil || !o.IsEndpointAllowed(located.endpoint) {
+	if !o.IsEndpointAllowed(located.endpoint) {
 		o.counters.rejectedUnexpected.Increment()
 		return
 	}

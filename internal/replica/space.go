@@ -37,13 +37,9 @@ type spareSpace struct {
 // measureSpareSpace wakes every held log if the result changes what one must tell its owner.
 func (s *service) measureSpareSpace(now clock.Instant) {
 	s.spare = spareSpace{math.MaxInt64, now.Add(spaceCheckInterval)}
-	reservedBytes := 2 * s.Limits.MinFreeBytes
-	if s.GetReservedBytes != nil {
-		reservedBytes += s.GetReservedBytes()
-	}
 	if freeBytes, err := s.Data.FreeBytes(); err == nil {
 		s.freeBytes = min(freeBytes, int64(store.MaxPosition))
-		s.spare.byteCount = freeBytes - reservedBytes + s.countAllocatedBytes()
+		s.spare.byteCount = freeBytes - 2*s.Limits.MinFreeBytes - s.GetReservedBytes() + s.countAllocatedBytes()
 	}
 	for _, h := range s.held {
 		if h.streamID != 0 && h.space != s.getSpaceLevel(h) {
