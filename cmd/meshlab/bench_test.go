@@ -94,6 +94,16 @@ func TestBenchKeepsPromisesThroughFaults(t *testing.T) {
 	}
 }
 
+func TestPhonesKeepPromisesThroughARestart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runMeshlab[any](t, directory, "generate --accounts 120 --relays 4 --rate 100 --duration 3s --out workload --fault at=500ms,action=kill,relay=0,for=500ms")
+	result := runMeshlab[bench.Result](t, directory, "bench --workload workload --warmup 0s --phones --slow-phones 0.2 --sleeping-phones 0.2")
+	if result.Sent != 300 || result.Saved < 150 || result.Delivered != result.Saved {
+		t.Errorf("unexpected counts: %+v", result.Report)
+	}
+}
+
 func TestIsolatedRelayFetchesEpochIntoPrivateCache(t *testing.T) {
 	t.Parallel()
 	affinity, err := exec.CommandContext(t.Context(), "taskset", "--cpu-list", "--pid", strconv.Itoa(os.Getpid())).Output()
@@ -128,7 +138,7 @@ func TestBenchHandlesUnusualRows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, mode := range []string{"--sent-events", "--single-sends"} {
+	for _, mode := range []string{"--sent-events", "--single-sends", "--phones"} {
 		result := runMeshlab[bench.Result](t, directory, "bench --workload . --warmup 0s --ack-interval 100ms "+mode)
 		if result.Relays != 3 || result.Delivered != 5 || result.Refused != 5 || result.RefusalCauses["unknown_recipient"] != 1 || result.P99 != history.Infinite {
 			t.Errorf("%s: unexpected counts: %+v", mode, result.Report)

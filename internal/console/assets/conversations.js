@@ -1,7 +1,7 @@
 // The conversation list and the open thread, derived from the account's event stream and its outbox.
 
 import { Composer } from "./composer.js";
-import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert } from "./dom.js";
+import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
 import { Outbox } from "./outbox.js";
 import { Bubble, Thread } from "./thread.js";
 
@@ -41,8 +41,9 @@ export class Conversations {
 
   constructor(account, traceRoute) {
     this.account = account;
-    this.#outbox = new Outbox(account, (failed) => {
-      if (failed) showAlert(`Your message to ${failed.message.to} is not sent${failed.state === "sending" ? " yet" : ""}. ${failed.error}`);
+    this.#outbox = new Outbox(account, (changed) => {
+      if (changed?.error) showAlert(`Your message to ${changed.message.to} is not confirmed${changed.state === "sending" ? " yet" : ""}. ${changed.error}`, changed);
+      else if (changed) withdrawAlert(changed);
       this.#scheduleRender();
     });
     this.#composer = new Composer(account?.handle, (message) => {
@@ -100,7 +101,8 @@ export class Conversations {
     const outcome = mergeOutcome(message ?? this.#earlyOutcomes.get(event.id), event);
     if (message) Object.assign(message, outcome);
     else setBounded(this.#earlyOutcomes, event.id, outcome);
-    if (event.type === "failed" && outcome.state === "failed") showAlert(`Your message to ${event.to} failed. ${describeReason(event.reason)}`);
+    if (event.type === "failed" && outcome.state === "failed") showAlert(`Your message to ${event.to} failed. ${describeReason(event.reason)}`, event.id);
+    if (outcome.state === "delivered") withdrawAlert(event.id);
   }
 
   #selectPeer(peer) {

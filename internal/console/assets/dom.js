@@ -38,15 +38,25 @@ export function setChildren(parent, children) {
   }
 }
 
-export const showAlert = (text) => setText(findElement("#alert"), text);
+let alertSource;
+
+// The alert stays until the user dismisses it, another replaces it, or its source withdraws it.
+export function showAlert(text, source) {
+  alertSource = source;
+  setText(findElement("#alert"), text);
+}
+
+export function withdrawAlert(source) {
+  if (source === alertSource) showAlert("");
+}
 
 // Runs a user's action and shows its error, if any.
 export async function runAction(action) {
-  showAlert("");
+  withdrawAlert(runAction);
   try {
     await action();
   } catch (error) {
-    showAlert(error.message);
+    showAlert(error.message, runAction);
   }
 }
 

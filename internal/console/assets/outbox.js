@@ -17,7 +17,7 @@ export class Outbox {
   #handleChange;
   #activeRecipients = new Set();
 
-  // handleChange gets an entry if that has a new error.
+  // handleChange gets an entry if its error has changed.
   constructor(account, handleChange) {
     this.#account = account;
     this.#handleChange = handleChange;
@@ -41,13 +41,14 @@ export class Outbox {
 
   retryEntry(entry) {
     Object.assign(entry, { state: "sending", error: "", expiresAt: null });
-    this.#saveEntries();
+    this.#saveEntries(entry);
     this.#postEntries(entry.message.to);
   }
 
   removeEntry(entry) {
     this.entries = this.entries.filter((other) => other !== entry);
-    this.#saveEntries();
+    entry.error = "";
+    this.#saveEntries(entry);
   }
 
   // A sent event can precede the response that tells its ID, so the entry is matched by its content.
@@ -56,9 +57,9 @@ export class Outbox {
     if (posted?.message.body === body) posted.isEchoed = true;
   }
 
-  #saveEntries(failedEntry) {
+  #saveEntries(changedEntry) {
     this.#stored.save(this.entries.filter((entry) => entry.state !== "saved"));
-    this.#handleChange(failedEntry);
+    this.#handleChange(changedEntry);
   }
 
   async #postEntries(recipient) {
@@ -80,9 +81,9 @@ export class Outbox {
     try {
       const { id } = await this.#account.postRequest("/messages", entry.message);
       Object.assign(entry, { state: "saved", id, error: "" });
-      this.#saveEntries();
+      this.#saveEntries(entry);
     } catch (error) {
-      const isNewError = entry.error !== error.message;
+      const isNewError = entry.error !== error.message || !isTemporary(error);
       entry.error = error.message;
       entry.mayBeSent ||= !(error.status < 500) && error.code !== "not_ready";
       if (!isTemporary(error)) entry.state = "unsent";

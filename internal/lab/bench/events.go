@@ -57,14 +57,10 @@ func startEventReader(ctx context.Context, relay *relayClient) {
 
 // followStream reads one connection until it ends.
 func (e *eventReader) followStream(ctx context.Context) {
-	var types []client.EventType
-	if !e.relay.run.options.SentEvents {
-		types = []client.EventType{client.EventMessage, client.EventDelivered, client.EventFailed, client.EventSettled}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := openStream(e.relay, func(opener *client.Account) (*client.EventStream, error) {
-		return opener.OpenEventStream(ctx, types...)
+		return opener.OpenEventStream(ctx, e.relay.run.listEventTypes()...)
 	})
 	if err != nil {
 		return
@@ -114,28 +110,42 @@ func (e *eventReader) takeCursors(list *[]*subscription) []client.AccountCursor 
 
 // handleEvent records event. converted is scratch space.
 func (e *eventReader) handleEvent(event *client.Event, converted *message.Event) {
-	r, s := e.relay.run, e.byHandle[event.Account]
+	s := e.byHandle[event.Account]
 	if s == nil || event.Type == client.EventError {
 		e.handleError(event, s)
 		return
 	}
-	if event.Type == client.EventDataLoss {
-		r.monitor.addProblem(fmt.Errorf("relay %d reported data loss to account %q", e.relay.Index, event.Account))
-	}
-	isObservation := convertEvent(event, converted)
-	e.relay.observe(func(batch *history.Batch, now time.Duration) {
-		if isObservation {
-			batch.RecordEvent(now, s.account, converted)
-		}
-		if r.isSharded() {
-			batch.RecordCursor(now, s.account, event.Cursor)
-		}
-	})
+	e.relay.recordEvent(s.account, event, converted)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if s.cursor = event.Cursor; !s.isDirty {
 		s.isDirty, e.dirty = true, append(e.dirty, s)
 	}
+}
+
+// recordEvent adds an event of account to the history. converted is scratch space.
+func (c *relayClient) recordEvent(account workload.Account, event *client.Event, converted *message.Event) {
+	r := c.run
+	if event.Type == client.EventDataLoss {
+		r.monitor.addProblem(fmt.Errorf("relay %d reported data loss to account %q", c.Index, event.Account))
+	}
+	isObservation := convertEvent(event, converted)
+	c.observe(func(batch *history.Batch, now time.Duration) {
+		if isObservation {
+			batch.RecordEvent(now, account, converted)
+		}
+		if r.isSharded() {
+			batch.RecordCursor(now, account, event.Cursor)
+		}
+	})
+}
+
+// listEventTypes returns the types that the clients read, or nil for all.
+func (r *run) listEventTypes() []client.EventType {
+	if r.options.SentEvents {
+		return nil
+	}
+	return []client.EventType{client.EventMessage, client.EventDelivered, client.EventFailed, client.EventSettled}
 }
 
 func (e *eventReader) handleError(event *client.Event, s *subscription) {

@@ -29,6 +29,7 @@ type Options struct {
 	// run observes when the relay is ready instead.
 	RestartAllowance time.Duration
 
+	Phones              PhoneOptions
 	SingleSends         bool // one HTTP request per message instead of one stream per relay
 	SentEvents          bool // also read each account's own messages back
 	AcknowledgeInterval time.Duration
@@ -67,10 +68,12 @@ func (o *Options) validate() error {
 		return errors.New("the ready timeout and the acknowledgement interval must be positive")
 	case !workload.IsShare(o.LateRelayShare):
 		return fmt.Errorf("late relay share %v is not a fraction from 0 to 1", o.LateRelayShare)
+	case o.Phones.Enabled && o.SingleSends:
+		return errors.New("--phones cannot be combined with --single-sends")
 	case o.IsolatedRelayCPUs != "" && o.Cluster.Shard.Count > 0:
 		return errors.New("--isolated-relay-cpus cannot be combined with --shard")
 	case o.Cluster.Resume && (o.Cluster.Directory == "" || o.HistoryPath == "" || o.Cluster.Shard.Count == 0):
 		return errors.New("--resume needs the --shard and --dir that were prepared, and --history")
 	}
-	return o.Cluster.Validate()
+	return errors.Join(o.Phones.validate(), o.Cluster.Validate())
 }

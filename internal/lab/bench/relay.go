@@ -29,7 +29,8 @@ type relayClient struct {
 	run          *run
 	accounts     []workload.Account
 	single       *singleSubmitter
-	stream       *streamSubmitter // nil with Options.SingleSends
+	stream       *streamSubmitter            // nil with Options.SingleSends
+	phones       map[workload.Account]*phone // nil without Options.Phones
 	observations observations
 	opener       atomic.Uint32 // selects the account whose token opens streams
 
@@ -60,8 +61,13 @@ func (c *relayClient) connect(ctx context.Context) {
 	if c == nil || len(c.accounts) == 0 {
 		return
 	}
+	c.single = newSingleSubmitter(c)
+	if c.run.options.Phones.Enabled {
+		c.phones = startPhones(ctx, c)
+		return
+	}
 	startEventReader(ctx, c)
-	if c.single = newSingleSubmitter(c); !c.run.options.SingleSends {
+	if !c.run.options.SingleSends {
 		c.stream = startStreamSubmitter(ctx, c)
 	}
 }
@@ -69,9 +75,12 @@ func (c *relayClient) connect(ctx context.Context) {
 // submit sends a trace row without blocking. Calls come from one goroutine, in trace order. An
 // oversized row gets its own request, because a relay may end the stream after refusing it.
 func (c *relayClient) submit(ctx context.Context, number history.Number) {
-	if c.stream == nil || c.run.load.Trace[number].BodySize > message.MaxBodySize {
+	switch send := c.run.load.Trace[number]; {
+	case send.BodySize > message.MaxBodySize || c.stream == nil && c.phones[send.Sender] == nil:
 		c.single.submit(ctx, number)
-	} else {
+	case c.stream == nil:
+		c.phones[send.Sender].submit(number)
+	default:
 		c.stream.submit(number)
 	}
 }

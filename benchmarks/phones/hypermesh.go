@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
+)
+
+// relayPair is two relays with default limits, each the other's replica.
+type relayPair struct {
+	options
+	trust   *tls.Config
+	cluster *cluster.Cluster
+}
+
+func (p *relayPair) getHomeIndex(clientIndex int) int {
+	if p.isSplit {
+		return clientIndex % 2
+	}
+	return 0
+}
+
+// createCluster makes partners follow each other, in a binary tree of follows.
+func (p *relayPair) createCluster(ctx context.Context, directory string) error {
+	builder, placement := graph.Builder{TestKeys: true}, &workload.Placement{}
+	for index := range p.clientCount {
+		builder.AddAccount(graph.Account{Handle: getHandle(index), Stake: 1})
+		placement.HostAccount(getHandle(index), p.getHomeIndex(index))
+	}
+	builder.AddAccount(graph.Account{Handle: "spare", Stake: 1})
+	placement.HostAccount("spare", 1)
+	for index := range p.clientCount {
+		builder.AddFollow(index, index^1)
+		builder.AddFollow(index+1, index/2)
+	}
+	snapshot, buildError := builder.Build()
+	executable, pathError := exec.LookPath("hypermesh")
+	err := errors.Join(buildError, pathError)
+	if err == nil {
+		p.cluster, err = cluster.New(ctx, cluster.Options{Directory: directory, Executable: executable, ProductLimits: true, Limits: p.limits}, snapshot, placement)
+	}
+	return err
+}
+
+func (p *relayPair) start(ctx context.Context, directory string) error {
+	if err := p.createCluster(ctx, filepath.Join(directory, "cluster")); err != nil {
+		return err
+	}
+	for _, relay := range p.cluster.Processes {
+		settings, err := relay.KeysDirectory.ReadSettings()
+		if err != nil {
+			return err
+		}
+		settings.API.TLSCertificateFile = filepath.Join(directory, certificateFile)
+		settings.API.TLSKeyFile = settings.API.TLSCertificateFile
+		relay.CPUs, relay.APIURL = p.serverCPUs, strings.Replace(relay.APIURL, "http:", "https:", 1)
+		relay.Client, err = client.New(relay.APIURL, client.Options{TLS: p.trust})
+		if err := errors.Join(err, relay.KeysDirectory.WriteSettings(settings)); err != nil {
+			return err
+		}
+	}
+	if err := p.cluster.Start(p.cluster.Processes); err != nil {
+		return err
+	}
+	return p.cluster.WaitReady(ctx, p.cluster.Processes)
+}
+
+func (p *relayPair) stop() {
+	if p.cluster != nil {
+		p.cluster.Stop(syscall.SIGKILL)
+	}
+}
+
+func (p *relayPair) listProcessIDs() []int {
+	return []int{p.cluster.Processes[0].PID, p.cluster.Processes[1].PID}
+}
+
+func (p *relayPair) connect(ctx context.Context, clientIndex int, events clientEvents) (func(string), error) {
+	handle, partner, home := getHandle(clientIndex), getHandle(clientIndex^1), p.cluster.Processes[p.getHomeIndex(clientIndex)]
+	if p.server == "hypermesh-http2" {
+		transport := &http.Transport{TLSClientConfig: p.trust.Clone(), ForceAttemptHTTP2: true}
+		return connectHTTP2(ctx, transport, home, handle, partner, events)
+	}
+	socket, err := home.Client.Account(handle, home.Accounts[handle]).OpenSocket(ctx, client.SocketOptions{Types: []client.EventType{client.EventMessage, client.EventFailed}})
+	if err != nil {
+		return nil, err
+	}
+	go func() { events.handleError(readSocket(socket, events)) }()
+	return func(body string) { // readSocket reports a failure
+		_ = socket.Send(client.SendRequest{Message: client.Message{To: partner, Body: body, IdempotencyKey: body[:indexSize]}})
+	}, nil
+}
+
+// readSocket acknowledges each event.
+func readSocket(socket *client.Socket, events clientEvents) error {
+	for event := (client.SocketEvent{}); ; {
+		switch err := socket.Receive(&event); {
+		case err != nil:
+			return err
+		case event.Error != nil:
+			return event.Error
+		case event.Type == client.EventResult:
+			continue
+		case event.Type == client.EventMessage:
+			events.handleBody(event.Body)
+		}
+		_ = socket.Acknowledge(event.Cursor) // Receive reports a failure
+	}
+}
+
+func (p *relayPair) profile(ctx context.Context) error {
+	if p.profilePath == "" {
+		return nil
+	}
+	relay := p.cluster.Processes[0]
+	for _, profile := range [][2]string{{fmt.Sprint("profile?seconds=", int(p.duration.Seconds())), ""}, {"heap", ".heap"}} {
+		body, err := openResponse(ctx, &http.Transport{TLSClientConfig: p.trust}, relay.APIURL+"/debug/pprof/"+profile[0], relay.AdminToken)
+		if err != nil {
+			return err
+		}
+		content, err := io.ReadAll(body)
+		if err := errors.Join(err, body.Close(), os.WriteFile(p.profilePath+profile[1], content, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

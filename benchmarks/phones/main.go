@@ -1,0 +1,86 @@
+// Command phones measures a server whose clients have one TLS connection each: two hypermesh relays,
+// or Centrifugo with a Redis that syncs every write. Each client writes to one partner.
+//
+//	go build -o bin/ ./cmd/hypermesh ./benchmarks/phones
+//	PATH=$PWD/bin:$PATH taskset -c 2-5 phones -server hypermesh -server-cpus 0-1
+//
+// -server centrifugo needs centrifugo and redis-server on PATH.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"time"
+)
+
+type options struct {
+	server, serverCPUs, profilePath string
+	limits                          []string
+	clientCount, rate, bodySize     int
+	warmup, duration                time.Duration
+	isSplit                         bool
+}
+
+func main() {
+	var settings options
+	flag.StringVar(&settings.server, "server", "hypermesh", "hypermesh (WebSocket), hypermesh-http2 (server-sent events and single requests) or centrifugo (WebSocket)")
+	flag.StringVar(&settings.serverCPUs, "server-cpus", "", "confine all server processes to this taskset list")
+	flag.IntVar(&settings.clientCount, "clients", 8000, "number of clients")
+	flag.IntVar(&settings.rate, "rate", 2000, "messages per second, open loop, with Poisson arrivals")
+	flag.IntVar(&settings.bodySize, "body-bytes", 300, "size of each message")
+	flag.DurationVar(&settings.warmup, "warmup", 10*time.Second, "load before the measurement")
+	flag.DurationVar(&settings.duration, "duration", 20*time.Second, "length of the measurement")
+	flag.BoolVar(&settings.isSplit, "split", false, "hypermesh: host partners on different relays; by default the second relay is only a replica")
+	flag.StringVar(&settings.profilePath, "profile", "", "hypermesh: write the first relay's CPU profile to this file, and its heap profile beside it")
+	flag.Func("limit", "hypermesh: override a limit, as SECTION.NAME=JSON", func(limit string) error {
+		settings.limits = append(settings.limits, limit)
+		return nil
+	})
+	flag.Parse()
+	debug.SetGCPercent(400) // the clients' collections would count as the server's latency
+	if err := runBenchmark(settings); err != nil {
+		fmt.Fprintln(os.Stderr, "phones:", err)
+		os.Exit(1)
+	}
+}
+
+func runBenchmark(settings options) error {
+	if settings.clientCount < 2 || settings.clientCount%2 != 0 || settings.rate < 1 || settings.bodySize < indexSize || settings.duration < time.Second {
+		return errors.New("-clients must be even and positive, -rate positive, -body-bytes at least 10, and -duration at least 1s")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	directory, err := os.MkdirTemp("", "phones-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	trust, err := writeCertificate(directory)
+	if err != nil {
+		return err
+	}
+	var target server
+	switch settings.server {
+	case "hypermesh", "hypermesh-http2":
+		target = &relayPair{options: settings, trust: trust}
+	case "centrifugo":
+		target = &centrifugo{options: settings, trust: trust}
+	default:
+		return fmt.Errorf("-server is %q, expected hypermesh, hypermesh-http2 or centrifugo", settings.server)
+	}
+	defer target.stop()
+	if err := target.start(ctx, directory); err != nil {
+		return err
+	}
+	measured, err := measureLoad(ctx, target, settings)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(measured)
+}
