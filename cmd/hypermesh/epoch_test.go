@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -83,6 +85,56 @@ func TestHugeFilesAreRefusedAsSmallInputs(t *testing.T) {
 	} {
 		if _, err := runPublisherCommand(t, commandLine); err == nil || !strings.Contains(err.Error(), "huge: file exceeds the size limit") {
 			t.Errorf("%q gave %v, expected the size limit", commandLine, err)
+		}
+	}
+}
+
+func TestPublisherRevisesASnapshotAndGivesANewBaseALongLead(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mustRun := func(commandLine string) map[string]any {
+		result, err := runPublisherCommand(t, commandLine)
+		if err != nil {
+			t.Fatalf("%s: %v", commandLine, err)
+		}
+		return result
+	}
+	mustRun("network init --name commons --bootstrap relay.invalid:7400")
+	var angles []string
+	for _, step := range []struct {
+		follows, flags             string
+		revisions, number, minutes float64
+	}{
+		{"alice,bob\ncarol,bob\ndave,carol", "", 0, 1, 5},
+		{"alice,bob\ncarol,bob\nerin,carol", "--previous graph.snapshot", 1, 2, 5},
+		{"erin,carol\nalice,bob\ncarol,bob", "--previous graph.snapshot", 1, 2, 5}, // unchanged
+		{"alice,bob\ncarol,bob\nerin,carol", "", 0, 3, 30},
+		{"alice,bob\ncarol,bob\nerin,alice", "--previous graph.snapshot", 1, 4, 30}, // waits for its base
+	} {
+		if err := os.WriteFile("follows.csv", []byte("follower,followee\n"+step.follows), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		imported := mustRun("graph import --follows follows.csv --out graph.snapshot " + step.flags)
+		signed, embedded := mustRun("epoch sign --snapshot graph.snapshot"), mustRun("embed graph.snapshot --csv addresses.csv")
+		manifest, err := readManifest("epoch.json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if imported["revisions"] != step.revisions || imported["accounts"] != 4.0 || embedded["accounts"] != 4.0 || signed["epoch"] != step.number ||
+			math.Round(manifest.ActivatesAt.Sub(manifest.IssuedAt).Minutes()) != step.minutes {
+			t.Fatalf("got %v, %v and %+v, expected %+v", imported, embedded, manifest.Manifest, step)
+		}
+		addresses, _ := os.ReadFile("addresses.csv")
+		if strings.Count(string(addresses), "\n") != 5 {
+			t.Fatalf("the addresses are %q, expected a header and four accounts", addresses)
+		}
+		angles = append(angles, regexp.MustCompile(`alice,.*,(.*)`).FindStringSubmatch(string(addresses))[1])
+	}
+	if angles[0] != angles[1] {
+		t.Errorf("an account without changes moved from angle %s to %s", angles[0], angles[1])
+	}
+	for _, previous := range []string{"missing.snapshot", "follows.csv"} {
+		if _, err := runPublisherCommand(t, "graph import --follows follows.csv --out graph.snapshot --previous "+previous); err == nil || !strings.Contains(err.Error(), previous) {
+			t.Errorf("--previous %s gave error %v", previous, err)
 		}
 	}
 }

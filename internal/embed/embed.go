@@ -10,7 +10,7 @@
 //  4. ring.go fixes rotation and reflection, and inserts the accounts that are not nodes.
 //
 // That embeds a snapshot's base. Each revision then places its new accounts, and moves only those
-// whose follows now pull them elsewhere (update.go, insert.go). Radii stay exact (totals.go).
+// whose follows now pull them elsewhere (placement.go, insert.go). Radii stay exact (totals.go).
 //
 // The result is a pure function of the snapshot. The package uses integers only, fixed iteration
 // counts and total orders, and no parallel loop reads what another of its iterations writes.

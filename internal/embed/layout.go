@@ -86,8 +86,10 @@ func newLayout(pool *workerPool, n *network) *layout {
 	return l
 }
 
-func (n *network) makeLengthModel(divisor int) lengthModel {
-	return lengthModel{scale: fullTurn << lengthFractionBits / max(1, n.volume) / uint64(divisor), floor: 1}
+func (l *layout) makeLengthModel(divisor int) lengthModel { return newLengthModel(l.volume, divisor) }
+
+func newLengthModel(volume uint64, divisor int) lengthModel {
+	return lengthModel{scale: fullTurn << lengthFractionBits / max(1, volume) / uint64(divisor), floor: 1}
 }
 
 // placeCore starts from the spectral order and anneals it: the length floor halves every second

@@ -66,6 +66,9 @@ func (t *Totals) AddRevision(revision *graph.Revision) {
 	count := revision.AccountCount()
 	t.weights.byAccount, t.followerWeights, t.followCounts = resize(t.weights.byAccount, count), resize(t.followerWeights, count), resize(t.followCounts, count)
 	for follower, toggles := range revision.FollowChanges() {
+		// A toggle is twice its account, or one more, and so indexes the halves of an element.
+		mmap.Prefetch(mmap.CastSlice[uint32](t.followerWeights), toggles)
+		mmap.Prefetch(mmap.CastSlice[uint16](t.followCounts), toggles)
 		weight := int64(t.weights.byAccount[follower])
 		for _, toggle := range toggles {
 			sign := int64(toggle.Sign())

@@ -160,7 +160,11 @@ func (m *Manager) handleInventory(now clock.Instant, peer link.Peer, theirs inve
 		case r == nil || r.hash.Tag() != entry.tag:
 		case r.stage == stageManifest && entry.stage >= stageSnapshot:
 			m.addSource(now, r, peer)
-		case r.stage == stageHeld && entry.stage == stageHeld && entry.digest != r.epoch.Addresses.Digest():
+		case r.stage != stageHeld || entry.stage != stageHeld:
+		case entry.digest == r.epoch.Addresses.Digest():
+			r.digestVotes++
+		default:
+			r.digestVotes--
 			m.counters.digestMismatches.Increment()
 			m.config.Logger.Warn("peer computed different addresses", "epoch", entry.number,
 				"peer", m.config.Links.Info(peer).Endpoint, "peer_digest", entry.digest, "digest", r.epoch.Addresses.Digest())
@@ -207,4 +211,14 @@ func (m *Manager) listMissingManifests(now clock.Instant, theirs inventory) []ag
 	}
 	slices.SortFunc(missing, func(a, b agedManifest) int { return cmp.Compare(a.manifest.Number, b.manifest.Number) })
 	return missing
+}
+
+// FindDisputedEpoch returns the newest held epoch for which most peers reported another digest, or nil.
+func (m *Manager) FindDisputedEpoch() *Epoch {
+	for _, r := range slices.Backward(m.records) {
+		if r.stage == stageHeld && r.digestVotes < 0 {
+			return r.epoch
+		}
+	}
+	return nil
 }

@@ -49,6 +49,8 @@ type record struct {
 	retryAt      clock.Instant
 	failureCount int
 	lastError    error
+	// digestVotes is the number of inventories with the same digest, minus those with another.
+	digestVotes int
 }
 
 // newRecord converts the manifest's calendar times to instants without relying on either the

@@ -226,8 +226,8 @@ func (r *Revision) indexColumn(column int, hashValue func([]byte) uint32) rowSou
 	}
 }
 
-// toggleWindowLength is the number of toggles that one pass of transposeFollows collects: 32 MiB.
-const toggleWindowLength = 8 << 20
+// toggleWindowLength is the number of toggles that one pass of transposeFollows collects: 64 MiB.
+const toggleWindowLength = 16 << 20
 
 // transposeFollows returns the changes of each account's followers. Each pass over the revision
 // collects those of a window of consecutive accounts.

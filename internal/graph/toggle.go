@@ -2,6 +2,7 @@ package graph
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -35,17 +36,28 @@ func encodeToggles(buffer []byte, toggles []Toggle) []byte {
 func decodeToggles(toggles []Toggle, encoded []byte) []Toggle {
 	count := len(toggles)
 	toggles = slices.Grow(toggles, len(encoded))[:count+len(encoded)]
-	var value, minimum Toggle
-	var shift uint
-	for _, octet := range encoded { // has no branch, because varint lengths are unpredictable
-		value += Toggle(octet&0x7f) << (shift % 32)
-		toggles[count] = minimum + value
-		continues := Toggle(int8(octet) >> 7) // all ones unless octet ends the varint
-		minimum += ((value | 1) + 1) &^ continues
-		count += int(1 &^ continues)
-		value, shift = value&continues, (shift+7)&uint(continues)
+	var minimum Toggle
+	// A word at a time, because the length of a varint is unpredictable.
+	for offset := 0; offset < len(encoded); count++ {
+		word := loadWord(encoded, offset)
+		ends := ^word & 0x8080808080808080
+		word &= ends ^ (ends - 1)
+		toggles[count] = minimum + Toggle(word&0x7f|word>>1&(0x7f<<7)|word>>2&(0x7f<<14)|word>>3&(0x7f<<21)|word>>4&(0x7f<<28))
+		minimum, offset = (toggles[count]|1)+1, offset+bits.TrailingZeros64(ends)/8+1
 	}
 	return toggles[:count]
+}
+
+// loadWord returns up to 8 bytes from offset, little-endian.
+func loadWord(data []byte, offset int) (word uint64) {
+	if len(data) >= 8 {
+		start := min(offset, len(data)-8)
+		return binary.LittleEndian.Uint64(data[start:]) >> (8 * (offset - start) & 63)
+	}
+	for index, octet := range data[offset:] {
+		word |= uint64(octet) << (8 * index & 63)
+	}
+	return word
 }
 
 // appendDifference appends the toggles that turn the ascending list before into after.
@@ -65,19 +77,22 @@ func appendDifference(toggles []Toggle, before, after []Index) []Toggle {
 
 // applyToggles appends the ascending list that toggles make of accounts.
 func applyToggles(result, accounts []Index, toggles []Toggle) []Index {
-	result = slices.Grow(result, len(accounts)+len(toggles))
-	for _, toggle := range toggles {
-		for len(accounts) > 0 && accounts[0] < toggle.Account() {
-			result, accounts = append(result, accounts[0]), accounts[1:]
-		}
-		if len(accounts) > 0 && accounts[0] == toggle.Account() {
-			accounts = accounts[1:]
-		}
-		if toggle.Sign() > 0 {
-			result = append(result, toggle.Account())
-		}
+	count := len(result)
+	result = slices.Grow(result, len(accounts)+len(toggles))[:count+len(accounts)+len(toggles)]
+	var accountIndex, toggleIndex uint
+	for accountIndex < uint(len(accounts)) && toggleIndex < uint(len(toggles)) {
+		// The sign bits replace branches that would be mispredicted for every second account.
+		account, toggle := accounts[accountIndex], toggles[toggleIndex]
+		isAccountFirst, isToggleFirst := (account-toggle.Account())>>31, (toggle.Account()-account)>>31
+		result[count] = toggle.Account() + (account-toggle.Account())&-isAccountFirst
+		count += int(isAccountFirst | 1&^Index(toggle))
+		accountIndex, toggleIndex = accountIndex+uint(1-isToggleFirst), toggleIndex+uint(1-isAccountFirst)
 	}
-	return append(result, accounts...)
+	for _, toggle := range toggles[toggleIndex:] {
+		result[count] = toggle.Account()
+		count += int(1 &^ toggle)
+	}
+	return append(result[:count], accounts[accountIndex:]...)
 }
 
 // mergeToggles appends the net effect of two consecutive lists. Opposite toggles cancel.

@@ -64,7 +64,7 @@ func isPinned(path string) bool {
 // those of its successor, would start from.
 func (c Cache) listNeededFiles(hash graph.Hash) []string {
 	h := c.readHistory(hash)
-	paths := []string{c.getSnapshotPath(h.getBase()), c.getTablePath(h.getBase())}
+	paths := []string{c.getSnapshotPath(h.getBase()), c.getPath(h.getBase(), checksumSuffix), c.getTablePath(h.getBase())}
 	for _, revision := range h.hashes[1:] {
 		paths = append(paths, c.getRevisionPath(revision))
 	}
@@ -105,6 +105,25 @@ func (c Cache) listDerivedFiles(hash graph.Hash, isBase bool) (paths []string, e
 	}
 	defer table.Close()
 	return append(paths, c.getTablePath(hash), c.getTablePath(table.CheckpointHash())), nil
+}
+
+// DiscardAddresses removes every derived file that the addresses of target could be computed from,
+// if they include the table of the snapshot disputed with the given digest. It reports whether they did.
+func (c Cache) DiscardAddresses(target, disputed graph.Hash, digest embed.Digest) bool {
+	table, err := embed.OpenUpdate(disputed, c.getTablePath)
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	hashes := c.readHistory(target).hashes
+	if table.Digest() != digest || !slices.Contains(hashes, disputed) {
+		return false
+	}
+	for _, hash := range hashes {
+		// A file that remains is disputed again.
+		_, _, _ = removeFile(c.getTablePath(hash)), removeFile(c.getTotalsPath(hash)), removeFile(c.getLayerPath(hash))
+	}
+	return true
 }
 
 // removeFile tolerates a concurrent collection by another process.

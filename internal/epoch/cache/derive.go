@@ -15,8 +15,9 @@ const (
 	// storedTableCount is the number of newest revisions whose tables a derivation stores. A relay that
 	// catches up loads the newest epoch first, and then needs those just before it.
 	storedTableCount = 4
-	// Totals are stored once replaying revisions on the stored ones reads this many times their size.
-	totalsReplayFactor = 2
+	// Totals are stored once the revisions since the stored ones have 1/totalsReplayDivisor of their
+	// size. That bounds both the replay and the writes per byte of revision.
+	totalsReplayDivisor = 2
 )
 
 // derivation computes the layers and the table of a snapshot, from those of the newest earlier
@@ -50,20 +51,19 @@ func (c Cache) deriveEpoch(ctx context.Context, hash graph.Hash) error {
 		return err
 	}
 	d.openNewestLayers(tableNumber)
-	if tableNumber < len(d.hashes)-1 {
-		if err := d.startUpdater(ctx, tableNumber); err != nil {
-			return err
-		}
-	}
 	for number := d.snapshot.RevisionCount() + 1; number < len(d.hashes); number++ {
-		if err := errors.Join(ctx.Err(), d.advance(number, number > tableNumber)); err != nil {
+		if err := errors.Join(ctx.Err(), d.advance(ctx, number, tableNumber)); err != nil {
 			return err
 		}
 	}
-	if d.totals == nil || d.replayedSize < totalsReplayFactor*d.totals.Size() {
+	if d.totals == nil || d.replayedSize < d.totals.Size()/totalsReplayDivisor {
 		return nil
 	}
-	return writeFile(c.getTotalsPath(hash), func(file *pacedFile) error { return d.totals.Encode(file, hash) })
+	return c.writeTotals(hash, d.totals)
+}
+
+func (c Cache) writeTotals(hash graph.Hash, totals *embed.Totals) error {
+	return writeFile(c.getTotalsPath(hash), func(file *pacedFile) error { return totals.Encode(file, hash) })
 }
 
 func (d *derivation) close() {
@@ -73,7 +73,7 @@ func (d *derivation) close() {
 	}
 }
 
-// writeBaseTable computes the table of a base, unless an intact one exists.
+// writeBaseTable computes the table and the totals of a base, unless an intact table exists.
 func (c Cache) writeBaseTable(ctx context.Context, base *graph.Snapshot) error {
 	if existing, err := c.openIntactTable(base.Hash()); err == nil {
 		return existing.Close()
@@ -81,6 +81,9 @@ func (c Cache) writeBaseTable(ctx context.Context, base *graph.Snapshot) error {
 	base.ReleasePages()
 	table, err := embed.Compute(ctx, base, embed.Options{Workers: c.EmbedWorkers})
 	if err != nil {
+		return err
+	}
+	if err := c.writeTotals(base.Hash(), embed.ComputeTotals(base, table)); err != nil {
 		return err
 	}
 	return writeVerified(c.getTablePath(base.Hash()), func(file *pacedFile) error {
@@ -164,7 +167,7 @@ func (d *derivation) startUpdater(ctx context.Context, tableNumber int) error {
 
 // loadNewestTotals sets d.totals and returns their revision number, which is at most maxNumber.
 func (d *derivation) loadNewestTotals(ctx context.Context, maxNumber int) (number int, err error) {
-	for number = maxNumber; number > 0; number-- {
+	for number = maxNumber; number >= 0; number-- {
 		if d.totals, err = embed.ReadTotals(d.getTotalsPath(d.hashes[number]), d.hashes[number]); err == nil {
 			return number, nil
 		}
@@ -192,19 +195,24 @@ func (d *derivation) withRevision(number int, use func(*graph.Revision) error) e
 	return use(revision)
 }
 
-// advance applies a revision to the layers and, if it is newer than the stored table, to the addresses.
-func (d *derivation) advance(number int, updatesAddresses bool) error {
-	newerCount := len(d.hashes) - 1 - number
+// advance applies a revision to the layers and, if it is after revision tableNumber, to the addresses.
+func (d *derivation) advance(ctx context.Context, number, tableNumber int) error {
+	updatesAddresses, isRecent := number > tableNumber, number >= len(d.hashes)-storedTableCount
 	err := d.withRevision(number, func(revision *graph.Revision) error {
 		// The layers of a revision without a stored table are only a step on the way.
-		err := d.addLayer(revision, updatesAddresses && newerCount >= storedTableCount)
-		if err == nil && updatesAddresses {
-			d.updater.ApplyRevision(d.snapshot, revision)
-			d.replayedSize += revision.Size()
+		if err := d.addLayer(revision, updatesAddresses && !isRecent); err != nil || !updatesAddresses {
+			return err
 		}
-		return err
+		if d.updater == nil { // started only now, so that it reuses the memory that the layer needed
+			if err := d.startUpdater(ctx, tableNumber); err != nil {
+				return err
+			}
+		}
+		d.updater.ApplyRevision(d.snapshot, revision)
+		d.replayedSize += revision.Size()
+		return nil
 	})
-	if err != nil || !updatesAddresses || newerCount >= storedTableCount {
+	if err != nil || !updatesAddresses || !isRecent {
 		return err
 	}
 	return d.storeTable(d.hashes[number])

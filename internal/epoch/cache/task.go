@@ -62,7 +62,7 @@ func (c Cache) openIntactBase(hash graph.Hash) (*graph.Snapshot, error) {
 		return snapshot, err
 	}
 	if err == nil {
-		if snapshot.Hash() == hash && snapshot.VerifyHash() == nil {
+		if c.isIntactBase(snapshot, hash) {
 			markVerified(path)
 			return snapshot, nil
 		}

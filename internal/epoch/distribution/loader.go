@@ -66,7 +66,9 @@ func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) 
 
 // LoadEpoch implements epoch.Loader.
 func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
+	discardDisputed := s.prepareDiscard(manifest)
 	s.startGoroutine(func() {
+		discardDisputed()
 		entry, err := s.cache.OpenEpoch(s.ctx, s.config.Network, manifest)
 		if err != nil {
 			s.collectGarbage() // the disk may be full
@@ -80,6 +82,24 @@ func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *
 			done(now, entry.Epoch, nil)
 		})
 	})
+}
+
+// prepareDiscard returns the work that keeps wrong addresses out of the manifest's epoch. Each table
+// is computed from the one before, so one fault of the hardware would otherwise last until the next base.
+func (s *Service) prepareDiscard(manifest *epoch.Manifest) (discard func()) {
+	if s.manager == nil {
+		return func() {}
+	}
+	disputed := s.manager.FindDisputedEpoch()
+	if disputed == nil {
+		return func() {}
+	}
+	snapshot, digest := disputed.Snapshot.Hash(), disputed.Addresses.Digest()
+	return func() {
+		if s.cache.DiscardAddresses(manifest.Snapshot, snapshot, digest) {
+			s.config.Logger.Warn("most peers computed other addresses; computing them again from the base", "epoch", manifest.Number)
+		}
+	}
 }
 
 // ReleaseEpoch implements epoch.Loader. Unmapping a large file is slow, so it happens in the background.

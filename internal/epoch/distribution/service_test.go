@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,11 +20,13 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/epoch/publisher"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -264,4 +268,35 @@ func TestRevisionsReachAFollowerAndANewcomer(t *testing.T) {
 		t.Fatalf("served %v, expected a delta from the earlier base", served)
 	}
 	publishAndWait(revise(epochtest.Change{}))
+}
+
+func TestRelayWithWrongAddressesRecoversAtTheNextRevision(t *testing.T) {
+	p, first := newPair(t, true), epochtest.New(300, 1)
+	addresses := make([]geometry.Address, first.Addresses.Len())
+	for account := range addresses {
+		addresses[account] = first.Addresses.Address(graph.Index(account))
+		addresses[account].Angle++
+	}
+	wrong, err := embed.NewTable(first.Snapshot.Hash(), addresses)
+	p.checkError(err)
+	var file bytes.Buffer
+	_, err = wrong.WriteTo(&file)
+	p.checkError(errors.Join(err, os.WriteFile(filepath.Join(p.relays[1].cache.Directory, first.Snapshot.Hash().String()+".v1.addresses"), file.Bytes(), 0o600)))
+	p.checkError(p.publishEpoch(p.newPublication(first)))
+	var isDisputed bool
+	for deadline := time.Now().Add(time.Minute); !isDisputed; time.Sleep(10 * time.Millisecond) {
+		p.postAction(func(now clock.Instant) {
+			p.relays[0].manager.ReportMismatch(now, 1) // starts an exchange
+			isDisputed = p.relays[1].manager.FindDisputedEpoch() != nil
+		})
+		if time.Now().After(deadline) {
+			t.Fatal("the wrong digest was not disputed within a minute")
+		}
+	}
+	second := p.newPublication(epochtest.Next(first, epochtest.Change{RewiredShare: 0.1}))
+	for _, r := range p.relays { // they exchange no manifests while their digests differ
+		_, err := second.Publish(t.Context(), []string{r.info.Advertised.String()})
+		p.checkError(err)
+	}
+	p.waitForAdoption(second.Manifest)
 }

@@ -1,0 +1,186 @@
+package embed
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/graph"
+)
+
+// journal/stable-addresses.md has the effect of each constant.
+const (
+	// An account moves only if that lowers the weighted mean of log2(distance) to its neighbours by
+	// half a bit, because a move costs the relays beside both positions new links. The unit is that
+	// of approximateLog2.
+	minCostGain = 128
+	// searchStepCount is the number of calls of chooseAngle that stand in for the sweeps of a base.
+	searchStepCount = 2
+	maxSampleSize   = 32 // of an account's neighbours, evenly spaced in their list
+	// One follower more or less can decide the angle of an account with at most this many follows and followers.
+	maxSparseFollowCount = 4
+	// Nothing spreads the accounts after a revision, so those that move scatter over this many mean
+	// gaps. In a tight cluster around a hub, greedy routes could not tell them apart.
+	scatterGapCount  = 32
+	maxScatterLength = fullTurn / 64
+)
+
+// accountSet has one bit for each account, and so stays in the processor's cache.
+type accountSet []uint64
+
+func newAccountSet(accountCount int) accountSet { return make(accountSet, accountCount/64+1) }
+
+func (s accountSet) add(account graph.Index) { s[account/64] |= 1 << (account % 64) }
+
+func (s accountSet) contains(account graph.Index) bool { return s[account/64]>>(account%64)&1 != 0 }
+
+// placement chooses the angles of one revision. Node numbers are account indexes.
+type placement struct {
+	*Updater
+	snapshot      *graph.Snapshot
+	number        uint64      // of the revision
+	previousCount graph.Index // accounts before the revision
+	nodeCount     int
+	model         lengthModel
+
+	placedNodes, placedStakedNodes accountSet // exclude new accounts until they have an angle
+	changed                        accountSet // by the revision, enough to review their angles
+
+	rows       graph.RowReader
+	neighbours []uint32
+	sampler    sampler
+
+	moved                    accountSet
+	movedNodes, movedPassive []sortKey // (angle, account)
+}
+
+func newPlacement(u *Updater, snapshot *graph.Snapshot, revision *graph.Revision) *placement {
+	count := len(u.states)
+	p := &placement{
+		Updater: u, snapshot: snapshot, number: uint64(revision.Number), previousCount: graph.Index(len(u.ring)),
+		placedNodes: newAccountSet(count), placedStakedNodes: newAccountSet(count),
+		changed: newAccountSet(count), moved: newAccountSet(count),
+	}
+	sparse, volume := newAccountSet(count), uint64(0)
+	for account := range graph.Index(count) {
+		followCount := u.totals.followCounts[account]
+		u.states[account] = newNodeState(u.states[account].angle, followCount)
+		p.nodeCount, volume = p.nodeCount+int(min(followCount, 1)), volume+uint64(followCount)
+		if followCount > 0 && account < p.previousCount {
+			p.addPlacedNode(account)
+		}
+		if followCount <= maxSparseFollowCount {
+			sparse.add(account)
+		}
+	}
+	p.model = newLengthModel(volume, fittingLengthDivisor)
+	p.markChangedAccounts(revision, sparse)
+	return p
+}
+
+func (p *placement) markChangedAccounts(revision *graph.Revision, sparse accountSet) {
+	for follower, toggles := range revision.FollowChanges() {
+		if p.isPlacedByFollows(follower) {
+			p.changed.add(follower)
+		}
+		if !p.isStaked(follower) {
+			continue
+		}
+		for _, toggle := range toggles {
+			if sparse.contains(toggle.Account()) {
+				p.changed.add(toggle.Account())
+			}
+		}
+	}
+}
+
+func (p *placement) isPassive(account graph.Index) bool { return p.totals.followCounts[account] == 0 }
+
+func (p *placement) isStaked(account graph.Index) bool {
+	return p.totals.weights.byAccount[account] != 0
+}
+
+// isPlacedByFollows is false for a node without a stake, whose angle only its followers decide.
+func (p *placement) isPlacedByFollows(account graph.Index) bool {
+	return p.isStaked(account) || p.isPassive(account)
+}
+
+// needsAngle reports whether an account is new, or has become a node while in the overflow arc.
+func (p *placement) needsAngle(account graph.Index) bool {
+	return account >= p.previousCount || !p.isPassive(account) && p.totals.overflow.contains(p.states[account].angle)
+}
+
+// sampleAnchors returns the anchors among an account's follows and staked followers.
+func (p *placement) sampleAnchors(account graph.Index) *anchors {
+	p.neighbours = p.neighbours[:0]
+	if p.isPlacedByFollows(account) {
+		p.addNeighbours(p.rows.ReadFollows(p.snapshot, account), p.placedNodes)
+	}
+	p.addNeighbours(p.rows.ReadFollowers(p.snapshot, account), p.placedStakedNodes)
+	sample := p.neighbours[:min(len(p.neighbours), maxSampleSize)]
+	if len(sample) < len(p.neighbours) {
+		for index := range sample {
+			sample[index] = p.neighbours[int64(index)*int64(len(p.neighbours))/maxSampleSize]
+		}
+	}
+	p.sampler.collectSamples(p.states, len(p.states), 1, func(int) []uint32 { return sample })
+	p.sampler.degrees[0] = uint64(min(len(p.neighbours), maxDegree))
+	return p.sampler.buildAnchors(0, p.model)
+}
+
+func (p *placement) addNeighbours(accounts []graph.Index, eligible accountSet) {
+	count := len(p.neighbours)
+	neighbours := slices.Grow(p.neighbours, len(accounts))[:count+len(accounts)]
+	for _, account := range accounts {
+		neighbours[count] = uint32(account)
+		if eligible.contains(account) {
+			count++
+		}
+	}
+	p.neighbours = neighbours[:count]
+}
+
+func (p *placement) addPlacedNode(account graph.Index) {
+	p.placedNodes.add(account)
+	if p.isStaked(account) {
+		p.placedStakedNodes.add(account)
+	}
+}
+
+// reviewAccount moves an account if it needs an angle, or if another is clearly better.
+func (p *placement) reviewAccount(account graph.Index) {
+	seed, current := deriveSeed(p.snapshot, account), p.states[account].angle
+	if account >= p.previousCount {
+		current = seed
+	}
+	anchors := p.sampleAnchors(account)
+	best, hash := current, fixed.Hash(p.number<<32|uint64(seed))
+	for step := range uint64(searchStepCount) {
+		best = anchors.chooseAngle(best, fixed.Hash(hash+step))
+	}
+	if p.needsAngle(account) || anchors.isWorthMoving(current, best) {
+		length := min(scatterGapCount*fullTurn/uint64(len(p.states)), maxScatterLength)
+		p.moveAccount(account, best+uint32(hash%length-length/2))
+	}
+}
+
+func (a *anchors) isWorthMoving(from, to uint32) bool {
+	var totalWeight uint64
+	for _, weight := range a.weights {
+		totalWeight += uint64(weight)
+	}
+	return totalWeight > 0 && uint64(a.computeCost(to))+totalWeight*minCostGain <= uint64(a.computeCost(from))
+}
+
+func (p *placement) moveAccount(account graph.Index, angle uint32) {
+	moved := &p.movedPassive
+	if !p.isPassive(account) {
+		moved = &p.movedNodes
+		p.addPlacedNode(account)
+		if p.totals.overflow.contains(angle) {
+			angle += p.totals.overflow.length
+		}
+	}
+	*moved = append(*moved, newSortKey(angle, uint32(account)))
+	p.states[account].angle = angle
+	p.moved.add(account)
+}
