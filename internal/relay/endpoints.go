@@ -22,25 +22,20 @@ import (
 )
 
 const (
-	resolveTimeout           = 5 * time.Second
 	firstMaintenanceInterval = 10 * time.Second
 	maxMaintenanceInterval   = 10 * time.Minute
 	endpointsFileVersion     = 1
 )
 
-// maintainEndpoints does the slow work that keeps the relay findable: it follows the DNS names of
-// bootstrap relays, saves some peers' endpoints for the next start, checks the receive buffer and has
-// a peer dial back.
+// maintainEndpoints does the slow work that keeps the relay findable: it saves some peers' endpoints
+// for the next start, checks the receive buffer and has a peer dial back.
 func (r *Relay) maintainEndpoints(ctx context.Context) {
 	var saved []netip.AddrPort
 	warnOfOverflow := sync.OnceFunc(func() {
 		r.logger.Warn("the UDP receive buffer has overflowed; raise net.core.rmem_max and restart the relay", "required_bytes", udp.BufferSize)
 	})
 	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
-		bootstrap, remembered := r.resolveBootstrap(ctx), saved
-		if len(bootstrap) > 0 {
-			r.postToAll(func(now clock.Instant, n *node.Node) { n.Overlay.SetBootstrap(now, bootstrap) })
-		}
+		remembered := saved
 		r.primary.post(func(clock.Instant) { remembered = r.primary.node.Overlay.ListRememberedEndpoints() })
 		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
 			r.writeRememberedEndpoints(remembered)
@@ -67,46 +62,41 @@ func splitEndpoint(endpoint string) (host string, port uint16) {
 	return host, uint16(number)
 }
 
-func (r *Relay) listBootstrapNames() []string {
-	if len(r.settings.Bootstrap) > 0 {
-		return r.settings.Bootstrap
+func (r *Relay) openNames(ctx context.Context) {
+	r.names = &nameTable{lookUp: net.DefaultResolver.LookupNetIP, advertise: r.settings.Advertise, bootstrap: r.settings.Bootstrap}
+	if len(r.names.bootstrap) == 0 {
+		r.names.bootstrap = r.network.Bootstrap
 	}
-	return r.network.Bootstrap
+	r.names.resolveNames(ctx)
 }
 
-// resolveBootstrap returns the addresses of the bootstrap relays other than this one.
-func (r *Relay) resolveBootstrap(ctx context.Context) (endpoints []netip.AddrPort) {
-	for _, name := range r.listBootstrapNames() {
-		if name != r.settings.Advertise {
-			endpoints = append(endpoints, r.resolveEndpoint(ctx, name)...)
+func (r *Relay) getKnownEndpoints() knownEndpoints {
+	return knownEndpoints{r.names.getAdvertised(), r.names.listBootstrap(r.socket.LocalEndpoint()), r.readRememberedEndpoints()}
+}
+
+// followNames passes every change in the addresses of the settings' names to the shards.
+func (r *Relay) followNames(ctx context.Context) {
+	var problems []string
+	for r.names.hasHostNames() {
+		previousCount, interval := len(problems), resolveInterval
+		problems = r.names.listProblems()
+		if len(problems) > previousCount {
+			r.logger.Warn("names do not resolve", "problems", problems)
+		}
+		if len(problems) > 0 {
+			interval = resolveRetryInterval
+		}
+		if !clock.Sleep(ctx, interval/2+rand.N(interval)) {
+			return
+		}
+		if hasChanged := r.names.resolveNames(ctx); hasChanged {
+			known := r.getKnownEndpoints()
+			r.postToAll(func(now clock.Instant, n *node.Node) {
+				n.Transport.SetAdvertised(now, known.advertised)
+				n.Overlay.SetBootstrap(now, known.bootstrap)
+			})
 		}
 	}
-	return slices.DeleteFunc(endpoints, func(endpoint netip.AddrPort) bool { return endpoint == r.socket.LocalEndpoint() })
-}
-
-// resolveAdvertised returns the zero endpoint unless Settings.Advertise is set and resolves.
-// It prefers IPv4, which every peer can dial.
-func (r *Relay) resolveAdvertised(ctx context.Context) netip.AddrPort {
-	if r.settings.Advertise != "" {
-		if endpoints := r.resolveEndpoint(ctx, r.settings.Advertise); len(endpoints) > 0 {
-			return slices.MinFunc(endpoints, netip.AddrPort.Compare)
-		}
-	}
-	return netip.AddrPort{}
-}
-
-func (r *Relay) resolveEndpoint(ctx context.Context, name string) (endpoints []netip.AddrPort) {
-	host, port := splitEndpoint(name)
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		r.logger.Warn("endpoint does not resolve", "endpoint", name, "error", err)
-	}
-	for _, address := range addresses {
-		endpoints = append(endpoints, netip.AddrPortFrom(address.Unmap(), port))
-	}
-	return endpoints
 }
 
 type rememberedEndpoints struct {

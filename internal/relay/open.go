@@ -34,6 +34,7 @@ func (r *Relay) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.openNames(ctx)
 	if r.network.Test {
 		if err := r.watchConditions(ctx); err != nil {
 			return err
@@ -58,7 +59,7 @@ func (r *Relay) open(ctx context.Context) error {
 	}
 	r.accounts = store
 	r.closeLater(store)
-	if err := r.openStoredShards(ctx, accounts); err != nil {
+	if err := r.openStoredShards(accounts); err != nil {
 		return err
 	}
 	r.primary.query(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.ExternalLinks()) })

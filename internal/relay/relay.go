@@ -34,6 +34,7 @@ type Relay struct {
 	systemClock  *systemClock
 	fail         context.CancelCauseFunc // stops the relay
 	logger       *slog.Logger
+	names        *nameTable
 	socket       *udp.Socket
 	conditions   atomic.Pointer[conditions]
 	accounts     *accountstore.Store
@@ -75,6 +76,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
 	relay.growth.Go(func() { relay.maintainShards(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
+	relay.background.Go(func() { relay.followNames(running) })
 
 	serving, stopServing := context.WithCancel(running)
 	defer stopServing()

@@ -27,7 +27,7 @@ func (r *Relay) listShards() []*shard { return *r.shards.Load() }
 func (r *Relay) getShard(record accountstore.Record) *shard { return r.listShards()[record.Shard] }
 
 // openStoredShards starts every shard of which the keys directory, the data directory or an account has a trace.
-func (r *Relay) openStoredShards(ctx context.Context, records []accountstore.Record) error {
+func (r *Relay) openStoredShards(records []accountstore.Record) error {
 	count, err := countStoredShards(string(r.directory), r.getDataDirectory())
 	if err != nil {
 		return err
@@ -42,12 +42,12 @@ func (r *Relay) openStoredShards(ctx context.Context, records []accountstore.Rec
 		accounts[record.Shard] = appendAccountKeys(accounts[record.Shard], record)
 		r.placement.setShard(record.ID, record.Shard)
 	}
-	return r.startShards(ctx, accounts[:count])
+	return r.startShards(accounts[:count])
 }
 
 // startShards adds one shard for each list of accounts. The caller excludes other calls, and close.
-func (r *Relay) startShards(ctx context.Context, accounts [][]node.Account) error {
-	endpoints := knownEndpoints{r.resolveAdvertised(ctx), r.resolveBootstrap(ctx), r.readRememberedEndpoints()}
+func (r *Relay) startShards(accounts [][]node.Account) error {
+	endpoints := r.getKnownEndpoints()
 	existing, added := r.listShards(), make([]*shard, len(accounts))
 	if len(existing)+len(added) > 1 {
 		r.primary.query(func(*node.Node) { r.primary.processors.useAll() })
@@ -108,7 +108,7 @@ func (r *Relay) reportUsedShard(index int) {
 // maintainShards adds shards while the relay runs, until ctx ends.
 func (r *Relay) maintainShards(ctx context.Context) {
 	for {
-		isFinished, err := r.addMissingShards(ctx)
+		isFinished, err := r.addMissingShards()
 		if err != nil {
 			r.logger.Warn("cannot add a shard", "error", err)
 		}
@@ -130,7 +130,7 @@ func (r *Relay) maintainShards(ctx context.Context) {
 // A shard that has run must never be created again, because it would start with an empty log. If both
 // directories are older than the shard, only its replicas know of it. They dial it within the time
 // that the restored first shard waits for its own, so nothing is created before all have recovered.
-func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err error) {
+func (r *Relay) addMissingShards() (isFinished bool, err error) {
 	shards := r.listShards()
 	isRecovered := !slices.ContainsFunc(shards, func(s *shard) bool { return !s.isRecovered() })
 	storedCount, err := countStoredShards(string(r.directory))
@@ -145,7 +145,7 @@ func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err erro
 	if err != nil || count <= len(shards) {
 		return err == nil && neededCount <= len(shards), err
 	}
-	if err := r.startShards(ctx, make([][]node.Account, count-len(shards))); err != nil {
+	if err := r.startShards(make([][]node.Account, count-len(shards))); err != nil {
 		return false, err
 	}
 	r.logger.Info("added shards", "shard_count", count)

@@ -49,6 +49,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
 	r.primary.query(func(*node.Node) {
+		status.Problems = append(status.Problems, r.names.listProblems()...)
 		if r.reachabilityProblem != "" {
 			status.Problems = append(status.Problems, r.reachabilityProblem)
 		}
