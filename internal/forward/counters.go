@@ -14,17 +14,18 @@ func (f Failure) String() string {
 }
 
 type counters struct {
-	originated, transits                                       [serviceLimit]*counter.Counter
-	arrivals                                                   [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
-	failures                                                   [failureLimit]*counter.Counter
-	detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
-	siblingHandoffs                                            *counter.Counter
+	originated, transits                                                  [serviceLimit]*counter.Counter
+	arrivals                                                              [route.Recovery + 1]*counter.Counter // of deliveries, by final mode
+	failures                                                              [failureLimit]*counter.Counter
+	shortcuts, detours, deflections, busyNotices, revisits, watchListFull *counter.Counter
+	siblingHandoffs                                                       *counter.Counter
 
 	malformed, forgedPath, repeatedAttempt, brokenReturnPath, responseOverBudget *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
 	registered := counters{
+		shortcuts:          set.Register("forward_shortcuts"),
 		detours:            set.Register("forward_detours"),
 		deflections:        set.Register("forward_deflections"),
 		busyNotices:        set.Register("forward_busy_notices"),

@@ -97,3 +97,13 @@ func (f *Forwarder) isUsable(peer link.Peer, packet *requestPacket) bool {
 func (p *requestPacket) excludesPeer(peer link.Info) bool {
 	return p.path.contains(peer.Relay.Tag()) || p.excluded.contains(peer.Relay.Tag())
 }
+
+// sendToHome makes the last hop to peer. If peer does not host the target, it routes the request on.
+func (f *Forwarder) sendToHome(now clock.Instant, peer link.Peer, packet requestPacket) bool {
+	packet.progress.Bound = 0
+	isSent := f.transmit(now, peer, &packet)
+	if isSent && isSlowPeer(f.links.Info(peer)) {
+		f.reportQueued(now, &packet)
+	}
+	return isSent
+}

@@ -37,6 +37,10 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 	if request.Via != link.NoPeer {
 		return f.transmit(now, request.Via, &packet)
 	}
+	if request.Home != link.NoPeer && f.isUsable(request.Home, &packet) && f.sendToHome(now, request.Home, packet) {
+		f.counters.shortcuts.Increment()
+		return true
+	}
 	if request.Scatter {
 		first, found := f.pickRandomEntry(request.Epoch, &packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
 		if found && f.transmit(now, first.Peer, &packet) {
@@ -70,6 +74,11 @@ func (f *Forwarder) transmit(now clock.Instant, peer link.Peer, packet *requestP
 	if packet.flags&flagUnreliable != 0 && len(f.frameBuffer) <= link.MaxUnreliableFrameSize {
 		f.links.SendUnreliable(now, peer, f.frameBuffer)
 		return true
+	}
+	// A last hop has no detour that an early acknowledgement could hasten. After earlier hops, though,
+	// a later retransmission would lengthen the slowest deliveries.
+	if packet.service == ServiceDelivery && packet.progress.Bound == 0 && len(packet.path) == 0 {
+		return f.links.SendAwaitingReply(now, peer, f.frameBuffer)
 	}
 	return f.links.Send(now, peer, f.frameBuffer)
 }

@@ -41,6 +41,7 @@ type Request struct {
 	Target   graph.Index
 	Token    uint64              // returned with the reply or failure; visible to transit relays
 	Via      link.Peer           // if not NoPeer, the first hop, whatever its distance
+	Home     link.Peer           // if not NoPeer, a relay that probably hosts Target; it counts as an entry for Target
 	Scatter  bool                // start at a random peer, for a path unlike earlier attempts'
 	VaryPath bool                // every hop passes over one half of the relays where it can
 	Avoid    []identity.RelayTag // relays that the attempt must not pass through

@@ -81,6 +81,9 @@ type Links interface {
 	// Send copies frame into the link's reliable stream. It returns false, and sends nothing,
 	// if the link's send buffer or the relay's total of send buffers is full.
 	Send(now clock.Instant, peer Peer, frame []byte) bool
+	// SendAwaitingReply is like Send for a frame that peer answers after one commit. On a quiet link the
+	// acknowledgement then shares the answer's datagram, and a loss is noticed that much later.
+	SendAwaitingReply(now clock.Instant, peer Peer, frame []byte) bool
 	// SendBulk is like Send for the link's second stream, which has its own send buffer and is sent
 	// only when the first has nothing to send.
 	SendBulk(now clock.Instant, peer Peer, frame []byte) bool

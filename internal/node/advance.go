@@ -44,7 +44,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
 	n.DetectResume(now)
-	advanceDue(now, &n.siblings, n.Epochs, n.Overlay, n.Tracer)
+	advanceDue(now, &n.siblings, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	for range maxRounds {
 		n.reportLogProgress(now)
 		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
@@ -61,7 +61,7 @@ func (n *Node) Deadline() clock.Instant {
 		return 0
 	}
 	return min(n.siblings.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
+		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.

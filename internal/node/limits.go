@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/overlay"
 	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -15,6 +16,7 @@ import (
 type Limits struct {
 	Transport transport.Limits `json:"transport"`
 	Forward   forward.Limits   `json:"forward"`
+	Shortcut  shortcut.Limits  `json:"shortcut"`
 	Overlay   overlay.Limits   `json:"overlay"`
 	Delivery  delivery.Limits  `json:"delivery"`
 	Replica   replica.Limits   `json:"replica"`
@@ -26,6 +28,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		Transport: transport.DefaultLimits(),
 		Forward:   forward.DefaultLimits(),
+		Shortcut:  shortcut.DefaultLimits(),
 		Overlay:   overlay.DefaultLimits(),
 		Delivery:  delivery.DefaultLimits(),
 		Replica:   replica.DefaultLimits(),
@@ -41,6 +44,7 @@ func (l Limits) Validate() error {
 	}{
 		{"transport", l.Transport.Validate()},
 		{"forward", l.Forward.Validate()},
+		{"shortcut", l.Shortcut.Validate()},
 		{"overlay", l.Overlay.Validate()},
 		{"delivery", l.Delivery.Validate()},
 		{"replica", l.Replica.Validate()},

@@ -1,6 +1,9 @@
 package node
 
-import "mosaiccommons.example/hypermesh/internal/transport"
+import (
+	"mosaiccommons.example/hypermesh/internal/shortcut"
+	"mosaiccommons.example/hypermesh/internal/transport"
+)
 
 const (
 	// The ring entries of accountsPerLinkLimit accounts lead to about 12,000 of 40,000 relays.
@@ -12,11 +15,26 @@ const (
 // scaleLinkLimits multiplies the limits of links and handshakes for a node with accountCount
 // accounts, which needs a link to the home of each of their ring neighbours.
 func scaleLinkLimits(limits transport.Limits, accountCount int) transport.Limits {
-	factor := min(1+accountCount/accountsPerLinkLimit, maxLinkLimitFactor)
+	factor := computeLinkFactor(accountCount)
 	for _, limit := range []*int{
 		&limits.MaxLinks, &limits.MaxInboundLinks, &limits.MaxHandshakes, &limits.HandshakesPerSecond, &limits.MaxQueuedConnects,
 	} {
 		*limit *= factor
 	}
+	return limits
+}
+
+func computeLinkFactor(accountCount int) int {
+	return min(1+accountCount/accountsPerLinkLimit, maxLinkLimitFactor)
+}
+
+// scaleShortcutLimits adds the configured entries again for every accountsPerShortcutLimit accounts.
+// Links grow faster than in scaleLinkLimits, because a large node is in a conversation with most relays.
+func scaleShortcutLimits(limits shortcut.Limits, accountCount int) shortcut.Limits {
+	const accountsPerShortcutLimit = 1024
+	factor := computeLinkFactor(accountCount)
+	limits.MaxEntries *= 1 + accountCount/accountsPerShortcutLimit
+	limits.MaxPeers *= factor * min(factor, 3) // at most the limit on inbound links, with the defaults
+	limits.LinksPerSecond *= factor
 	return limits
 }

@@ -24,6 +24,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/overlay"
 	"mosaiccommons.example/hypermesh/internal/replica"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -67,6 +68,7 @@ type Node struct {
 	Transport  *transport.Transport
 	Forwarder  *forward.Forwarder
 	Tracer     *forward.Tracer
+	Shortcuts  *shortcut.Table
 	Overlay    *overlay.Overlay
 	Delivery   *delivery.Engine
 	Replicator *replica.Replicator
@@ -109,6 +111,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
 	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, n.Transport})
 	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, n.Transport})
+	n.Transport.Register(link.ProtocolShortcut, n.Shortcuts)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
 	return n, nil
@@ -118,7 +121,7 @@ func (n *Node) buildMesh(config Config) {
 	self := identity.RelayID(config.Key.Public())
 	n.Transport = transport.New(transport.Config{
 		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
-		Output: config.Output, KeyAgreement: config.KeyAgreement,
+		Output: config.Output, Offload: config.Offload, KeyAgreement: config.KeyAgreement,
 		Limits: scaleLinkLimits(config.Limits.Transport, len(config.Accounts)), Random: config.Random, Counters: config.Counters,
 	})
 	n.Forwarder = forward.New(forward.Config{
@@ -136,6 +139,9 @@ func (n *Node) buildMesh(config Config) {
 		},
 	})
 	n.Tracer = forward.NewTracer(n.Forwarder)
+	n.Shortcuts = shortcut.New(shortcut.Config{
+		Self: self, Links: n.Transport, Limits: scaleShortcutLimits(config.Limits.Shortcut, len(config.Accounts)), Counters: config.Counters,
+	})
 	accounts := make([]identity.Account, len(config.Accounts))
 	for index, account := range config.Accounts {
 		accounts[index] = account.Account

@@ -13,6 +13,8 @@ const (
 	// whose round trip is below shortRoundTrip, and on others only if a reply is likely in that time.
 	maxAckDelay    = 25 * time.Millisecond
 	shortRoundTrip = 12 * time.Millisecond
+	// maxReplyDelay replaces it for a frame that awaits a reply. It covers a commit on a distant replica.
+	maxReplyDelay = 150 * time.Millisecond
 	// ackThreshold is the count of stream bytes that is acknowledged without delay: two datagrams.
 	ackThreshold = 2 << 10
 	// maxAckRanges bounds the out-of-order ranges that a receiver keeps for a stream. An

@@ -50,12 +50,13 @@ type sessionIndex uint32
 type packetFlags uint8
 
 const (
-	flagAck     packetFlags = 1 << iota
-	flagPing                // acknowledge at once
-	flagHeld                // the sender holds the link
-	flagIdle                // close the link unless the receiver needs it
-	flagClose               // the sender has closed the link
-	flagBulkAck             // the acknowledgement covers the bulk stream too
+	flagAck         packetFlags = 1 << iota
+	flagPing                    // acknowledge at once
+	flagHeld                    // the sender holds the link
+	flagIdle                    // close the link unless the receiver needs it
+	flagClose                   // the sender has closed the link
+	flagBulkAck                 // the acknowledgement covers the bulk stream too
+	flagAwaitsReply             // the acknowledgement may wait for maxReplyDelay
 )
 
 // Record types.

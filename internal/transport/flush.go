@@ -74,14 +74,31 @@ func (t *Transport) sendPacket(now clock.Instant, s *session) (hasMore bool) {
 		flags |= flagPing // a full window must not wait for a delayed acknowledgement
 	}
 	if streamSize > 0 || flags&flagPing != 0 {
-		s.lastEliciter = stamp
-		if s.waitingSince == 0 {
-			t.startWaiting(now, s)
-		}
+		flags |= t.awaitAcknowledgement(s, stamp, hasMore || flags&flagPing != 0)
 	}
 	packet[0] = byte(flags)
 	t.commitDatagram(s.endpoint, t.ciphers.seal(&s.keys.send, stamp.number, header, packet))
 	return hasMore
+}
+
+// awaitAcknowledgement starts or shortens the wait for the packet with stamp, and returns its flag for that.
+func (t *Transport) awaitAcknowledgement(s *session, stamp packetStamp, isUrgent bool) packetFlags {
+	s.lastEliciter = stamp
+	awaitsReply := s.sender != nil && s.sender.awaitsReply
+	if awaitsReply {
+		s.sender.awaitsReply = false
+	}
+	switch {
+	case s.waitingSince == 0:
+		t.startWaiting(stamp.at, s)
+	case s.probeCount == 0:
+		s.probeAt = min(s.probeAt, stamp.at.Add(t.getProbeTimeout(s)))
+	}
+	if !awaitsReply || isUrgent {
+		return 0
+	}
+	s.probeAt = s.probeAt.Add(maxReplyDelay - maxAckDelay)
+	return flagAwaitsReply
 }
 
 func (s *session) makeAcknowledgement(now clock.Instant) acknowledgement {

@@ -60,6 +60,17 @@ func (t *Transport) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
 	return t.sendReliable(now, peer, streamControl, frame)
 }
 
+// SendAwaitingReply implements link.Links.
+func (t *Transport) SendAwaitingReply(now clock.Instant, peer link.Peer, frame []byte) bool {
+	s := t.getOpenLink(peer)
+	wasQuiet := s != nil && s.sender == nil && s.waitingSince == 0
+	isQueued := t.sendReliable(now, peer, streamControl, frame)
+	if isQueued && wasQuiet {
+		s.sender.awaitsReply = true
+	}
+	return isQueued
+}
+
 // SendBulk implements link.Links.
 func (t *Transport) SendBulk(now clock.Instant, peer link.Peer, frame []byte) bool {
 	return t.sendReliable(now, peer, streamBulk, frame)
@@ -69,6 +80,7 @@ func (t *Transport) sendReliable(now clock.Instant, peer link.Peer, id streamID,
 	s := t.admitFrame(peer, id, len(frame), link.MaxFrameSize)
 	if s != nil {
 		t.queueFrame(now, s, &t.acquireSender(s).queues[id].frames, frame)
+		s.sender.awaitsReply = false
 	}
 	return s != nil
 }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -53,9 +55,9 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 		}
 	}
 	if flags&flagPing != 0 {
-		s.scheduleAck(stamp, true)
+		s.scheduleAck(stamp, 0)
 	}
-	t.handleRecords(stamp, s, reader)
+	t.handleRecords(stamp, s, flags, reader)
 	switch {
 	case reader.Err() != nil:
 		t.closeLink(s, t.counters.closedViolation)
@@ -72,7 +74,7 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	}
 }
 
-func (t *Transport) handleRecords(stamp packetStamp, s *session, reader *wire.Reader) {
+func (t *Transport) handleRecords(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) {
 	for reader.Len() > 0 && s.state == stateOpen {
 		switch record := reader.Uint8(); record {
 		case recordPadding:
@@ -80,37 +82,42 @@ func (t *Transport) handleRecords(stamp packetStamp, s *session, reader *wire.Re
 		case recordUnreliable:
 			t.deliverFrame(stamp.at, s, reader.Bytes())
 		case recordStream + byte(streamControl), recordStream + byte(streamBulk):
-			t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], reader)
+			t.handleStreamRecord(stamp, s, &s.streams[record-recordStream], flags, reader)
 		default:
 			reader.Fail()
 		}
 	}
 }
 
-func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream, reader *wire.Reader) {
+func (t *Transport) handleStreamRecord(stamp packetStamp, s *session, st *stream, flags packetFlags, reader *wire.Reader) {
 	offset := reader.Uvarint()
 	data := reader.Next(int(reader.Uint16()))
 	if len(data) == 0 || offset > st.receivedOffset+maxStreamWindow {
 		reader.Fail()
 		return
 	}
-	s.replies.recordArrival(stamp.at)
 	s.bytesSinceAck += len(data)
-	isOutOfOrder := offset != st.receivedOffset || len(st.reassembly.ranges) > 0
-	s.scheduleAck(stamp, isOutOfOrder || s.bytesSinceAck >= ackThreshold)
+	if flags&flagAwaitsReply == 0 {
+		s.replies.recordArrival(stamp.at)
+	}
+	var ackDelay time.Duration
+	switch {
+	case offset != st.receivedOffset || len(st.reassembly.ranges) > 0 || s.bytesSinceAck >= ackThreshold:
+	case flags&flagAwaitsReply != 0:
+		ackDelay = maxReplyDelay
+	case s.replies.isReplyLikely(s.roundTrip.Minimum()):
+		ackDelay = maxAckDelay
+	}
+	s.scheduleAck(stamp, ackDelay)
 	t.handleSegment(stamp.at, s, st, offset, data)
 }
 
-// scheduleAck records that the packet with stamp must be acknowledged.
-func (s *session) scheduleAck(stamp packetStamp, isUrgent bool) {
+// scheduleAck records that the packet with stamp must be acknowledged within maxDelay.
+func (s *session) scheduleAck(stamp packetStamp, maxDelay time.Duration) {
 	if stamp.number > s.receivedEliciter.number {
 		s.receivedEliciter = stamp
 	}
-	if isUrgent || !s.replies.isReplyLikely(s.roundTrip.Minimum()) {
-		s.ackAt = stamp.at
-	} else if s.ackAt == 0 {
-		s.ackAt = stamp.at.Add(maxAckDelay)
-	}
+	s.ackAt = min(cmp.Or(s.ackAt, clock.Never), stamp.at.Add(maxDelay))
 }
 
 func (t *Transport) handleAcknowledgement(now clock.Instant, s *session, ack acknowledgement) {

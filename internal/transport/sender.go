@@ -5,6 +5,7 @@ type sender struct {
 	queues     [streamCount]sendQueue
 	unreliable byteQueue // size-prefixed frames for the next flush
 
+	awaitsReply     bool // the only reliable frame is unsent, and is from SendAwaitingReply
 	isProbeQueued   bool // one retransmission may exceed the congestion window
 	peakFlightBytes int  // the window grows to at most twice this, the size that the path has carried
 }

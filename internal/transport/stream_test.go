@@ -223,3 +223,22 @@ func TestIncompleteFramesCannotExhaustReceiveBuffers(t *testing.T) {
 	b.expectCount(t, "frames_received", 1)
 	b.expectCount(t, "closed.stalled", 4)
 }
+
+func TestAwaitedReplyCarriesTheAcknowledgement(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, 80*time.Millisecond)
+	b.onFrame = func(peer link.Peer, _ []byte) {
+		b.After(120*time.Millisecond, func() { b.Transport.SendUnreliable(b.Now(), peer, makeFrame(0, 50)) })
+	}
+	initialCount := b.getCount("datagrams_sent")
+	a.Transport.SendAwaitingReply(a.Now(), 1, makeFrame(0, 400))
+	network.RunFor(time.Second)
+	b.expectCount(t, "datagrams_sent", initialCount+1)
+	a.expectCount(t, "probes_sent", 0)
+
+	network.Cut(a.Host, b.Host)
+	network.After(time.Millisecond, network.Heal)
+	a.Transport.SendAwaitingReply(a.Now(), 1, makeFrame(1, 400))
+	network.RunFor(300 * time.Millisecond)
+	b.expectCount(t, "frames_received", 2)
+	a.expectEvents(t, "up")
+}
