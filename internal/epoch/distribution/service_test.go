@@ -283,20 +283,26 @@ func TestRelayWithWrongAddressesRecoversAtTheNextRevision(t *testing.T) {
 	_, err = wrong.WriteTo(&file)
 	p.checkError(errors.Join(err, os.WriteFile(filepath.Join(p.relays[1].cache.Directory, first.Snapshot.Hash().String()+".v1.addresses"), file.Bytes(), 0o600)))
 	p.checkError(p.publishEpoch(p.newPublication(first)))
-	var isDisputed bool
-	for deadline := time.Now().Add(time.Minute); !isDisputed; time.Sleep(10 * time.Millisecond) {
-		p.postAction(func(now clock.Instant) {
-			p.relays[0].manager.ReportMismatch(now, 1) // starts an exchange
-			isDisputed = p.relays[1].manager.FindDisputedEpoch() != nil
-		})
+	p.waitUntil("the wrong digest is disputed", func(now clock.Instant) bool {
+		p.relays[0].manager.ReportMismatch(now, 1) // starts an exchange
+		return p.relays[1].manager.FindDisputedEpoch() != nil
+	})
+	second := epochtest.Next(first, epochtest.Change{RewiredShare: 0.1})
+	// The relays exchange no manifests while they hold an epoch with different digests.
+	_, err = p.newPublication(second).Publish(t.Context(), []string{p.relays[1].info.Advertised.String()})
+	p.checkError(err)
+	p.waitUntil("the second epoch has the right digest", func(now clock.Instant) bool {
+		return slices.ContainsFunc(p.relays[1].manager.Status(now).Epochs, func(info epoch.Info) bool { return info.Digest == second.Addresses.Digest() })
+	})
+}
+
+// waitUntil calls isMet under the driver's mutex.
+func (p *pair) waitUntil(description string, isMet func(clock.Instant) bool) {
+	p.t.Helper()
+	for deadline, done := time.Now().Add(time.Minute), false; !done; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("the wrong digest was not disputed within a minute")
+			p.t.Fatalf("timed out waiting until %s", description)
 		}
+		p.postAction(func(now clock.Instant) { done = isMet(now) })
 	}
-	second := p.newPublication(epochtest.Next(first, epochtest.Change{RewiredShare: 0.1}))
-	for _, r := range p.relays { // they exchange no manifests while their digests differ
-		_, err := second.Publish(t.Context(), []string{r.info.Advertised.String()})
-		p.checkError(err)
-	}
-	p.waitForAdoption(second.Manifest)
 }
