@@ -122,3 +122,10 @@ func (a *Admin) DiscardAccount(ctx context.Context, account string, force bool) 
 	_, err := callJSON[struct{}](ctx, a.client, r, nil)
 	return err
 }
+
+// DeleteAccount deletes the keys and data of an account, whether or not it was exported. The account
+// can return only with a new key, or through an export that was made earlier.
+func (a *Admin) DeleteAccount(ctx context.Context, account string) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/delete"), nil)
+	return err
+}

@@ -33,7 +33,9 @@ type Event struct {
 	Cursor      string    `json:"cursor,omitzero"`
 	ID          string    `json:"id,omitzero"`
 	From        string    `json:"from,omitzero"`         // message
+	FromID      string    `json:"from_id,omitzero"`      // message; unlike a handle, it never passes to another account
 	To          string    `json:"to,omitzero"`           // sent, delivered, failed, settled
+	ToID        string    `json:"to_id,omitzero"`        // likewise
 	Body        string    `json:"body,omitzero"`         // message, sent
 	BinaryBody  []byte    `json:"body_base64,omitzero"`  // message, sent; replaces Body if not nil
 	ContentType string    `json:"content_type,omitzero"` // message, sent

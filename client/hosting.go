@@ -18,6 +18,15 @@ type HostedAccount struct {
 	PublicKey   string       `json:"public_key"`     // the latest
 	State       AccountState `json:"state,omitzero"` // empty if the relay is stopped or recovering
 	MoveCounter uint32       `json:"move_counter"`
+	StoredBytes int64        `json:"stored_bytes,omitzero"` // its unacknowledged events and undelivered messages
+}
+
+// StorageUse is what one account stores on its relay.
+type StorageUse struct {
+	Account       string `json:"account"`
+	ReceivedBytes int64  `json:"received_bytes"` // unacknowledged messages
+	OtherBytes    int64  `json:"other_bytes"`    // other events, undelivered messages and the block list
+	Full          bool   `json:"full"`           // the account or one of its senders has reached its share
 }
 
 // AccountList is the response body that lists a relay's accounts.

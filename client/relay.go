@@ -25,6 +25,8 @@ type RelayStatus struct {
 	UnacknowledgedEvents int    `json:"unacknowledged_events"` // in all mailboxes
 	LogBytes             uint64 `json:"log_bytes"`
 
+	LargestAccounts []StorageUse `json:"largest_accounts,omitzero"` // largest first
+
 	Counters map[string]uint64 `json:"counters"` // keyed by "name" or "name.cause"
 
 	// Shards has one element for each core that the relay can use for messages. The other fields are their totals.

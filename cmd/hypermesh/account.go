@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -21,6 +22,7 @@ func newAccountCommand() *cobra.Command {
 		newAccountCreateCommand(connection), newAccountListCommand(connection),
 		newEnrolmentCommand(connection), newRotateKeyCommand(connection), newTokenCommand(connection),
 		newAccountExportCommand(connection), newAccountImportCommand(connection), newAccountDiscardCommand(connection),
+		newAccountDeleteCommand(connection),
 	)
 	return command
 }
@@ -97,6 +99,30 @@ func newRotateKeyCommand(connection *connectionFlags) *cobra.Command {
 	}
 }
 
+func newAccountDeleteCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete HANDLE --yes",
+		Short: "Delete an account's keys, tokens and messages from this relay",
+		Long: `Delete an account's keys, tokens, unread messages and pending sends from this relay. Messages to it
+then fail. It can return only with a new key: "account create", here or on another relay.
+To keep its key and messages, move it with "account export" instead.`,
+		Example: "  hypermesh account delete carol --yes",
+		Args:    cobra.ExactArgs(1),
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that the account's keys and messages will be lost")
+	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
+		if !*isConfirmed {
+			return movedAccount{}, errors.New("this deletes the account's keys and messages; read --help, then confirm with --yes")
+		}
+		return movedAccount{Account: arguments[0]}, admin.DeleteAccount(ctx, arguments[0])
+	}, writeDeletion)
+	return command
+}
+
+func writeDeletion(output io.Writer, deleted movedAccount) {
+	fmt.Fprintf(output, "Deleted the keys and data of account %q from this relay.\n", deleted.Account)
+}
+
 func newAccountListCommand(connection *connectionFlags) *cobra.Command {
 	listOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.AccountList, error) {
 		accounts, err := admin.ListAccounts(ctx)
@@ -120,8 +146,8 @@ func newAccountListCommand(connection *connectionFlags) *cobra.Command {
 func writeAccounts(output io.Writer, list client.AccountList) {
 	table := cli.NewTable(output)
 	defer table.Flush()
-	table.AddRow("ACCOUNT", "STATE", "ID", "PUBLIC KEY", "MOVES")
+	table.AddRow("ACCOUNT", "STATE", "ID", "PUBLIC KEY", "MOVES", "STORED BYTES")
 	for _, account := range list.Accounts {
-		table.AddRow(account.Account, cmp.Or(account.State, "-"), account.ID, abbreviateID(account.PublicKey), account.MoveCounter)
+		table.AddRow(account.Account, cmp.Or(account.State, "-"), account.ID, abbreviateID(account.PublicKey), account.MoveCounter, account.StoredBytes)
 	}
 }

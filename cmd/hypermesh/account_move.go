@@ -96,8 +96,6 @@ func newAccountDiscardCommand(connection *connectionFlags) *cobra.Command {
 	force := command.Flags().Bool("force", false, "delete them even if no other relay answers for the account")
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
 		return movedAccount{Account: arguments[0]}, admin.DiscardAccount(ctx, arguments[0], *force)
-	}, func(output io.Writer, moved movedAccount) {
-		fmt.Fprintf(output, "Deleted the keys and data of account %q from this relay.\n", moved.Account)
-	})
+	}, writeDeletion)
 	return command
 }

@@ -62,6 +62,9 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	}
 	table.AddRow("links", fmt.Sprintf("%d peers, %d route entries", status.Peers, status.RouteEntries))
 	table.AddRow("hosting", fmt.Sprintf("%d accounts, %d unacknowledged events, %.1f MiB of log", status.Accounts, status.UnacknowledgedEvents, float64(status.LogBytes)/(1<<20)))
+	for _, use := range status.LargestAccounts {
+		table.AddRow("storage", fmt.Sprintf("%s has %.1f MiB of unread messages and %.1f MiB of its own", use.Account, float64(use.ReceivedBytes)/(1<<20), float64(use.OtherBytes)/(1<<20)))
+	}
 	table.AddRow("sending", fmt.Sprintf("%d pending, %d unsettled", status.PendingMessages, status.UnsettledMessages))
 	for index, shard := range status.Shards {
 		if len(status.Shards) > 1 {

@@ -23,6 +23,7 @@ type Administration interface {
 	ExportAccount(ctx context.Context, account string, move client.Move, output io.Writer) error
 	ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error)
 	DiscardAccount(ctx context.Context, account string, force bool) error
+	DeleteAccount(ctx context.Context, account string) error
 }
 
 var _ Administration = (*client.Admin)(nil)
@@ -39,6 +40,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
 		{http.MethodPost, "/v1/admin/accounts", h.createAccount},
 		{http.MethodDelete, accountPath, h.discardAccount},
+		{http.MethodPost, accountPath + "/delete", h.deleteAccount},
 		{http.MethodPost, accountPath + "/enrolment", serveAccountCall(admin.SignEnrolment)},
 		{http.MethodPost, accountPath + "/keys", serveAccountCall(admin.RotateKey)},
 		{http.MethodPost, accountPath + "/tokens", serveAccountCall(admin.CreateToken)},
@@ -86,6 +88,10 @@ func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeResult(w, struct{}{}, h.config.Administration.DiscardAccount(r.Context(), r.PathValue("account"), force))
+}
+
+func (h *Handler) deleteAccount(w http.ResponseWriter, r *http.Request) error {
+	return writeResult(w, struct{}{}, h.config.Administration.DeleteAccount(r.Context(), r.PathValue("account")))
 }
 
 func (h *Handler) listTokens(w http.ResponseWriter, r *http.Request) error {

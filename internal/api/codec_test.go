@@ -66,10 +66,11 @@ func FuzzAppendEvent(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, typeIndex uint8, text string, body []byte) {
 		text = strings.ToValidUTF8(text, "?")
-		event := message.Event{Type: eventTypes[int(typeIndex)%len(eventTypes)], Cursor: "c1", ID: message.ID{1}, Peer: text}
-		expected := client.Event{Type: client.EventType(event.Type), Account: text, Cursor: "c1", ID: event.ID.String(), To: text}
+		event := message.Event{Type: eventTypes[int(typeIndex)%len(eventTypes)], Cursor: "c1", ID: message.ID{1}, Peer: text, PeerID: [16]byte{3}}
+		expected := client.Event{Type: client.EventType(event.Type), Account: text, Cursor: "c1", ID: event.ID.String(), To: text, ToID: event.PeerID.String()}
 		if event.Type == message.EventMessage {
 			event.Hops, expected.Hops, expected.From, expected.To = 3, 3, text, ""
+			expected.FromID, expected.ToID = expected.ToID, ""
 		}
 		if event.Type == message.EventMessage || event.Type == message.EventSent {
 			event.Content = message.Content{Body: body, Binary: !utf8.Valid(body), ContentType: text, ReplyTo: message.ID{2}}

@@ -11,6 +11,7 @@ import (
 	fastjson "github.com/segmentio/encoding/json"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -25,9 +26,11 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	output = appendOptionalString(output, `,"account":`, account)
 	if event.Type == message.EventMessage {
 		output = appendOptionalString(output, `,"from":`, event.Peer)
+		output = appendAccountID(output, `,"from_id":`, event.PeerID)
 		output = strconv.AppendInt(append(output, `,"hops":`...), int64(event.Hops), 10)
 	} else {
 		output = appendOptionalString(output, `,"to":`, event.Peer)
+		output = appendAccountID(output, `,"to_id":`, event.PeerID)
 	}
 	if event.Type == message.EventMessage || event.Type == message.EventSent {
 		output = appendTime(output, `,"sent_at":`, event.SentAt)
@@ -38,6 +41,13 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 		output = appendOptionalString(output, `,"delivery":`, string(event.Outcome))
 	}
 	return append(output, '}')
+}
+
+func appendAccountID(output []byte, prefix string, id identity.AccountID) []byte {
+	if id == (identity.AccountID{}) {
+		return output
+	}
+	return appendID(output, prefix, message.ID(id))
 }
 
 func appendContent(output []byte, content *message.Content) []byte {

@@ -318,6 +318,19 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/delete:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: deleteAccount
+      tags: [operator]
+      summary: Delete the keys and data of an account, whether or not it was exported
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: They are deleted.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/accounts/{account}/enrolment:
     parameters: [{$ref: '#/components/parameters/Account'}]
     post:
@@ -578,7 +591,9 @@ components:
         cursor: {type: string, description: "Opaque."}
         id: {type: string}
         from: {type: string}
+        from_id: {type: string, description: "The sender's account ID. Unlike a handle, it never passes to another account. It is valid as the recipient of a message."}
         to: {type: string}
+        to_id: {type: string, description: "The recipient's account ID."}
         body: {type: string}
         body_base64: {type: string, format: byte}
         content_type: {type: string}
@@ -740,9 +755,19 @@ components:
         unsettled_messages: {type: integer, format: int64}
         unacknowledged_events: {type: integer, format: int64}
         log_bytes: {type: integer, format: int64}
+        largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
         shards: {type: array, items: {$ref: '#/components/schemas/Shard'}}
         histograms: {type: object, additionalProperties: {$ref: '#/components/schemas/Histogram'}}
+    StorageUse:
+      type: object
+      description: One of the accounts that store the most, from 256 KiB on.
+      required: [account, received_bytes, other_bytes, full]
+      properties:
+        account: {type: string}
+        received_bytes: {type: integer, format: int64, description: "Unacknowledged messages."}
+        other_bytes: {type: integer, format: int64, description: "Other events, undelivered messages and the block list."}
+        full: {type: boolean, description: "The account or one of its senders has reached its share."}
     Shard:
       type: object
       required: [relay_id, ready, accounts, peers, pending_messages, log_bytes, busy_seconds]
@@ -777,6 +802,7 @@ components:
         public_key: {type: string}
         state: {type: string, enum: [active, enrolling, rotating, retired]}
         move_counter: {type: integer, format: int64}
+        stored_bytes: {type: integer, format: int64, description: "Its unacknowledged events and undelivered messages."}
     AccountList:
       type: object
       required: [accounts]

@@ -18,13 +18,14 @@ const (
 	sweepSlotsPerPair  = 8
 	sweepSlotsWhenFull = 64
 	// A table above smallTableSize, about an hour's pairs of a typical relay, does not wait for its
-	// epoch to end. It then fails the messages of senders whose clocks are over maxClockLag behind.
+	// epoch to end. Senders whose clocks are over maxClockLag behind then need a second attempt.
 	smallTableSize = 1 << 14
 	maxClockLag    = time.Hour
 )
 
 // openPair returns the pair of an authenticated request, or nil if the table is full.
 func (e *Engine) openPair(now clock.Instant, from *source) *dedup.Pair {
+	e.recordFirstRequest(now, from)
 	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.index}
 	if pair := e.inbox.pairs.FindPair(now, key); pair != nil {
 		return pair
@@ -34,6 +35,23 @@ func (e *Engine) openPair(now clock.Instant, from *source) *dedup.Pair {
 		return nil
 	}
 	return e.inbox.pairs.CreatePair(now, key, e.log.End())
+}
+
+// recordFirstRequest notes from which epoch on a created account has been here. Before that, it may have
+// had another key and home.
+func (e *Engine) recordFirstRequest(now clock.Instant, from *source) {
+	state := from.recipient.getState()
+	if from.recipient.home.Lineage != 0 && state.gaps.CompleteFrom == 0 {
+		state.gaps.CompleteFrom = from.epochNumber
+		e.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
+	}
+}
+
+// getGaps returns the gaps in what the relay remembers of the messages to recipient.
+func (e *Engine) getGaps(recipient *account) dedup.Gaps {
+	gaps := recipient.state.gaps
+	gaps.Merge(e.inbox.pairs.Gaps)
+	return gaps
 }
 
 // sweepPairs drops some idle pairs. Normally their epochs must be gone, so that the horizon cannot
@@ -56,10 +74,9 @@ func (e *Engine) sweepPairs(now clock.Instant) {
 
 // receiveMessage decides on one authenticated attempt.
 func (e *Engine) receiveMessage(now clock.Instant, from *source, attempt *protocol.Message) {
-	from.recipient.getState()
 	pair := e.openPair(now, from)
 	if pair == nil {
-		e.queueAnswer(from, protocol.Sequence{}, &attempt.Descriptor, attempt.Attempt, protocol.VerdictBusy)
+		e.queueAnswer(from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
 	e.answerMessage(now, from, pair, attempt)
@@ -68,14 +85,26 @@ func (e *Engine) receiveMessage(now clock.Instant, from *source, attempt *protoc
 
 func (e *Engine) answerMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) {
 	verdict := e.decideMessage(now, from, pair, attempt)
-	e.queueAnswer(from, pair.Watermark, &attempt.Descriptor, attempt.Attempt, verdict)
+	e.sendVerdict(from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
+}
+
+// sendVerdict queues the answer, after it has qualified verdict by the gaps in the relay's memory.
+func (e *Engine) sendVerdict(from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
+	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
+	switch {
+	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < e.getGaps(from.recipient).CompleteFrom:
+		answer.Verdict = protocol.VerdictLost
+	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
+		answer.Horizon = e.getGaps(from.recipient).Horizon
+	}
+	e.queueAnswer(from, pair.Watermark, answer)
 }
 
 func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	verdict := e.classifyMessage(now, pair, &attempt.Descriptor)
 	isBlocked := from.recipient.state.isBlocked(from.sender)
 	switch {
-	case verdict == protocol.VerdictForgotten && attempt.Origin.Less(pair.Floor):
+	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		e.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
 	case verdict == protocol.VerdictForgotten:
 		e.counters.forgotten.Increment()
@@ -93,12 +122,12 @@ func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair
 	case verdict == protocol.VerdictDelivered:
 		// The ID arrived under another sequence. Its successors name this one, so it must count.
 		e.counters.duplicate.Increment()
-		e.changePair(now, pair, &dedup.State{
-			Watermark: attempt.Sequence, Newest: attempt.SavedAt, Accepted: []dedup.Accepted{{Sequence: attempt.Sequence, ID: attempt.ID}},
+		e.changePair(now, pair, &attempt.Descriptor, dedup.State{
+			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{{Sequence: attempt.Sequence, ID: attempt.ID}},
 		})
 	case isBlocked:
 		e.counters.blocked.Increment()
-		e.changePair(now, pair, &dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor, Newest: attempt.SavedAt})
+		e.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
 		return protocol.VerdictBlocked
 	case e.isMailboxFull(from.recipient, pair):
 		e.counters.mailboxIsFull.Increment()
@@ -115,10 +144,15 @@ func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
 func (e *Engine) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
-	verdict := e.inbox.pairs.Classify(pair, descriptor)
+	horizon := e.getGaps(e.accounts.all[pair.Recipient]).Horizon
+	if pair.IsReplacedBy(descriptor) {
+		e.inbox.dropEarly(pair.Key)
+		e.changePair(now, pair, descriptor, dedup.State{})
+	}
+	verdict := pair.Classify(descriptor, horizon)
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
 		// The horizon must go on barring the message after the pair is dropped.
-		e.changePair(now, pair, &dedup.State{Newest: descriptor.SavedAt})
+		e.changePair(now, pair, descriptor, dedup.State{})
 	}
 	return verdict
 }
@@ -140,12 +174,6 @@ func (e *Engine) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor proto
 	return true
 }
 
-func (e *Engine) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
-	receivedBytes := recipient.state.receivedBytes
-	accountLimit := min(e.limits.MailboxBytes, e.limits.TotalMailboxBytes-e.inbox.eventBytes)
-	return exceedsShare(pair.UnreadBytes, receivedBytes, accountLimit)
-}
-
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
 func (e *Engine) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
 	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, e.allocateSequence(recipient)
@@ -157,15 +185,17 @@ func (e *Engine) acceptMessage(now clock.Instant, recipient *account, pair *dedu
 // describeAcceptance returns the change that a received message makes to its pair.
 func describeAcceptance(event *record.Event) *dedup.State {
 	return &dedup.State{
-		Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
+		Lineage: event.Lineage, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
 		Accepted: []dedup.Accepted{{Sequence: event.Sequence, ID: event.ID}},
 	}
 }
 
-func (e *Engine) changePair(now clock.Instant, pair *dedup.Pair, change *dedup.State) {
+// changePair durably applies a change that the request about cause has made.
+func (e *Engine) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
+	change.Lineage, change.Newest = cause.Lineage, cause.SavedAt
 	recipient := e.accounts.all[pair.Recipient]
-	e.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: *change}, true)
-	e.inbox.pairs.Merge(now, pair, change)
+	e.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
+	e.inbox.pairs.Merge(now, pair, &change)
 }
 
 // receiveCancels reports the outcome of each message, and first bars those that could still arrive.
@@ -182,10 +212,10 @@ func (e *Engine) receiveCancels(now clock.Instant, from *source, cancels []proto
 			break
 		}
 		if verdict == 0 {
-			e.changePair(now, pair, &dedup.State{Watermark: cancelled.Sequence, Newest: cancelled.SavedAt})
+			e.changePair(now, pair, cancelled, dedup.State{Watermark: cancelled.Sequence})
 			verdict = protocol.VerdictBarred
 		}
-		e.queueAnswer(from, pair.Watermark, cancelled, 0, verdict)
+		e.sendVerdict(from, pair, cancelled, 0, verdict)
 	}
 	e.drainEarly(now, pair)
 }

@@ -2,12 +2,12 @@ package delivery
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -16,15 +16,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// account is an account that the relay hosts, or whose data is in the log. Removing an account's
-// keys never deletes its data.
+// account is an account that the relay hosts, or whose data is in the log.
 type account struct {
-	id            identity.AccountID
-	index         uint32 // in accountTable.all
-	home          record.Home
-	keys          []*identity.PrivateKey // one per public key that the account has had
-	initialTokens []message.TokenHash
-	state         *accountState // nil until the account is first used
+	id                   identity.AccountID
+	index                uint32 // in accountTable.all
+	hasLoggedCredentials bool   // see record.Credentials
+	home                 record.Home
+	keys                 []*identity.PrivateKey // one per public key that the account has had
+	initialTokens        []message.TokenHash
+	state                *accountState // nil until the account is first used
 }
 
 type accountState struct {
@@ -36,20 +36,22 @@ type accountState struct {
 	watchers []*watcher
 	location location
 
-	tokens   []record.Token
-	blocked  []identity.AccountID // sorted
-	absorbed []protocol.Sequence  // sorted; see record.Record.Absorbed
-	// The three fields above, home and mailbox.Freed can be rebuilt from the records from
+	tokens     []record.Token
+	blocked    []identity.AccountID // sorted
+	absorbed   []protocol.Sequence  // sorted; see record.Record.Absorbed
+	departures []record.Departure
+	gaps       dedup.Gaps // of earlier homes; see also dedup.Table.Gaps
+	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position
 
 	lateFreed map[protocol.Incarnation]uint64 // the highest counter that a late log tail shows as freed
 
-	sending                 senderState
-	receivedBytes, ownBytes int64 // charges of the events in the mailbox
-	unopenedBytes           int64
-	needsNotification       bool
-	move                    *moveProgress
+	sending           senderState
+	usage             quota.Usage
+	unopenedBytes     int64
+	needsNotification bool
+	move              *moveProgress
 }
 
 const noPosition = store.Position(math.MaxUint64)
@@ -58,6 +60,9 @@ type accountTable struct {
 	byID        map[identity.AccountID]*account
 	all         []*account
 	hostedCount int
+	listings    []listing            // until Recover
+	outdated    []identity.AccountID // see TakeOutdatedAccounts
+	keyless     []*account           // as of Recover; see lacksKeys
 	// tokenOwners maps a token's prefix to the last account that it was given to. It only selects
 	// the error code for a token that is presented for the wrong account.
 	tokenOwners map[[8]byte]uint32
@@ -67,6 +72,9 @@ func newAccountTable() accountTable {
 	return accountTable{byID: map[identity.AccountID]*account{}, tokenOwners: map[[8]byte]uint32{}}
 }
 
+// countHosted is an estimate until Recover.
+func (t *accountTable) countHosted() int { return max(t.hostedCount, len(t.listings)) }
+
 func (t *accountTable) getOrCreate(id identity.AccountID) *account {
 	found := t.byID[id]
 	if found == nil {
@@ -74,41 +82,6 @@ func (t *accountTable) getOrCreate(id identity.AccountID) *account {
 		t.byID[id], t.all = found, append(t.all, found)
 	}
 	return found
-}
-
-// AddAccount hosts an account that tokens open. For an account that is already hosted, it adds the
-// key, which takes effect in the epochs that list it. It may be called before Recover.
-func (e *Engine) AddAccount(_ clock.Instant, added identity.Account, tokens []message.TokenHash) {
-	hosted := e.accounts.getOrCreate(added.ID)
-	if len(hosted.keys) == 0 {
-		e.accounts.hostedCount++
-	}
-	if hosted.findKey(added.Key.Public()) == nil {
-		hosted.keys = append(hosted.keys, added.Key)
-	}
-	hosted.home.MoveCounter = max(hosted.home.MoveCounter, added.MoveCounter)
-	for _, token := range tokens {
-		if !slices.Contains(hosted.initialTokens, token) {
-			hosted.initialTokens = append(hosted.initialTokens, token)
-			e.accounts.indexToken(hosted, token)
-		}
-	}
-}
-
-// RemoveAccount drops an account's keys and ends its sessions. Its data stays in the log.
-func (e *Engine) RemoveAccount(_ clock.Instant, id identity.AccountID) {
-	if hosted := e.accounts.byID[id]; hosted != nil && len(hosted.keys) > 0 {
-		e.accounts.hostedCount--
-		hosted.keys, hosted.getState().location = nil, location{}
-		hosted.notifyWatchers()
-	}
-}
-
-// IsRetired reports whether an account was exported from this relay, or its import is unfinished.
-// The relay must not claim to host it. The result is false before Recover.
-func (e *Engine) IsRetired(id identity.AccountID) bool {
-	found := e.accounts.byID[id]
-	return found != nil && found.home.Phase != record.PhaseActive
 }
 
 // isServed reports whether this relay is the home of a, which may be nil.

@@ -7,27 +7,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-var (
-	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
-	errOwnEvents   = refuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
-)
-
 // admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
 func (e *Engine) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID) error {
 	if refusal := e.checkAdmission(); refusal != nil {
 		e.counters.refusedNotReady.Increment()
 		return refusal
 	}
-	limits, ownBytes := &e.limits, sender.state.ownBytes
-	if !e.log.HasRoom() || e.outbox.history.Len() >= limits.MaxHistoryMessages {
-		e.expireOutbox(now)
-		e.checkCompaction(now)
-		e.counters.refusedStorage.Increment()
-		return errStorageFull
-	}
-	if ownBytes >= limits.MailboxBytes || exceedsShare(ownBytes, e.inbox.eventBytes, limits.TotalMailboxBytes) {
-		e.counters.refusedMailbox.Increment()
-		return errOwnEvents
+	if err := e.checkStorage(now, sender); err != nil {
+		return err
 	}
 	return e.checkQueues(now, sender, recipient)
 }

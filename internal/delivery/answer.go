@@ -138,7 +138,13 @@ func (e *Engine) applyVerdict(now clock.Instant, c *conversation, index int, ans
 		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
 	case protocol.VerdictBlocked:
 		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
+	case protocol.VerdictLost:
+		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonLost)
 	case protocol.VerdictForgotten:
+		if e.passHorizon(c, answered, answer.Horizon) {
+			e.applyDeferral(now, c, record.ReasonRecipientBusy)
+			break
+		}
 		e.counters.failedAsForgotten.Increment()
 		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
 	case protocol.VerdictHeld:

@@ -37,6 +37,7 @@ func (l *ringLog) Synced() store.Position     { return l.committed }
 func (l *ringLog) Committed() store.Position  { return l.committed }
 func (l *ringLog) Generation() uint64         { return 1 + min(1, uint64(l.end)) }
 func (l *ringLog) DataLossGeneration() uint64 { return 0 }
+func (l *ringLog) GetCapacity() int64         { return 1 << 40 }
 func (l *ringLog) HasRoom() bool              { return l.end-l.start < ringSize*9/10 }
 
 func (l *ringLog) Trim(_ clock.Instant, before store.Position) { l.start = before }
@@ -82,10 +83,11 @@ func (r *directRelay) Reply(now clock.Instant, path forward.ReturnPath, payload 
 func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 	r.Engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8([32]byte{}), Counters: &counter.Set{}, Limits: delivery.DefaultLimits(),
-		Wall:              func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
-		Offload:           func(work func(), done func(clock.Instant)) { work(); done(1) },
-		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return 0 },
-		CheckAdmission:    func() *message.Refusal { return nil },
+		Wall:               func(now clock.Instant) time.Time { return time.Unix(1_800_000_000, int64(now)) },
+		Offload:            func(work func(), done func(clock.Instant)) { work(); done(1) },
+		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return 0 },
+		MeasureClockOffset: func(clock.Instant) clock.Offset { return 0 },
+		CheckAdmission:     func() *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)
 	expectEqual(b, "error of Recover", r.Recover(1), nil)

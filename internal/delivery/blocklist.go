@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -19,12 +20,15 @@ func (s *accountState) isBlocked(id identity.AccountID) bool {
 	return found
 }
 
-func (s *accountState) setBlocked(id identity.AccountID, blocked bool) {
-	switch index, found := s.searchBlocked(id); {
+func (e *Engine) setBlocked(owner *account, id identity.AccountID, blocked bool) {
+	state := owner.state
+	switch index, found := state.searchBlocked(id); {
 	case blocked && !found:
-		s.blocked = slices.Insert(s.blocked, index, id)
+		state.blocked = slices.Insert(state.blocked, index, id)
+		e.chargeBlockList(owner, 1)
 	case found && !blocked:
-		s.blocked = slices.Delete(s.blocked, index, index+1)
+		state.blocked = slices.Delete(state.blocked, index, index+1)
+		e.chargeBlockList(owner, -1)
 	}
 }
 
@@ -37,10 +41,12 @@ func (e *Engine) SetBlocked(now clock.Instant, session message.Session, handle s
 		done(err)
 	case !found:
 		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
+	case blocked && owner.state.usage[quota.ClassRetained] >= e.getAllowance():
+		done(errOwnShare)
 	case blocked && len(owner.state.blocked) >= e.limits.BlockedPerAccount && !owner.state.isBlocked(peer):
 		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", e.limits.BlockedPerAccount))
 	default:
-		owner.state.setBlocked(peer, blocked)
+		e.setBlocked(owner, peer, blocked)
 		e.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
 		e.awaitCommit(now, completion{done: done})
 	}

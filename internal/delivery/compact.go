@@ -16,9 +16,8 @@ const (
 	compactionStepInterval = time.Millisecond
 	examineCost            = 16   // of examining one item, relative to copying one byte
 	readCost               = 1024 // of reading one record
-	// Compaction pauses while this much is uncommitted, so that it does not delay messages.
-	maxCompactionBacklog = 8 << 20
-	compactionBackoff    = 50 * time.Millisecond
+	// Compaction pauses while the log is backlogged, so that it does not delay messages.
+	compactionBackoff    = 10 * time.Millisecond
 	fullLogPassInterval  = time.Second
 	compactionErrorPause = 10 * time.Second
 
@@ -66,15 +65,23 @@ const (
 )
 
 func (e *Engine) estimateLiveBytes() int64 {
+	return e.inbox.getEventBytes() + int64(e.inbox.eventCount)*(recordOverhead-chargeOverhead) +
+		e.outbox.recordBytes + int64(len(e.outbox.messages))*recordOverhead + e.estimateIndexBytes()
+}
+
+// estimateIndexBytes returns the size in the log of the live data that is no message or event.
+func (e *Engine) estimateIndexBytes() int64 {
 	pairs := e.inbox.pairs
-	return e.inbox.eventBytes + int64(e.inbox.eventCount)*(recordOverhead-chargeOverhead) +
-		e.outbox.recordBytes + int64(len(e.outbox.messages))*recordOverhead +
-		int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize +
+	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize +
 		int64(e.outbox.history.Len())*historyEntrySize + e.compactor.settingsBytes
 }
 
+func (e *Engine) getCompactionSlack() int64 {
+	return min(e.limits.CompactionSlackBytes, e.log.GetCapacity()/8)
+}
+
 // checkCompaction ends a pass whose copies are committed, and starts one if more than half of the
-// log is dead. When the disk is full, a smaller gain is worth a pass.
+// log is dead. When the log is nearly full, a smaller gain is worth a pass.
 func (e *Engine) checkCompaction(now clock.Instant) {
 	c := &e.compactor
 	if c.phase == phaseCommit && e.log.Committed() >= c.end {
@@ -82,16 +89,19 @@ func (e *Engine) checkCompaction(now clock.Instant) {
 		c.phase, c.trimmed = phaseIdle, c.mark
 	}
 	start, end := max(e.log.Start(), c.trimmed), e.log.End()
-	size, slack := int64(end-start), e.limits.CompactionSlackBytes
+	size, slack := int64(end-start), e.getCompactionSlack()
 	span := e.offerMark(start, end)
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
 	if live := e.estimateLiveBytes(); size < 2*live+slack {
-		if e.log.HasRoom() || size < live+live/4+slack/256 {
+		hasRoom := e.log.HasRoom()
+		if hasRoom && size < e.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
 		}
-		c.resumeAt = now.Add(fullLogPassInterval)
+		if !hasRoom {
+			c.resumeAt = now.Add(fullLogPassInterval)
+		}
 	}
 	c.mark = end
 	for len(c.marks) > 0 && (c.mark == end || c.marks[0] <= start+span) {
@@ -107,7 +117,7 @@ func (e *Engine) offerMark(start, boundary store.Position) (span store.Position)
 	if len(c.marks) > 0 {
 		last = c.marks[len(c.marks)-1]
 	}
-	span = max(store.Position(e.limits.CompactionSlackBytes/2+1), (boundary-start)/8)
+	span = max(store.Position(e.getCompactionSlack()/2+1), (boundary-start)/8)
 	if boundary-last >= span {
 		c.marks = append(c.marks, boundary)
 	}
@@ -116,7 +126,7 @@ func (e *Engine) offerMark(start, boundary store.Position) (span store.Position)
 
 func (e *Engine) stepCompaction(now clock.Instant) {
 	c := &e.compactor
-	if e.log.End()-e.log.Committed() > maxCompactionBacklog {
+	if e.log.IsBacklogged(now) {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
@@ -135,7 +145,7 @@ func (e *Engine) stepCompaction(now clock.Instant) {
 	}
 	if c.phase == phaseCommit {
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		c.end, c.stepAt = e.appendRecord(now, e.newHorizonRecord(), true)+1, clock.Never
+		c.end, c.stepAt = e.appendRecord(now, e.newGapsRecord(), true)+1, clock.Never
 	}
 }
 
@@ -166,7 +176,7 @@ func (e *Engine) compactNextItem(now clock.Instant, emit emitRecord) error {
 		c.index = max(c.index, firstChunk)
 		if chunk := e.outbox.history.GetChunk(c.index); chunk.Position < c.mark {
 			chunk.Position = e.log.End()
-			e.emitHistory(chunk, nil, emit)
+			e.emitHistory(chunk.Entries, emit)
 		}
 	default:
 		if c.phase, c.index, c.messages = c.phase+1, 0, nil; c.phase == phaseMessages {
@@ -202,10 +212,10 @@ func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
 	}
 	if state.settingsPosition < c.mark {
 		state.settingsPosition = e.log.End()
-		emitSettings(owner, state.tokens, emit)
+		emitSettings(owner, emit)
 	}
 	if state.settingsPosition != noPosition {
-		c.measuredBytes += int64(1+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize
+		c.measuredBytes += int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize
 	}
 	c.index, c.stamp = c.index+1, protocol.Sequence{}
 	return nil

@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
-// committed. It also raises the horizon to the present: the lost records may have held
-// any older message, so none can be accepted again or be said not to have arrived.
+// committed. The lost records may have held a message of any epoch so far, so from then on none of
+// those is said not to have arrived. They are still accepted, because most of them never did.
 func (e *Engine) reportDataLoss(now clock.Instant) {
 	if !e.isRecovered() || e.epochs.active == nil || e.log.DataLossGeneration() <= e.notifiedGeneration {
 		return
@@ -24,8 +25,8 @@ func (e *Engine) reportDataLoss(now clock.Instant) {
 		}
 	}
 	e.notifiedGeneration = e.log.DataLossGeneration()
-	e.inbox.pairs.Horizon.RaiseTo(protocol.Timestamp{Epoch: e.epochs.active.Number, UnixMicro: e.wall(now).UnixMicro()})
-	e.appendRecord(now, e.newHorizonRecord(), true)
+	e.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: e.epochs.active.Number + 1})
+	e.appendRecord(now, e.newGapsRecord(), true)
 	e.logger.Warn("notified the hosted accounts of a data loss", "generation", e.notifiedGeneration)
 }
 
@@ -116,9 +117,9 @@ func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
 func (e *Engine) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {
 	pair := e.restorePair(now, recipient, event.Peer, e.log.End())
 	switch {
-	case e.inbox.pairs.Classify(pair, &event.Descriptor) == protocol.VerdictDelivered:
+	case pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
 	case event.Stamp.Counter <= recipient.state.lateFreed[event.Stamp.Incarnation]:
-		e.changePair(now, pair, describeAcceptance(event))
+		e.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		e.acceptMessage(now, recipient, pair, event)

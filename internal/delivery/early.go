@@ -69,6 +69,12 @@ func (b *inbox) popEarly(queue *earlyQueue) *earlyMessage {
 	return first
 }
 
+func (b *inbox) dropEarly(pair dedup.Key) {
+	for queue := b.early[pair]; queue != nil && len(queue.messages) > 0; {
+		b.popEarly(queue)
+	}
+}
+
 // drainEarly decides on the pair's early messages whose predecessors the watermark has passed, and
 // drops the expired queues of all pairs.
 func (e *Engine) drainEarly(now clock.Instant, pair *dedup.Pair) {

@@ -44,6 +44,8 @@ type Log interface {
 	DataLossGeneration() uint64
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
+	// GetCapacity returns the size in bytes to which the log can grow.
+	GetCapacity() int64
 	// IsBacklogged reports whether a record appended now would wait long behind uncommitted ones.
 	IsBacklogged(now clock.Instant) bool
 }
@@ -59,6 +61,8 @@ type Dependencies struct {
 	Offload  func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion returns the congestion that the transport measures.
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
+	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
+	MeasureClockOffset func(clock.Instant) clock.Offset
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
 	Limits         Limits
@@ -66,17 +70,18 @@ type Dependencies struct {
 
 // Engine is the delivery state machine of one relay. It is not safe for concurrent use.
 type Engine struct {
-	network           forward.Sender
-	log               Log
-	random            *rand.Rand
-	wall              clock.Wall
-	logger            *slog.Logger
-	getLinkCongestion func(clock.Instant) ratelimit.Congestion
-	checkAdmission    func() *message.Refusal
-	limits            Limits
-	counters          counters
-	sealer            *sealing.Sealer
-	keyring           *sealing.Keyring
+	network            forward.Sender
+	log                Log
+	random             *rand.Rand
+	wall               clock.Wall
+	measureClockOffset func(clock.Instant) clock.Offset
+	logger             *slog.Logger
+	getLinkCongestion  func(clock.Instant) ratelimit.Congestion
+	checkAdmission     func() *message.Refusal
+	limits             Limits
+	counters           counters
+	sealer             *sealing.Sealer
+	keyring            *sealing.Keyring
 
 	recoveredAt clock.Instant // 0 until Recover has succeeded
 	tickedAt    clock.Instant // see appendTickIfDue
@@ -120,20 +125,21 @@ func New(dependencies Dependencies) *Engine {
 	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
 	random := rand.New(dependencies.Random)
 	return &Engine{
-		network:           dependencies.Sender,
-		log:               dependencies.Log,
-		random:            random,
-		wall:              dependencies.Wall,
-		logger:            dependencies.Logger,
-		checkAdmission:    dependencies.CheckAdmission,
-		getLinkCongestion: dependencies.GetLinkCongestion,
-		limits:            limits,
-		counters:          counters,
-		sealer:            sealing.NewSealer(dependencies.Random),
-		keyring:           sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
-		accounts:          newAccountTable(),
-		outbox:            newOutbox(dependencies.Random.Uint64()),
-		scheduler:         newScheduler(),
+		network:            dependencies.Sender,
+		log:                dependencies.Log,
+		random:             random,
+		wall:               dependencies.Wall,
+		measureClockOffset: dependencies.MeasureClockOffset,
+		logger:             dependencies.Logger,
+		checkAdmission:     dependencies.CheckAdmission,
+		getLinkCongestion:  dependencies.GetLinkCongestion,
+		limits:             limits,
+		counters:           counters,
+		sealer:             sealing.NewSealer(dependencies.Random),
+		keyring:            sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
+		accounts:           newAccountTable(),
+		outbox:             newOutbox(dependencies.Random.Uint64()),
+		scheduler:          newScheduler(),
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
 			GetCongestion: dependencies.GetLinkCongestion, Random: random,
@@ -193,7 +199,7 @@ type Status struct {
 func (e *Engine) Status() Status {
 	return Status{
 		Ready:             e.isRecovered(),
-		Accounts:          e.accounts.hostedCount,
+		Accounts:          e.accounts.countHosted(),
 		PendingMessages:   e.admission.Total().Len(),
 		WaitingMessages:   e.admission.Total().CountWaiting(),
 		FailedMessages:    e.outbox.failedCount,
@@ -201,7 +207,7 @@ func (e *Engine) Status() Status {
 		HistoryMessages:   e.outbox.history.Len(),
 		Destinations:      len(e.scheduler.destinations),
 		MailboxEvents:     e.inbox.eventCount,
-		MailboxBytes:      e.inbox.eventBytes,
+		MailboxBytes:      e.inbox.getEventBytes(),
 		Pairs:             e.inbox.pairs.Len(),
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.inbox.earlyBytes,

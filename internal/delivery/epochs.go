@@ -5,8 +5,11 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
+
+const hexIDSize = 2 * len(identity.AccountID{})
 
 // epochSet holds the only pointers to epochs, whose memory is unmapped after RemoveEpoch.
 type epochSet struct {
@@ -64,13 +67,34 @@ func (e *Engine) RemoveEpoch(_ clock.Instant, removed *epoch.Epoch) {
 	}
 }
 
-// resolveName returns the account that has name as its handle in the active epoch. An account
-// that has left the graph has no handle, and is named by its hexadecimal ID.
+// findListed returns the account of the active epoch that has name as its hexadecimal ID, or else as its
+// handle. The ID comes first, so that nobody can capture it by choosing it as a handle.
+func (s *epochSet) findListed(name string) (index graph.Index, found bool) {
+	var id identity.AccountID
+	if s.active == nil {
+		return 0, false
+	}
+	if len(name) == hexIDSize && id.UnmarshalText([]byte(name)) == nil {
+		index, found = s.active.Snapshot.FindID(id)
+	}
+	if found {
+		return index, true
+	}
+	return s.active.Snapshot.FindHandle(name)
+}
+
+// getListedHandle returns the handle of the account that findListed has found for name.
+func (s *epochSet) getListedHandle(name string, index graph.Index) string {
+	if len(name) != hexIDSize {
+		return name // without an allocation
+	}
+	return s.active.Snapshot.Handle(index)
+}
+
+// resolveName is findListed, but also takes the ID of an account that has left the graph.
 func (s *epochSet) resolveName(name string) (id identity.AccountID, found bool) {
-	if s.active != nil {
-		if index, found := s.active.Snapshot.FindHandle(name); found {
-			return s.active.Snapshot.ID(index), true
-		}
+	if index, found := s.findListed(name); found {
+		return s.active.Snapshot.ID(index), true
 	}
 	err := id.UnmarshalText([]byte(name))
 	return id, err == nil

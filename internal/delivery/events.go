@@ -50,19 +50,6 @@ func newMailboxEntry(event *record.Event, position store.Position, size int, pai
 	return entry
 }
 
-// chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
-func (e *Engine) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
-	charge := int64(sign) * computeCharge(int(entry.Size))
-	e.inbox.eventCount += sign
-	e.inbox.eventBytes += charge
-	if entry.Pair == 0 {
-		owner.state.ownBytes += charge
-		return
-	}
-	owner.state.receivedBytes += charge
-	e.inbox.pairs.At(entry.Pair).UnreadBytes += charge
-}
-
 // parseCursor returns the cursor for text, which must not be ahead of the visible events.
 func (e *Engine) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
 	if text == "" {
@@ -137,7 +124,7 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone
 	}
 	page.Events = append(page.Events, message.Event{
-		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: e.getPeerName(stored),
+		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: e.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 	})
 	if stored.HasContent() {

@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"slices"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -16,11 +18,11 @@ const (
 	sectionHistory
 	sectionMessages
 	sectionEvents
-	sectionHorizon // last, so that it covers the pairs that are dropped during the export
+	sectionGaps // last, so that it covers the pairs that are dropped during the export
 	sectionEnd
 
 	sectionShift = 56
-	// exportItemLimit bounds the work for one piece, most of whose items may be other accounts'.
+	// exportItemLimit bounds the work for one piece.
 	exportItemLimit = 4096
 )
 
@@ -28,6 +30,8 @@ const (
 type moveProgress struct {
 	// records holds the encoded settings and the pairs that need more than one record.
 	records    [][]byte
+	pairs      []dedup.Slot
+	history    []history.Entry
 	messages   []*outgoing
 	nextOffset uint64 // of the piece that an import expects
 }
@@ -39,19 +43,19 @@ func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, move mess
 		done(message.Export{}, err)
 		return
 	}
-	progress := &moveProgress{messages: e.outbox.listMessages(func(retained *outgoing) bool { return retained.sender == owner })}
-	for _, retained := range progress.messages {
-		e.suspendMessage(retained)
-	}
+	progress := &moveProgress{history: e.outbox.history.ListEntries(owner.index), messages: e.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
-	emitSettings(owner, listExportedTokens(owner), encode)
-	for slot := dedup.Slot(1); slot < e.inbox.pairs.SlotLimit(); slot++ {
-		if pair := e.inbox.pairs.At(slot); pair.Recipient == owner.index && len(pair.Accepted) > record.MaxAccepted {
+	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
+	emitClientSettings(owner, listExportedTokens(owner), encode)
+	for _, slot := range e.inbox.pairs.ListSlots(owner.index) {
+		if pair := e.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted {
 			e.emitPair(pair, encode)
+		} else {
+			progress.pairs = append(progress.pairs, slot)
 		}
 	}
 	owner.state.move = progress
-	export := message.Export{MoveCounter: owner.home.MoveCounter + 1}
+	export := message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
 	e.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
 }
 
@@ -80,8 +84,18 @@ func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move me
 
 func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase) {
 	owner.home.Phase = phase
+	owner.hasLoggedCredentials = true
 	e.appendSetting(now, owner, newHomeRecord(owner), true)
 	owner.state.move = nil
+}
+
+// suspendMessages stops the attempts of all of sender's messages, and returns them.
+func (e *Engine) suspendMessages(sender *account) []*outgoing {
+	messages := e.listOwnMessages(sender)
+	for _, retained := range messages {
+		e.suspendMessage(retained)
+	}
+	return messages
 }
 
 // listExportedTokens returns the valid tokens in a form that needs no keys directory.
@@ -94,7 +108,7 @@ func listExportedTokens(owner *account) (tokens []record.Token) {
 }
 
 // ReadExport implements message.Mover.
-func (e *Engine) ReadExport(id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
+func (e *Engine) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
 	owner := e.accounts.byID[id]
 	if owner == nil || owner.home.Phase != record.PhaseExported || owner.state.move == nil {
 		return nil, 0, message.Refuse(message.CodeConflict, "no export of account %s has begun", id)
@@ -102,12 +116,12 @@ func (e *Engine) ReadExport(id identity.AccountID, offset uint64) (encoded []byt
 	if offset >= sectionEnd {
 		return nil, offset, nil
 	}
-	piece := record.Piece{Account: id, MoveCounter: owner.home.MoveCounter + 1, Offset: offset, Next: offset}
+	piece := record.Piece{Account: id, MoveCounter: owner.home.MoveCounter + 1, Offset: offset, Next: offset, WrittenAt: e.wall(now).UnixMicro()}
 	for range exportItemLimit {
 		if piece.Next >= sectionEnd || len(piece.Records) > message.MaxExportPieceSize-2*record.MaxSize {
 			break
 		}
-		if piece.Next, err = e.exportItem(owner, &piece); err != nil {
+		if piece.Next, err = e.exportItem(now, owner, &piece); err != nil {
 			return nil, 0, refuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
@@ -115,32 +129,33 @@ func (e *Engine) ReadExport(id identity.AccountID, offset uint64) (encoded []byt
 }
 
 // exportItem adds the item at piece.Next to piece, and returns the offset of the following item.
-func (e *Engine) exportItem(owner *account, piece *record.Piece) (next uint64, err error) {
+func (e *Engine) exportItem(now clock.Instant, owner *account, piece *record.Piece) (next uint64, err error) {
 	emit := func(exported *record.Record) {
 		e.buffers.write = exported.Append(e.buffers.write[:0])
 		piece.AddRecord(e.buffers.write)
 	}
 	index := piece.Next % (1 << sectionShift)
 	progress, entries := owner.state.move, owner.state.mailbox.Entries()
-	firstChunk, endChunk := e.outbox.history.GetChunkRange()
 	switch section := piece.Next - index; {
 	case section == sectionSettings && index < uint64(len(progress.records)):
 		piece.AddRecord(progress.records[index])
-	case section == sectionPairs && index+1 < uint64(e.inbox.pairs.SlotLimit()):
-		pair := e.inbox.pairs.At(dedup.Slot(index + 1))
-		if pair.Slot != 0 && pair.Recipient == owner.index && len(pair.Accepted) <= record.MaxAccepted {
+	case section == sectionPairs && index < uint64(len(progress.pairs)):
+		if pair := e.inbox.pairs.At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.index {
 			e.emitPair(pair, emit)
 		}
-	case section == sectionHistory && index < firstChunk:
-		return section + firstChunk, nil
-	case section == sectionHistory && index < endChunk:
-		e.emitHistory(e.outbox.history.GetChunk(index), owner, emit)
+	case section == sectionHistory && index*history.ChunkSize < uint64(len(progress.history)):
+		remaining := progress.history[index*history.ChunkSize:]
+		e.emitHistory(slices.Values(remaining[:min(len(remaining), history.ChunkSize)]), emit)
 	case section == sectionMessages && index < uint64(len(progress.messages)):
-		err = e.emitMessage(progress.messages[index], emit)
+		retained := progress.messages[index]
+		err = e.emitMessage(retained, func(exported *record.Record) {
+			exported.Event.Deadline, exported.Event.ClockOffset = e.restateDeadline(now, retained)
+			emit(exported)
+		})
 	case section == sectionEvents && index < uint64(len(entries)):
 		err = e.emitEvent(&entries[index], emit)
-	case section == sectionHorizon && index == 0:
-		emit(&record.Record{Kind: record.KindHorizon, Horizon: e.inbox.pairs.Horizon})
+	case section == sectionGaps && index == 0:
+		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: e.getGaps(owner)})
 	default:
 		return section + 1<<sectionShift, nil
 	}
@@ -149,32 +164,9 @@ func (e *Engine) exportItem(owner *account, piece *record.Piece) (next uint64, e
 
 // DiscardExport implements message.Mover.
 func (e *Engine) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	switch owner := e.accounts.byID[id]; {
-	case !e.isRecovered():
-		done(errRecovering)
-	case owner == nil || owner.home.Phase < record.PhaseExported:
+	if owner := e.accounts.byID[id]; e.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
-	default:
-		e.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
-		e.deleteAccountData(now, owner)
-		e.awaitCommit(now, completion{done: done})
+		return
 	}
-}
-
-// deleteAccountData durably purges an account that is not active.
-func (e *Engine) deleteAccountData(now clock.Instant, owner *account) {
-	for _, entry := range owner.state.mailbox.Entries() {
-		e.chargeEntry(owner, entry, -1)
-	}
-	e.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
-	e.purgeAccount(owner)
-}
-
-// purgeAccount deletes an account's data, except its pairs and history, which stay true and expire.
-func (e *Engine) purgeAccount(owner *account) {
-	for _, retained := range e.outbox.listMessages(func(retained *outgoing) bool { return retained.sender == owner }) {
-		e.forgetMessage(retained)
-	}
-	state := owner.getState()
-	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
+	e.DeleteAccount(now, id, done)
 }

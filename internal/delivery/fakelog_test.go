@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ type fakeLog struct {
 	generation, dataLossGeneration uint64
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
+	capacity                       int64 // 0 is unlimited
 	flushAt                        clock.Instant
 }
 
@@ -28,7 +30,8 @@ func (l *fakeLog) Synced() store.Position     { return l.synced }
 func (l *fakeLog) Committed() store.Position  { return l.committed }
 func (l *fakeLog) Generation() uint64         { return l.generation }
 func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
-func (l *fakeLog) HasRoom() bool              { return !l.isFull }
+func (l *fakeLog) HasRoom() bool              { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
+func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40) }
 
 func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {
 	position := l.end

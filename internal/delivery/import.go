@@ -9,33 +9,43 @@ import (
 )
 
 // BeginImport implements message.Mover.
-func (e *Engine) BeginImport(now clock.Instant, id identity.AccountID, moveCounter uint32) error {
+func (e *Engine) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	switch {
 	case !e.isRecovered():
 		return errRecovering
-	case moveCounter == 0 || moveCounter >= protocol.MaxMoveCounter:
-		return message.Refuse(message.CodeInvalid, "move counter is %d, expected 1 to %d", moveCounter, protocol.MaxMoveCounter-1)
+	case export.MoveCounter == 0 || export.MoveCounter >= protocol.MaxMoveCounter:
+		return message.Refuse(message.CodeInvalid, "move counter is %d, expected 1 to %d", export.MoveCounter, protocol.MaxMoveCounter-1)
 	}
 	owner := e.accounts.getOrCreate(id)
-	switch home := owner.home; {
-	case moveCounter < home.MoveCounter || moveCounter == home.MoveCounter && home.Phase != record.PhaseImporting:
-		return message.Refuse(message.CodeConflict, "account %s has already reached move counter %d on this relay, and the export has %d", id, home.MoveCounter, moveCounter)
-	case home.Phase == record.PhaseActive && owner.state != nil && (len(owner.state.mailbox.Entries()) > 0 || owner.state.sending.pending.Len() > 0):
-		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete", id)
+	if err := owner.checkImport(export); err != nil {
+		return err
 	}
 	// An interrupted import must stay repeatable, so it is purged without a change of phase.
-	if owner.home.Phase != record.PhaseImporting {
-		e.setPhase(now, owner, record.PhaseDiscarded)
+	if owner.home.Phase == record.PhaseImporting {
+		e.deleteAccountData(now, owner)
+	} else {
+		e.discardAccount(now, owner) // the export lists every valid token
 	}
-	e.deleteAccountData(now, owner)
-	owner.home.MoveCounter = moveCounter
+	if export.Lineage != owner.home.Lineage {
+		owner.beginLineage(export.Lineage, export.MoveCounter)
+	}
+	owner.home.MoveCounter = export.MoveCounter
 	e.setPhase(now, owner, record.PhaseImporting)
-	// The export lists every valid token. One that it omits was revoked at another home.
-	for _, hash := range owner.initialTokens {
-		e.saveToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, func(error) {})
-	}
 	owner.state.move = &moveProgress{}
-	owner.notifyWatchers()
+	return nil
+}
+
+func (a *account) checkImport(export message.Export) error {
+	home, isSameLineage := a.home, export.Lineage == a.home.Lineage
+	switch {
+	case isSameLineage && export.MoveCounter == home.MoveCounter && a.lacksKeys():
+		return message.ErrKeysMissing
+	case a.hasLeft(export.Lineage, export.MoveCounter),
+		isSameLineage && (export.MoveCounter < home.MoveCounter || export.MoveCounter == home.MoveCounter && home.Phase != record.PhaseImporting):
+		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.id, export.MoveCounter)
+	case home.Phase == record.PhaseActive && a.state != nil && (len(a.state.mailbox.Entries()) > 0 || a.state.sending.pending.Len() > 0):
+		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.id)
+	}
 	return nil
 }
 
@@ -65,6 +75,7 @@ func (e *Engine) ImportPiece(now clock.Instant, id identity.AccountID, encoded [
 		done(errStorageFull)
 	default:
 		for index := range records {
+			e.adaptRecord(now, owner, &records[index], piece.WrittenAt)
 			e.importRecord(now, owner, &records[index], index == len(records)-1)
 		}
 		owner.state.move.nextOffset = piece.Next
@@ -72,8 +83,21 @@ func (e *Engine) ImportPiece(now clock.Instant, id identity.AccountID, encoded [
 	}
 }
 
+// adaptRecord makes a record of the old home, whose clock read writtenAt, a record of this one.
+func (e *Engine) adaptRecord(now clock.Instant, owner *account, imported *record.Record, writtenAt int64) {
+	switch event := &imported.Event; {
+	case imported.Kind == record.KindHome:
+		freed := imported.Freed
+		*imported = *newHomeRecord(owner)
+		imported.Freed = freed
+	case imported.Kind == record.KindGaps:
+		imported.Account, imported.NotifiedGeneration = owner.id, 0
+	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:
+		e.adoptDeadline(now, event, writtenAt)
+	}
+}
+
 func (e *Engine) importRecord(now clock.Instant, owner *account, imported *record.Record, urgent bool) {
-	imported.Home, imported.NotifiedGeneration = owner.home, 0
 	position := e.appendRecord(now, imported, urgent)
 	eventCount := len(owner.state.mailbox.Entries())
 	e.applyRecord(now, imported, position, len(e.buffers.write))
@@ -95,6 +119,6 @@ func (e *Engine) FinishImport(now clock.Instant, id identity.AccountID, done fun
 	e.setPhase(now, owner, record.PhaseActive)
 	e.revealStoredEvents(owner)
 	e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
-	e.resumeMessages(now, func(stored *outgoing) bool { return stored.sender == owner })
+	e.resumeMessages(now, e.listOwnMessages(owner))
 	e.awaitCommit(now, completion{done: done})
 }

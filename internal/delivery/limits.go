@@ -47,8 +47,8 @@ type Limits struct {
 	QueuedSubmissionBytes int64 `json:"queued_submission_bytes"`
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
-	// HistoryMessages is the number of delivered messages above which their statuses and
-	// idempotency keys are kept only for MessageTimeout.
+	// HistoryMessages is the number of delivered messages above which the statuses and
+	// idempotency keys of the busiest senders are kept only for MessageTimeout.
 	HistoryMessages int `json:"history_messages"`
 	// MaxHistoryMessages is the number of delivered messages above which sends are refused.
 	MaxHistoryMessages int `json:"max_history_messages"`
@@ -56,7 +56,7 @@ type Limits struct {
 	// MailboxBytes limits an account's unacknowledged received messages, and separately the
 	// unacknowledged events about its own messages.
 	MailboxBytes int64 `json:"mailbox_bytes"`
-	// TotalMailboxBytes limits the unacknowledged events of all accounts.
+	// TotalMailboxBytes limits the events and undelivered messages of all accounts, as does half of the log's capacity.
 	TotalMailboxBytes int64 `json:"total_mailbox_bytes"`
 	// Pairs limits the remembered (sender, hosted recipient) pairs.
 	Pairs int `json:"pairs"`
@@ -91,7 +91,7 @@ func DefaultLimits() Limits {
 		WindowBytes:           4 << 20,
 		QueuedSubmissionBytes: 64 << 20,
 		FailedMessages:        1 << 18,
-		HistoryMessages:       1 << 15,
+		HistoryMessages:       1 << 21,
 		MaxHistoryMessages:    1 << 25,
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,

@@ -30,6 +30,7 @@ type outgoing struct {
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
 	firstSentAt, sentAt clock.Instant
+	clockOffset         clock.Offset // of the clock that deadline refers to
 	attempts            uint32
 	size                uint16    // of the record
 	variation           variation // of the latest attempt or cancel request
@@ -57,7 +58,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 	created := o.spareMessages.get()
 	*created = outgoing{
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
-		deadline: event.Deadline, position: entry.Position, size: entry.Size, attempts: event.Attempts,
+		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true,
 	}
 	return created
@@ -131,7 +132,7 @@ func (e *Engine) retainMessage(added *outgoing) {
 		e.forgetMessage(replaced)
 	}
 	e.outbox.messages[key], added.isRetained = added, true
-	e.outbox.recordBytes += int64(added.size)
+	e.chargeMessage(added, 1)
 	if !added.isPending() {
 		e.outbox.failedCount++
 	}
@@ -141,7 +142,7 @@ func (e *Engine) retainMessage(added *outgoing) {
 func (e *Engine) forgetMessage(removed *outgoing) {
 	delete(e.outbox.messages, e.outbox.history.GetKey(removed.sender.index, removed.ID))
 	removed.isRetained = false
-	e.outbox.recordBytes -= int64(removed.size)
+	e.chargeMessage(removed, -1)
 	if !removed.isPending() {
 		e.outbox.failedCount--
 		e.stopSettling(removed)
@@ -168,12 +169,4 @@ func (e *Engine) expireOutbox(now clock.Instant) {
 		}
 	}
 	e.expireHistoryChunk(now)
-}
-
-func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
-	retention := e.limits.Retention.Duration
-	if e.outbox.history.Len() > e.limits.HistoryMessages {
-		retention = e.limits.MessageTimeout.Duration
-	}
-	return e.outbox.history.ExpireChunk(now.Add(-retention))
 }

@@ -74,7 +74,7 @@ func (e *Engine) reportFailure(now clock.Instant, c *conversation, failed *outgo
 func (e *Engine) trackFailure(now clock.Instant, failed *outgoing) {
 	failed.expiresAt = now.Add(e.limits.Retention.Duration)
 	e.outbox.failures.PushBack(failed)
-	if failed.outcome != record.OutcomeUnknown || failed.reason == record.ReasonForgotten {
+	if failed.outcome != record.OutcomeUnknown || failed.reason.IsFinal() {
 		return
 	}
 	c := e.openConversation(failed.sender, failed.recipient)

@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -20,7 +21,7 @@ const longQueueDivisor = 16
 type inbox struct {
 	pairs         *dedup.Table
 	eventCount    int
-	eventBytes    int64 // charges of the events in all mailboxes
+	ledger        quota.Ledger
 	unopenedBytes int64
 	early         map[dedup.Key]*earlyQueue
 	earlyOrder    deque.Deque[*earlyQueue] // by creation; some have been drained
@@ -29,6 +30,11 @@ type inbox struct {
 
 func newInbox(limits *Limits) inbox {
 	return inbox{pairs: dedup.NewTable(limits.Retention.Duration + tickInterval), early: map[dedup.Key]*earlyQueue{}}
+}
+
+// getEventBytes returns the charges of the events in all mailboxes.
+func (b *inbox) getEventBytes() int64 {
+	return b.ledger.Total()[quota.ClassReceived] + b.ledger.Total()[quota.ClassOwn]
 }
 
 // source says who sent a request, and how to answer it.

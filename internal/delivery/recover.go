@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -34,14 +33,19 @@ func (e *Engine) Recover(now clock.Instant) error {
 			for _, entry := range owner.state.mailbox.Entries() {
 				e.chargeEntry(owner, entry, 1)
 			}
-			e.revealStoredEvents(owner)
 		}
 	}
 	e.recoveredAt, e.replies.committed = now, e.log.Committed()
+	e.applyListings(now)
+	for _, owner := range e.accounts.all {
+		if owner.state != nil {
+			e.revealStoredEvents(owner)
+		}
+	}
 	if e.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
-	e.resumeMessages(now, func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
+	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
 	e.reportDataLoss(now)
 	e.checkCompaction(now)
 	return nil
@@ -89,8 +93,12 @@ func (e *Engine) revealStoredEvents(owner *account) {
 // outside conversations, for resumeMessages, and does not charge events to the quotas.
 func (e *Engine) applyRecord(now clock.Instant, applied *record.Record, position store.Position, size int) {
 	switch applied.Kind {
-	case record.KindHorizon:
-		e.inbox.pairs.Horizon.RaiseTo(applied.Horizon)
+	case record.KindGaps:
+		if applied.Account != (identity.AccountID{}) {
+			e.applySetting(e.accounts.getOrCreate(applied.Account), applied, position)
+			return
+		}
+		e.inbox.pairs.Gaps.Merge(applied.Gaps)
 		e.notifiedGeneration = max(e.notifiedGeneration, applied.NotifiedGeneration)
 	case record.KindTick:
 		e.applyTick(now)
@@ -130,12 +138,15 @@ func (e *Engine) applySetting(owner *account, setting *record.Record, position s
 		e.setToken(owner, setting.Token)
 		state.mailbox.Freed.RaiseTo(setting.Freed)
 	case record.KindBlock:
-		state.setBlocked(setting.Peer, setting.Blocked)
+		e.setBlocked(owner, setting.Peer, setting.Blocked)
 	case record.KindHome:
-		moveCounter := max(owner.home.MoveCounter, setting.Home.MoveCounter)
-		owner.home = setting.Home
-		owner.home.MoveCounter = moveCounter
+		e.accounts.restoreHome(owner, setting)
 		state.mailbox.Freed.RaiseTo(setting.Freed)
+		if setting.Home.Phase == record.PhaseDiscarded { // a crash may have cut off the record of KindPurge
+			e.purgeAccount(owner)
+		}
+	case record.KindGaps:
+		state.gaps.Merge(setting.Gaps)
 	case record.KindAbsorbed:
 		for _, stamp := range setting.Absorbed {
 			state.markAbsorbed(stamp)
@@ -179,14 +190,14 @@ func (e *Engine) applyOutcome(now clock.Instant, sender *account, event *record.
 	}
 }
 
-// resumeMessages hands the stored messages that satisfy keep to their conversations.
-func (e *Engine) resumeMessages(now clock.Instant, keep func(*outgoing) bool) {
-	messages := e.outbox.listMessages(keep)
+// resumeMessages hands stored messages, which are ordered by sender and sequence, to their conversations.
+func (e *Engine) resumeMessages(now clock.Instant, messages []*outgoing) {
 	// A sender's messages must expire in order, whatever its clock did between them.
 	var later *outgoing
 	for _, stored := range slices.Backward(messages) {
 		if stored.isPending() {
-			if stored.expiresAt = e.restoreExpiry(now, stored); later != nil && later.sender == stored.sender {
+			e.restoreExpiry(now, stored)
+			if later != nil && later.sender == stored.sender {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
 			later = stored
@@ -199,15 +210,4 @@ func (e *Engine) resumeMessages(now clock.Instant, keep func(*outgoing) bool) {
 			e.trackFailure(now, stored)
 		}
 	}
-}
-
-// restoreExpiry converts a stored deadline to the monotonic clock. If the calendar clock is now
-// before the time of saving, the age of the message is unknown, and only failing it at once
-// certainly meets the deadline.
-func (e *Engine) restoreExpiry(now clock.Instant, stored *outgoing) clock.Instant {
-	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
-	if remaining > e.limits.MessageTimeout.Duration || remaining < 0 {
-		return now
-	}
-	return now.Add(remaining - e.limits.getNoticeMargin())
 }

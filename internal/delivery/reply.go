@@ -56,16 +56,15 @@ func (e *Engine) replyBusy(now clock.Instant, path forward.ReturnPath, cause *co
 
 // queueAnswer sends a verdict in a later Advance. A final one waits until the pair's state is
 // committed, even if this request did not change it: the first copy may have just arrived.
-func (e *Engine) queueAnswer(from *source, watermark protocol.Sequence, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
+func (e *Engine) queueAnswer(from *source, watermark protocol.Sequence, answer protocol.Answer) {
 	queue := &e.replies.interim
-	if verdict.IsFinal() {
+	if answer.Verdict.IsFinal() {
 		queue = &e.replies.final
 	}
 	if queue.Len() >= maxQueuedAnswers {
 		e.counters.answersFull.Increment()
 		return
 	}
-	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	queue.PushBack(queuedAnswer{from.route, answer, watermark, e.commits.urgentEnd})
 }
 

@@ -116,6 +116,9 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	case protocol.VerdictForgotten:
 		settled.reason = record.ReasonForgotten // so it is final, although it stays unknown
 		e.counters.abandoned.Increment()
+	case protocol.VerdictLost:
+		settled.reason = record.ReasonLost
+		e.counters.abandoned.Increment()
 	case protocol.VerdictDelivered:
 		settled.outcome = record.OutcomeYes
 	default:

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"iter"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -16,9 +17,17 @@ import (
 // emitRecord consumes a record that is valid only during the call.
 type emitRecord func(*record.Record)
 
-func emitSettings(owner *account, tokens []record.Token, emit emitRecord) {
-	state := owner.state
+func emitSettings(owner *account, emit emitRecord) {
 	emit(newHomeRecord(owner))
+	if gaps := owner.state.gaps; gaps != (dedup.Gaps{}) {
+		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: gaps})
+	}
+	emitClientSettings(owner, owner.state.tokens, emit)
+}
+
+// emitClientSettings emits the settings that are the same at every home.
+func emitClientSettings(owner *account, tokens []record.Token, emit emitRecord) {
+	state := owner.state
 	for _, token := range tokens {
 		emit(&record.Record{Kind: record.KindToken, Account: owner.id, Token: token, Freed: state.mailbox.Freed})
 	}
@@ -33,11 +42,15 @@ func emitSettings(owner *account, tokens []record.Token, emit emitRecord) {
 
 func newHomeRecord(owner *account) *record.Record {
 	state := owner.getState()
-	return &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed}
+	home := &record.Record{Kind: record.KindHome, Account: owner.id, Home: owner.home, Freed: state.mailbox.Freed}
+	if owner.hasLoggedCredentials {
+		home.Credentials = &record.Credentials{Keys: owner.keys, InitialTokens: owner.initialTokens, Departures: state.departures}
+	}
+	return home
 }
 
-func (e *Engine) newHorizonRecord() *record.Record {
-	return &record.Record{Kind: record.KindHorizon, Horizon: e.inbox.pairs.Horizon, NotifiedGeneration: e.notifiedGeneration}
+func (e *Engine) newGapsRecord() *record.Record {
+	return &record.Record{Kind: record.KindGaps, Gaps: e.inbox.pairs.Gaps, NotifiedGeneration: e.notifiedGeneration}
 }
 
 func (e *Engine) emitPair(pair *dedup.Pair, emit emitRecord) {
@@ -50,14 +63,12 @@ func (e *Engine) emitPair(pair *dedup.Pair, emit emitRecord) {
 	}
 }
 
-// emitHistory emits the entries of a chunk that belong to owner, or all of them if owner is nil.
-func (e *Engine) emitHistory(chunk *history.Chunk, owner *account, emit emitRecord) {
+// emitHistory emits up to history.ChunkSize entries.
+func (e *Engine) emitHistory(entries iter.Seq[history.Entry], emit emitRecord) {
 	emitted := &e.buffers.emitted
 	emitted.Kind, emitted.Account, emitted.History = record.KindHistory, identity.AccountID{}, emitted.History[:0]
-	for _, entry := range chunk.Entries {
-		if !entry.ID.IsZero() && (owner == nil || entry.Account == owner.index) {
-			emitted.History = append(emitted.History, record.HistoryEntry{Sender: e.accounts.all[entry.Account].id, Entry: entry})
-		}
+	for entry := range entries {
+		emitted.History = append(emitted.History, record.HistoryEntry{Sender: e.accounts.all[entry.Account].id, Entry: entry})
 	}
 	if len(emitted.History) > 0 {
 		emit(emitted)

@@ -66,15 +66,16 @@ func (e *Engine) prepareSubmission(now clock.Instant, session message.Session, r
 	if err != nil {
 		return submission{}, err
 	}
-	recipient, err := e.validateSubmission(sender, request)
+	index, err := e.validateSubmission(sender, request)
 	if err != nil {
 		e.counters.refusedInvalid.Increment()
 		return submission{}, err
 	}
 	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
 	mayHaveArrived := request.IdempotencyKey != "" && now < e.outbox.uncommittedSendsUntil
+	recipient, handle := e.epochs.active.Snapshot.ID(index), e.epochs.getListedHandle(request.To, index)
 	id, content := e.encodeSubmission(sender, recipient, request)
-	return submission{sender: sender, recipient: recipient, handle: request.To, id: id, content: content, mayHaveArrived: mayHaveArrived}, nil
+	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived}, nil
 }
 
 // answerRepetition calls done if an earlier submission has the idempotency key of added, and reports whether it did.
@@ -132,24 +133,23 @@ func (e *Engine) saveQueuedSubmissions(now clock.Instant) {
 	e.submissions.expireWaits(now, e.limits.CommitTimeout.Duration, e.counters.commitTimeouts)
 }
 
-func (e *Engine) validateSubmission(sender *account, request *message.Submission) (identity.AccountID, error) {
-	var none identity.AccountID
+func (e *Engine) validateSubmission(sender *account, request *message.Submission) (graph.Index, error) {
 	switch {
 	case len(request.Body) > message.MaxBodySize:
-		return none, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(request.Body), message.MaxBodySize)
+		return 0, message.Refuse(message.CodeTooLarge, "body has %d bytes, the limit is %d", len(request.Body), message.MaxBodySize)
 	case len(request.ContentType) > message.MaxContentTypeSize || len(request.IdempotencyKey) > message.MaxIdempotencyKeySize:
-		return none, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
+		return 0, message.Refuse(message.CodeInvalid, "content_type is limited to %d bytes and idempotency_key to %d",
 			message.MaxContentTypeSize, message.MaxIdempotencyKeySize)
 	case !protocol.IsValidText(&request.Content):
-		return none, message.Refuse(message.CodeInvalid, "body or content_type is not valid UTF-8")
+		return 0, message.Refuse(message.CodeInvalid, "body or content_type is not valid UTF-8")
 	case e.epochs.active == nil:
-		return none, errNoEpoch
+		return 0, errNoEpoch
 	}
-	index, found := e.epochs.active.Snapshot.FindHandle(request.To)
+	index, found := e.epochs.findListed(request.To)
 	if !found {
-		return none, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, e.epochs.active.Number)
+		return 0, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, e.epochs.active.Number)
 	}
-	return e.epochs.active.Snapshot.ID(index), e.checkEnrolment(sender, index)
+	return index, e.checkEnrolment(sender, index)
 }
 
 // checkEnrolment checks that the active epoch has usable keys for both ends.
@@ -214,7 +214,7 @@ func (e *Engine) saveRetry(now clock.Instant, session message.Session, id messag
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
 	event.ID = id
 	mayHaveArrived := failed.outcome == record.OutcomeUnknown
-	if mayHaveArrived {
+	if mayHaveArrived && failed.reason != record.ReasonLost {
 		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt
 	}
 	retried := e.saveMessage(now, sender, &event, handle, false)
@@ -243,9 +243,9 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
 	savedAt := e.wall(now).UnixMicro()
 	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, e.epochs.active.Number, conversation.recipientHandle
-	event.Deadline = savedAt + e.limits.MessageTimeout.Microseconds()
+	event.Deadline, event.ClockOffset = savedAt+e.limits.MessageTimeout.Microseconds(), e.measureClockOffset(now)
 	event.Sequence = e.allocateSequence(sender)
-	event.Stamp = event.Sequence
+	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage
 	if event.Origin.IsZero() {
 		event.Origin, event.SavedAt = event.Sequence, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt}
 	}

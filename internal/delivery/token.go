@@ -14,6 +14,15 @@ func (t *accountTable) indexToken(owner *account, hash message.TokenHash) {
 	t.tokenOwners[[8]byte(hash[:])] = owner.index
 }
 
+func (t *accountTable) addInitialTokens(owner *account, hashes []message.TokenHash) {
+	for _, hash := range hashes {
+		if !slices.Contains(owner.initialTokens, hash) {
+			owner.initialTokens = append(owner.initialTokens, hash)
+			t.indexToken(owner, hash)
+		}
+	}
+}
+
 // getToken returns the durable state of a token, which has default values if it was never stored.
 func (a *account) getToken(hash message.TokenHash) record.Token {
 	if a.state != nil {

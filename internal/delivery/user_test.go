@@ -166,7 +166,7 @@ func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 		engine.BeginExport(w.now, u.account.ID, message.Move{}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 	}))
 	for offset := uint64(0); ; {
-		piece, next, err := engine.ReadExport(u.account.ID, offset)
+		piece, next, err := engine.ReadExport(w.now, u.account.ID, offset)
 		if w.check(err); len(piece) == 0 {
 			return moveCounter, pieces
 		}
@@ -176,7 +176,7 @@ func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 
 func (u *user) importPieces(home *testRelay, moveCounter uint32, pieces [][]byte) error {
 	w, id := u.world, u.account.ID
-	if err := home.engine.BeginImport(w.now, id, moveCounter); err != nil {
+	if err := home.engine.BeginImport(w.now, id, message.Export{Lineage: u.account.Lineage, MoveCounter: moveCounter}); err != nil {
 		return err
 	}
 	for _, piece := range pieces {

@@ -35,6 +35,7 @@ type world struct {
 	latency, jitter, replicaDelay time.Duration
 	lossRate, duplicationRate     float64
 	dropRequest                   func(forward.Request) bool
+	knowsClockOffsets             bool
 	dropReplies                   bool
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
@@ -238,6 +239,13 @@ func (r *testRelay) readClock(now clock.Instant) time.Time {
 	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
 }
 
+func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
+	if !r.world.knowsClockOffsets {
+		return 0
+	}
+	return clock.NewOffset(r.clockSkew)
+}
+
 func (r *testRelay) startWithoutRecovery() {
 	w := r.world
 	var seed [32]byte
@@ -248,8 +256,9 @@ func (r *testRelay) startWithoutRecovery() {
 	r.engine = delivery.New(delivery.Dependencies{
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
-		CheckAdmission:    func() *message.Refusal { return r.refusal },
-		GetLinkCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion },
+		MeasureClockOffset: r.measureClockOffset,
+		CheckAdmission:     func() *message.Refusal { return r.refusal },
+		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},

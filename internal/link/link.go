@@ -43,7 +43,8 @@ const (
 	ProtocolReplica
 	ProtocolEpoch
 	ProtocolShortcut // holds links, and has no frames
-	ProtocolLimit    // one above the highest protocol
+	ProtocolClock
+	ProtocolLimit // one above the highest protocol
 )
 
 // Info describes an established link.

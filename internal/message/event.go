@@ -1,6 +1,10 @@
 package message
 
-import "time"
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
 
 // EventType distinguishes the entries of an account's event stream.
 type EventType string
@@ -24,13 +28,14 @@ type Event struct {
 	Cursor  Cursor
 	Type    EventType
 	ID      ID
-	Peer    string    // handle of the sender in EventMessage, otherwise of the recipient
-	SentAt  time.Time // EventMessage, EventSent
-	Epoch   uint64    // EventMessage, EventSent
-	Hops    int       // EventMessage
-	Reason  string    // EventFailed; EventSettled if it stays unknown
-	Outcome Outcome   // EventFailed, EventSettled
-	Content           // EventMessage, EventSent
+	Peer    string             // handle of the sender in EventMessage, otherwise of the recipient
+	PeerID  identity.AccountID // of that account, which unlike its handle never names another
+	SentAt  time.Time          // EventMessage, EventSent
+	Epoch   uint64             // EventMessage, EventSent
+	Hops    int                // EventMessage
+	Reason  string             // EventFailed; EventSettled if it stays unknown
+	Outcome Outcome            // EventFailed, EventSettled
+	Content                    // EventMessage, EventSent
 }
 
 // Page receives the result of Service.ReadEvents. Reusing one Page avoids allocation.

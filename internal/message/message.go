@@ -41,7 +41,7 @@ type Content struct {
 
 // Submission asks a relay to send a message.
 type Submission struct {
-	To             string // the recipient's handle in the active epoch
+	To             string // the recipient's handle in the active epoch, or its hexadecimal ID
 	IdempotencyKey string // if empty, the message is distinct from every other
 	Content
 }

@@ -17,8 +17,13 @@ type Move struct {
 
 // Export describes an account that its home relay has retired.
 type Export struct {
+	Lineage     identity.Lineage
 	MoveCounter uint32 // the account's move counter at its new home
 }
+
+// ErrKeysMissing is the result of Mover.BeginImport for an export that the relay has already imported,
+// but whose keys it has lost. Adding the keys restores the account.
+var ErrKeysMissing = Refuse(CodeConflict, "the account has been imported, and only its keys are missing")
 
 // Mover moves an account's events, watermarks, pending sends, tokens and block list between
 // relays. Private keys travel separately. The caller must have authenticated the operator, and
@@ -29,13 +34,15 @@ type Mover interface {
 	BeginExport(now clock.Instant, account identity.AccountID, move Move, done func(Export, error))
 	// ReadExport returns the piece at offset, which starts at 0, and the offset of the next
 	// piece. An empty piece marks the end. After a restart, begin again with BeginExport.
-	ReadExport(account identity.AccountID, offset uint64) (piece []byte, next uint64, err error)
-	// DiscardExport deletes a retired account's events, pending sends, tokens and block list.
+	ReadExport(now clock.Instant, account identity.AccountID, offset uint64) (piece []byte, next uint64, err error)
+	// DeleteAccount deletes an account's keys, events, pending sends, tokens and block list.
+	DeleteAccount(now clock.Instant, account identity.AccountID, done func(error))
+	// DiscardExport is DeleteAccount, but returns CodeConflict unless the account was exported.
 	DiscardExport(now clock.Instant, account identity.AccountID, done func(error))
 
 	// BeginImport starts or restarts an import. It returns CodeConflict if the account has
-	// already reached moveCounter on this relay.
-	BeginImport(now clock.Instant, account identity.AccountID, moveCounter uint32) error
+	// already reached the export's move counter on this relay.
+	BeginImport(now clock.Instant, account identity.AccountID, export Export) error
 	// ImportPiece stores the next piece of the export.
 	ImportPiece(now clock.Instant, account identity.AccountID, piece []byte, done func(error))
 	// FinishImport activates the account. It fails unless every piece has been imported.

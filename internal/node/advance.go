@@ -44,7 +44,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
 	n.DetectResume(now)
-	advanceDue(now, &n.siblings, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
+	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	for range maxRounds {
 		n.reportLogProgress(now)
 		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
@@ -60,7 +60,7 @@ func (n *Node) Deadline() clock.Instant {
 	if n.hasLogProgress() {
 		return 0
 	}
-	return min(n.siblings.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
+	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
 		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
 }
 
@@ -72,8 +72,13 @@ type logProgress struct {
 
 func (n *Node) hasLogProgress() bool {
 	log := n.Replicator.Log()
-	return n.err == nil && log.IsReady() &&
+	return n.err == nil && log.IsReady() && !n.awaitsClock() &&
 		(!n.recovered || log.Synced() != n.progress.synced || log.Committed() != n.progress.committed)
+}
+
+// awaitsClock reports whether the replayed log has deadlines, and the peers may yet refute the clock that converts them.
+func (n *Node) awaitsClock() bool {
+	return !n.recovered && n.isReplayed && !n.Clock.IsSettled() && n.Delivery.HasStoredDeadlines()
 }
 
 func (n *Node) reportLogProgress(now clock.Instant) {
@@ -94,20 +99,18 @@ func (n *Node) reportLogProgress(now clock.Instant) {
 }
 
 func (n *Node) recoverDelivery(now clock.Instant) {
-	isReplayed, err := n.Delivery.ReplayRecords(now, replayBatchSize)
-	if isReplayed {
+	var err error
+	n.isReplayed, err = n.Delivery.ReplayRecords(now, replayBatchSize)
+	canRecover := n.isReplayed && !n.awaitsClock()
+	if canRecover {
 		err = n.Delivery.Recover(now)
 	}
 	if err != nil {
 		n.err = fmt.Errorf("replay the log: %w", err)
 	}
-	if err != nil || !isReplayed {
+	if err != nil || !canRecover {
 		return
 	}
-	for _, account := range n.initialAccounts {
-		if n.Delivery.IsRetired(account) {
-			n.Overlay.RemoveAccount(now, account)
-		}
-	}
-	n.recovered, n.initialAccounts = true, nil
+	n.recovered = true
+	n.reconcileAccounts(now)
 }

@@ -23,6 +23,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/overlay"
+	"mosaiccommons.example/hypermesh/internal/peerclock"
 	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/transport"
@@ -56,11 +57,13 @@ type Config struct {
 	Loader         epoch.Loader
 	EpochState     []byte // see epoch.Config
 	SaveEpochState func(state []byte)
-	Offload        func(work func(), done func(now clock.Instant))
-	Wall           clock.Wall
-	Random         *rand.ChaCha8
-	Counters       *counter.Set
-	Logger         *slog.Logger
+	// HandleOutdatedAccounts, if set, receives the accounts for which the log has a later state than Accounts.
+	HandleOutdatedAccounts func([]identity.AccountID)
+	Offload                func(work func(), done func(now clock.Instant))
+	Wall                   clock.Wall
+	Random                 *rand.ChaCha8
+	Counters               *counter.Set
+	Logger                 *slog.Logger
 }
 
 // Node is the protocol state of one relay.
@@ -73,14 +76,17 @@ type Node struct {
 	Delivery   *delivery.Engine
 	Replicator *replica.Replicator
 	Epochs     *epoch.Manager
+	Clock      *peerclock.Clock
 
-	siblings        siblings
-	initialAccounts []identity.AccountID // until recovery
-	progress        logProgress
-	refusal         *message.Refusal // why sends are refused, as of the last Advance
-	recovered       bool
-	draining        bool
-	err             error
+	handleOutdatedAccounts func([]identity.AccountID)
+	siblings               siblings
+	initialAccounts        []identity.AccountID // until recovery
+	progress               logProgress
+	refusal                *message.Refusal // why sends are refused, as of the last Advance
+	isReplayed             bool
+	recovered              bool
+	draining               bool
+	err                    error
 }
 
 // New returns a node that starts to join the mesh and recover its log at its first Advance.
@@ -88,7 +94,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	if err := config.Limits.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{refusal: refusalRecovering}
+	n := &Node{refusal: refusalRecovering, handleOutdatedAccounts: config.HandleOutdatedAccounts}
 	n.buildMesh(config)
 	if err := n.buildDelivery(now, config); err != nil {
 		return nil, err
@@ -112,6 +118,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, n.Transport})
 	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, n.Transport})
 	n.Transport.Register(link.ProtocolShortcut, n.Shortcuts)
+	n.Transport.Register(link.ProtocolClock, n.Clock)
 	n.Forwarder.Register(forward.ServiceLookup, n.Overlay)
 	n.Forwarder.Register(forward.ServiceDelivery, n.Delivery)
 	return n, nil
@@ -175,23 +182,19 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	n.Clock = peerclock.New(n.Transport, config.Wall)
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		GetLinkCongestion: n.Transport.GetCongestion,
-		CheckAdmission:    func() *message.Refusal { return n.refusal },
+		MeasureClockOffset: n.Clock.MeasureOffset,
+		GetLinkCongestion:  n.Transport.GetCongestion,
+		CheckAdmission:     func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {
 		n.Delivery.AddAccount(now, account.Account, account.Tokens)
 		n.initialAccounts = append(n.initialAccounts, account.ID)
 	}
 	return nil
-}
-
-// AddAccount starts to host an account, or adds a key to a hosted one.
-func (n *Node) AddAccount(now clock.Instant, account Account) {
-	n.Delivery.AddAccount(now, account.Account, account.Tokens)
-	n.Overlay.AddAccount(now, account.Account)
 }
 
 // HandleDatagram processes one datagram, and overwrites it.

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
@@ -31,20 +32,19 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	home := a.relay.getShard(record)
 	node := home.node
 	export, err := api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
-		if node.Delivery.BeginExport(now, record.ID, move, done); node.Delivery.IsRetired(record.ID) {
-			node.Overlay.RemoveAccount(now, record.ID)
-		}
+		node.Delivery.BeginExport(now, record.ID, move, done)
+		node.WithdrawIfRetired(now, record.ID)
 	})
 	if err != nil {
 		return err
 	}
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
-		Seeds: exportfile.ListSeeds(record.Keys), MoveCounter: export.MoveCounter, Destination: move.Destination,
+		Seeds: exportfile.ListSeeds(record.Keys), Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination,
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
-		home.run(func(clock.Instant) { piece, offset, err = node.Delivery.ReadExport(record.ID, offset) })
+		home.run(func(now clock.Instant) { piece, offset, err = node.Delivery.ReadExport(now, record.ID, offset) })
 		if isLast = len(piece) == 0; err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}
@@ -74,20 +74,20 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	}
 	home := a.relay.chooseShard(header.ID)
 	err = importPieces(ctx, home, header, export)
-	if err != nil {
+	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
+	if err != nil && !lacksOnlyKeys {
 		return client.HostedAccount{}, err
 	}
 	record, err := a.storeImportedKeys(header, home)
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
-	isActivated := false
-	err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
-		home.node.Delivery.FinishImport(now, header.ID, done)
-		isActivated = !home.node.Delivery.IsRetired(header.ID)
-	})
-	if isActivated { // also after a commit timeout, because the log commits the activation later
-		a.hostAccount(record)
+	a.hostAccount(record) // the log gets the keys before the activation
+	if !lacksOnlyKeys {
+		err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+			home.node.Delivery.FinishImport(now, header.ID, done)
+			home.node.AnnounceAccount(now, header.ID)
+		})
 	}
 	return a.describeAccount(record), err
 }
@@ -98,9 +98,10 @@ func (a *administration) storeImportedKeys(header exportfile.Header, home *shard
 		return record, err
 	}
 	earlierKeys := record.Keys
-	record.ID, record.Handle, record.Keys, record.MoveCounter = header.ID, header.Handle, header.DeriveKeys(), header.MoveCounter
+	record = accountstore.Record{
+		ID: header.ID, Handle: header.Handle, Keys: header.DeriveKeys(), Lineage: header.Lineage, MoveCounter: header.MoveCounter, Shard: uint8(home.index),
+	}
 	record.AddEarlierKeys(earlierKeys)
-	record.Shard = uint8(home.index)
 	return record, a.relay.accounts.Put(record)
 }
 
@@ -120,7 +121,10 @@ func (a *administration) readHeader(export io.Reader) (exportfile.Header, error)
 
 func importPieces(ctx context.Context, home *shard, header exportfile.Header, export io.Reader) (err error) {
 	mover := home.node.Delivery
-	home.run(func(now clock.Instant) { err = mover.BeginImport(now, header.ID, header.MoveCounter) })
+	home.run(func(now clock.Instant) {
+		err = mover.BeginImport(now, header.ID, message.Export{Lineage: header.Lineage, MoveCounter: header.MoveCounter})
+		home.node.WithdrawIfRetired(now, header.ID)
+	})
 	for pieceCount := 0; err == nil; pieceCount++ {
 		piece, readError := exportfile.ReadPiece(export)
 		switch {
@@ -147,16 +151,30 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 		return message.Refuse(message.CodeConflict,
 			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or use force", account)
 	}
+	return a.removeAccount(ctx, record, (*delivery.Engine).DiscardExport)
+}
+
+func (a *administration) DeleteAccount(ctx context.Context, account string) error {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	record, err := a.findRecord(account)
+	if err != nil {
+		return err
+	}
+	return a.removeAccount(ctx, record, (*delivery.Engine).DeleteAccount)
+}
+
+// removeAccount deletes the record once remove is committed. After a crash between the two, the next start does.
+func (a *administration) removeAccount(ctx context.Context, record accountstore.Record, remove func(*delivery.Engine, clock.Instant, identity.AccountID, func(error))) error {
 	home := a.relay.getShard(record)
-	err = api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
-		home.node.Delivery.DiscardExport(now, record.ID, done)
+	err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+		remove(home.node.Delivery, now, record.ID, done)
+		home.node.WithdrawIfRetired(now, record.ID)
 	})
 	if err != nil {
 		return err
 	}
-	home.run(func(now clock.Instant) { home.node.Delivery.RemoveAccount(now, record.ID) })
-	a.relay.placement.removeAccount(record.ID)
-	return a.relay.accounts.Delete(record.ID)
+	return a.deleteRecord(record.ID)
 }
 
 func (a *administration) isReachable(ctx context.Context, handle string) bool {

@@ -3,6 +3,8 @@ package relay
 import (
 	"cmp"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -43,7 +45,7 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount)
 	if err := addRecord(store, record); err != nil {
 		return client.Enrolment{}, err
 	}
-	return client.Enrolment{HostedAccount: describeRecord(record), Record: signEnrolment(record), Token: token}, nil
+	return client.Enrolment{HostedAccount: describeRecord(record), Record: signEnrolment(record, identity.PublicKey{}), Token: token}, nil
 }
 
 // ListAccountsOffline returns the accounts in a keys directory, without their state.
@@ -80,8 +82,16 @@ func deriveAccountID(account client.NewAccount) identity.AccountID {
 	return identity.DeriveAccountID(cmp.Or(account.ExternalID, account.Account))
 }
 
-func signEnrolment(record accountstore.Record) string {
-	return enrolment.Sign(record.ID, record.GetLatestKey(), time.Now()).String()
+// signEnrolment asks for the latest key in place of the record's earlier ones and of listedKey, which may be zero.
+func signEnrolment(record accountstore.Record, listedKey identity.PublicKey) string {
+	var replacedKeys []identity.PublicKey
+	for _, key := range record.Keys {
+		replacedKeys = append(replacedKeys, key.Public())
+	}
+	if !record.HasKey(listedKey) {
+		replacedKeys = append(replacedKeys, listedKey)
+	}
+	return enrolment.SignSuccessor(record.ID, record.GetLatestKey(), replacedKeys, time.Now()).String()
 }
 
 func describeRecord(record accountstore.Record) client.HostedAccount {
@@ -96,7 +106,8 @@ func generateRecord(handle string, id identity.AccountID) (record accountstore.R
 	token = config.GenerateToken()
 	return accountstore.Record{
 		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
-		Tokens: []message.TokenHash{message.HashToken(token)},
+		Lineage: 1 + rand.N[identity.Lineage](math.MaxUint32), // 0 is that of test clusters and of version 0.1
+		Tokens:  []message.TokenHash{message.HashToken(token)},
 	}, token
 }
 
@@ -104,9 +115,13 @@ func generateRecord(handle string, id identity.AccountID) (record accountstore.R
 func addRecord(store *accountstore.Store, record accountstore.Record) error {
 	switch _, err := store.Get(record.ID); {
 	case err == nil:
-		return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q", record.Handle)
+		return refuseExisting(record.Handle)
 	case !errors.Is(err, accountstore.ErrNotFound):
 		return err
 	}
 	return store.Put(record)
+}
+
+func refuseExisting(handle string) error {
+	return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q; use rotate-key for a new one, or delete the account first", handle)
 }

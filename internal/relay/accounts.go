@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
@@ -92,17 +93,22 @@ func (a *administration) findRecord(name string) (accountstore.Record, error) {
 
 // describeAccount adds the current handle and state to describeRecord.
 func (a *administration) describeAccount(record accountstore.Record) client.HostedAccount {
-	home := a.relay.getShard(record)
-	account, node := describeRecord(record), home.node
-	var listedKey identity.PublicKey
-	home.mutex.Lock()
-	active, isRecovered, isRetired := node.Epochs.Active(), node.IsRecovered(), node.Delivery.IsRetired(record.ID)
-	if active != nil {
-		if index, found := active.Snapshot.FindID(record.ID); found {
-			account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
+	account, _ := a.inspectAccount(record)
+	return account
+}
+
+// inspectAccount is describeAccount, and also returns the key that the active epoch lists, or zero.
+func (a *administration) inspectAccount(record accountstore.Record) (account client.HostedAccount, listedKey identity.PublicKey) {
+	var isRecovered, isRetired bool
+	account = describeRecord(record)
+	a.relay.getShard(record).query(func(n *node.Node) {
+		isRecovered, isRetired, account.StoredBytes = n.IsRecovered(), n.Delivery.IsRetired(record.ID), n.Delivery.GetStoredBytes(record.ID)
+		if active := n.Epochs.Active(); active != nil {
+			if index, found := active.Snapshot.FindID(record.ID); found {
+				account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
+			}
 		}
-	}
-	home.mutex.Unlock()
+	})
 	switch {
 	case !isRecovered:
 	case isRetired:
@@ -114,7 +120,7 @@ func (a *administration) describeAccount(record accountstore.Record) client.Host
 	default:
 		account.State = client.AccountEnrolling
 	}
-	return account
+	return account, listedKey
 }
 
 func (a *administration) ListAccounts(context.Context) ([]client.HostedAccount, error) {
@@ -133,7 +139,8 @@ func (a *administration) hostAccount(record accountstore.Record) {
 }
 
 func (a *administration) describeEnrolment(record accountstore.Record, token string) client.Enrolment {
-	return client.Enrolment{HostedAccount: a.describeAccount(record), Record: signEnrolment(record), Token: token}
+	account, listedKey := a.inspectAccount(record)
+	return client.Enrolment{HostedAccount: account, Record: signEnrolment(record, listedKey), Token: token}
 }
 
 func (a *administration) CreateAccount(_ context.Context, account client.NewAccount) (client.Enrolment, error) {
@@ -151,7 +158,11 @@ func (a *administration) CreateAccount(_ context.Context, account client.NewAcco
 			"in the active epoch, the identifier of account %q is not %.80q", account.Account, account.ExternalID)
 	}
 	record, token := generateRecord(account.Account, id)
-	record.Shard = uint8(a.relay.chooseShard(id).index)
+	home := a.relay.chooseShard(id)
+	record.Shard = uint8(home.index)
+	if hosting, _ := home.getHosting(id); len(hosting.Keys) > 0 { // restoreAccounts may not have stored them yet
+		return client.Enrolment{}, refuseExisting(account.Account)
+	}
 	if err := addRecord(a.relay.accounts, record); err != nil {
 		return client.Enrolment{}, err
 	}

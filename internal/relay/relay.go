@@ -31,18 +31,19 @@ const (
 // Relay is a running relay: one or more shards behind one socket and one API.
 type Relay struct {
 	configuration
-	systemClock  *systemClock
-	fail         context.CancelCauseFunc // stops the relay
-	logger       *slog.Logger
-	names        *nameTable
-	socket       *udp.Socket
-	conditions   atomic.Pointer[conditions]
-	accounts     *accountstore.Store
-	distribution *distribution.Service
-	epochs       *sharedEpochs
-	apiListener  net.Listener
-	background   sync.WaitGroup
-	cleanups     []func() // run in reverse order
+	systemClock    *systemClock
+	fail           context.CancelCauseFunc // stops the relay
+	logger         *slog.Logger
+	names          *nameTable
+	socket         *udp.Socket
+	conditions     atomic.Pointer[conditions]
+	accounts       *accountstore.Store
+	administration administration
+	distribution   *distribution.Service
+	epochs         *sharedEpochs
+	apiListener    net.Listener
+	background     sync.WaitGroup
+	cleanups       []func() // run in reverse order
 
 	primary        *shard // the first shard, which has the relay's own key
 	shards         atomic.Pointer[[]*shard]
@@ -67,6 +68,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	relay := newRelay(loaded, fail, logger)
+	relay.administration.relay = relay
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -85,7 +87,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: &administration{relay: relay},
+		Backend: relay, Administration: &relay.administration,
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })

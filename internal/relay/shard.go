@@ -68,6 +68,9 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
+		HandleOutdatedAccounts: func(ids []identity.AccountID) {
+			r.background.Go(func() { r.administration.restoreAccounts(s, ids) })
+		},
 		Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	if s.index == 0 {

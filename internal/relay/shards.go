@@ -160,6 +160,11 @@ func (r *Relay) chooseShard(id identity.AccountID) *shard {
 	}
 	accountCounts, chosen := r.placement.listAccountCounts(len(shards)), r.primary
 	for _, s := range shards {
+		hasAccount := false
+		s.query(func(n *node.Node) { hasAccount = n.Delivery.HasAccount(id) })
+		if hasAccount {
+			return s
+		}
 		if s.isRecovered() && accountCounts[s.index] < accountCounts[chosen.index] {
 			chosen = s
 		}

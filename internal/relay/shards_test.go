@@ -122,6 +122,5 @@ func TestShardThatIsNewerThanBothDirectoriesIsFoundThroughItsReplicas(t *testing
 	apitest.RequireNoError(t, os.RemoveAll(r.DataDirectory))
 	r.start()
 	r.waitForShards(2)
-	delete(r.Accounts, "bob") // its key is newer than the backup
 	r.expectBodies("before")
 }

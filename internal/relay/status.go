@@ -40,7 +40,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	problems := make([][]string, len(shards))
 	for _, s := range shards {
 		s.query(func(*node.Node) {
-			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplication(&status))
+			problems[s.index] = slices.Concat(s.addTotals(&status), r.addEpochs(s, &status), s.addReplication(&status), s.addAccounts(&status))
 			for histogram := range s.counters.Histograms() {
 				histograms[histogram.Name] = cmp.Or(histograms[histogram.Name], &counter.Histogram{})
 				histograms[histogram.Name].Merge(&histogram)

@@ -131,6 +131,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = admin.ImportAccount(ctx, &export)
 	_ = admin.ExportAccount(ctx, "newcomer", client.Move{To: status.RelayID}, io.Discard)
 	_ = admin.DiscardAccount(ctx, "newcomer", true)
+	_ = admin.DeleteAccount(ctx, "alice")
 	_ = admin.ConfirmFirstStart(ctx)
 	_ = admin.AcceptDataLoss(ctx)
 	delete(transport.untested, "acceptDataLoss")    // a healthy relay refuses it; see TestOperatorAcceptsDataLoss

@@ -19,11 +19,14 @@ type Accepted struct {
 }
 
 // State is the durable state of a pair, or a change to it. States merge by maximum and union, so
-// replaying them twice or out of order is harmless.
+// replaying them twice or out of order is harmless. Of two lineages, the one that has sent in the
+// later epoch replaces the other: the publishers order an account's keys, and no clock does.
 type State struct {
-	Watermark protocol.Sequence  // nothing at or below it will be accepted any more
-	Floor     protocol.Sequence  // the highest protocol.Message.Floor seen
-	Newest    protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
+	Lineage    identity.Lineage
+	FirstEpoch uint64             // messages of earlier epochs were sent before Lineage replaced another, and are forgotten
+	Watermark  protocol.Sequence  // nothing at or below it will be accepted any more
+	Floor      protocol.Sequence  // the highest protocol.Message.Floor seen
+	Newest     protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
 	// the sender may have crashed before it committed those, and its client may send them again.
@@ -45,7 +48,8 @@ type Pair struct {
 	Position       store.Position // State can be rebuilt from the log records from here on
 	UnreadBytes    int64          // the pair's use of the mailbox; a pair with any is never dropped
 
-	usedAt clock.Instant
+	previous, next Slot // the recipient's other pairs
+	usedAt         clock.Instant
 	// The IDs from before incarnation expire one retention after incarnatedAt.
 	incarnation  protocol.Incarnation
 	incarnatedAt clock.Instant
@@ -55,6 +59,16 @@ type Pair struct {
 type Age struct {
 	IdleSeconds, IncarnationSeconds uint32
 	Incarnation                     protocol.Incarnation
+}
+
+// IsReplacedBy reports whether the pair holds the state of a lineage that precedes descriptor's.
+func (p *Pair) IsReplacedBy(descriptor *protocol.Descriptor) bool {
+	return descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0 && p.Newest.Epoch < descriptor.SavedAt.Epoch
+}
+
+// HasReleased reports whether the pair itself has given up the evidence of the message's arrival.
+func (p *Pair) HasReleased(descriptor *protocol.Descriptor) bool {
+	return descriptor.Origin.Less(p.Floor) || descriptor.SavedAt.Epoch < p.FirstEpoch || descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0
 }
 
 func (p *Pair) hasExpiringIDs() bool {

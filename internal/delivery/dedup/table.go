@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,13 +16,14 @@ type Slot = uint32
 
 // Table holds the pairs of one relay.
 type Table struct {
-	// Horizon is at or above the State.Newest of every pair that was dropped.
-	Horizon protocol.Timestamp
+	// Gaps apply to every recipient.
+	Gaps Gaps
 
 	retention     time.Duration
 	addedAge      time.Duration // every stored instant includes its value at the time
 	slots         map[Key]Slot
 	chunks        []*[chunkSize]Pair
+	firstSlots    []Slot // by Key.Recipient: the head of the list of its pairs
 	slotLimit     Slot
 	freeSlots     []Slot
 	sweepSlot     Slot
@@ -33,7 +33,6 @@ type Table struct {
 // NewTable returns an empty table that keeps the IDs of a sender's earlier incarnation for retention.
 func NewTable(retention time.Duration) *Table {
 	return &Table{
-		Horizon:   protocol.Timestamp{UnixMicro: math.MinInt64},
 		retention: retention,
 		slots:     map[Key]Slot{},
 		slotLimit: 1,
@@ -91,17 +90,51 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 	pair := t.At(slot)
 	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
 	pair.Accepted = pair.inlineAccepted[:0]
+	t.linkPair(pair)
 	return pair
 }
 
-// Classify returns the final verdict on a message, or 0 if the pair can still accept it.
-func (t *Table) Classify(pair *Pair, descriptor *protocol.Descriptor) protocol.Verdict {
+func (t *Table) linkPair(pair *Pair) {
+	if missingCount := int(pair.Recipient) + 1 - len(t.firstSlots); missingCount > 0 {
+		t.firstSlots = append(t.firstSlots, make([]Slot, missingCount)...)
+	}
+	pair.next, t.firstSlots[pair.Recipient] = t.firstSlots[pair.Recipient], pair.Slot
+	if pair.next != 0 {
+		t.At(pair.next).previous = pair.Slot
+	}
+}
+
+func (t *Table) unlinkPair(pair *Pair) {
+	if pair.previous == 0 {
+		t.firstSlots[pair.Recipient] = pair.next
+	} else {
+		t.At(pair.previous).next = pair.next
+	}
+	if pair.next != 0 {
+		t.At(pair.next).previous = pair.previous
+	}
+}
+
+// ListSlots returns the slots of the pairs of one recipient.
+func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
+	if int(recipient) >= len(t.firstSlots) {
+		return nil
+	}
+	for slot := t.firstSlots[recipient]; slot != 0; slot = t.At(slot).next {
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+// Classify returns the final verdict on a message, or 0 if the pair can still accept it. The caller
+// has already merged a lineage that replaces the pair's. horizon includes the table's.
+func (p *Pair) Classify(descriptor *protocol.Descriptor, horizon protocol.Timestamp) protocol.Verdict {
 	switch {
-	case pair.hasAccepted(descriptor):
+	case p.hasAccepted(descriptor):
 		return protocol.VerdictDelivered
-	case descriptor.Origin.Less(pair.Floor) || !t.Horizon.Less(descriptor.SavedAt):
+	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
-	case !pair.Watermark.Less(descriptor.Sequence):
+	case !p.Watermark.Less(descriptor.Sequence):
 		return protocol.VerdictBarred
 	}
 	return 0
@@ -109,8 +142,16 @@ func (t *Table) Classify(pair *Pair, descriptor *protocol.Descriptor) protocol.V
 
 // Merge applies change to pair, and forgets the IDs that its floor releases.
 func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
+	if change.Lineage != pair.Lineage && change.Newest.Epoch <= pair.Newest.Epoch {
+		return
+	}
 	now = now.Add(t.addedAge)
 	t.acceptedCount -= len(pair.Accepted)
+	if change.Lineage != pair.Lineage {
+		pair.State = State{Lineage: change.Lineage, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0]}
+		pair.incarnation = 0
+	}
+	pair.FirstEpoch = max(pair.FirstEpoch, change.FirstEpoch)
 	pair.Watermark.RaiseTo(change.Watermark)
 	pair.Newest.RaiseTo(change.Newest)
 	if pair.Floor.Less(change.Floor) {
@@ -133,7 +174,7 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 }
 
 // Sweep examines the next slotCount slots. It drops each pair that has no unread message, was last
-// used before idleSince and has seen no message from cutoff onwards, and raises Horizon over it.
+// used before idleSince and has seen no message from cutoff onwards, and raises the horizon over it.
 func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Timestamp) {
 	for range min(slotCount, int(t.slotLimit)-1) {
 		if t.sweepSlot++; t.sweepSlot == t.slotLimit {
@@ -143,10 +184,11 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Ti
 		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
 			continue
 		}
-		t.Horizon.RaiseTo(pair.Newest)
+		t.Gaps.Horizon.RaiseTo(pair.Newest)
 		t.acceptedCount -= len(pair.Accepted)
 		t.freeSlots = append(t.freeSlots, pair.Slot)
 		delete(t.slots, pair.Key)
+		t.unlinkPair(pair)
 		*pair = Pair{}
 	}
 }

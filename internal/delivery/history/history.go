@@ -4,6 +4,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -26,19 +27,38 @@ type Key uint64
 
 // Entry describes one delivered message. It holds no pointer.
 type Entry struct {
-	ID       message.ID // zero if a later entry with the same Key replaced this one
+	ID       message.ID
 	Epoch    uint64
 	Deadline int64  // Unix microseconds
 	Account  uint32 // the caller's index of the sender
 	Attempts uint32
 }
 
+// item is an entry in a chunk. Its ID is zero if a later entry with the same Key replaced it.
+type item struct {
+	Entry
+	previous     uint32 // serial of the account's preceding item
+	addedSeconds uint32 // History.getUptime when the entry was first added
+}
+
 // Chunk is a run of consecutive entries.
 type Chunk struct {
-	Entries  []Entry
-	Position store.Position // Entries can be rebuilt from the log records from here on
-	addedAt  clock.Instant  // of the newest entry
+	Position store.Position // the entries can be rebuilt from the log records from here on
+	items    []item
+	addedAt  clock.Instant // History.getUptime when the newest item was added
 }
+
+// Entries yields the chunk's entries.
+func (c *Chunk) Entries(yield func(Entry) bool) {
+	for index := range c.items {
+		if !c.items[index].ID.IsZero() && !yield(c.items[index].Entry) {
+			return
+		}
+	}
+}
+
+// accountItems is the list of one account's items, from the newest to the oldest.
+type accountItems struct{ newest, count uint32 }
 
 // History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
 type History struct {
@@ -46,10 +66,11 @@ type History struct {
 	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With several
 	// indexes, growing one takes little time.
 	indexes    [16]index
+	accounts   []accountItems
 	entryCount int
 	chunks     deque.Deque[*Chunk]
 	firstChunk uint64
-	addedAge   time.Duration // every stored instant includes its value at the time
+	addedAge   time.Duration
 }
 
 // New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
@@ -66,9 +87,34 @@ func (h *History) GetKey(account uint32, id message.ID) Key {
 // Find returns the entry for key, or nil.
 func (h *History) Find(key Key) *Entry {
 	if selected, offset, found := h.findSlot(key); found {
-		return h.getEntry(selected.slots[offset].serial)
+		return &h.getItem(selected.slots[offset].serial).Entry
 	}
 	return nil
+}
+
+// CountEntries returns the number of entries of account, including those that were replaced.
+func (h *History) CountEntries(account uint32) int {
+	if int(account) >= len(h.accounts) {
+		return 0
+	}
+	return int(h.accounts[account].count)
+}
+
+// ListEntries returns the entries of account, oldest first.
+func (h *History) ListEntries(account uint32) (entries []Entry) {
+	if h.CountEntries(account) == 0 {
+		return nil
+	}
+	serial := h.accounts[account].newest
+	for range h.accounts[account].count {
+		listed := h.getItem(serial)
+		if !listed.ID.IsZero() {
+			entries = append(entries, listed.Entry)
+		}
+		serial = listed.previous
+	}
+	slices.Reverse(entries)
+	return entries
 }
 
 func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
@@ -79,14 +125,14 @@ func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
 func (h *History) findSlot(key Key) (selected *index, offset int, found bool) {
 	selected, hash := h.selectIndex(key)
 	offset, found = selected.findOffset(hash, func(serial uint32) bool {
-		entry := h.getEntry(serial)
-		return h.GetKey(entry.Account, entry.ID) == key
+		candidate := h.getItem(serial)
+		return h.GetKey(candidate.Account, candidate.ID) == key
 	})
 	return selected, offset, found
 }
 
-func (h *History) getEntry(serial uint32) *Entry {
-	return &h.chunks.At(int((serial - uint32(h.firstChunk)*ChunkSize) / ChunkSize)).Entries[serial%ChunkSize]
+func (h *History) getItem(serial uint32) *item {
+	return &h.chunks.At(int((serial - uint32(h.firstChunk)*ChunkSize) / ChunkSize)).items[serial%ChunkSize]
 }
 
 func (h *History) removeEntry(entry *Entry) {
@@ -97,28 +143,41 @@ func (h *History) removeEntry(entry *Entry) {
 	entry.ID = message.ID{}
 }
 
+// getUptime returns now on a clock that AddAge advances.
+func (h *History) getUptime(now clock.Instant) clock.Instant { return now.Add(h.addedAge) }
+
+// AddAge makes every present entry older by age.
+func (h *History) AddAge(age time.Duration) { h.addedAge += age }
+
 // Add inserts entry, whose log record is at position, unless it is present.
 func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
-	key := h.GetKey(entry.Account, entry.ID)
-	if existing := h.Find(key); existing != nil {
+	if existing := h.Find(h.GetKey(entry.Account, entry.ID)); existing != nil {
 		if *existing == entry {
 			return
 		}
 		h.removeEntry(existing)
 	}
-	if h.chunks.Len() == 0 || len(h.chunks.Back().Entries) == ChunkSize {
-		h.chunks.PushBack(&Chunk{Entries: make([]Entry, 0, ChunkSize), Position: position})
+	h.appendItem(now, item{Entry: entry, addedSeconds: uint32(h.getUptime(now)/clock.Instant(time.Second)) + 1}, position)
+}
+
+func (h *History) appendItem(now clock.Instant, added item, position store.Position) {
+	if h.chunks.Len() == 0 || len(h.chunks.Back().items) == ChunkSize {
+		h.chunks.PushBack(&Chunk{items: make([]item, 0, ChunkSize), Position: position})
 	}
 	_, end := h.GetChunkRange()
 	chunk := h.chunks.Back()
-	selected, hash := h.selectIndex(key)
-	selected.insertSlot(slot{hash, uint32(end-1)*ChunkSize + uint32(len(chunk.Entries))})
+	serial := uint32(end-1)*ChunkSize + uint32(len(chunk.items))
+	selected, hash := h.selectIndex(h.GetKey(added.Account, added.ID))
+	selected.insertSlot(slot{hash, serial})
 	h.entryCount++
-	chunk.Entries, chunk.addedAt = append(chunk.Entries, entry), now.Add(h.addedAge)
+	if missingCount := int(added.Account) + 1 - len(h.accounts); missingCount > 0 {
+		h.accounts = append(h.accounts, make([]accountItems, missingCount)...)
+	}
+	list := &h.accounts[added.Account]
+	added.previous, list.newest = list.newest, serial
+	list.count++
+	chunk.items, chunk.addedAt, chunk.Position = append(chunk.items, added), h.getUptime(now), min(chunk.Position, position)
 }
-
-// AddAge makes every present entry older by age.
-func (h *History) AddAge(age time.Duration) { h.addedAge += age }
 
 // GetChunkRange returns the number of the oldest chunk, and one more than that of the newest.
 func (h *History) GetChunkRange() (first, end uint64) {
@@ -128,15 +187,39 @@ func (h *History) GetChunkRange() (first, end uint64) {
 // GetChunk returns a chunk in GetChunkRange.
 func (h *History) GetChunk(number uint64) *Chunk { return h.chunks.At(int(number - h.firstChunk)) }
 
-// ExpireChunk drops the oldest chunk if all of its entries were added before cutoff.
-func (h *History) ExpireChunk(cutoff clock.Instant) (hasExpired bool) {
-	if h.chunks.Len() == 0 || h.chunks.Front().addedAt >= cutoff.Add(h.addedAge) {
+// Policy says how long entries are kept.
+type Policy struct {
+	Retention time.Duration
+	// Above MaxCount entries, those of an account with over ShareCount are kept for only MinRetention.
+	MaxCount, ShareCount int
+	MinRetention         time.Duration
+}
+
+// ExpireChunk drops the oldest chunk if it is due. The entries that policy keeps go to the newest chunk.
+func (h *History) ExpireChunk(now clock.Instant, policy Policy) (hasExpired bool) {
+	retention := policy.Retention
+	if h.entryCount > policy.MaxCount {
+		retention = policy.MinRetention
+	}
+	if h.chunks.Len() == 0 || h.getUptime(now).Sub(h.chunks.Front().addedAt) <= retention {
 		return false
 	}
-	for _, entry := range h.chunks.Front().Entries {
-		h.removeEntry(&entry)
+	oldest := h.chunks.Front()
+	for _, dropped := range oldest.items {
+		if !dropped.ID.IsZero() {
+			h.removeEntry(&dropped.Entry)
+		}
 	}
 	h.chunks.PopFront()
 	h.firstChunk++
+	for _, dropped := range oldest.items {
+		list := &h.accounts[dropped.Account]
+		age := time.Duration(h.getUptime(now)) - time.Duration(dropped.addedSeconds)*time.Second
+		isKept := !dropped.ID.IsZero() && int(list.count) <= policy.ShareCount && age < policy.Retention
+		list.count--
+		if isKept {
+			h.appendItem(now, dropped, oldest.Position)
+		}
+	}
 	return true
 }

@@ -16,6 +16,7 @@ const (
 	VerdictBarred                       // final: it never was, and this send of it never will be
 	VerdictBlocked                      // final: barred, and the sender is on the block list
 	VerdictForgotten                    // final: it will not be accepted, but it may have been
+	VerdictLost                         // final: barred, but a lost log tail or a former home may have accepted it
 	VerdictHeld                         // it waits in the early buffer for its predecessor
 	VerdictBusy                         // retry later: the relay has no room
 	VerdictFull                         // retry later: the sender's share of the mailbox is full
@@ -23,7 +24,7 @@ const (
 )
 
 // IsFinal reports whether v ends the sender's attempts.
-func (v Verdict) IsFinal() bool { return v <= VerdictForgotten }
+func (v Verdict) IsFinal() bool { return v <= VerdictLost }
 
 // Answer is the verdict on one attempt or cancel request.
 type Answer struct {
@@ -31,12 +32,18 @@ type Answer struct {
 	Sequence Sequence
 	Attempt  uint32 // 0 in the answer to a cancel request
 	Verdict  Verdict
+	// Horizon is set with VerdictForgotten if the only obstacle is that SavedAt does not follow it.
+	Horizon Timestamp
 }
 
 // Append appends a to a reply, which starts with the encoding of the pair's watermark.
 func (a *Answer) Append(buffer []byte) []byte {
 	buffer = a.Sequence.Append(append(append(buffer, byte(a.Verdict)), a.ID[:]...))
-	return binary.AppendUvarint(buffer, uint64(a.Attempt))
+	buffer = binary.AppendUvarint(buffer, uint64(a.Attempt))
+	if a.Verdict == VerdictForgotten {
+		buffer = a.Horizon.Append(buffer)
+	}
+	return buffer
 }
 
 // Reply is a batch of answers for one pair.
@@ -55,6 +62,9 @@ func (r *Reply) Decode(data []byte) error {
 		answer.Sequence, answer.Attempt = ReadSequence(&reader), uint32(reader.Uvarint())
 		if answer.Verdict == 0 || answer.Verdict >= verdictLimit {
 			reader.Fail()
+		}
+		if answer.Verdict == VerdictForgotten {
+			answer.Horizon = ReadTimestamp(&reader)
 		}
 		r.Answers = append(r.Answers, answer)
 	}

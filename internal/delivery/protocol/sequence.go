@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -72,8 +73,8 @@ func ReadSequence(reader *wire.Reader) Sequence {
 }
 
 // Timestamp is the epoch and the sender's calendar time at which a message was saved. A recipient
-// compares it with its horizon to learn whether it may have forgotten the message. A wrong clock
-// can make that comparison answer "unknown" needlessly, but never "no" wrongly.
+// compares it with its horizon to learn whether it may have forgotten the message. A sender whose
+// clock puts a new message below the horizon is told so, and raises the timestamp.
 type Timestamp struct {
 	Epoch     uint64
 	UnixMicro int64
@@ -109,6 +110,8 @@ type Descriptor struct {
 	// from Sequence only when a client retries a message whose outcome is unknown.
 	Origin  Sequence
 	SavedAt Timestamp
+	// Lineage is the sender's. Sequence numbers of two lineages are unrelated.
+	Lineage identity.Lineage
 }
 
 // IsRetry reports whether the message may have arrived under an earlier sequence number.
@@ -116,11 +119,18 @@ func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
 
 // Append appends the encoding of d.
 func (d *Descriptor) Append(buffer []byte) []byte {
-	return d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
+	buffer = d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
+	return binary.AppendUvarint(buffer, uint64(d.Lineage))
 }
 
 // Read decodes a Descriptor into d.
 func (d *Descriptor) Read(reader *wire.Reader) {
+	d.ReadVersion1(reader)
+	d.Lineage = identity.Lineage(reader.Uvarint())
+}
+
+// ReadVersion1 decodes the Descriptor of a log record of version 1, which has no lineage.
+func (d *Descriptor) ReadVersion1(reader *wire.Reader) {
 	reader.Fill(d.ID[:])
-	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
+	d.Sequence, d.Origin, d.SavedAt, d.Lineage = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader), 0
 }

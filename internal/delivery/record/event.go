@@ -3,6 +3,7 @@ package record
 import (
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -78,15 +79,19 @@ const (
 	ReasonForgotten
 	ReasonStorageError
 	ReasonDataLoss
+	ReasonLost // as ReasonForgotten, except that the recipient will accept a retry
 	reasonLimit
 )
 
 var reasons = [reasonLimit]string{
 	"", "no_answer", "no_route", "network_overloaded", "epoch_unavailable", "key_unusable",
-	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss",
+	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten",
 }
 
 func (r Reason) String() string { return reasons[r] }
+
+// IsFinal reports whether an unknown outcome with this reason can never be settled.
+func (r Reason) IsFinal() bool { return r == ReasonForgotten || r == ReasonLost }
 
 // Event is one step in the life of a message. An event of TypeSent whose Outcome is not
 // OutcomePending is the compacted form of a failed message.
@@ -98,14 +103,15 @@ type Event struct {
 	Stamp     protocol.Sequence // orders the event in the mailbox
 	LostStamp protocol.Sequence // RoleLate: its Stamp before the data loss
 	protocol.Descriptor
-	Peer       identity.AccountID
-	PeerHandle []byte // in Epoch; empty if it is not known
-	Epoch      uint64
-	Floor      protocol.Sequence // TypeMessage
-	Hops       uint32            // TypeMessage
-	Deadline   int64             // other types: Unix microseconds
-	Attempts   uint32            // other types
-	Content    []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
+	Peer        identity.AccountID
+	PeerHandle  []byte // in Epoch; empty if it is not known
+	Epoch       uint64
+	Floor       protocol.Sequence // TypeMessage
+	Hops        uint32            // TypeMessage
+	Deadline    int64             // other types: Unix microseconds
+	ClockOffset clock.Offset      // TypeSent: of the clock that Deadline refers to
+	Attempts    uint32            // other types
+	Content     []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
 
 // Append appends the record of an event of account.
@@ -118,6 +124,9 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	} else {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(e.Deadline)), uint64(e.Attempts))
 	}
+	if e.Type == TypeSent {
+		buffer = binary.AppendUvarint(buffer, uint64(e.ClockOffset))
+	}
 	if e.Roles&RoleLate != 0 {
 		buffer = e.LostStamp.Append(buffer)
 	}
@@ -127,19 +136,26 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 // HasContent reports whether events of e's type carry Content.
 func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == TypeSent }
 
-func (e *Event) read(reader *wire.Reader) {
+func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	*e = Event{
 		Roles: readEnum(reader, roleLimit), Type: readEnum(reader, typeLimit),
 		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
 		Stamp: protocol.ReadSequence(reader),
 	}
-	e.Read(reader)
+	if foundVersion > 1 {
+		e.Read(reader)
+	} else {
+		e.ReadVersion1(reader)
+	}
 	reader.Fill(e.Peer[:])
 	e.PeerHandle, e.Epoch = reader.Bytes(), reader.Uvarint()
 	if e.Type == TypeMessage {
 		e.Floor, e.Hops = protocol.ReadSequence(reader), uint32(reader.Uvarint())
 	} else {
 		e.Deadline, e.Attempts = int64(reader.Uint64()), uint32(reader.Uvarint())
+	}
+	if e.Type == TypeSent && foundVersion > 1 {
+		e.ClockOffset = clock.Offset(reader.Uvarint())
 	}
 	if e.Roles&RoleLate != 0 {
 		e.LostStamp = protocol.ReadSequence(reader)

@@ -17,11 +17,12 @@ var errChecksum = errors.New("checksum does not match")
 
 // Piece is a part of an account's export.
 //
-//	version | account ID (16) | move counter (4) | offset (8) | next (8) | records | CRC-32 (4)
+//	version | account ID (16) | move counter (4) | offset (8) | next (8) | time (8) | records | CRC-32 (4)
 type Piece struct {
 	Account      identity.AccountID
 	MoveCounter  uint32
 	Offset, Next uint64 // chain the pieces, so that a missing one is detected
+	WrittenAt    int64  // Unix microseconds on the clock that the deadlines of its messages refer to; 0 in version 1
 	Records      []byte // each with a length prefix
 }
 
@@ -31,7 +32,10 @@ func (p *Piece) AddRecord(encoded []byte) { p.Records = wire.AppendBytes(p.Recor
 // Encode returns the encoding of p.
 func (p *Piece) Encode() []byte {
 	buffer := binary.LittleEndian.AppendUint32(append([]byte{version}, p.Account[:]...), p.MoveCounter)
-	buffer = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, p.Offset), p.Next), p.Records...)
+	for _, field := range [...]uint64{p.Offset, p.Next, uint64(p.WrittenAt)} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, field)
+	}
+	buffer = append(buffer, p.Records...)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer))
 }
 
@@ -43,11 +47,15 @@ func DecodePiece(data []byte) (piece Piece, records []Record, err error) {
 		return piece, nil, errChecksum
 	}
 	reader := wire.NewReader(data[:size])
-	if reader.Uint8() != version || len(data) > message.MaxExportPieceSize {
+	found := reader.Uint8()
+	if found < 1 || found > version || len(data) > message.MaxExportPieceSize {
 		reader.Fail()
 	}
 	reader.Fill(piece.Account[:])
 	piece.MoveCounter, piece.Offset, piece.Next = reader.Uint32(), reader.Uint64(), reader.Uint64()
+	if found > 1 {
+		piece.WrittenAt = int64(reader.Uint64())
+	}
 	piece.Records = data[size-reader.Len() : size]
 	for reader.Len() > 0 {
 		var decoded Record
@@ -64,8 +72,10 @@ func DecodePiece(data []byte) (piece Piece, records []Record, err error) {
 
 func (r *Record) isExportOf(account identity.AccountID) bool {
 	switch {
-	case r.Kind == KindHorizon:
+	case r.Kind == KindGaps: // version 1 names no account, so the importer sets it
 		return true
+	case r.Credentials != nil:
+		return false
 	case r.Kind == KindHistory:
 		return !slices.ContainsFunc(r.History, func(entry HistoryEntry) bool { return entry.Sender != account || entry.ID.IsZero() })
 	case r.Kind == KindEvent && r.Event.HasContent():

@@ -18,7 +18,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-const version = 1
+// version is that of new records and pieces. Those of version 1 are still read.
+const version = 2
 
 // MaxSize is the size limit of a record, in bytes.
 const MaxSize = 32 << 10
@@ -34,10 +35,10 @@ const (
 	KindEvent    Kind = iota // Event
 	KindPair                 // Peer, Pair: a change to what the account remembers about sender Peer
 	KindHistory              // History: delivered messages of any accounts
-	KindHorizon              // Horizon, NotifiedGeneration
+	KindGaps                 // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
 	KindToken                // Token, Freed
 	KindBlock                // Peer, Blocked
-	KindHome                 // Home, Freed
+	KindHome                 // Home, Freed, Credentials
 	KindPurge                // deletes the account's events, outgoing messages, tokens and block list
 	KindAbsorbed             // Absorbed
 	KindTick                 // a minute of uptime has passed since the previous one
@@ -63,25 +64,6 @@ type Token struct {
 	Acknowledged mailbox.Cursor
 }
 
-// Phase says whether this relay is an account's home.
-type Phase uint8
-
-// The phases of an account. Outside PhaseActive it neither sends, receives nor serves clients.
-const (
-	PhaseActive Phase = iota
-	PhaseImporting
-	PhaseExported
-	PhaseDiscarded
-	phaseLimit
-)
-
-// Home is an account's relation to this relay.
-type Home struct {
-	MoveCounter uint32
-	Phase       Phase
-	Destination identity.RelayTag // of the export; stored in PhaseExported only
-}
-
 // HistoryEntry is a history.Entry with the ID of its account. Entry.Account is not stored.
 type HistoryEntry struct {
 	Sender identity.AccountID
@@ -91,18 +73,19 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in KindHistory, KindHorizon and KindTick
+	Account identity.AccountID // zero in KindHistory and KindTick
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
 	PairAge dedup.Age
 	History []HistoryEntry
-	Horizon protocol.Timestamp // dedup.Table.Horizon
+	Gaps    dedup.Gaps
 	Token   Token
 	Freed   protocol.Sequence // mailbox.Mailbox.Freed
 	Blocked bool
 	Home    Home
 
+	Credentials        *Credentials        // nil if the keys directory has the only copy, and Home.Lineage is 0
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
 }
@@ -121,6 +104,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		fallthrough
 	case KindPair:
 		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
 		for _, accepted := range r.Pair.Accepted {
 			buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
 		}
@@ -130,8 +114,8 @@ func (r *Record) Append(buffer []byte) []byte {
 			buffer = binary.AppendUvarint(append(append(buffer, entry.Sender[:]...), entry.ID[:]...), entry.Epoch)
 			buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, uint64(entry.Deadline)), uint64(entry.Attempts))
 		}
-	case KindHorizon:
-		buffer = binary.AppendUvarint(r.Horizon.Append(buffer), r.NotifiedGeneration)
+	case KindGaps:
+		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
 		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
@@ -141,10 +125,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
-		buffer = r.Freed.Append(append(binary.LittleEndian.AppendUint32(buffer, r.Home.MoveCounter), byte(r.Home.Phase)))
-		if r.Home.Phase == PhaseExported {
-			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Home.Destination))
-		}
+		buffer = r.appendHome(buffer)
 	case KindAbsorbed:
 		for _, stamp := range r.Absorbed {
 			buffer = stamp.Append(buffer)
@@ -159,24 +140,28 @@ func (r *Record) Decode(data []byte) error {
 		return fmt.Errorf("record has %d bytes, the limit is %d", len(data), MaxSize)
 	}
 	reader := wire.NewReader(data)
-	if found := reader.Uint8(); found != version {
-		return fmt.Errorf("record has format version %d, this software reads version %d", found, version)
+	found := reader.Uint8()
+	if found < 1 || found > version {
+		return fmt.Errorf("record has format version %d, this software reads versions 1 to %d", found, version)
 	}
 	r.Kind = readEnum(&reader, kindLimit)
 	reader.Fill(r.Account[:])
 	switch r.Kind {
 	case KindEvent:
-		r.Event.read(&reader)
+		r.Event.read(&reader, found)
 	case KindAgedPair:
 		r.PairAge.IdleSeconds, r.PairAge.IncarnationSeconds = uint32(reader.Uvarint()), uint32(reader.Uvarint())
 		r.PairAge.Incarnation = protocol.Incarnation(reader.Uvarint())
 		fallthrough
 	case KindPair:
-		r.readPair(&reader)
+		r.readPair(&reader, found)
 	case KindHistory:
 		r.readHistory(&reader)
-	case KindHorizon:
-		r.Horizon, r.NotifiedGeneration = protocol.ReadTimestamp(&reader), reader.Uvarint()
+	case KindGaps:
+		r.Gaps, r.NotifiedGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint()
+		if found > 1 {
+			r.Gaps.CompleteFrom = reader.Uvarint()
+		}
 	case KindToken:
 		reader.Fill(r.Token.Hash[:])
 		r.Token.Status = readEnum(&reader, tokenStatusLimit)
@@ -188,11 +173,7 @@ func (r *Record) Decode(data []byte) error {
 		reader.Fill(r.Peer[:])
 		r.Blocked = reader.Bool()
 	case KindHome:
-		r.Home = Home{MoveCounter: reader.Uint32(), Phase: readEnum(&reader, phaseLimit)}
-		r.Freed = protocol.ReadSequence(&reader)
-		if r.Home.Phase == PhaseExported {
-			r.Home.Destination = identity.RelayTag(reader.Uint64())
-		}
+		r.readHome(&reader)
 	case KindAbsorbed:
 		for r.Absorbed = nil; reader.Len() > 0; {
 			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))
@@ -201,11 +182,14 @@ func (r *Record) Decode(data []byte) error {
 	return reader.Finish()
 }
 
-func (r *Record) readPair(reader *wire.Reader) {
+func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 	reader.Fill(r.Peer[:])
 	r.Pair = dedup.State{
 		Watermark: protocol.ReadSequence(reader), Floor: protocol.ReadSequence(reader),
 		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
+	}
+	if foundVersion > 1 {
+		r.Pair.Lineage, r.Pair.FirstEpoch = identity.Lineage(reader.Uvarint()), reader.Uvarint()
 	}
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}

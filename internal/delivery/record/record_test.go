@@ -19,7 +19,7 @@ import (
 func listTestRecords() []Record {
 	account, peer := identity.AccountID{1}, identity.AccountID{2}
 	sequence, timestamp := protocol.Sequence{Incarnation: 3, Counter: 400}, protocol.Timestamp{Epoch: 5, UnixMicro: 6}
-	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp}
+	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31}
 	return []Record{
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleMailbox | RoleState, Stamp: sequence, Descriptor: descriptor, Peer: peer, PeerHandle: []byte("peer"),
@@ -29,13 +29,16 @@ func listTestRecords() []Record {
 			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, Attempts: 9,
 		}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
-			Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
+			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
 		}},
 		{Kind: KindHistory, History: []HistoryEntry{{account, history.Entry{ID: message.ID{7}, Epoch: 5, Deadline: 8, Attempts: 9}}}},
-		{Kind: KindHorizon, Horizon: timestamp, NotifiedGeneration: 3},
+		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
-		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{2, PhaseExported, 7}},
+		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{0, 2, PhaseExported, 7}},
+		{Kind: KindHome, Account: account, Home: Home{Lineage: 8}, Credentials: &Credentials{
+			Keys: identity.NewPrivateKeys([]identity.Seed{{1}, {2}}), InitialTokens: []message.TokenHash{{4}}, Departures: []Departure{{5, 6}},
+		}},
 		{Kind: KindAbsorbed, Account: account, Absorbed: []protocol.Sequence{sequence}},
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
@@ -63,7 +66,7 @@ func TestPieceCannotChangeAnotherAccount(t *testing.T) {
 	for _, foreign := range listTestRecords() {
 		piece := Piece{Account: identity.AccountID{9}}
 		piece.AddRecord(foreign.Append(nil))
-		if _, _, err := DecodePiece(piece.Encode()); (err == nil) != (foreign.Kind == KindHorizon) {
+		if _, _, err := DecodePiece(piece.Encode()); (err == nil) != (foreign.Kind == KindGaps) {
 			t.Errorf("DecodePiece returned %v for another account's record of kind %d", err, foreign.Kind)
 		}
 	}
@@ -88,7 +91,7 @@ func FuzzPiece(f *testing.F) {
 	f.Add(encoded[:len(encoded)-crc32.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = binary.LittleEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data))
-		if piece, _, err := DecodePiece(data); err == nil && !bytes.Equal(piece.Encode(), data) {
+		if piece, _, err := DecodePiece(data); err == nil && data[0] == version && !bytes.Equal(piece.Encode(), data) {
 			t.Fatalf("piece %+v does not encode to its input", piece)
 		}
 	})

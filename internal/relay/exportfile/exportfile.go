@@ -1,6 +1,6 @@
 // Package exportfile defines the file that moves an account between relays:
 //
-//	"hypermesh account 1\n"  frame(header JSON)  frame(piece)...  frame(empty)
+//	"hypermesh account 2\n"  frame(header JSON)  frame(piece)...  frame(empty)
 //
 // A frame is a payload's length and CRC-32C, each 4 bytes little-endian, then the payload.
 // The pieces are those of message.Mover. The file holds private keys and messages in clear.
@@ -20,14 +20,16 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-const magic = "hypermesh account 1\n"
+// Version 1 has no lineage, and pieces of version 1.
+const magic, magicVersion1 = "hypermesh account 2\n", "hypermesh account 1\n"
 
 // Header names the account and holds its keys.
 type Header struct {
 	Network     graph.Hash          `json:"network"`
 	ID          identity.AccountID  `json:"id"`
 	Handle      string              `json:"handle"`
-	Seeds       []config.SecretSeed `json:"seeds"`        // oldest first
+	Seeds       []config.SecretSeed `json:"seeds"` // oldest first
+	Lineage     identity.Lineage    `json:"lineage,omitzero"`
 	MoveCounter uint32              `json:"move_counter"` // at the new home
 	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
 }
@@ -80,8 +82,8 @@ func WritePiece(output io.Writer, piece []byte) error {
 // ReadHeader reads the start of a file.
 func ReadHeader(input io.Reader) (header Header, err error) {
 	var prefix [len(magic)]byte
-	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:]) != magic {
-		return header, errors.New("the file is not an account export of format version 1")
+	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:]) != magic && string(prefix[:]) != magicVersion1 {
+		return header, errors.New("the file is not an account export of format version 1 or 2")
 	}
 	encoded, err := ReadPiece(input)
 	if err != nil {

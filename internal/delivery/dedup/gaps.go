@@ -1,0 +1,19 @@
+package dedup
+
+import "mosaiccommons.example/hypermesh/internal/delivery/protocol"
+
+// Gaps says which messages a relay may have accepted without remembering them. Gaps merge by maximum.
+type Gaps struct {
+	// Horizon is at or above the State.Newest of every pair that was dropped. Nothing up to it is
+	// accepted, because it could be a replay.
+	Horizon protocol.Timestamp
+	// A message from before the epoch CompleteFrom may be in a log tail that was lost, or at a former
+	// home whose key was lost. It is accepted, but never said not to have arrived.
+	CompleteFrom uint64
+}
+
+// Merge adds the gaps of other to g.
+func (g *Gaps) Merge(other Gaps) {
+	g.Horizon.RaiseTo(other.Horizon)
+	g.CompleteFrom = max(g.CompleteFrom, other.CompleteFrom)
+}

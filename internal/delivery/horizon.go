@@ -1,0 +1,25 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+)
+
+// passHorizon raises the timestamps of a conversation's messages above the horizon that its recipient
+// has reported for rejected. It reports whether rejected can now be accepted.
+//
+// A recipient drops a pair only after twice Limits.MessageTimeout without a request. A message that was
+// first sent in this run and is still pending is younger, so it is below the horizon only by a wrong clock.
+func (e *Engine) passHorizon(c *conversation, rejected *outgoing, horizon protocol.Timestamp) bool {
+	isYoung := func(queued *outgoing) bool {
+		return queued.isPending() && !queued.IsRetry() && queued.Sequence.Incarnation == e.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
+	}
+	if !isYoung(rejected) {
+		return false
+	}
+	for queued := range c.queue.Iter() {
+		if isYoung(queued) {
+			queued.SavedAt.RaiseTo(protocol.Timestamp{Epoch: horizon.Epoch, UnixMicro: horizon.UnixMicro + 1})
+		}
+	}
+	return horizon.Less(rejected.SavedAt)
+}

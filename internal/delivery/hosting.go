@@ -1,0 +1,245 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// Two places say which accounts a relay hosts: its keys directory, which can be a backup of any age,
+// and its log, which lacks the accounts that were created while the relay was stopped. The log
+// therefore copies what the directory lists, and wins wherever it has the later state.
+
+// listing is one key of an account in the keys directory.
+type listing struct {
+	identity.Account
+	tokens []message.TokenHash
+}
+
+// Hosting is what the keys directory should hold about an account: nothing, if it has no Keys.
+type Hosting struct {
+	Keys        []*identity.PrivateKey // oldest first
+	Lineage     identity.Lineage
+	MoveCounter uint32
+	Tokens      []message.TokenHash
+}
+
+// AddAccount hosts an account that tokens open, as the keys directory lists it. For an account that is
+// already hosted, it adds the key, which takes effect in the epochs that list it. Before Recover, the
+// call takes effect in Recover.
+func (e *Engine) AddAccount(now clock.Instant, added identity.Account, tokens []message.TokenHash) {
+	if !e.isRecovered() {
+		e.accounts.listings = append(e.accounts.listings, listing{added, tokens})
+		return
+	}
+	owner := e.accounts.getOrCreate(added.ID)
+	if e.accounts.mergeListing(owner, listing{added, tokens}) {
+		e.logCredentials(now, owner)
+	}
+}
+
+// applyListings reconciles the keys directory with the replayed log, and finds the accounts whose
+// entries in it are out of date.
+func (e *Engine) applyListings(now clock.Instant) {
+	table := &e.accounts
+	for _, listed := range table.listings {
+		table.getOrCreate(listed.ID)
+	}
+	type comparison struct {
+		keyCount            int
+		isChanged, isBehind bool
+	}
+	comparisons := make([]comparison, len(table.all))
+	for _, listed := range table.listings {
+		owner := table.byID[listed.ID]
+		compared := &comparisons[owner.index]
+		compared.isChanged = table.mergeListing(owner, listed) || compared.isChanged
+		compared.keyCount++
+		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
+			listed.MoveCounter != owner.home.MoveCounter && owner.home.Phase == record.PhaseActive
+	}
+	table.listings = nil
+	for index, compared := range comparisons {
+		owner := table.all[index]
+		if compared.isChanged {
+			e.logCredentials(now, owner)
+		}
+		if compared.isBehind || compared.keyCount != len(owner.keys) {
+			table.outdated = append(table.outdated, owner.id)
+		}
+		if owner.lacksKeys() {
+			table.keyless = append(table.keyless, owner)
+		}
+	}
+}
+
+// mergeListing applies listed unless the log has a later state, and reports whether owner changed.
+func (t *accountTable) mergeListing(owner *account, listed listing) (isChanged bool) {
+	home := &owner.home
+	isSameLineage := listed.Lineage == home.Lineage
+	switch {
+	case owner.hasLeft(listed.Lineage, listed.MoveCounter):
+		return false
+	case isSameLineage && listed.MoveCounter > home.MoveCounter: // the log is older than the account's import
+		*home = record.Home{Lineage: listed.Lineage, MoveCounter: listed.MoveCounter}
+		isChanged = true
+	case !isSameLineage && (home.Phase == record.PhaseDiscarded || home.Phase == record.PhaseActive && len(owner.keys) == 0):
+		owner.beginLineage(listed.Lineage, listed.MoveCounter)
+		home.Phase = record.PhaseActive
+	}
+	// Another lineage of an account that the log holds keys of was created after an old backup was
+	// restored. It continues the log's lineage, as a rotated key does.
+	isNewKey := owner.findKey(listed.Key.Public()) == nil
+	if isNewKey && (!isSameLineage || !owner.hasLoggedCredentials) {
+		t.addInitialTokens(owner, listed.tokens)
+	}
+	if isNewKey {
+		t.setKeys(owner, append(owner.keys, listed.Key))
+	}
+	return isChanged || isNewKey
+}
+
+// hasLeft reports whether the account was discarded or replaced here after it had that lineage and move counter.
+func (a *account) hasLeft(lineage identity.Lineage, moveCounter uint32) bool {
+	if lineage == a.home.Lineage {
+		return a.home.Phase == record.PhaseDiscarded && moveCounter <= a.home.MoveCounter
+	}
+	return a.state != nil && slices.ContainsFunc(a.state.departures, func(departure record.Departure) bool {
+		return departure.Lineage == lineage && moveCounter <= departure.MoveCounter
+	})
+}
+
+// beginLineage replaces the account's lineage, and remembers the earlier one if it has ended here.
+func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
+	state := a.getState()
+	state.departures = slices.DeleteFunc(state.departures, func(departure record.Departure) bool { return departure.Lineage == lineage })
+	if a.home.Phase != record.PhaseActive {
+		state.departures = append(state.departures, record.Departure{Lineage: a.home.Lineage, MoveCounter: a.home.MoveCounter})
+		state.departures = state.departures[max(0, len(state.departures)-record.MaxDepartures):]
+	} else { // its mailbox stays, so its stamps must go on rising
+		moveCounter = max(moveCounter, a.home.MoveCounter)
+	}
+	a.home.Lineage, a.home.MoveCounter, state.gaps.CompleteFrom = lineage, moveCounter, 0
+}
+
+// logCredentials copies the account's keys to the log. It skips an account that is as a test cluster
+// or version 0.1 created it, so that a first start need not write a record for every account.
+func (e *Engine) logCredentials(now clock.Instant, owner *account) {
+	if owner.hasLoggedCredentials || owner.home.Lineage != 0 || owner.home.MoveCounter > 0 || len(owner.keys) > 1 {
+		owner.hasLoggedCredentials = true
+		e.appendSetting(now, owner, newHomeRecord(owner), true)
+	}
+}
+
+// restoreHome applies a replayed record of KindHome.
+func (t *accountTable) restoreHome(owner *account, replayed *record.Record) {
+	owner.home = replayed.Home
+	if credentials := replayed.Credentials; credentials != nil {
+		owner.hasLoggedCredentials, owner.initialTokens, owner.state.departures = true, nil, credentials.Departures
+		t.setKeys(owner, credentials.Keys)
+		t.addInitialTokens(owner, credentials.InitialTokens)
+	}
+}
+
+func (t *accountTable) setKeys(owner *account, keys []*identity.PrivateKey) {
+	t.hostedCount += min(1, len(keys)) - min(1, len(owner.keys))
+	owner.keys = keys[max(0, len(keys)-record.MaxKeys):]
+}
+
+// lacksKeys reports whether the log has data of an active account whose keys are nowhere on this relay.
+func (a *account) lacksKeys() bool {
+	return len(a.keys) == 0 && a.home.Phase == record.PhaseActive && a.state != nil &&
+		(a.home.MoveCounter > 0 || len(a.state.mailbox.Entries()) > 0)
+}
+
+// ListKeylessAccounts returns the accounts that the relay cannot serve because it has lost their keys.
+func (e *Engine) ListKeylessAccounts() (ids []identity.AccountID) {
+	for _, owner := range e.accounts.keyless {
+		if owner.lacksKeys() {
+			ids = append(ids, owner.id)
+		}
+	}
+	return ids
+}
+
+// TakeOutdatedAccounts returns, once, the accounts for which Recover found that the keys directory
+// differs from GetHosting.
+func (e *Engine) TakeOutdatedAccounts() []identity.AccountID {
+	outdated := e.accounts.outdated
+	e.accounts.outdated = nil
+	return outdated
+}
+
+// GetHosting describes an account after Recover.
+func (e *Engine) GetHosting(id identity.AccountID) Hosting {
+	owner := e.accounts.byID[id]
+	if owner == nil {
+		return Hosting{}
+	}
+	return Hosting{slices.Clone(owner.keys), owner.home.Lineage, owner.home.MoveCounter, slices.Clone(owner.initialTokens)}
+}
+
+// HasAccount reports whether the relay hosts an account, or its log says anything about it.
+func (e *Engine) HasAccount(id identity.AccountID) bool { return e.accounts.byID[id] != nil }
+
+// IsRetired reports whether an account was exported or deleted from this relay, or its import is
+// unfinished. The relay must not claim to host it. The result is false before Recover.
+func (e *Engine) IsRetired(id identity.AccountID) bool {
+	found := e.accounts.byID[id]
+	return e.isRecovered() && found != nil && found.home.Phase != record.PhaseActive
+}
+
+// GetDestination returns the relay that an account is exported to, until it is discarded.
+func (e *Engine) GetDestination(id identity.AccountID) (destination identity.RelayTag, isExported bool) {
+	if found := e.accounts.byID[id]; found != nil && found.home.Phase == record.PhaseExported {
+		return found.home.Destination, true
+	}
+	return 0, false
+}
+
+// DeleteAccount implements message.Mover.
+func (e *Engine) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
+	switch owner := e.accounts.byID[id]; {
+	case !e.isRecovered():
+		done(errRecovering)
+	case owner == nil:
+		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
+	default:
+		e.discardAccount(now, owner)
+		e.awaitCommit(now, completion{done: done})
+	}
+}
+
+// discardAccount durably deletes an account's keys and data, and ends its sessions.
+func (e *Engine) discardAccount(now clock.Instant, owner *account) {
+	e.suspendMessages(owner)
+	e.accounts.setKeys(owner, nil)
+	owner.initialTokens, owner.getState().location = nil, location{}
+	e.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
+	e.deleteAccountData(now, owner)
+	owner.notifyWatchers()
+}
+
+// deleteAccountData durably purges an account that is not active.
+func (e *Engine) deleteAccountData(now clock.Instant, owner *account) {
+	for _, entry := range owner.state.mailbox.Entries() {
+		e.chargeEntry(owner, entry, -1)
+	}
+	e.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
+	e.purgeAccount(owner)
+}
+
+// purgeAccount deletes an account's data, except its pairs and history, which stay true and expire.
+func (e *Engine) purgeAccount(owner *account) {
+	for _, retained := range e.listOwnMessages(owner) {
+		e.forgetMessage(retained)
+	}
+	state := owner.getState()
+	e.chargeBlockList(owner, -len(state.blocked))
+	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
+	state.gaps.CompleteFrom = 0
+}

@@ -1,0 +1,128 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// minHistoryShare is the number of delivered messages that every account can have in the history for
+// the whole of Limits.Retention.
+const minHistoryShare = 64
+
+var (
+	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
+	errOwnEvents   = refuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
+	errOwnShare    = refuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
+)
+
+// getAllowance returns how much an account may store of received messages, and separately of all else.
+// Live data gets half of the log's capacity, so that compaction has room and copies a byte about once.
+func (e *Engine) getAllowance() int64 {
+	limit := min(e.limits.TotalMailboxBytes, e.log.GetCapacity()/2-e.estimateIndexBytes())
+	return e.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: e.accounts.hostedCount})
+}
+
+// checkStorage returns why owner cannot store one more message or setting, or nil.
+func (e *Engine) checkStorage(now clock.Instant, owner *account) error {
+	usage := &owner.state.usage
+	eventBytes := usage[quota.ClassOwn]
+	excessCount := max(0, e.outbox.history.CountEntries(owner.index)-e.getHistoryPolicy().ShareCount)
+	otherBytes := usage[quota.ClassRetained] + int64(excessCount)*historyEntrySize
+	refusal, cause := errOwnShare, e.counters.refusedStorage
+	switch {
+	case !e.log.HasRoom() || e.outbox.history.Len() >= e.limits.MaxHistoryMessages:
+		refusal = errStorageFull
+	case eventBytes < e.limits.MailboxBytes && eventBytes+otherBytes < e.getAllowance():
+		return nil
+	case eventBytes >= min(otherBytes, e.limits.MailboxBytes):
+		refusal, cause = errOwnEvents, e.counters.refusedMailbox
+	}
+	cause.Increment()
+	e.expireOutbox(now)
+	e.checkCompaction(now)
+	return refusal
+}
+
+func (e *Engine) getMailboxLimit() int64 { return min(e.limits.MailboxBytes, e.getAllowance()) }
+
+// isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
+func (e *Engine) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
+	return exceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], e.getMailboxLimit())
+}
+
+// chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
+func (e *Engine) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
+	charge, class := int64(sign)*computeCharge(int(entry.Size)), quota.ClassOwn
+	if entry.Pair != 0 {
+		class = quota.ClassReceived
+		e.inbox.pairs.At(entry.Pair).UnreadBytes += charge
+	}
+	e.inbox.eventCount += sign
+	e.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
+}
+
+// chargeMessage is chargeEntry for a pending or failed message.
+func (e *Engine) chargeMessage(retained *outgoing, sign int) {
+	e.outbox.recordBytes += int64(sign) * int64(retained.size)
+	e.inbox.ledger.Charge(retained.sender.id, &retained.sender.state.usage, quota.ClassRetained, int64(sign)*retained.getCharge())
+}
+
+func (e *Engine) chargeBlockList(owner *account, addedCount int) {
+	e.inbox.ledger.Charge(owner.id, &owner.state.usage, quota.ClassRetained, int64(addedCount)*settingSize)
+}
+
+// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
+func (e *Engine) listOwnMessages(sender *account) []*outgoing {
+	if sender.getState().usage[quota.ClassRetained] == 0 {
+		return nil // without a scan
+	}
+	return e.outbox.listMessages(func(retained *outgoing) bool { return retained.sender == sender })
+}
+
+// getHistoryPolicy gives statuses and idempotency keys an eighth of the log's capacity.
+func (e *Engine) getHistoryPolicy() history.Policy {
+	maxCount := int(min(int64(e.limits.HistoryMessages), e.log.GetCapacity()/8/historyEntrySize))
+	return history.Policy{
+		Retention: e.limits.Retention.Duration, MinRetention: e.limits.MessageTimeout.Duration,
+		MaxCount: maxCount, ShareCount: max(minHistoryShare, maxCount/max(1, e.accounts.countHosted())),
+	}
+}
+
+func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
+	return e.outbox.history.ExpireChunk(now, e.getHistoryPolicy())
+}
+
+// StorageUse is what one account stores, with the overhead that byte limits count for each item.
+type StorageUse struct {
+	Account string // see epochSet.getName
+	// ReceivedBytes is for unacknowledged messages, and OtherBytes for all else.
+	ReceivedBytes, OtherBytes int64
+	// IsFull says that the relay refuses at least the account's busiest sender, or the account itself.
+	IsFull bool
+}
+
+// ListLargestAccounts returns up to count of the accounts that store the most, largest first.
+func (e *Engine) ListLargestAccounts(count int) (uses []StorageUse) {
+	if !e.isRecovered() {
+		return nil
+	}
+	for _, holder := range e.inbox.ledger.ListLargest(count) {
+		received := holder.Usage[quota.ClassReceived]
+		other := holder.Usage.Sum() - received
+		uses = append(uses, StorageUse{e.epochs.getName(holder.Account), received, other, max(2*received, other) >= e.getMailboxLimit()})
+	}
+	return uses
+}
+
+// GetStoredBytes returns what an account stores.
+func (e *Engine) GetStoredBytes(id identity.AccountID) int64 {
+	if found := e.accounts.byID[id]; found != nil && found.state != nil {
+		return found.state.usage.Sum()
+	}
+	return 0
+}

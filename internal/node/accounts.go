@@ -1,0 +1,51 @@
+package node
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// AddAccount starts to host an account, or adds a key to a hosted one.
+func (n *Node) AddAccount(now clock.Instant, account Account) {
+	n.Delivery.AddAccount(now, account.Account, account.Tokens)
+	if n.recovered {
+		n.AnnounceAccount(now, account.ID)
+		return
+	}
+	n.Overlay.AddAccount(now, account.Account)
+	n.initialAccounts = append(n.initialAccounts, account.ID)
+}
+
+// AnnounceAccount makes the overlay claim an active account under the keys and move counter that the log has for it.
+func (n *Node) AnnounceAccount(now clock.Instant, id identity.AccountID) {
+	if n.Delivery.IsRetired(id) {
+		return
+	}
+	hosting := n.Delivery.GetHosting(id)
+	for _, key := range hosting.Keys {
+		n.Overlay.AddAccount(now, identity.Account{ID: id, Key: key, Lineage: hosting.Lineage, MoveCounter: hosting.MoveCounter})
+	}
+}
+
+// WithdrawIfRetired stops the overlay from claiming an account that has been exported or deleted.
+func (n *Node) WithdrawIfRetired(now clock.Instant, id identity.AccountID) {
+	if n.Delivery.IsRetired(id) {
+		n.Overlay.RemoveAccount(now, id)
+	}
+}
+
+// reconcileAccounts runs once the log is replayed. Until then the overlay knows only the keys directory.
+func (n *Node) reconcileAccounts(now clock.Instant) {
+	for _, id := range n.initialAccounts {
+		n.WithdrawIfRetired(now, id)
+	}
+	n.initialAccounts = nil
+	outdated := n.Delivery.TakeOutdatedAccounts()
+	for _, id := range outdated {
+		n.Overlay.RemoveAccount(now, id)
+		n.AnnounceAccount(now, id)
+	}
+	if len(outdated) > 0 && n.handleOutdatedAccounts != nil {
+		n.handleOutdatedAccounts(outdated)
+	}
+}

@@ -1,0 +1,170 @@
+// Package peerclock compares a relay's calendar clock with those of its peers.
+//
+// A deadline that outlives a process, through a restart or an account's move, can only be carried by
+// calendar time. It is therefore stored with the clock's offset from the peers', and converted by the
+// offset of the process that takes it over. While its clock is right, a relay asks its peers only once.
+package peerclock
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	sampleCount = 7
+	// tolerance is how far two clocks may differ and still agree, and the longest usable round trip.
+	tolerance = 2 * time.Second
+	// settleTimeout is how long a start waits for answers after the first query.
+	settleTimeout = time.Second
+	// refreshInterval is the least time between two rounds of queries while the local clock is outvoted.
+	refreshInterval = time.Minute
+)
+
+// A query is the protocol byte alone. An answer adds the peer's time, in Unix microseconds.
+const querySize, answerSize = 1, 9
+
+// sample is a peer's clock, as the time that it showed at Instant 0.
+type sample struct {
+	endpoint netip.AddrPort // the shards of one relay share it, and count once
+	origin   time.Time
+}
+
+// Clock is a state machine without I/O. It is not safe for concurrent use.
+type Clock struct {
+	links   link.Links
+	local   clock.Wall
+	queries map[link.Peer]clock.Instant // unanswered
+	samples []sample                    // oldest first
+
+	// consensus is the origin of the peers' clocks, or zero if they disagree.
+	consensus    time.Time
+	isUnanimous  bool
+	settleAt     clock.Instant // 0 before the first query, and Never once the clock is settled
+	queriedAt    clock.Instant
+	isRefreshDue bool
+}
+
+var _ link.Handler = (*Clock)(nil)
+
+// New returns a Clock that measures local.
+func New(links link.Links, local clock.Wall) *Clock {
+	return &Clock{links: links, local: local, queries: map[link.Peer]clock.Instant{}}
+}
+
+// MeasureOffset returns how far the local clock is ahead of the peers'. A wrong offset is worse than an
+// unknown one, so it takes two peers to confirm the clock, with at most one dissenter among many, and all to refute it.
+func (c *Clock) MeasureOffset(now clock.Instant) clock.Offset {
+	if c.consensus.IsZero() {
+		return 0
+	}
+	ahead := c.local(now).Sub(c.consensus.Add(time.Duration(now)))
+	if ahead.Abs() <= tolerance {
+		return clock.NewOffset(0)
+	}
+	c.isRefreshDue = c.isRefreshDue || now.Sub(c.queriedAt) >= refreshInterval // the peers' clocks may have stepped too
+	if !c.isUnanimous {
+		return 0
+	}
+	return clock.NewOffset(ahead)
+}
+
+// IsSettled reports whether the peers have confirmed the local clock, or have had time to refute it.
+func (c *Clock) IsSettled() bool { return c.settleAt == clock.Never }
+
+func (c *Clock) countAgreeing(origin time.Time) (count int) {
+	for _, other := range c.samples {
+		if other.origin.Sub(origin).Abs() <= tolerance {
+			count++
+		}
+	}
+	return count
+}
+
+// Deadline returns when Advance is next needed.
+func (c *Clock) Deadline() clock.Instant {
+	switch {
+	case c.isRefreshDue:
+		return 0
+	case c.settleAt == 0:
+		return clock.Never
+	}
+	return c.settleAt
+}
+
+// Advance ends the wait for answers, and repeats the queries if that is due.
+func (c *Clock) Advance(now clock.Instant) {
+	if c.settleAt != 0 && c.settleAt <= now {
+		c.settleAt = clock.Never
+	}
+	if !c.isRefreshDue {
+		return
+	}
+	c.isRefreshDue, c.queriedAt = false, now
+	clear(c.queries)
+	for peer := range c.links.Peers() {
+		if len(c.queries) == sampleCount {
+			break
+		}
+		c.sendQuery(now, peer)
+	}
+}
+
+func (c *Clock) sendQuery(now clock.Instant, peer link.Peer) {
+	if info := c.links.Info(peer); info.Sibling || info.Silent {
+		return
+	}
+	c.links.Send(now, peer, []byte{byte(link.ProtocolClock)}) // a query that is not sent is like one that is not answered
+	c.queries[peer], c.queriedAt = now, now
+	if c.settleAt == 0 {
+		c.settleAt = now.Add(settleTimeout)
+	}
+}
+
+// HandlePeerUp implements link.Handler.
+func (c *Clock) HandlePeerUp(now clock.Instant, peer link.Peer) {
+	if len(c.samples)+len(c.queries) < sampleCount {
+		c.sendQuery(now, peer)
+	}
+}
+
+// HandlePeerSilent implements link.Handler.
+func (c *Clock) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
+
+// HandlePeerDown implements link.Handler.
+func (c *Clock) HandlePeerDown(_ clock.Instant, peer link.Peer) { delete(c.queries, peer) }
+
+// HandleFrame implements link.Handler.
+func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
+	queriedAt, isQueried := c.queries[peer]
+	switch {
+	case len(frame) == querySize:
+		c.links.Send(now, peer, binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolClock)}, uint64(c.local(now).UnixMicro())))
+	case len(frame) == answerSize && isQueried:
+		delete(c.queries, peer)
+		if roundTrip := now.Sub(queriedAt); roundTrip <= tolerance {
+			reading := time.UnixMicro(int64(binary.LittleEndian.Uint64(frame[querySize:])))
+			c.addSample(sample{c.links.Info(peer).Endpoint, reading.Add(roundTrip/2 - time.Duration(now))})
+			if c.MeasureOffset(now) == clock.NewOffset(0) {
+				c.settleAt = clock.Never
+			}
+		}
+	}
+}
+
+func (c *Clock) addSample(added sample) {
+	c.samples = append(slices.DeleteFunc(c.samples, func(old sample) bool { return old.endpoint == added.endpoint }), added)
+	c.samples, c.consensus = c.samples[max(0, len(c.samples)-sampleCount):], time.Time{}
+	for _, candidate := range c.samples {
+		agreeingCount := c.countAgreeing(candidate.origin)
+		c.isUnanimous = agreeingCount == len(c.samples)
+		if c.isUnanimous && agreeingCount >= 2 || agreeingCount >= sampleCount-1 {
+			c.consensus = candidate.origin
+			return
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package peerclock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// startStar links a relay with the first skew to one peer for each of the others.
+func startStar(skews ...time.Duration) (*simnet.Network, []*simnet.Relay, *Clock) {
+	network := simnet.New(1)
+	var relays []*simnet.Relay
+	var clocks []*Clock
+	for index, skew := range skews {
+		relays = append(relays, network.AddRelay(func(relay *simnet.Relay) {
+			clocks = append(clocks, New(relay.Transport, relay.Wall))
+			relay.Transport.Register(link.ProtocolClock, clocks[index])
+			relay.AddMachine(clocks[index])
+		}))
+		relays[index].ClockSkew = skew
+	}
+	for _, peer := range relays[1:] {
+		relays[0].ConnectTo(peer)
+	}
+	network.RunFor(2 * time.Second)
+	return network, relays, clocks[0]
+}
+
+func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
+	const hour, year, unknown = time.Hour, 365 * 24 * time.Hour, clock.Offset(0)
+	for _, c := range []struct {
+		skews    []time.Duration
+		expected clock.Offset
+	}{
+		{[]time.Duration{time.Second, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{-90 * time.Second, 0, 0}, clock.NewOffset(-90 * time.Second)},
+		{[]time.Duration{-57 * year, 0, 0, 0}, clock.NewOffset(-57 * year)},
+		{[]time.Duration{0, hour, 0, 0, 0, 0, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{hour, 0}, unknown},
+		{[]time.Duration{0, hour, hour, 0}, unknown},
+		{[]time.Duration{0, 0, hour, hour, hour, hour, hour, hour}, unknown},
+	} {
+		t.Run(fmt.Sprint(c.skews), func(t *testing.T) {
+			network, _, measured := startStar(c.skews...)
+			if actual := measured.MeasureOffset(network.Now()); actual != c.expected || !measured.IsSettled() {
+				t.Errorf("offset is %v (known: %t), expected %v (known: %t) and a settled clock", actual.Duration(), actual.IsKnown(), c.expected.Duration(), c.expected.IsKnown())
+			}
+		})
+	}
+}
+
+func TestOwnStepIsSeenAtOnceAndACommonOneAfterAQuery(t *testing.T) {
+	network, relays, measured := startStar(0, 0, 0)
+	for _, relay := range relays {
+		relay.ClockSkew = -time.Hour
+	}
+	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != -time.Hour {
+		t.Errorf("offset after the step is %v, expected -1h", actual)
+	}
+	measured.MeasureOffset(network.Now().Add(refreshInterval))
+	relays[0].After(0, func() {})
+	network.RunFor(time.Second)
+	if actual := measured.MeasureOffset(network.Now()); actual != clock.NewOffset(0) {
+		t.Errorf("offset after a new query is %v (known: %t), expected 0s", actual.Duration(), actual.IsKnown())
+	}
+}

@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/client"
+)
+
+// largestAccountCount is the length of client.RelayStatus.LargestAccounts.
+const largestAccountCount = 5
+
+// addAccounts adds one shard's storage to status, and returns its problems. The caller holds its mutex.
+func (s *shard) addAccounts(status *client.RelayStatus) (problems []string) {
+	for _, use := range s.node.Delivery.ListLargestAccounts(largestAccountCount) {
+		status.LargestAccounts = append(status.LargestAccounts, client.StorageUse{
+			Account: use.Account, ReceivedBytes: use.ReceivedBytes, OtherBytes: use.OtherBytes, Full: use.IsFull,
+		})
+		if use.IsFull {
+			problems = append(problems, fmt.Sprintf("Account %q fills its share of the storage with %.1f MiB, so messages from or to it are refused or wait. "+
+				"Its owner should acknowledge its events with every token, or revoke those that are not used.", use.Account, float64(use.ReceivedBytes+use.OtherBytes)/(1<<20)))
+		}
+	}
+	slices.SortStableFunc(status.LargestAccounts, func(a, b client.StorageUse) int {
+		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
+	})
+	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
+	if keyless := s.node.Delivery.ListKeylessAccounts(); len(keyless) > 0 {
+		problems = append(problems, fmt.Sprintf("The log has data of %d accounts whose keys are missing, such as %s. "+
+			`Restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
+	}
+	if offset := s.node.Clock.MeasureOffset(s.readClock()).Duration(); offset != 0 {
+		problems = append(problems, fmt.Sprintf("This machine's clock differs from its peers' by %v, so its messages show a wrong time. Synchronize it with NTP.", offset))
+	}
+	return problems
+}
