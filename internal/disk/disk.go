@@ -2,7 +2,8 @@
 // reads and asynchronous durable writes. OS is the real implementation; Memory is a seeded one
 // with fault injection for tests and the simulator.
 //
-// Methods must not be called concurrently, and Create and Write only under the driver's mutex.
+// Create and Write are called only under the driver's mutex. OS allows the other methods at any time
+// for files that nothing else is using.
 // Completions run later under that mutex, never inside the call that started the operation.
 package disk
 

@@ -11,7 +11,6 @@ import (
 // frameKind is the second byte of a frame. A request ID follows it.
 type frameKind uint8
 
-// An owner receives report, ack, records, location, no-space and witnessing frames, and sends the others.
 const (
 	kindQuery frameKind = iota + 1
 	kindConfigure

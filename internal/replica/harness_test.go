@@ -38,10 +38,10 @@ type node struct {
 	// wrapLinks, if set, intercepts what the relay sends from its next start on.
 	wrapLinks func(link.Links) link.Links
 	// nonNeighbour, if set, is a node to which maintainLinks does not connect.
-	nonNeighbour  *node
-	reservedBytes int64
-	machine       Machine
-	scanDuration  time.Duration // of opening the logs at a start
+	nonNeighbour                   *node
+	reservedBytes                  int64
+	machine                        Machine
+	scanDuration, heldScanDuration time.Duration // of opening the logs at a start
 
 	isAlive, isRecovered bool
 	writeInterval        time.Duration // zero for no background writes
@@ -211,7 +211,7 @@ func (n *node) buildConfig() Config {
 	previewed := map[uint64]bool{}
 	config := Config{
 		Key: n.Key, Links: n.Transport, Keys: n.keys, Data: n.data, Random: n.Random, Counters: n.Counters,
-		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.offloadScan,
+		Wall: n.Wall, Logger: slog.New(slog.DiscardHandler), Limits: n.cluster.limits, Offload: n.newOffload(),
 		IsBootstrap:       func(netip.AddrPort) bool { return false },
 		IsEndpointAllowed: func(endpoint netip.AddrPort) bool { return !endpoint.Addr().IsLoopback() },
 		GetReservedBytes:  func() int64 { return n.reservedBytes },
@@ -231,11 +231,18 @@ func (n *node) buildConfig() Config {
 	return config
 }
 
-func (n *node) offloadScan(work func(), done func(clock.Instant)) {
-	if work(); n.scanDuration == 0 {
-		done(n.Now())
-	} else {
-		n.After(n.scanDuration, func() { done(n.Now()) })
+// newOffload returns the Offload of one start, which is called for the own log and then for the held ones.
+func (n *node) newOffload() func(work func(), done func(clock.Instant)) {
+	durations := []time.Duration{n.scanDuration, n.heldScanDuration}
+	return func(work func(), done func(clock.Instant)) {
+		duration := durations[0]
+		durations = durations[1:]
+		work()
+		if duration == 0 {
+			done(n.Now())
+		} else {
+			n.After(duration, func() { done(n.Now()) })
+		}
 	}
 }
 

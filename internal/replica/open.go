@@ -19,11 +19,12 @@ const (
 	deferredFrameOverhead = 256
 )
 
-// opening is the state of a Replicator while its logs are verified on another goroutine. That
-// goroutine owns both roles and both directories until it has finished.
+// opening is the state of a Replicator while its logs are verified on another goroutine: first its own
+// log, and then the held ones, which may be far larger. Each role starts as soon as its files are open.
 type opening struct {
-	frames    []deferredFrame
-	byteCount int
+	isOwnLogOpen bool
+	frames       []deferredFrame
+	byteCount    int
 }
 
 type deferredFrame struct {
@@ -49,17 +50,41 @@ func New(config Config) (*Replicator, error) {
 	r.service = &service{environment: &r.environment}
 	var err error
 	config.Offload(func() { err = r.openFiles() }, func(now clock.Instant) {
-		if err != nil {
-			r.closeFiles()
-			r.fail(fmt.Errorf("open the log: %w", err))
-			return
+		if r.checkOpening(err) {
+			r.openHeldLogs(now)
 		}
-		r.finishOpening(now)
 	})
 	return r, nil
 }
 
-// openFiles uses neither Links nor a counter. It opens no held log in another relay's directory.
+// checkOpening stops the Replicator unless err is nil, and reports whether it is.
+func (r *Replicator) checkOpening(err error) bool {
+	if err != nil {
+		r.opening.isOwnLogOpen = false
+		r.closeFiles()
+		r.fail(fmt.Errorf("open the log: %w", err))
+	}
+	return err == nil
+}
+
+// openHeldLogs lets recovery begin meanwhile, unless the data directory was restored: recovery erases
+// the evidence of that, which the held logs need.
+func (r *Replicator) openHeldLogs(now clock.Instant) {
+	isRestored := r.owner.recovery.dataProblem != ""
+	if !isRestored {
+		r.startOwner(now)
+	}
+	var held []*heldLog
+	var err error
+	r.Offload(func() { held, err = r.service.openHeldLogs() }, func(now clock.Instant) {
+		r.service.held = held
+		if r.checkOpening(err) {
+			r.startService(now, isRestored)
+		}
+	})
+}
+
+// openFiles opens all but the held logs. It uses neither Links nor a counter.
 func (r *Replicator) openFiles() error {
 	var keysErr, dataErr error
 	r.keysStamp, keysErr = openStamp(r.Keys)
@@ -70,7 +95,9 @@ func (r *Replicator) openFiles() error {
 	if err := r.owner.openFiles(); err != nil {
 		return err
 	}
-	return r.service.openFiles()
+	var err error
+	r.service.witnessTable, err = openWitnessTable(&r.environment)
+	return err
 }
 
 func (o *owner) openFiles() (err error) {
@@ -93,45 +120,69 @@ func (o *owner) openFiles() (err error) {
 	return o.assessDirectories(encodedState)
 }
 
-func (s *service) openFiles() (err error) {
-	if s.witnessTable, err = openWitnessTable(s.environment); err != nil {
-		return err
-	}
+// openHeldLogs changes nothing in s. After an error it returns the logs that it has opened.
+func (s *service) openHeldLogs() (held []*heldLog, err error) {
 	names, err := store.ListLogs(s.Data)
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		var ownerID identity.RelayID
-		if text, isHeld := strings.CutPrefix(name, heldLogPrefix); isHeld && err == nil && ownerID.UnmarshalText([]byte(text)) == nil {
-			_, err = s.openHeldLog(ownerID)
+		if text, isHeld := strings.CutPrefix(name, heldLogPrefix); isHeld && ownerID.UnmarshalText([]byte(text)) == nil {
+			h, err := s.openHeldLog(ownerID)
+			if err != nil {
+				return held, err
+			}
+			held = append(held, h)
 		}
 	}
-	return err
+	return held, nil
 }
 
-// finishOpening passes on the links and frames that arrived meanwhile.
-func (r *Replicator) finishOpening(now clock.Instant) {
-	frames := r.opening.frames
-	r.opening = nil
+func (r *Replicator) startOwner(now clock.Instant) {
+	r.opening.isOwnLogOpen = true
 	r.owner.adoptMembership(now, r.owner.membership)
-	isRestored := r.owner.recovery.dataProblem != ""
+	for peer := range r.Links.Peers() {
+		r.HandlePeerUp(now, peer)
+	}
+	r.replayFrames(now, r.opening)
+}
+
+func (r *Replicator) startService(now clock.Instant, isRestored bool) {
 	for _, h := range slices.Clone(r.service.held) {
-		if h.absentSince = now; h.log.Health() == store.Missing {
+		h.absentSince = now
+		switch {
+		case h.log.Health() == store.Missing:
 			r.service.deleteHeldLog(h)
-		} else if h.mayLackRecords() {
+		case h.mayLackRecords():
 			h.markIncomplete()
-		} else if h.metadata.isRetired && isRestored {
+		case h.metadata.isRetired && isRestored:
 			r.service.evictHeldLog(h)
 		}
 	}
 	if isRestored {
 		r.service.witnessTable.markRestored()
+		r.startOwner(now)
 	}
+	finished := r.opening
+	r.opening = nil
 	for peer := range r.Links.Peers() {
-		r.HandlePeerUp(now, peer)
+		r.service.handlePeerUp(now, peer)
+		r.holdIfNeeded(now, peer)
 	}
+	r.replayFrames(now, finished)
+}
+
+// replayFrames defers the frames again whose role has yet to start.
+func (r *Replicator) replayFrames(now clock.Instant, from *opening) {
+	frames := from.frames
+	from.frames, from.byteCount = nil, 0
 	for _, frame := range frames {
 		r.HandleFrame(now, frame.peer, frame.content)
 	}
 }
+
+func (r *Replicator) isOwnLogOpen() bool { return r.opening == nil || r.opening.isOwnLogOpen }
 
 // deferFrame closes the link if there is no room, because only a new link repeats a request.
 func (r *Replicator) deferFrame(now clock.Instant, peer link.Peer, frame []byte) {
@@ -155,7 +206,7 @@ func (o *opening) discardFrames(peer link.Peer) {
 
 // Close closes all files without writing anything. It does not interrupt their opening.
 func (r *Replicator) Close() {
-	if r.opening == nil {
+	if r.isOwnLogOpen() {
 		r.closeFiles()
 	}
 }

@@ -40,3 +40,14 @@ func TestFramesDeferredDuringTheScanAreBounded(t *testing.T) {
 	}
 	c.waitUntilStable()
 }
+
+func TestOwnLogDoesNotWaitForTheScanOfHeldLogs(t *testing.T) {
+	c := startCluster(t, 3)
+	holder := c.nodes[0]
+	holder.commitRecords(5)
+	holder.heldScanDuration = time.Minute
+	holder.start()
+	holder.expectRecoveryWithin(time.Second)
+	holder.commitRecords(1)
+	c.waitUntilStable()
+}

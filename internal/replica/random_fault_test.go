@@ -147,6 +147,7 @@ func newFaultInjector(t *testing.T, seed uint64) *faultInjector {
 		if f.Random.IntN(8) == 0 {
 			n.maxRecordSize = 20_000
 		}
+		n.heldScanDuration = time.Duration(n.Index%3) * time.Second
 		f.takeBackups(n)
 		n.start()
 	}

@@ -169,7 +169,7 @@ func (o *owner) beginRunning() {
 // ConfirmFirstStart ends the wait of a relay that cannot tell whether it has ever committed. If it has,
 // its replicas' records are restored if they make contact during recovery, and are a late tail otherwise.
 func (r *Replicator) ConfirmFirstStart(clock.Instant) error {
-	if r.opening != nil || !r.owner.mayBeFirstStart() {
+	if !r.isOwnLogOpen() || !r.owner.mayBeFirstStart() {
 		return errors.New("the relay is not waiting for a confirmation of its first start")
 	}
 	r.owner.recovery.isFirstStartConfirmed = true
@@ -181,7 +181,7 @@ func (r *Replicator) ConfirmFirstStart(clock.Instant) error {
 // continues with those that are available, and Log.DataLossGeneration reports it from then on.
 func (r *Replicator) AcceptDataLoss(clock.Instant) error {
 	switch o := r.owner; {
-	case r.opening != nil || !o.needsParticularRelays():
+	case !r.isOwnLogOpen() || !o.needsParticularRelays():
 		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
 	case o.isFailoverBlocked():
 		o.confirmNewcomers()

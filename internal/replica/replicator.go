@@ -22,7 +22,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -71,7 +70,7 @@ func (r *Replicator) Err() error { return r.err }
 
 // Advance runs due timers and queued work.
 func (r *Replicator) Advance(now clock.Instant) {
-	if r.err != nil || r.opening != nil {
+	if r.err != nil || !r.isOwnLogOpen() {
 		return
 	}
 	if now >= min(r.keysStamp.createAt, r.dataStamp.createAt) {
@@ -79,7 +78,9 @@ func (r *Replicator) Advance(now clock.Instant) {
 		r.dataStamp.create(now, r.handleStampCreated)
 	}
 	r.owner.advance(now)
-	r.service.advance(now)
+	if r.opening == nil {
+		r.service.advance(now)
+	}
 }
 
 func (r *Replicator) handleStampCreated(err error) {
@@ -89,19 +90,28 @@ func (r *Replicator) handleStampCreated(err error) {
 
 // Deadline returns when Advance is next needed.
 func (r *Replicator) Deadline() clock.Instant {
-	if r.err != nil || r.opening != nil {
+	if r.err != nil || !r.isOwnLogOpen() {
 		return clock.Never
 	}
-	return min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline(), r.service.getDeadline())
+	deadline := min(r.keysStamp.createAt, r.dataStamp.createAt, r.owner.getDeadline())
+	if r.opening == nil {
+		deadline = min(deadline, r.service.getDeadline())
+	}
+	return deadline
 }
 
 // HandlePeerUp implements link.Handler.
 func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
-	if r.opening != nil {
-		return
+	if r.opening == nil {
+		r.service.handlePeerUp(now, peer)
 	}
-	r.owner.handlePeerUp(now, peer)
-	r.service.handlePeerUp(now, peer)
+	if r.isOwnLogOpen() {
+		r.owner.handlePeerUp(now, peer)
+		r.holdIfNeeded(now, peer)
+	}
+}
+
+func (r *Replicator) holdIfNeeded(now clock.Instant, peer link.Peer) {
 	if r.getKeepalive(peer) > 0 {
 		r.updateHold(now, peer)
 	}
@@ -109,19 +119,21 @@ func (r *Replicator) HandlePeerUp(now clock.Instant, peer link.Peer) {
 
 // HandlePeerSilent implements link.Handler.
 func (r *Replicator) HandlePeerSilent(_ clock.Instant, peer link.Peer, silent bool) {
-	if r.opening == nil {
+	if r.isOwnLogOpen() {
 		r.owner.handlePeerSilent(peer, silent)
 	}
 }
 
 // HandlePeerDown implements link.Handler.
 func (r *Replicator) HandlePeerDown(now clock.Instant, peer link.Peer) {
-	if r.opening != nil {
-		r.opening.discardFrames(peer)
-		return
+	if r.isOwnLogOpen() {
+		r.owner.handlePeerDown(peer)
 	}
-	r.owner.handlePeerDown(peer)
-	r.service.handlePeerDown(now, peer)
+	if r.opening == nil {
+		r.service.handlePeerDown(now, peer)
+	} else {
+		r.opening.discardFrames(peer)
+	}
 }
 
 // HandleFrame implements link.Handler.
@@ -129,76 +141,16 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 	if r.err != nil {
 		return
 	}
-	if r.opening != nil {
-		r.deferFrame(now, peer, frame)
-		return
-	}
 	reader := wire.NewReader(frame)
 	reader.Uint8()
-	switch kind, id := frameKind(reader.Uint8()), requestID(reader.Uvarint()); kind {
-	case kindQuery:
-		if reader.Finish() == nil {
-			r.service.handleQuery(now, peer, id)
-		}
-	case kindConfigure, kindRetire:
-		if f := readConfigureFrame(&reader); reader.Finish() == nil {
-			r.service.handleConfigure(now, peer, id, f, kind == kindRetire)
-		}
-	case kindAnnounce, kindAnnounceLazily:
-		if f := readConfigureFrame(&reader); reader.Finish() == nil {
-			r.service.handleAnnounce(now, peer, f, kind == kindAnnounce)
-		}
-	case kindRewind:
-		if f := readRewindFrame(&reader); reader.Finish() == nil {
-			r.service.handleRewind(now, peer, id, f)
-		}
-	case kindAppend:
-		if header, batch := readAppendHeader(&reader), readBatch(&reader); reader.Finish() == nil {
-			r.service.handleAppend(now, peer, id, header, batch)
-		}
-	case kindFetch:
-		if f := readFetchFrame(&reader); reader.Finish() == nil {
-			r.service.handleFetch(peer, id, f)
-		}
-	case kindReport:
-		if f := readReport(&reader); reader.Finish() == nil {
-			r.owner.handleReport(now, peer, id, f)
-		}
-	case kindAck:
-		if f := readAckFrame(&reader); reader.Finish() == nil {
-			r.owner.handleAck(now, peer, id, f)
-		}
-	case kindRecords:
-		if batch := readBatch(&reader); reader.Finish() == nil {
-			r.owner.handleRecords(now, peer, id, batch)
-		}
-	case kindNoSpace:
-		if reader.Finish() == nil {
-			r.owner.handleNoSpace(peer, id)
-		}
-	case kindMachine:
-		if tag := reader.Uint64(); reader.Finish() == nil {
-			r.owner.handleMachine(now, peer, tag)
-		}
-	case kindWitnessing:
-		if reader.Finish() == nil {
-			r.owner.handleWitnessing(now, peer)
-		}
-	case kindDismiss:
-		if reader.Finish() == nil {
-			r.service.witnessTable.forgetOwner(r.Links.Info(peer).Relay)
-		}
-	case kindLocate:
-		var relay identity.RelayID
-		if reader.Fill(relay[:]); reader.Finish() == nil {
-			r.service.handleLocate(now, peer, relay)
-		}
-	case kindLocation:
-		if located := readMember(&reader); reader.Finish() == nil {
-			r.owner.handleLocation(located)
-		}
+	kind, id := frameKind(reader.Uint8()), requestID(reader.Uvarint())
+	switch {
+	case kind.isForOwner() && r.isOwnLogOpen():
+		r.owner.handleFrame(now, peer, kind, id, &reader)
+	case r.opening == nil:
+		r.service.handleFrame(now, peer, kind, id, &reader)
 	default:
-		reader.Fail()
+		r.deferFrame(now, peer, frame)
 	}
 	if reader.Err() != nil {
 		r.counters.rejectedMalformed.Increment()

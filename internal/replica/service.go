@@ -36,7 +36,6 @@ func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 		log.Close()
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	s.held = append(s.held, h)
 	return h, nil
 }
 
@@ -146,7 +145,7 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame) {
 	created, err := s.openHeldLog(s.Links.Info(peer).Relay)
 	if s.fail(err); err == nil {
-		created.peer = peer
+		s.held, created.peer = append(s.held, created), peer
 		created.configure(now, frame, false)
 	}
 }

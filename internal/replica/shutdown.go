@@ -14,11 +14,11 @@ const readQuorum = 6
 // It reports whether that is finished, and is called until it is.
 func (r *Replicator) Shutdown() (isFinished bool) {
 	o := r.owner
-	if r.opening == nil && o.phase == phaseRunning {
+	if r.isOwnLogOpen() && o.phase == phaseRunning {
 		o.phase = phaseClosed
 		o.requestReview()
 	}
-	return r.opening != nil || o.phase != phaseClosed || o.recovery.closedTerm != 0 && o.saving == nil
+	return !r.isOwnLogOpen() || o.phase != phaseClosed || o.recovery.closedTerm != 0 && o.saving == nil
 }
 
 func (o *owner) saveShutdown() {

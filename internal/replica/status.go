@@ -60,7 +60,7 @@ type MemberStatus struct {
 
 // Status returns the current state.
 func (r *Replicator) Status() Status {
-	if r.opening != nil {
+	if !r.isOwnLogOpen() {
 		return Status{State: "verifying", Summary: "verifying the logs in the data directory", Replicas: []MemberStatus{}}
 	}
 	o, log := r.owner, r.Log()

@@ -31,7 +31,8 @@ const (
 	// comparisonTimeout is how long a start waits for replicas that it does not require.
 	comparisonTimeout = time.Second
 
-	keepaliveInterval = 3 * time.Second
+	// With the link's timeout, keepaliveInterval lets a replica redial a restored owner within discovery_timeout.
+	keepaliveInterval = 6 * time.Second
 	blockageLogDelay  = 5 * time.Second
 	retryInterval     = time.Second
 	spoolPollInterval = 100 * time.Millisecond // while late records are in transit

@@ -117,21 +117,26 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}
-	if isSaving || now >= o.selectionAt {
-		o.addWitnesses(now, next, canConfirm)
+	if canConfirm && len(next.newcomers) == 0 && !o.isLocal(o.findRemoteByID(next.primary).member) {
+		o.replaceLocalWitness(next)
+	}
+	if len(next.witnesses) < witnessCount && (isSaving || now >= o.selectionAt) {
+		o.selectionAt = now.Add(witnessSelectionInterval)
+		o.addWitnesses(next)
+	}
+}
+
+// replaceLocalWitness gives the slot of one witness on this machine to a peer on another, if there is one.
+func (o *owner) replaceLocalWitness(next *membership) {
+	index := slices.IndexFunc(next.witnesses, o.isLocal)
+	if index >= 0 && len(next.witnesses) == witnessCount && o.addWitness(next, false) {
+		next.witnesses = slices.Delete(next.witnesses, index, index+1)
 	}
 }
 
 // addWitnesses picks at random, regardless of distance, so that few partitions cut off all of them.
-// It prefers other machines, and if canReplace gives them the slot of one witness on this machine.
-func (o *owner) addWitnesses(now clock.Instant, next *membership, canReplace bool) {
-	localIndex := slices.IndexFunc(next.witnesses, o.isLocal)
-	if len(next.witnesses) < witnessCount || localIndex >= 0 {
-		o.selectionAt = now.Add(witnessSelectionInterval)
-	}
-	if len(next.witnesses) == witnessCount && localIndex >= 0 && canReplace && len(next.newcomers) == 0 && o.addWitness(next, false) {
-		next.witnesses = slices.Delete(next.witnesses, localIndex, localIndex+1)
-	}
+// Other machines come first.
+func (o *owner) addWitnesses(next *membership) {
 	for len(next.witnesses) < witnessCount {
 		if !o.addWitness(next, false) && (!o.acceptsLocalPeers() || !o.addWitness(next, true)) {
 			return

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+func (kind frameKind) isForOwner() bool {
+	switch kind {
+	case kindReport, kindAck, kindRecords, kindNoSpace, kindMachine, kindWitnessing, kindLocation:
+		return true
+	default:
+		return false
+	}
+}
+
+// handleFrame fails reader if the frame is malformed.
+func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, id requestID, reader *wire.Reader) {
+	switch kind {
+	case kindReport:
+		if f := readReport(reader); reader.Finish() == nil {
+			o.handleReport(now, peer, id, f)
+		}
+	case kindAck:
+		if f := readAckFrame(reader); reader.Finish() == nil {
+			o.handleAck(now, peer, id, f)
+		}
+	case kindRecords:
+		if batch := readBatch(reader); reader.Finish() == nil {
+			o.handleRecords(now, peer, id, batch)
+		}
+	case kindNoSpace:
+		if reader.Finish() == nil {
+			o.handleNoSpace(peer, id)
+		}
+	case kindMachine:
+		if tag := reader.Uint64(); reader.Finish() == nil {
+			o.handleMachine(now, peer, tag)
+		}
+	case kindWitnessing:
+		if reader.Finish() == nil {
+			o.handleWitnessing(now, peer)
+		}
+	case kindLocation:
+		if located := readMember(reader); reader.Finish() == nil {
+			o.handleLocation(located)
+		}
+	default:
+		reader.Fail()
+	}
+}
+
+// handleFrame fails reader if the frame is malformed.
+func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, id requestID, reader *wire.Reader) {
+	switch kind {
+	case kindQuery:
+		if reader.Finish() == nil {
+			s.handleQuery(now, peer, id)
+		}
+	case kindConfigure, kindRetire:
+		if f := readConfigureFrame(reader); reader.Finish() == nil {
+			s.handleConfigure(now, peer, id, f, kind == kindRetire)
+		}
+	case kindAnnounce, kindAnnounceLazily:
+		if f := readConfigureFrame(reader); reader.Finish() == nil {
+			s.handleAnnounce(now, peer, f, kind == kindAnnounce)
+		}
+	case kindRewind:
+		if f := readRewindFrame(reader); reader.Finish() == nil {
+			s.handleRewind(now, peer, id, f)
+		}
+	case kindAppend:
+		if header, batch := readAppendHeader(reader), readBatch(reader); reader.Finish() == nil {
+			s.handleAppend(now, peer, id, header, batch)
+		}
+	case kindFetch:
+		if f := readFetchFrame(reader); reader.Finish() == nil {
+			s.handleFetch(peer, id, f)
+		}
+	case kindDismiss:
+		if reader.Finish() == nil {
+			s.witnessTable.forgetOwner(s.Links.Info(peer).Relay)
+		}
+	case kindLocate:
+		var relay identity.RelayID
+		if reader.Fill(relay[:]); reader.Finish() == nil {
+			s.handleLocate(now, peer, relay)
+		}
+	default:
+		reader.Fail()
+	}
+}
