@@ -92,7 +92,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	if isLatest && answered.state != attemptHeld {
 		c.destination.path.recordAnswer(now, answered.variation, feedback.SentAt, &e.counters)
 	}
-	e.markResponsive(now, c, feedback)
+	e.markResponsive(now, c, &answered.ticket, feedback)
 	c.loss.peerWatermark.RaiseTo(watermark)
 	e.applyVerdict(now, c, index, answer)
 	if c.sentCount > 0 && c.loss.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
@@ -107,9 +107,6 @@ func describeAnswer(answered *outgoing, answer *protocol.Answer) flow.Answer {
 	described := flow.Answer{SentAt: answered.sentAt}
 	if answer.Attempt == 1 {
 		described.SentAt = answered.firstSentAt
-	}
-	if answered.state == attemptInFlight {
-		described.ByteCount = answered.getCharge()
 	}
 	isTimeKnown := described.SentAt != 0 && (answer.Attempt == 1 || answer.Attempt == answered.attempts)
 	described.IsSample = isTimeKnown && answer.Verdict == protocol.VerdictDelivered && answered.state != attemptHeld
@@ -160,8 +157,8 @@ func (e *Engine) applyVerdict(now clock.Instant, c *conversation, index int, ans
 }
 
 // markResponsive records that the recipient has answered a request of c.
-func (e *Engine) markResponsive(now clock.Instant, c *conversation, answer flow.Answer) {
-	e.flow.RecordAnswer(now, &c.flow, answer)
+func (e *Engine) markResponsive(now clock.Instant, c *conversation, ticket *flow.Ticket, answer flow.Answer) {
+	e.flow.RecordAnswer(now, &c.flow, ticket, answer)
 	c.loss.reportedFailure = 0
 	c.destination.reason = record.ReasonNone
 	c.settlement.dueAt = min(c.settlement.dueAt, now.Add(minCancelInterval))

@@ -229,16 +229,24 @@ func (c *conversation) findPrevious(index int) protocol.Sequence {
 	return protocol.Sequence{}
 }
 
-// enqueueMessage appends a pending message whose sequence is the conversation's highest. A backlog has already
-// waited, for a restart, a move or its turn at the log. It is neither urgent nor a sign of overload.
-func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, isBacklog bool) {
+// arrivalKind says how a message has reached its conversation.
+type arrivalKind uint8
+
+const (
+	arrivalNew      arrivalKind = iota
+	arrivalQueued               // in a burst that has waited for the log, so it is not urgent
+	arrivalRestored             // from before a restart or move, so it is no sign of overload either
+)
+
+// enqueueMessage appends a pending message whose sequence is the conversation's highest.
+func (e *Engine) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, arrival arrivalKind) {
 	added.conversation = c
-	added.class = e.admission.Add(now, c.getQueues(), isBacklog || c.isStalled())
+	added.class = e.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
 	if added.IsRetry() {
 		c.floor.retryCount++
 	}
 	c.queue.PushBack(added)
-	if !isBacklog {
+	if arrival == arrivalNew {
 		e.flow.RecordNewMessage(now, &c.flow)
 	}
 	e.scheduler.markReady(c)
@@ -259,6 +267,7 @@ func (e *Engine) detachMessage(removed *outgoing) {
 // A delivered message is valid only until the next one is created.
 func (e *Engine) dequeueMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome) *outgoing {
 	removed := c.queue.At(index)
+	e.flow.Release(now, &c.flow, &removed.ticket)
 	e.detachMessage(removed)
 	e.outbox.setOutcome(removed, outcome)
 	if index < c.sentCount {

@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -31,6 +32,7 @@ type outgoing struct {
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
 	firstSentAt, sentAt clock.Instant
 	clockOffset         clock.Offset // of the clock that deadline refers to
+	ticket              flow.Ticket  // of the latest attempt
 	attempts            uint32
 	size                uint16    // of the record
 	variation           variation // of the latest attempt or cancel request

@@ -205,7 +205,7 @@ func (e *Engine) resumeMessages(now clock.Instant, messages []*outgoing) {
 	}
 	for _, stored := range messages {
 		if stored.isPending() {
-			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored, true)
+			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored, arrivalRestored)
 		} else {
 			e.trackFailure(now, stored)
 		}

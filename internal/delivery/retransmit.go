@@ -88,7 +88,7 @@ func (e *Engine) detectLosses(now clock.Instant, c *conversation) {
 		}
 		c.destination.path.recordLoss(sent.variation)
 		c.markLost(index)
-		e.flow.Release(now, &c.flow, sent.getCharge())
+		e.flow.Release(now, &c.flow, &sent.ticket)
 	}
 }
 

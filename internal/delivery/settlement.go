@@ -19,6 +19,7 @@ const (
 type settlement struct {
 	dueAt, sentAt clock.Instant // of the next and the latest request
 	requestCount  uint32        // since the last answer
+	ticket        flow.Ticket
 	isInFlight    bool
 }
 
@@ -61,7 +62,8 @@ func (e *Engine) sendCancels(now clock.Instant, c *conversation, grant flow.Gran
 	if result != sendBlocked {
 		c.settlement.sentAt, c.settlement.isInFlight = now, true
 		c.settlement.requestCount++
-		e.recordRequest(now, c, grant, chargeOverhead, result)
+		e.flow.Release(now, &c.flow, &c.settlement.ticket)
+		c.settlement.ticket = e.recordRequest(now, c, grant, chargeOverhead, result)
 	}
 }
 
@@ -105,11 +107,11 @@ func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *proto
 	settled := c.unsettled[index]
 	feedback := flow.Answer{SentAt: now}
 	if index == 0 && c.settlement.requestCount > 0 {
-		feedback = flow.Answer{SentAt: c.settlement.sentAt, ByteCount: chargeOverhead}
+		feedback = flow.Answer{SentAt: c.settlement.sentAt}
 		c.destination.path.recordAnswer(now, settled.variation, feedback.SentAt, &e.counters)
 	}
 	e.stopSettling(settled)
-	e.markResponsive(now, c, feedback)
+	e.markResponsive(now, c, &c.settlement.ticket, feedback)
 	c.settlement = settlement{dueAt: now}
 	e.restartRetryTimer(now, c)
 	switch answer.Verdict {

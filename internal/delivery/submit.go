@@ -105,7 +105,7 @@ func (e *Engine) answerRepetition(now clock.Instant, added *submission, key stri
 func (e *Engine) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
 	event.ID = added.id
-	saved := e.saveMessage(now, added.sender, &event, added.handle, added.isQueued)
+	saved := e.saveMessage(now, added.sender, &event, added.handle, added.arrival)
 	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {
 		e.confirmSaved(now, saved.summarize(), nil, done)
@@ -113,17 +113,17 @@ func (e *Engine) saveSubmission(now clock.Instant, added *submission, done func(
 }
 
 func (e *Engine) canSaveQueuedSubmission() bool {
-	return e.submissions.canPop(e.log) && e.epochs.active != nil
+	return e.submissions.hasTurn(e.log.Committed()) && e.epochs.active != nil
 }
 
-// saveQueuedSubmissions appends queued submissions until the log is backlogged again.
+// saveQueuedSubmissions appends queued submissions until every sender has used its share of a backlogged log.
 func (e *Engine) saveQueuedSubmissions(now clock.Instant) {
 	for step := 0; step < stepsPerAdvance && e.canSaveQueuedSubmission(); step++ {
-		if e.log.IsBacklogged(now) {
-			e.submissions.blockedAt = e.log.Committed() + 1
-			break
+		if !e.submissions.senders.Front().canAppend(now, e.log) {
+			e.submissions.skipSender(e.log.Committed())
+			continue
 		}
-		switch next, done := e.submissions.pop(); {
+		switch next, done := e.submissions.pop(now); {
 		case next.sender.isServed():
 			e.saveSubmission(now, &next, done)
 		case done != nil:
@@ -217,7 +217,7 @@ func (e *Engine) saveRetry(now clock.Instant, session message.Session, id messag
 	if mayHaveArrived && failed.reason != record.ReasonLost {
 		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt
 	}
-	retried := e.saveMessage(now, sender, &event, handle, false)
+	retried := e.saveMessage(now, sender, &event, handle, arrivalNew)
 	retried.mayHaveArrived = mayHaveArrived
 	// If it were sent and then lost in a crash, the earlier send could be settled as "no" wrongly.
 	retried.awaitsCommit = true
@@ -238,7 +238,7 @@ func (e *Engine) validateRetry(sender *account, recipient identity.AccountID) (h
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
 // has set the event's Roles, ID, Peer and Content, and for a retry Origin and SavedAt.
-func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, isBacklog bool) *outgoing {
+func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, arrival arrivalKind) *outgoing {
 	conversation := e.openConversation(sender, event.Peer)
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
 	savedAt := e.wall(now).UnixMicro()
@@ -252,7 +252,7 @@ func (e *Engine) saveMessage(now clock.Instant, sender *account, event *record.E
 	saved := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
 	sender.state.sending.submissions.recordAppend(saved.position, e.log.Committed(), int(saved.size))
 	saved.expiresAt = now.Add(e.limits.getLifetime())
-	e.enqueueMessage(now, conversation, saved, isBacklog)
+	e.enqueueMessage(now, conversation, saved, arrival)
 	e.retainMessage(saved)
 	e.counters.saved.Increment()
 	return saved

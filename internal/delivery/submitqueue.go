@@ -21,7 +21,7 @@ const (
 	// slowest uplink, 5 Mbit/s, copies that to two replicas in 0.2 s.
 	maxUncommittedBytes = 64 << 10
 	// maxSubmissionWait is how long a sender's queue may stand before it takes no more.
-	maxSubmissionWait = 3 * time.Second
+	maxSubmissionWait = 2 * time.Second
 )
 
 // submissionQueue is fair queueing in front of the log. The log commits in order, so one account's burst
@@ -32,8 +32,10 @@ type submissionQueue struct {
 	unanswered deque.Deque[*queuedSubmission] // in order of arrival; some have been answered
 	byKey      map[history.Key]*queuedSubmission
 	byteCount  int64
-	// blockedAt is one more than the Log.Committed at which the log was last found backlogged.
-	blockedAt store.Position
+	poppedAt   clock.Instant
+	// Senders that could not append have been skipped skippedCount times in a row since Log.Committed was skippedAt.
+	skippedAt    store.Position
+	skippedCount int
 }
 
 // senderSubmissions is one sender's part of a submissionQueue.
@@ -53,7 +55,7 @@ type submission struct {
 	id             message.ID
 	content        []byte
 	mayHaveArrived bool
-	isQueued       bool // it is bulk, and so is sent as a backlog
+	arrival        arrivalKind
 }
 
 type queuedSubmission struct {
@@ -71,9 +73,14 @@ func (s *senderSubmissions) recordAppend(position, committed store.Position, siz
 	s.appendedBytes += size
 }
 
+// canAppend reports whether the log has room, or the sender has not used its share of it.
+func (s *senderSubmissions) canAppend(now clock.Instant, log Log) bool {
+	return s.appendedBytes < maxUncommittedBytes || s.appendedFrom < log.Committed() || !log.IsBacklogged(now)
+}
+
 // mustWait reports whether the sender's next submission must be queued.
 func (s *senderSubmissions) mustWait(now clock.Instant, log Log) bool {
-	return s.first != nil || s.appendedBytes >= maxUncommittedBytes && s.appendedFrom >= log.Committed() && log.IsBacklogged(now)
+	return s.first != nil || !s.canAppend(now, log)
 }
 
 // hasRoom reports whether the queue takes another submission of s.
@@ -85,7 +92,7 @@ func (q *submissionQueue) hasRoom(now clock.Instant, s *senderSubmissions, maxBy
 // push takes ownership of added, and copies its content.
 func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 	added.content, added.handle = slices.Clone(added.content), strings.Clone(added.handle)
-	added.isQueued = true
+	added.arrival = arrivalQueued
 	if s.first == nil {
 		s.first = added
 		q.senders.PushBack(s)
@@ -103,8 +110,9 @@ func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 }
 
 // pop removes the oldest submission of the sender whose turn it is. done is nil if it has timed out.
-func (q *submissionQueue) pop() (removed submission, done func(message.Saved, error)) {
+func (q *submissionQueue) pop(now clock.Instant) (removed submission, done func(message.Saved, error)) {
 	s := q.senders.PopFront()
+	q.skippedCount, q.poppedAt = 0, now
 	first := s.first
 	s.first = first.next
 	if s.first != nil {
@@ -126,17 +134,27 @@ func (q *submissionQueue) pop() (removed submission, done func(message.Saved, er
 	return removed, done
 }
 
-// canPop reports whether a submission waits, and the log may have room for it.
-func (q *submissionQueue) canPop(log Log) bool {
-	return q.senders.Len() > 0 && q.blockedAt != log.Committed()+1
+// skipSender ends the turn of a sender that cannot append.
+func (q *submissionQueue) skipSender(committed store.Position) {
+	if q.skippedAt != committed {
+		q.skippedAt, q.skippedCount = committed, 0
+	}
+	q.skippedCount++
+	q.senders.Rotate(1)
 }
 
-// getTimeoutDeadline returns when the oldest unanswered submission has waited for timeout.
+// hasTurn reports whether a sender waits that may be able to append.
+func (q *submissionQueue) hasTurn(committed store.Position) bool {
+	return q.senders.Len() > 0 && (q.skippedAt != committed || q.skippedCount < q.senders.Len())
+}
+
+// getTimeoutDeadline returns when the oldest unanswered submission has waited for timeout in a queue
+// that does not move. While it moves, clients wait for their turn.
 func (q *submissionQueue) getTimeoutDeadline(timeout time.Duration) clock.Instant {
 	if q.unanswered.Len() == 0 {
 		return clock.Never
 	}
-	return q.unanswered.Front().queuedAt.Add(timeout)
+	return max(q.unanswered.Front().queuedAt, q.poppedAt).Add(timeout)
 }
 
 // expireWaits tells the clients that have waited for timeout that the outcome is unknown. Their submissions

@@ -104,21 +104,22 @@ func (e *Engine) sendMessage(now clock.Instant, c *conversation, grant flow.Gran
 		c.pausedUntil = now.Add(backpressurePause)
 	default:
 		c.markSent(index)
-		e.recordRequest(now, c, grant, next.getCharge(), result)
+		next.ticket = e.recordRequest(now, c, grant, next.getCharge(), result)
 	}
 }
 
 // recordRequest starts the timeout of a request. One that the forwarder has rejected fails like one
 // that the next relay rejects.
-func (e *Engine) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) {
+func (e *Engine) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) flow.Ticket {
 	if !c.destination.isOpen() {
 		e.counters.probes.Increment()
 	}
-	e.flow.RecordSend(now, grant, byteCount)
+	ticket := e.flow.RecordSend(now, grant, byteCount)
 	c.retryAt = min(c.retryAt, now.Add(e.flow.GetTimeout(now, &c.flow)))
 	if result == sendRejected {
 		e.applyFailureReport(now, c, flow.FailureNoRoute)
 	}
+	return ticket
 }
 
 // deferConversation pauses a conversation whose recipient or epoch is not ready.

@@ -205,7 +205,8 @@ func TestSlowDisksAddOnlyTheirOwnLatency(t *testing.T) {
 	})
 }
 
-// For 30 s the senders offer about three times what the machines can carry.
+// For 30 s the senders offer about three times what the machines can carry. What the relays admit must
+// arrive within the checker's recoveryTimeout.
 func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const relayCount, offeredRate, duration = 8, 2400, 30 * time.Second
@@ -217,10 +218,64 @@ func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
 		plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 2000, MaxDelay: 30 * time.Second}, 1)
 		plan.QuietAt = duration
 		result := runAcceptancePlan(t, plan)
-		t.Logf("%.0f deliveries a second", result.DeliveredPerSecond)
-		if result.DeliveredPerSecond < offeredRate/4 || countOverloaded(result) == 0 {
-			t.Errorf("expected at least %d deliveries a second, and refusals", offeredRate/4)
+		if expected := offeredRate / 4 * int(duration.Seconds()); result.Delivered < expected || countOverloaded(result) == 0 {
+			t.Errorf("%d deliveries, expected at least %d, and refusals", result.Delivered, expected)
 		}
 		expectAtMost(t, "number of failed messages", result.Failed, 0)
 	})
+}
+
+// One account sends or receives 16 MB at once, on a relay with an uplink of 5 Mbit/s. The relay's other accounts
+// exchange 20 messages a second with the rest of the network.
+func TestBurstOnASlowUplinkDelaysNoOtherAccount(t *testing.T) {
+	t.Parallel()
+	for _, direction := range []string{"outbound", "inbound"} {
+		t.Run(direction, func(t *testing.T) {
+			forEachSeed(t, func(t *testing.T, seed uint64) {
+				const relayCount, burstCount, burstOffsetMS = 8, 1000, 5000
+				content := epochtest.New(20*relayCount, 1)
+				scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: 80, Duration: 2 * time.Minute})
+				scenario.BodySize = 300
+				load := generateWorkload(t, scenario, content)
+				slow, remote := workload.Account(slices.Index(load.Homes, 0)), workload.Account(slices.Index(load.Homes, 1))
+				burst := workload.Send{OffsetMS: burstOffsetMS, Sender: slow, Recipient: remote, BodySize: message.MaxBodySize}
+				if direction == "inbound" {
+					burst.Sender, burst.Recipient = remote, slow
+				}
+				load.Trace = slices.DeleteFunc(load.Trace, func(row workload.Send) bool {
+					return row.Sender == burst.Sender || load.Homes[row.Sender] != 0 && load.Homes[row.Recipient] != 0
+				})
+				load.Trace = append(load.Trace, slices.Repeat([]workload.Send{burst}, burstCount)...)
+				slices.SortStableFunc(load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
+				plan := NewPlan(seed, load, content)
+				plan.Relays = []RelayProfile{{Uplink: simnet.Uplink{BitsPerSecond: 5e6, MaxDelay: 500 * time.Millisecond}}}
+				result, latencies := runAndListLatencies(t, plan, func(row workload.Send) bool { return row != burst })
+				p99, slowest := latencies[len(latencies)*99/100], latencies[len(latencies)-1]
+				t.Logf("other accounts: p99 %v, max %v; last delivery %.1f s", p99, slowest, result.LastDeliverySecond)
+				expectAtMost(t, "the other accounts' p99", p99, 2*time.Second)
+				expectAtMost(t, "number of undelivered messages", result.Sent-result.Delivered, 0)
+			})
+		})
+	}
+}
+
+// runAndListLatencies returns the sorted latencies of the selected messages that were saved.
+func runAndListLatencies(t *testing.T, plan *Plan, isSelected func(workload.Send) bool) (result *Result, latencies []time.Duration) {
+	t.Helper()
+	w, err := newWorld(plan, Options{})
+	if err != nil || !w.runStartup(t.Context()) {
+		t.Fatalf("the mesh did not start: %v", err)
+	}
+	w.runTrace(t.Context())
+	result, err = w.buildResult()
+	if err := cmp.Or(err, result.Err()); err != nil {
+		t.Fatal(err)
+	}
+	for _, saved := range w.checker.messages {
+		if row := plan.Workload.Trace[saved.number]; saved.savedAt > 0 && isSelected(row) {
+			latencies = append(latencies, saved.receivedAt-row.Offset())
+		}
+	}
+	slices.Sort(latencies)
+	return result, latencies
 }

@@ -1,9 +1,9 @@
 // Package admission decides whether a relay takes one more message from a client.
 //
-// Beside the limits on memory it has one rule: a message is refused if it would join a standing queue,
-// which holds over three seconds of work and has not been short for a second. By Little's law the
-// seconds of work are the queue's length divided by the relay's deliveries a second. A burst is
-// admitted, however long, because a queue that drains is no overload (RFC 8289).
+// Beside the limits on memory it has one rule: a sender that already has a message in a standing queue
+// adds no other. A queue is standing if it holds over three seconds of work and has not been short for
+// a second. By Little's law the seconds of work are its length divided by the relay's deliveries a second.
+// A burst is admitted, however long, because a queue that drains is no overload (RFC 8289).
 //
 // Messages for stalled recipients are in no such queue. They wait, and only memory limits them.
 package admission
@@ -24,6 +24,8 @@ const (
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
 	accountsPerMessage = 8
+	// A pair with fewer active messages is a conversation, and no cause of its recipient's queue.
+	minPairCount = 8
 )
 
 // Cause says why a message is refused.
@@ -139,7 +141,7 @@ func (c *Controller) Check(now clock.Instant, queues Queues, isStalled bool, con
 	// A sender's share is larger than a destination's, so that one destination cannot fill it.
 	case ExceedsShare(max(sender.CountActive()/3, destination.CountActive()), total.CountActive(), c.limits.Active+2*c.throughput.getRate()):
 		return CauseActiveFull
-	case c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt):
+	case queues.Pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt):
 		return CauseSlowDestination
 	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt):
 		return CauseOverload

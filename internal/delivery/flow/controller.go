@@ -35,7 +35,7 @@ type Controller struct {
 	urgent      list[Flow]
 	urgentBytes int64 // in flight
 	ready       list[Destination]
-	window      Window
+	window      window
 
 	roundTrip relayRoundTrip
 	outages   outageSet
@@ -43,12 +43,12 @@ type Controller struct {
 
 // New returns a Controller without flows.
 func New(config Config) *Controller {
-	return &Controller{config: config, window: NewWindow(initialWindowBytes)}
+	return &Controller{config: config, window: window{size: initialWindowBytes}}
 }
 
 // OpenDestination initializes d.
 func (c *Controller) OpenDestination(d *Destination) {
-	*d = Destination{node: node[Destination]{item: d}, window: NewWindow(initialWindowBytes)}
+	*d = Destination{node: node[Destination]{item: d}, window: window{size: initialWindowBytes}}
 }
 
 // CloseDestination forgets d, whose flows must have been closed.
@@ -136,7 +136,7 @@ type Grant struct {
 
 // Deadline returns when Next has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
-	if !c.urgent.isEmpty() || !c.ready.isEmpty() && c.window.HasRoom() {
+	if !c.urgent.isEmpty() || !c.ready.isEmpty() && c.window.hasRoom() {
 		return 0
 	}
 	return c.outages.timers.Deadline()
@@ -155,7 +155,7 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
 		c.updateDestination(now, c.outages.timers.PopEarliest())
-	case !c.ready.isEmpty() && c.window.HasRoom():
+	case !c.ready.isEmpty() && c.window.hasRoom():
 		d := c.ready.popFront()
 		if d.queue.isEmpty() {
 			break
@@ -169,16 +169,32 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 	return Grant{}, false
 }
 
+// Ticket stands for one request in flight. The zero Ticket stands for none.
+type Ticket struct {
+	byteCount int32
+	serial    uint16 // Flow.ticketSerial when it was issued
+	isUrgent  bool
+}
+
+// getBytes returns what ticket holds of the sender's allowance or of the windows.
+func (f *Flow) getBytes(ticket Ticket) (urgentBytes, scheduledBytes int64) {
+	switch {
+	case ticket.serial != f.ticketSerial:
+		return 0, 0
+	case ticket.isUrgent:
+		return min(int64(ticket.byteCount), f.urgentBytes), 0
+	}
+	return 0, min(int64(ticket.byteCount), f.scheduledBytes)
+}
+
 // RecordSend records that grant was used for a request of byteCount bytes.
-func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) {
+func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64) Ticket {
 	f, d := grant.Flow, grant.Flow.destination
 	f.urgentCredit = max(f.urgentCredit-1, 0)
 	if grant.isUrgent {
-		c.addUrgentBytes(f, byteCount)
+		c.addBytes(f, byteCount, 0)
 	} else {
-		f.scheduledBytes += byteCount
-		d.window.Acquire(byteCount)
-		c.window.Acquire(byteCount)
+		c.addBytes(f, 0, byteCount)
 	}
 	if d.state != StateOpen {
 		d.outage.probedAt = now
@@ -186,29 +202,32 @@ func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64)
 		c.scheduleProbe(d)
 	}
 	c.updateDestination(now, d)
+	return Ticket{int32(byteCount), f.ticketSerial, grant.isUrgent}
 }
 
-func (c *Controller) addUrgentBytes(f *Flow, byteCount int64) {
-	f.urgentBytes += byteCount
-	f.sender.urgentBytes += byteCount
-	c.urgentBytes += byteCount
+func (c *Controller) addBytes(f *Flow, urgentBytes, scheduledBytes int64) {
+	f.urgentBytes += urgentBytes
+	f.sender.urgentBytes += urgentBytes
+	c.urgentBytes += urgentBytes
+	f.scheduledBytes += scheduledBytes
+	f.destination.window.usedBytes += scheduledBytes
+	c.window.usedBytes += scheduledBytes
 }
 
-// Release records that a request of byteCount bytes is lost, or needs no answer any more. Requests are
-// not told apart: the flow's scheduled bytes leave first, and never more than it has in flight.
-func (c *Controller) Release(now clock.Instant, f *Flow, byteCount int64) {
-	scheduledBytes := min(byteCount, f.scheduledBytes)
-	f.scheduledBytes -= scheduledBytes
-	f.destination.window.Release(scheduledBytes)
-	c.window.Release(scheduledBytes)
-	c.addUrgentBytes(f, -min(byteCount-scheduledBytes, f.urgentBytes))
+// Release records that a request is lost, or needs no answer any more, and clears its ticket.
+func (c *Controller) Release(now clock.Instant, f *Flow, ticket *Ticket) {
+	urgentBytes, scheduledBytes := f.getBytes(*ticket)
+	*ticket = Ticket{}
+	c.addBytes(f, -urgentBytes, -scheduledBytes)
 	c.updateDestination(now, f.destination)
 }
 
-// ReleaseAll is Release for every request of f.
+// ReleaseAll is Release for every request of f. Their tickets become void.
 func (c *Controller) ReleaseAll(now clock.Instant, f *Flow) {
-	if byteCount := f.urgentBytes + f.scheduledBytes; byteCount > 0 {
-		c.Release(now, f, byteCount)
+	if f.urgentBytes+f.scheduledBytes > 0 {
+		f.ticketSerial++
+		c.addBytes(f, -f.urgentBytes, -f.scheduledBytes)
+		c.updateDestination(now, f.destination)
 	}
 }
 
@@ -223,7 +242,7 @@ type Status struct {
 // Status describes the Controller in constant time.
 func (c *Controller) Status() Status {
 	return Status{
-		WindowBytes: c.window.Size(), ProbingDestinations: c.outages.counts[StateProbing], AbsentDestinations: c.outages.counts[StateAbsent],
+		WindowBytes: c.window.size, ProbingDestinations: c.outages.counts[StateProbing], AbsentDestinations: c.outages.counts[StateAbsent],
 		RetryTimeout: clock.Duration{Duration: computeTimeout(&c.roundTrip.Estimator).Round(time.Millisecond)},
 	}
 }

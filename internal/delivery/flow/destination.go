@@ -34,7 +34,7 @@ type Destination struct {
 	queue list[Flow]        // flows with a scheduled request or a probe to send
 	node  node[Destination] // in Controller.ready while the front of queue needs only the relay's window
 
-	window         Window
+	window         window
 	roundTrip      rtt.Estimator
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 
@@ -63,7 +63,7 @@ func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 // canSend reports whether the destination permits a scheduled request.
 func (d *Destination) canSend(now clock.Instant) bool {
 	if d.state == StateOpen {
-		return d.window.HasRoom()
+		return d.window.hasRoom()
 	}
 	return now >= d.outage.probeAt
 }
@@ -75,7 +75,7 @@ const (
 	maxPathRoundTrip = 2 * time.Second
 )
 
-// IsQueued reports whether sample shows a queue on a path whose shortest round trip is minimum.
-func IsQueued(sample, minimum time.Duration) bool {
+// isQueued reports whether sample shows a queue on a path whose shortest round trip is minimum.
+func isQueued(sample, minimum time.Duration) bool {
 	return sample > min(minimum+maxQueueDelay, maxPathRoundTrip)
 }

@@ -8,14 +8,14 @@ import (
 
 // Answer describes an authenticated answer.
 type Answer struct {
-	ByteCount int64         // of the request, or 0 if it has been released
-	SentAt    clock.Instant // of the request
-	IsSample  bool          // SentAt is certain, and the recipient did not wait for another request
-	IsLocal   bool          // this relay hosts the recipient
+	SentAt   clock.Instant // of the request
+	IsSample bool          // SentAt is certain, and the recipient did not wait for another request
+	IsLocal  bool          // this relay hosts the recipient
 }
 
-// RecordAnswer opens the destination of f, and adjusts both windows.
-func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, answer Answer) {
+// RecordAnswer opens the destination of f, adjusts both windows and releases the request of ticket.
+func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, answer Answer) {
+	urgentBytes, scheduledBytes := f.getBytes(*ticket)
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
 	f.failureCount, d.answeredSentAt = 0, max(d.answeredSentAt, answer.SentAt)
 	if d.state != StateOpen {
@@ -27,31 +27,30 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, answer Answer) {
 	// The queue in front of one recipient shows only in the delay of its answers. The window doubles
 	// in each round trip until it does, and then shrinks by a quarter.
 	switch {
-	case IsQueued(roundTrip, d.roundTrip.Minimum()):
-		d.window.Shrink(answer.ByteCount/4, initialWindowBytes)
+	case isQueued(roundTrip, d.roundTrip.Minimum()):
+		d.window.shrink(scheduledBytes/4, initialWindowBytes)
 	case d.queue.isEmpty():
-		d.window.Decay(answer.ByteCount, initialWindowBytes)
+		d.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
 	default:
-		d.window.Grow(answer.ByteCount, c.config.MaxWindowBytes)
+		d.window.grow(urgentBytes+scheduledBytes, c.config.MaxWindowBytes)
 	}
-	c.adjustRelayWindow(now, f, answer.ByteCount)
-	c.Release(now, f, answer.ByteCount)
+	c.adjustRelayWindow(now, urgentBytes, scheduledBytes)
+	c.Release(now, f, ticket)
 }
 
-// adjustRelayWindow handles the end of byteCount bytes of f's requests. A full window grows by half in
-// each round trip without congestion, and by whatever urgent requests have shown the network to carry.
-// With congestion it shrinks by a quarter. That may have other causes,
-// so scheduled requests always keep a quarter of what urgent ones have in flight.
-func (c *Controller) adjustRelayWindow(now clock.Instant, f *Flow, byteCount int64) {
+// adjustRelayWindow handles the end of requests. Without congestion, a full window grows by half in each
+// round trip, and by whatever urgent requests have shown the network to carry. With congestion it shrinks by
+// a quarter. That may have other causes, so it keeps a quarter of what urgent requests have in flight.
+func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
 	switch {
 	case c.config.GetCongestion(now).IsPresent():
 		minSize := max(minWindowBytes, c.urgentBytes/4)
-		c.window.Shrink(min(byteCount, f.scheduledBytes)/4, minSize)
-		c.window.Grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
+		c.window.shrink(scheduledBytes/4, minSize)
+		c.window.grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
 	case !c.ready.isEmpty() || c.window.size < initialWindowBytes:
-		c.window.Grow(byteCount-min(byteCount, f.scheduledBytes)/2, maxRelayWindowBytes)
+		c.window.grow(urgentBytes+scheduledBytes/2, maxRelayWindowBytes)
 	default:
-		c.window.Decay(byteCount, initialWindowBytes)
+		c.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
 	}
 }
 
@@ -88,7 +87,7 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 func (c *Controller) RecordQueueReport(f *Flow) { f.failureCount = max(f.failureCount, 1) }
 
 func (c *Controller) endRequests(now clock.Instant, f *Flow) {
-	c.adjustRelayWindow(now, f, f.scheduledBytes)
+	c.adjustRelayWindow(now, 0, f.scheduledBytes)
 	c.ReleaseAll(now, f)
 }
 
@@ -105,7 +104,7 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	case f.failureCount >= maxFailureCount || f.failureCount == maxFailureCount-1 && failure != FailureNoRoute:
 		c.startOutage(d, sentAt, failure)
 	case failure == FailureTimeout:
-		d.window.Shrink(f.scheduledBytes/2, minWindowBytes)
+		d.window.shrink(f.scheduledBytes/2, minWindowBytes)
 	}
 	if d.state != StateOpen {
 		f.failureCount = 1

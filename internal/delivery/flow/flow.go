@@ -29,8 +29,9 @@ type Flow struct {
 
 	urgentBytes, scheduledBytes int64 // in flight
 	urgentUntil                 clock.Instant
-	urgentCredit                int32 // requests
-	failureCount                uint8 // since its last answer
+	urgentCredit                int32  // requests
+	ticketSerial                uint16 // see ReleaseAll
+	failureCount                uint8  // since its last answer
 }
 
 // Token returns the value that was passed to OpenFlow.
