@@ -95,6 +95,7 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	e.markResponsive(now, c, &answered.ticket, feedback)
 	c.loss.peerWatermark.RaiseTo(watermark)
 	e.applyVerdict(now, c, index, answer)
+	e.restartRetryTimer(now, c)
 	if c.sentCount > 0 && c.loss.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
 		// Allow for reordering before the gap counts as a loss.
 		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.flow.GetRoundTrip(&c.flow)/8)))

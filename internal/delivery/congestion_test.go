@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
@@ -114,4 +115,24 @@ func TestLongAgreementQueueIsReportedAndCausesNoRetries(t *testing.T) {
 	w.runFor(2 * time.Second)
 	expectEqual(t, "deliveries", w.relays[0].getCount("messages_delivered"), senderCount)
 	expectEqual(t, "requests", w.requestCount, senderCount)
+}
+
+// A conversation that loses its timer or its turn waits until its oldest message expires.
+func TestEveryMessageArrivesSoonAfterLossAndDelayEnd(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		w := newWorld(t, seed, 2, 8, nil)
+		w.lossRate, w.duplicationRate, w.jitter = 0.3, 0.1, time.Duration(w.random.IntN(2000))*time.Millisecond
+		for step := range 60 {
+			w.relays[0].congestion = ratelimit.Congestion(w.random.IntN(3))
+			sender, recipient := w.users[2*w.random.IntN(4)], w.users[1+2*w.random.IntN(4)]
+			for number := range w.random.IntN(12) {
+				sender.send(recipient, fmt.Sprint(step, "-", number))
+			}
+			w.runFor(200 * time.Millisecond)
+		}
+		w.runFor(20 * time.Second)
+		w.lossRate, w.jitter, w.relays[0].congestion = 0, 0, 0
+		w.runFor(25 * time.Second)
+		expectEqual(t, fmt.Sprint("pending messages with seed ", seed), w.relays[0].engine.Status().PendingMessages, 0)
+	}
 }

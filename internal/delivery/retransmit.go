@@ -68,12 +68,15 @@ func (e *Engine) applyFailureReport(now clock.Instant, c *conversation, failure 
 // oldest request, whose answer then shows which others are missing.
 func (e *Engine) detectLosses(now clock.Instant, c *conversation) {
 	c.retryAt = clock.Never
-	if subject, sentAt := c.findOldestRequest(); subject != nil {
-		timeoutAt := max(sentAt, c.loss.progressAt).Add(e.flow.GetTimeout(now, &c.flow))
-		if c.loss.reportedFailure != 0 || timeoutAt <= now {
-			e.failRequest(now, c, subject, sentAt)
-			return
-		}
+	subject, sentAt := c.findOldestRequest()
+	timeoutAt := max(sentAt, c.loss.progressAt).Add(e.flow.GetTimeout(now, &c.flow))
+	switch {
+	case subject == nil: // no timeout runs, so later requests must not keep the oldest out of the windows
+		e.flow.ReleaseAll(now, &c.flow)
+	case c.loss.reportedFailure != 0 || timeoutAt <= now:
+		e.failRequest(now, c, subject, sentAt)
+		return
+	default:
 		c.retryAt = timeoutAt
 	}
 	reorderingDelay := e.flow.GetRoundTrip(&c.flow) * 5 / 4
