@@ -43,7 +43,7 @@ func (e *Engine) recordFirstRequest(now clock.Instant, from *source) {
 	state := from.recipient.getState()
 	if from.recipient.home.Lineage != 0 && state.gaps.CompleteFrom == 0 {
 		state.gaps.CompleteFrom = from.epochNumber
-		e.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
+		e.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
 	}
 }
 
@@ -176,8 +176,8 @@ func (e *Engine) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor proto
 
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
 func (e *Engine) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
-	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, e.allocateSequence(recipient)
-	e.appendEvent(now, recipient, event, pair.Slot, nil)
+	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, e.events.allocateSequence(recipient)
+	e.events.appendEvent(now, recipient, event, pair.Slot, nil)
 	e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	e.counters.received.Increment()
 }
@@ -194,7 +194,7 @@ func describeAcceptance(event *record.Event) *dedup.State {
 func (e *Engine) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
 	change.Lineage, change.Newest = cause.Lineage, cause.SavedAt
 	recipient := e.accounts.all[pair.Recipient]
-	e.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
+	e.events.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
 	e.inbox.pairs.Merge(now, pair, &change)
 }
 

@@ -105,16 +105,6 @@ func (a *account) getState() *accountState {
 	return a.state
 }
 
-func (e *Engine) getIncarnation(owner *account) protocol.Incarnation {
-	return protocol.NewIncarnation(owner.home.MoveCounter, e.generation)
-}
-
-func (e *Engine) allocateSequence(owner *account) protocol.Sequence {
-	state := owner.getState()
-	state.counter++
-	return protocol.Sequence{Incarnation: e.getIncarnation(owner), Counter: state.counter}
-}
-
 func refuseTemporarily(code message.Code, format string, arguments ...any) *message.Refusal {
 	refusal := message.Refuse(code, format, arguments...)
 	refusal.RetryAfter = time.Second

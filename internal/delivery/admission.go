@@ -8,15 +8,15 @@ import (
 )
 
 // admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
-func (e *Engine) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID) error {
-	if refusal := e.checkAdmission(); refusal != nil {
-		e.counters.refusedNotReady.Increment()
+func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID) error {
+	if refusal := s.checkAdmission(); refusal != nil {
+		s.counters.refusedNotReady.Increment()
 		return refusal
 	}
-	if err := e.checkStorage(now, sender); err != nil {
+	if err := s.checkStorage(now, sender); err != nil {
 		return err
 	}
-	return e.checkQueues(now, sender, recipient)
+	return s.scheduler.checkQueues(now, sender, recipient)
 }
 
 // queueRefusals has the counter's name and the error for each admission.Cause.
@@ -37,24 +37,21 @@ func refuseOverloaded(detail string) *message.Refusal {
 	return refuseTemporarily(message.CodeOverloaded, "%s", detail)
 }
 
-// HandleResume must be called when the relay runs again after a long pause.
-func (e *Engine) HandleResume(now clock.Instant) { e.admission.RecordResume(now) }
-
 // checkQueues applies the limits on pending messages.
-func (e *Engine) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
+func (s *scheduler) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
 	var empty admission.Queue
 	queues, isStalled := admission.Queues{Sender: &sender.state.sending.pending, Destination: &empty, Pair: &empty}, false
-	if target := e.scheduler.destinations[recipient]; target != nil {
+	if target := s.destinations[recipient]; target != nil {
 		queues.Destination, isStalled = &target.pending, !target.isOpen()
-		if c := e.scheduler.findConversation(sender, target); c != nil {
+		if c := s.findConversation(sender, target); c != nil {
 			queues.Pair, isStalled = &c.pending, c.isStalled()
 		}
 	}
-	e.admission.SetAccountCount(e.accounts.hostedCount)
-	cause := e.admission.Check(now, queues, isStalled, e.getLinkCongestion(now))
+	s.admission.SetAccountCount(s.accounts.hostedCount)
+	cause := s.admission.Check(now, queues, isStalled, s.getCongestion(now))
 	if cause == admission.CauseNone {
 		return nil
 	}
-	e.counters.refusedByQueues[cause].Increment()
+	s.counters.refusedByQueues[cause].Increment()
 	return queueRefusals[cause].err
 }

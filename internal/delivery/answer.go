@@ -6,79 +6,51 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-// HandleFailure implements forward.Handler.
-func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	switch c := e.scheduler.findByToken(token); {
+func (d *dispatcher) handleFailure(now clock.Instant, token uint64, failure forward.Failure) {
+	switch c := d.scheduler.findByToken(token); {
 	case c == nil:
 	case failure == forward.FailureOverloaded: // an early retry would add to the load
 		c.reason = record.ReasonNetworkOverloaded
 	case failure == forward.FailureTargetAbsent:
-		e.applyFailureReport(now, c, flow.FailureAbsent)
+		d.scheduler.applyFailureReport(now, c, flow.FailureAbsent)
 	default:
-		e.applyFailureReport(now, c, flow.FailureNoRoute)
+		d.scheduler.applyFailureReport(now, c, flow.FailureNoRoute)
 	}
 }
 
-// HandleRouteChange probes a destination whose neighbour has reported a route to it.
-func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
-	if target := e.scheduler.destinations[held.Snapshot.ID(recipient)]; target != nil && !target.isOpen() {
-		target.path.recordReturnHint(now)
-		e.flow.RecordReturnHint(now, &target.flow)
-	}
-}
-
-// HandleReply implements forward.Handler.
-func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	switch c := e.scheduler.findByToken(token); {
+func (d *dispatcher) handleReply(now clock.Instant, token uint64, payload []byte) {
+	switch c := d.scheduler.findByToken(token); {
 	case len(payload) > 0 && !sealing.IsBusyReply(payload):
-		e.openReply(now, c, payload)
+		d.applyReply(now, c, payload)
 	case c == nil:
-		e.counters.lateReplies.Increment()
+		d.counters.lateReplies.Increment()
 	case len(payload) == 0:
-		e.counters.reportedQueued.Increment()
-		e.flow.RecordQueueReport(&c.flow)
+		d.counters.reportedQueued.Increment()
+		d.scheduler.flow.RecordQueueReport(&c.flow)
 	default:
 		c.reason = record.ReasonRecipientBusy
 	}
 }
 
-// openReply handles a sealed reply. c is nil if its conversation has ended.
-func (e *Engine) openReply(now clock.Instant, c *conversation, payload []byte) {
-	tag, sealed, err := sealing.ParseReply(payload)
-	if err != nil {
-		e.counters.malformed.Increment()
-		return
-	}
-	held := e.epochs.findByTag(tag)
-	if c == nil || held == nil || e.openChannel(now, c, held) != sendStarted || c.channel.key.IsZero() {
-		e.counters.lateReplies.Increment()
-		return
-	}
-	plaintext, err := e.sealer.OpenReply(c.channel.key, c.channel.binding, sealed)
-	if err != nil {
-		e.counters.unauthentic.Increment()
-		return
-	}
-	reply := &e.buffers.reply
-	if reply.Decode(plaintext) != nil {
-		e.counters.malformed.Increment()
+// applyReply handles a sealed reply. c is nil if its conversation has ended.
+func (d *dispatcher) applyReply(now clock.Instant, c *conversation, payload []byte) {
+	reply := d.transmitter.openReply(now, c, payload)
+	if reply == nil {
 		return
 	}
 	for index := range reply.Answers {
-		e.applyAnswer(now, c, reply.Watermark, &reply.Answers[index])
+		d.applyAnswer(now, c, reply.Watermark, &reply.Answers[index])
 	}
 }
 
 // applyAnswer handles an authenticated answer, which may be repeated or late.
-func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
+func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
 	index := c.findPending(answer.Sequence)
 	if index < 0 || c.queue.At(index).ID != answer.ID {
-		e.settleMessage(now, c, answer)
+		d.outbox.settleMessage(now, c, answer)
 		return
 	}
 	answered := c.queue.At(index)
@@ -90,15 +62,15 @@ func (e *Engine) applyAnswer(now clock.Instant, c *conversation, watermark proto
 	feedback := describeAnswer(answered, answer)
 	feedback.IsLocal = c.channel.local != nil
 	if isLatest && answered.state != attemptHeld {
-		c.destination.path.recordAnswer(now, answered.variation, feedback.SentAt, &e.counters)
+		c.destination.path.recordAnswer(now, answered.variation, feedback.SentAt, &d.counters)
 	}
-	e.markResponsive(now, c, &answered.ticket, feedback)
+	d.scheduler.markResponsive(now, c, &answered.ticket, feedback)
 	c.loss.peerWatermark.RaiseTo(watermark)
-	e.applyVerdict(now, c, index, answer)
-	e.restartRetryTimer(now, c)
+	d.applyVerdict(now, c, index, answer)
+	d.scheduler.restartRetryTimer(now, c)
 	if c.sentCount > 0 && c.loss.isMissing(c.queue.Front()) || answer.Verdict == protocol.VerdictHeld {
 		// Allow for reordering before the gap counts as a loss.
-		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, e.flow.GetRoundTrip(&c.flow)/8)))
+		c.retryAt = min(c.retryAt, now.Add(max(minScanInterval, d.scheduler.flow.GetRoundTrip(&c.flow)/8)))
 	}
 }
 
@@ -114,7 +86,7 @@ func describeAnswer(answered *outgoing, answer *protocol.Answer) flow.Answer {
 	return described
 }
 
-func (e *Engine) applyVerdict(now clock.Instant, c *conversation, index int, answer *protocol.Answer) {
+func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int, answer *protocol.Answer) {
 	answered := c.queue.At(index)
 	switch answer.Verdict {
 	case protocol.VerdictDelivered:
@@ -129,48 +101,30 @@ func (e *Engine) applyVerdict(now clock.Instant, c *conversation, index int, ans
 			c.deferralCount, c.reason = 0, record.ReasonNone
 		}
 		if answer.Attempt == 1 {
-			e.counters.deliveredFirstAttempt.Increment()
+			d.counters.deliveredFirstAttempt.Increment()
 		}
-		e.completeMessage(now, c, index)
+		d.outbox.completeMessage(now, c, index)
 	case protocol.VerdictBarred:
-		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
+		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
 	case protocol.VerdictBlocked:
-		e.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
+		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonBlocked)
 	case protocol.VerdictLost:
-		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonLost)
+		d.outbox.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonLost)
 	case protocol.VerdictForgotten:
-		if e.passHorizon(c, answered, answer.Horizon) {
-			e.applyDeferral(now, c, record.ReasonRecipientBusy)
+		if d.passHorizon(c, answered, answer.Horizon) {
+			d.scheduler.applyDeferral(now, c, record.ReasonRecipientBusy)
 			break
 		}
-		e.counters.failedAsForgotten.Increment()
-		e.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
+		d.counters.failedAsForgotten.Increment()
+		d.outbox.failMessage(now, c, index, record.OutcomeUnknown, record.ReasonForgotten)
 	case protocol.VerdictHeld:
 		if index < c.sentCount {
 			c.setState(answered, attemptHeld)
 			c.loss.highestHeld.RaiseTo(answer.Sequence)
 		}
 	case protocol.VerdictBusy:
-		e.applyDeferral(now, c, record.ReasonRecipientBusy)
+		d.scheduler.applyDeferral(now, c, record.ReasonRecipientBusy)
 	case protocol.VerdictFull:
-		e.applyDeferral(now, c, record.ReasonMailboxFull)
-	}
-}
-
-// markResponsive records that the recipient has answered a request of c.
-func (e *Engine) markResponsive(now clock.Instant, c *conversation, ticket *flow.Ticket, answer flow.Answer) {
-	e.flow.RecordAnswer(now, &c.flow, ticket, answer)
-	c.loss.reportedFailure = 0
-	c.destination.reason = record.ReasonNone
-	c.settlement.dueAt = min(c.settlement.dueAt, now.Add(minCancelInterval))
-	e.scheduler.markReady(c)
-}
-
-func (e *Engine) applyDeferral(now clock.Instant, c *conversation, reason record.Reason) {
-	c.reason = reason
-	if c.sentCount > 0 || c.pausedUntil <= now {
-		c.rewindWindow()
-		e.flow.ReleaseAll(now, &c.flow)
-		e.deferConversation(now, c)
+		d.scheduler.applyDeferral(now, c, record.ReasonMailboxFull)
 	}
 }

@@ -47,8 +47,8 @@ func (e *Engine) SetBlocked(now clock.Instant, session message.Session, handle s
 		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", e.limits.BlockedPerAccount))
 	default:
 		e.setBlocked(owner, peer, blocked)
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
-		e.awaitCommit(now, completion{done: done})
+		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
+		e.events.awaitCommit(now, completion{done: done})
 	}
 }
 

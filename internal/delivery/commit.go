@@ -1,17 +1,13 @@
 package delivery
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
-	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -95,77 +91,12 @@ func describeSaved(entry *history.Entry) message.Saved {
 	return message.Saved{ID: entry.ID, Epoch: entry.Epoch, Deadline: time.UnixMicro(entry.Deadline).UTC()}
 }
 
-func (e *Engine) appendEncoded(now clock.Instant, encoded []byte, urgent bool) store.Position {
-	position := e.log.Append(now, encoded, urgent)
-	if urgent {
-		e.commits.urgentEnd = position + 1
-	}
-	return position
-}
-
-func (e *Engine) appendRecord(now clock.Instant, appended *record.Record, urgent bool) store.Position {
-	e.buffers.write = appended.Append(e.buffers.write[:0])
-	return e.appendEncoded(now, e.buffers.write, urgent)
-}
-
-// appendSetting appends a record about owner's tokens, block list or home.
-func (e *Engine) appendSetting(now clock.Instant, owner *account, setting *record.Record, urgent bool) store.Position {
-	setting.Account = owner.id
-	state := owner.getState()
-	position := e.appendRecord(now, setting, urgent)
-	state.settingsPosition = min(state.settingsPosition, position)
-	return position
-}
-
-// appendEvent appends an event of owner and, if it has the mailbox role, indexes it. pair is the
-// slot that a received message is charged to, and source is the conversation of an outcome.
-func (e *Engine) appendEvent(now clock.Instant, owner *account, event *record.Event, pair dedup.Slot, source *conversation) mailbox.Entry {
-	e.appendTickIfDue(now)
-	e.buffers.write = event.Append(e.buffers.write[:0], owner.id)
-	position := e.appendEncoded(now, e.buffers.write, event.Type != record.TypeDelivered)
-	entry := newMailboxEntry(event, position, len(e.buffers.write), pair)
-	if event.Roles&record.RoleMailbox == 0 {
-		return entry
-	}
-	owner.getState().mailbox.Add(entry)
-	e.chargeEntry(owner, entry, 1)
-	e.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
-	return entry
-}
-
-// readEvent reads the event at position. The result is valid until the next read.
-func (e *Engine) readEvent(position store.Position) (*record.Event, error) {
-	data, _, err := e.log.Read(position, e.buffers.read)
-	if err == nil {
-		e.buffers.read = data
-		err = e.buffers.record.Decode(data)
-	}
-	if err == nil && e.buffers.record.Kind != record.KindEvent {
-		err = fmt.Errorf("record has kind %d, expected an event", e.buffers.record.Kind)
-	}
-	if err != nil {
-		e.counters.readErrors.Increment()
-		return nil, fmt.Errorf("read log position %d: %w", position, err)
-	}
-	return &e.buffers.record.Event, nil
-}
-
-// awaitCommit finishes waiter once every urgent record appended so far is committed.
-func (e *Engine) awaitCommit(now clock.Instant, waiter completion) {
-	if e.commits.completions.Len() == 0 && e.log.Committed() >= e.commits.urgentEnd {
-		waiter.finish(nil)
-		return
-	}
-	waiter.end, waiter.expiresAt = e.commits.urgentEnd, now.Add(e.limits.CommitTimeout.Duration)
-	e.commits.completions.PushBack(waiter)
-}
-
 // HandleLogProgress must be called whenever Log.Synced or Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
 	if !e.isRecovered() {
 		return
 	}
-	queues, committed := &e.commits, e.log.Committed()
+	queues, committed := &e.events.commits, e.log.Committed()
 	retainCapacity(&queues.publications)
 	retainCapacity(&queues.completions)
 	for queues.publications.Len() > 0 && queues.publications.Front().position < committed {
@@ -173,7 +104,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
 		queues.markUnnotified(published.owner)
 		if published.conversation != nil {
-			e.closeIfFinished(now, published.conversation)
+			e.scheduler.closeIfFinished(now, published.conversation)
 		}
 	}
 	for queues.completions.Len() > 0 && queues.completions.Front().end <= committed {
@@ -188,7 +119,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 // expireCommitWaits handles a log that has stopped committing. A provisional notice does not wait
 // for the local sync either, since the disk may be full; a restart that loses it issues it again.
 func (e *Engine) expireCommitWaits(now clock.Instant) {
-	queues := &e.commits
+	queues := &e.events.commits
 	for queues.completions.Len() > 0 && queues.completions.Front().expiresAt <= now {
 		e.counters.commitTimeouts.Increment()
 		waiter := queues.completions.PopFront()

@@ -131,7 +131,7 @@ func (e *Engine) stepCompaction(now clock.Instant) {
 		return
 	}
 	emit := func(copied *record.Record) {
-		c.lastPosition = e.appendRecord(now, copied, false)
+		c.lastPosition = e.events.appendRecord(now, copied, false)
 		c.budget -= len(e.buffers.write)
 		e.counters.compactedBytes.Add(len(e.buffers.write))
 	}
@@ -145,7 +145,7 @@ func (e *Engine) stepCompaction(now clock.Instant) {
 	}
 	if c.phase == phaseCommit {
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		c.end, c.stepAt = e.appendRecord(now, e.newGapsRecord(), true)+1, clock.Never
+		c.end, c.stepAt = e.events.appendRecord(now, e.newGapsRecord(), true)+1, clock.Never
 	}
 }
 

@@ -20,13 +20,13 @@ func (e *Engine) reportDataLoss(now clock.Instant) {
 	for _, owner := range e.accounts.all {
 		if owner.isServed() {
 			e.markSurvivors(now, owner)
-			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: e.allocateSequence(owner)}
-			e.appendEvent(now, owner, &event, 0, nil)
+			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: e.events.allocateSequence(owner)}
+			e.events.appendEvent(now, owner, &event, 0, nil)
 		}
 	}
 	e.notifiedGeneration = e.log.DataLossGeneration()
 	e.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: e.epochs.active.Number + 1})
-	e.appendRecord(now, e.newGapsRecord(), true)
+	e.events.appendRecord(now, e.newGapsRecord(), true)
 	e.logger.Warn("notified the hosted accounts of a data loss", "generation", e.notifiedGeneration)
 }
 
@@ -40,7 +40,7 @@ func (e *Engine) markSurvivors(now clock.Instant, owner *account) {
 		}
 	}
 	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
+		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
 	}
 }
 
@@ -83,7 +83,7 @@ func (e *Engine) absorbEvent(now clock.Instant, owner *account, event *record.Ev
 	switch {
 	case event.Type == record.TypeDelivered:
 		if failed := e.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
-			e.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
+			e.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
 		}
 	case event.Type != record.TypeMessage && !isPendingSend:
 	case owner.home.Phase != record.PhaseActive:
@@ -94,7 +94,7 @@ func (e *Engine) absorbEvent(now clock.Instant, owner *account, event *record.Ev
 		} else {
 			e.absorbReceived(now, owner, event)
 		}
-		e.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
+		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 	}
 }
 
@@ -132,8 +132,8 @@ func (e *Engine) absorbSent(now clock.Instant, sender *account, event *record.Ev
 		return
 	}
 	event.Roles, event.Outcome, event.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
-	failed := e.outbox.createMessage(sender, event, e.appendEvent(now, sender, event, 0, nil))
-	e.retainMessage(failed)
-	e.reportFailure(now, e.openConversation(sender, event.Peer), failed)
+	failed := e.outbox.createMessage(sender, event, e.events.appendEvent(now, sender, event, 0, nil))
+	e.outbox.retainMessage(failed)
+	e.outbox.reportFailure(now, e.scheduler.openConversation(sender, event.Peer), failed)
 	e.counters.lateRecords.Increment()
 }

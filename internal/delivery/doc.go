@@ -9,7 +9,15 @@
 //     confirmation, event or final answer. The two exceptions are the attempts to deliver a new
 //     message and overdue failure notices.
 //
-// A message passes through these files in order: submit.go, outbox.go, conversation.go and
-// transmit.go at the sender; receive.go, accept.go, commit.go and reply.go at the recipient; and
-// answer.go and outcome.go at the sender again.
+// The sending side has five parts, each of which owns its state and uses only those below it:
+//
+//	submitter    validates, admits and saves a client's message   submit.go, submitqueue.go, retry.go
+//	dispatcher   acts on timers, grants and answers               dispatch.go, answer.go
+//	transmitter  seals requests and opens replies                 transmit.go
+//	outbox       indexes messages and records their outcomes      outbox.go, outcome.go, settlement.go
+//	scheduler    owns the conversations, and detects loss         scheduler.go, conversation.go, retransmit.go
+//
+// The scheduler leaves the decision to send to package flow, and the decision to refuse to package admission.
+// At the recipient a message passes through receive.go, accept.go, commit.go and reply.go. Both sides
+// write through eventLog.
 package delivery

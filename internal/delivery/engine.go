@@ -6,7 +6,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
-	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -68,40 +67,43 @@ type Dependencies struct {
 	Limits         Limits
 }
 
-// Engine is the delivery state machine of one relay. It is not safe for concurrent use.
-type Engine struct {
-	network            forward.Sender
+// environment is what every part of an Engine may use.
+type environment struct {
 	log                Log
 	random             *rand.Rand
 	wall               clock.Wall
 	measureClockOffset func(clock.Instant) clock.Offset
-	logger             *slog.Logger
-	getLinkCongestion  func(clock.Instant) ratelimit.Congestion
-	checkAdmission     func() *message.Refusal
 	limits             Limits
 	counters           counters
-	sealer             *sealing.Sealer
-	keyring            *sealing.Keyring
+	epochs             epochSet
+	buffers            buffers
+}
+
+// Engine is the delivery state machine of one relay. It is not safe for concurrent use.
+// It connects the parts that doc.go lists.
+type Engine struct {
+	*environment
+	network forward.Sender
+	logger  *slog.Logger
+	sealer  *sealing.Sealer
+	keyring *sealing.Keyring
 
 	recoveredAt clock.Instant // 0 until Recover has succeeded
-	tickedAt    clock.Instant // see appendTickIfDue
-	generation  uint64
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
 
-	epochs      epochSet
-	accounts    accountTable
-	outbox      outbox
-	submissions submissionQueue
-	scheduler   scheduler
-	flow        *flow.Controller
-	admission   *admission.Controller
-	inbox       inbox
-	commits     commitQueues
-	replies     replyQueues
-	compactor   compactor
-	replay      replayProgress
-	buffers     buffers
+	accounts accountTable
+	events   *eventLog
+
+	submitter  *submitter
+	dispatcher *dispatcher
+	outbox     *outbox
+	scheduler  *scheduler
+
+	inbox     inbox
+	replies   replyQueues
+	compactor compactor
+	replay    replayProgress
 }
 
 // buffers is scratch space. No content is valid across calls of the Engine.
@@ -122,33 +124,24 @@ var (
 
 // New returns an Engine that refuses clients and defers arrivals until Recover.
 func New(dependencies Dependencies) *Engine {
-	limits, counters := dependencies.Limits, registerCounters(dependencies.Counters)
-	random := rand.New(dependencies.Random)
-	return &Engine{
-		network:            dependencies.Sender,
-		log:                dependencies.Log,
-		random:             random,
-		wall:               dependencies.Wall,
-		measureClockOffset: dependencies.MeasureClockOffset,
-		logger:             dependencies.Logger,
-		checkAdmission:     dependencies.CheckAdmission,
-		getLinkCongestion:  dependencies.GetLinkCongestion,
-		limits:             limits,
-		counters:           counters,
-		sealer:             sealing.NewSealer(dependencies.Random),
-		keyring:            sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, counters.agreements),
-		accounts:           newAccountTable(),
-		outbox:             newOutbox(dependencies.Random.Uint64()),
-		scheduler:          newScheduler(),
-		flow: flow.New(flow.Config{
-			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
-			GetCongestion: dependencies.GetLinkCongestion, Random: random,
-		}),
-		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
-		inbox:     newInbox(&limits),
-		commits:   commitQueues{overdueAt: clock.Never},
-		compactor: compactor{stepAt: clock.Never},
+	shared := &environment{
+		log: dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
+		limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
+	limits := &shared.limits
+	e := &Engine{
+		environment: shared,
+		network:     dependencies.Sender,
+		logger:      dependencies.Logger,
+		sealer:      sealing.NewSealer(dependencies.Random),
+		keyring:     sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
+		accounts:    newAccountTable(),
+		inbox:       newInbox(limits),
+		compactor:   compactor{stepAt: clock.Never},
+	}
+	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}}
+	e.buildSendingSide(dependencies)
+	return e
 }
 
 func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
@@ -156,9 +149,9 @@ func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
 	e.flushAnswers(now)
-	e.saveQueuedSubmissions(now)
-	e.serveConversations(now)
-	e.sendRequests(now)
+	e.submitter.saveQueuedSubmissions(now)
+	e.dispatcher.serveConversations(now)
+	e.dispatcher.sendRequests(now)
 	e.keyring.StartBatches()
 	e.expireCommitWaits(now)
 	if now >= e.compactor.stepAt {
@@ -168,11 +161,10 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasAnswersToFlush() || e.canSaveQueuedSubmission() || e.keyring.CanStartBatch() {
+	if e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
-	return min(e.scheduler.getDeadline(), e.flow.Deadline(), e.submissions.getTimeoutDeadline(e.limits.CommitTimeout.Duration),
-		e.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.
@@ -200,8 +192,8 @@ func (e *Engine) Status() Status {
 	return Status{
 		Ready:             e.isRecovered(),
 		Accounts:          e.accounts.countHosted(),
-		PendingMessages:   e.admission.Total().Len(),
-		WaitingMessages:   e.admission.Total().CountWaiting(),
+		PendingMessages:   e.scheduler.admission.Total().Len(),
+		WaitingMessages:   e.scheduler.admission.Total().CountWaiting(),
 		FailedMessages:    e.outbox.failedCount,
 		UnsettledMessages: e.outbox.unsettledCount,
 		HistoryMessages:   e.outbox.history.Len(),
@@ -212,13 +204,13 @@ func (e *Engine) Status() Status {
 		PairKeys:          e.keyring.Len(),
 		EarlyBytes:        e.inbox.earlyBytes,
 		LiveLogBytes:      e.estimateLiveBytes(),
-		Status:            e.flow.Status(),
+		Status:            e.scheduler.flow.Status(),
 	}
 }
 
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.admission.Total().CountActive() > 0 || e.submissions.senders.Len() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
-		e.commits.completions.Len() > 0 || e.commits.publications.Len() > 0
+	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

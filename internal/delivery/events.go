@@ -61,7 +61,7 @@ func (e *Engine) parseCursor(owner *account, token message.TokenHash, text messa
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
 	}
-	incarnationStart := protocol.Sequence{Incarnation: e.getIncarnation(owner)}
+	incarnationStart := protocol.Sequence{Incarnation: e.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
 	limit.RaiseTo(owner.state.mailbox.Visible)
 	if limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices) {
@@ -105,7 +105,7 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
 	}
-	stored, err := e.readEvent(item.Position)
+	stored, err := e.events.readEvent(item.Position)
 	if err != nil {
 		return err
 	}
@@ -170,9 +170,9 @@ func (e *Engine) Acknowledge(now clock.Instant, session message.Session, text me
 		done(err)
 		return
 	}
-	e.commits.urgentEnd = max(e.commits.urgentEnd, e.commits.acknowledgedEnd)
+	e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, e.events.commits.acknowledgedEnd)
 	e.log.ScheduleCommit(now)
-	e.awaitCommit(now, completion{done: done})
+	e.events.awaitCommit(now, completion{done: done})
 }
 
 // AcknowledgeLazily implements message.Service.
@@ -188,7 +188,7 @@ func (e *Engine) AcknowledgeLazily(now clock.Instant, session message.Session, t
 	token := owner.getToken(session.Token)
 	if cursor.RaiseTo(token.Acknowledged); cursor != token.Acknowledged {
 		token.Acknowledged = cursor
-		e.commits.acknowledgedEnd = e.appendToken(now, owner, token, false) + 1
+		e.events.commits.acknowledgedEnd = e.appendToken(now, owner, token, false) + 1
 	}
 	return nil
 }
@@ -203,5 +203,5 @@ func (e *Engine) freeAcknowledged(owner *account) {
 			lowest, isFirst = token.Acknowledged.Events, false
 		}
 	}
-	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { e.chargeEntry(owner, entry, -1) })
+	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { e.events.chargeEntry(owner, entry, -1) })
 }

@@ -56,7 +56,7 @@ func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, move mess
 	}
 	owner.state.move = progress
 	export := message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
-	e.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
+	e.events.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
 }
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays
@@ -85,15 +85,15 @@ func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move me
 func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase) {
 	owner.home.Phase = phase
 	owner.hasLoggedCredentials = true
-	e.appendSetting(now, owner, newHomeRecord(owner), true)
+	e.events.appendSetting(now, owner, newHomeRecord(owner), true)
 	owner.state.move = nil
 }
 
 // suspendMessages stops the attempts of all of sender's messages, and returns them.
 func (e *Engine) suspendMessages(sender *account) []*outgoing {
-	messages := e.listOwnMessages(sender)
+	messages := e.outbox.listOwnMessages(sender)
 	for _, retained := range messages {
-		e.suspendMessage(retained)
+		e.outbox.suspendMessage(retained)
 	}
 	return messages
 }

@@ -9,9 +9,9 @@ import (
 //
 // A recipient drops a pair only after twice Limits.MessageTimeout without a request. A message that was
 // first sent in this run and is still pending is younger, so it is below the horizon only by a wrong clock.
-func (e *Engine) passHorizon(c *conversation, rejected *outgoing, horizon protocol.Timestamp) bool {
+func (d *dispatcher) passHorizon(c *conversation, rejected *outgoing, horizon protocol.Timestamp) bool {
 	isYoung := func(queued *outgoing) bool {
-		return queued.isPending() && !queued.IsRetry() && queued.Sequence.Incarnation == e.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
+		return queued.isPending() && !queued.IsRetry() && queued.Sequence.Incarnation == d.events.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
 	}
 	if !isYoung(rejected) {
 		return false

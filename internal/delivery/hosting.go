@@ -131,7 +131,7 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 func (e *Engine) logCredentials(now clock.Instant, owner *account) {
 	if owner.hasLoggedCredentials || owner.home.Lineage != 0 || owner.home.MoveCounter > 0 || len(owner.keys) > 1 {
 		owner.hasLoggedCredentials = true
-		e.appendSetting(now, owner, newHomeRecord(owner), true)
+		e.events.appendSetting(now, owner, newHomeRecord(owner), true)
 	}
 }
 
@@ -210,7 +210,7 @@ func (e *Engine) DeleteAccount(now clock.Instant, id identity.AccountID, done fu
 		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
 	default:
 		e.discardAccount(now, owner)
-		e.awaitCommit(now, completion{done: done})
+		e.events.awaitCommit(now, completion{done: done})
 	}
 }
 
@@ -227,16 +227,16 @@ func (e *Engine) discardAccount(now clock.Instant, owner *account) {
 // deleteAccountData durably purges an account that is not active.
 func (e *Engine) deleteAccountData(now clock.Instant, owner *account) {
 	for _, entry := range owner.state.mailbox.Entries() {
-		e.chargeEntry(owner, entry, -1)
+		e.events.chargeEntry(owner, entry, -1)
 	}
-	e.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
+	e.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
 	e.purgeAccount(owner)
 }
 
 // purgeAccount deletes an account's data, except its pairs and history, which stay true and expire.
 func (e *Engine) purgeAccount(owner *account) {
-	for _, retained := range e.listOwnMessages(owner) {
-		e.forgetMessage(retained)
+	for _, retained := range e.outbox.listOwnMessages(owner) {
+		e.outbox.forgetMessage(retained)
 	}
 	state := owner.getState()
 	e.chargeBlockList(owner, -len(state.blocked))

@@ -79,7 +79,7 @@ func (e *Engine) ImportPiece(now clock.Instant, id identity.AccountID, encoded [
 			e.importRecord(now, owner, &records[index], index == len(records)-1)
 		}
 		owner.state.move.nextOffset = piece.Next
-		e.awaitCommit(now, completion{done: done})
+		e.events.awaitCommit(now, completion{done: done})
 	}
 }
 
@@ -98,11 +98,11 @@ func (e *Engine) adaptRecord(now clock.Instant, owner *account, imported *record
 }
 
 func (e *Engine) importRecord(now clock.Instant, owner *account, imported *record.Record, urgent bool) {
-	position := e.appendRecord(now, imported, urgent)
+	position := e.events.appendRecord(now, imported, urgent)
 	eventCount := len(owner.state.mailbox.Entries())
 	e.applyRecord(now, imported, position, len(e.buffers.write))
 	for _, entry := range owner.state.mailbox.Entries()[eventCount:] {
-		e.chargeEntry(owner, entry, 1)
+		e.events.chargeEntry(owner, entry, 1)
 	}
 }
 
@@ -119,6 +119,6 @@ func (e *Engine) FinishImport(now clock.Instant, id identity.AccountID, done fun
 	e.setPhase(now, owner, record.PhaseActive)
 	e.revealStoredEvents(owner)
 	e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
-	e.resumeMessages(now, e.listOwnMessages(owner))
-	e.awaitCommit(now, completion{done: done})
+	e.resumeMessages(now, e.outbox.listOwnMessages(owner))
+	e.events.awaitCommit(now, completion{done: done})
 }

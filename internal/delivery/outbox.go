@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -74,8 +75,14 @@ func (m *outgoing) summarize() history.Entry {
 	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.deadline, Account: m.sender.index, Attempts: m.attempts}
 }
 
-// outbox indexes the messages of all hosted senders.
+// outbox indexes the messages of all hosted senders, and records their outcomes.
 type outbox struct {
+	*environment
+	events           *eventLog
+	scheduler        *scheduler
+	ledger           *quota.Ledger
+	getHistoryPolicy func() history.Policy
+
 	messages map[history.Key]*outgoing
 	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
@@ -88,10 +95,6 @@ type outbox struct {
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded but did not commit.
 	uncommittedSendsUntil clock.Instant
-}
-
-func newOutbox(salt uint64) outbox {
-	return outbox{messages: map[history.Key]*outgoing{}, history: history.New(salt)}
 }
 
 // findMessage returns the pending or failed message with that ID, or nil.
@@ -128,26 +131,26 @@ func (o *outbox) listMessages(keep func(*outgoing) bool) (messages []*outgoing) 
 }
 
 // retainMessage indexes added, which replaces any message with the same idempotency key.
-func (e *Engine) retainMessage(added *outgoing) {
-	key := e.outbox.history.GetKey(added.sender.index, added.ID)
-	if replaced := e.outbox.messages[key]; replaced != nil {
-		e.forgetMessage(replaced)
+func (o *outbox) retainMessage(added *outgoing) {
+	key := o.history.GetKey(added.sender.index, added.ID)
+	if replaced := o.messages[key]; replaced != nil {
+		o.forgetMessage(replaced)
 	}
-	e.outbox.messages[key], added.isRetained = added, true
-	e.chargeMessage(added, 1)
+	o.messages[key], added.isRetained = added, true
+	o.chargeMessage(added, 1)
 	if !added.isPending() {
-		e.outbox.failedCount++
+		o.failedCount++
 	}
 }
 
 // forgetMessage removes a retained message that is in no conversation's queue.
-func (e *Engine) forgetMessage(removed *outgoing) {
-	delete(e.outbox.messages, e.outbox.history.GetKey(removed.sender.index, removed.ID))
+func (o *outbox) forgetMessage(removed *outgoing) {
+	delete(o.messages, o.history.GetKey(removed.sender.index, removed.ID))
 	removed.isRetained = false
-	e.chargeMessage(removed, -1)
+	o.chargeMessage(removed, -1)
 	if !removed.isPending() {
-		e.outbox.failedCount--
-		e.stopSettling(removed)
+		o.failedCount--
+		o.stopSettling(removed)
 	}
 }
 
@@ -160,15 +163,61 @@ func (o *outbox) setOutcome(changed *outgoing, outcome record.Outcome) {
 
 // expireOutbox forgets old failed and delivered messages. It runs when a message is resolved, so
 // an idle relay needs no timer for it.
-func (e *Engine) expireOutbox(now clock.Instant) {
-	failures := &e.outbox.failures
-	for failures.Len() > e.limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
+func (o *outbox) expireOutbox(now clock.Instant) {
+	failures := &o.failures
+	for failures.Len() > o.limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
 		if expired := failures.PopFront(); expired.isRetained && expired.sender.home.Phase == record.PhaseActive {
 			if expired.conversation != nil {
-				e.counters.abandoned.Increment()
+				o.counters.abandoned.Increment()
 			}
-			e.forgetMessage(expired)
+			o.forgetMessage(expired)
 		}
 	}
-	e.expireHistoryChunk(now)
+	o.expireHistoryChunk(now)
+}
+
+// chargeMessage adds a pending or failed message to the quotas if sign is 1, and removes it if sign is -1.
+func (o *outbox) chargeMessage(retained *outgoing, sign int) {
+	o.recordBytes += int64(sign) * int64(retained.size)
+	o.ledger.Charge(retained.sender.id, &retained.sender.state.usage, quota.ClassRetained, int64(sign)*retained.getCharge())
+}
+
+// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
+func (o *outbox) listOwnMessages(sender *account) []*outgoing {
+	if sender.getState().usage[quota.ClassRetained] == 0 {
+		return nil // without a scan
+	}
+	return o.listMessages(func(retained *outgoing) bool { return retained.sender == sender })
+}
+
+func (o *outbox) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
+	return o.history.ExpireChunk(now, o.getHistoryPolicy())
+}
+
+func (o *outbox) findOwnMessage(sender *account, id message.ID) (history.Entry, error) {
+	saved, found := o.findSaved(sender, id)
+	if !found || saved.ID != id {
+		return saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
+	}
+	return saved, nil
+}
+
+func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status, error) {
+	saved, err := o.findOwnMessage(sender, id)
+	if err != nil {
+		return message.Status{}, err
+	}
+	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: describeSaved(&saved)}
+	switch retained := o.findMessage(sender, id); {
+	case retained == nil:
+		status.State = message.StateDelivered
+	case retained.isPending():
+		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
+	default:
+		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
+		if retained.outcomeEnd <= o.log.Committed() {
+			status.Outcome = retained.outcome.Name()
+		}
+	}
+	return status, nil
 }

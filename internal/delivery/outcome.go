@@ -9,9 +9,9 @@ import (
 )
 
 // appendOutcome appends the event that reports the current outcome of a message.
-func (e *Engine) appendOutcome(now clock.Instant, c *conversation, resolved *outgoing, eventType record.Type) {
+func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *outgoing, eventType record.Type) {
 	event := record.Event{
-		Roles: record.RoleMailbox | record.RoleState, Type: eventType, Stamp: e.allocateSequence(c.sender),
+		Roles: record.RoleMailbox | record.RoleState, Type: eventType, Stamp: o.events.allocateSequence(c.sender),
 		Descriptor: resolved.Descriptor, Peer: resolved.recipient, PeerHandle: c.recipientHandle,
 		Epoch: resolved.epoch, Deadline: resolved.deadline, Attempts: resolved.attempts,
 	}
@@ -21,68 +21,104 @@ func (e *Engine) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	if eventType == record.TypeFailed || resolved.outcome == record.OutcomeUnknown {
 		event.Reason = resolved.reason
 	}
-	position := e.appendEvent(now, c.sender, &event, 0, c).Position
+	position := o.events.appendEvent(now, c.sender, &event, 0, c).Position
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {
-		e.commits.setNoticeDeadline(max(now, resolved.expiresAt).Add(e.limits.getNoticeMargin() / 2))
+		o.events.commits.setNoticeDeadline(max(now, resolved.expiresAt).Add(o.limits.getNoticeMargin() / 2))
 	}
 	if resolved.outcome == record.OutcomeYes {
-		e.outbox.history.Add(now, resolved.summarize(), position)
-		e.forgetMessage(resolved)
+		o.history.Add(now, resolved.summarize(), position)
+		o.forgetMessage(resolved)
 	}
 }
 
 // completeMessage records the delivery of the pending message at index.
-func (e *Engine) completeMessage(now clock.Instant, c *conversation, index int) {
-	delivered := e.dequeueMessage(now, c, index, record.OutcomeYes)
-	sojourn := e.limits.getLifetime() - delivered.expiresAt.Sub(now)
+func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) {
+	delivered := o.dequeueMessage(now, c, index, record.OutcomeYes)
+	sojourn := o.limits.getLifetime() - delivered.expiresAt.Sub(now)
 	if c.channel.local == nil {
-		e.admission.RecordSojourn(now, sojourn)
+		o.scheduler.admission.RecordSojourn(now, sojourn)
 	}
-	e.counters.receiptLatency.Observe(sojourn)
-	e.appendOutcome(now, c, delivered, record.TypeDelivered)
-	e.admission.RecordDelivery(now)
-	e.counters.delivered.Increment()
-	e.expireOutbox(now)
+	o.counters.receiptLatency.Observe(sojourn)
+	o.appendOutcome(now, c, delivered, record.TypeDelivered)
+	o.scheduler.admission.RecordDelivery(now)
+	o.counters.delivered.Increment()
+	o.expireOutbox(now)
 }
 
 // expireMessage fails the conversation's oldest message, whose deadline is near.
-func (e *Engine) expireMessage(now clock.Instant, c *conversation) {
+func (o *outbox) expireMessage(now clock.Instant, c *conversation) {
 	outcome := record.OutcomeNo
 	if c.queue.Front().mayHaveArrived {
 		outcome = record.OutcomeUnknown
 	}
-	e.failMessage(now, c, 0, outcome, cmp.Or(c.getReason(), record.ReasonNoAnswer))
+	o.failMessage(now, c, 0, outcome, cmp.Or(c.getReason(), record.ReasonNoAnswer))
 	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch
 }
 
 // failMessage gives up on the pending message at index.
-func (e *Engine) failMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome, reason record.Reason) {
-	failed := e.dequeueMessage(now, c, index, outcome)
+func (o *outbox) failMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome, reason record.Reason) {
+	failed := o.dequeueMessage(now, c, index, outcome)
 	failed.reason = reason
-	e.reportFailure(now, c, failed)
+	o.reportFailure(now, c, failed)
 }
 
-func (e *Engine) reportFailure(now clock.Instant, c *conversation, failed *outgoing) {
-	e.appendOutcome(now, c, failed, record.TypeFailed)
-	e.counters.failed.Increment()
-	e.trackFailure(now, failed)
-	e.expireOutbox(now)
+func (o *outbox) reportFailure(now clock.Instant, c *conversation, failed *outgoing) {
+	o.appendOutcome(now, c, failed, record.TypeFailed)
+	o.counters.failed.Increment()
+	o.trackFailure(now, failed)
+	o.expireOutbox(now)
 }
 
 // trackFailure keeps a failed message for Limits.Retention, and settles an unknown outcome.
-func (e *Engine) trackFailure(now clock.Instant, failed *outgoing) {
-	failed.expiresAt = now.Add(e.limits.Retention.Duration)
-	e.outbox.failures.PushBack(failed)
+func (o *outbox) trackFailure(now clock.Instant, failed *outgoing) {
+	failed.expiresAt = now.Add(o.limits.Retention.Duration)
+	o.failures.PushBack(failed)
 	if failed.outcome != record.OutcomeUnknown || failed.reason.IsFinal() {
 		return
 	}
-	c := e.openConversation(failed.sender, failed.recipient)
+	c := o.scheduler.openConversation(failed.sender, failed.recipient)
 	if len(c.unsettled) == 0 {
 		c.settlement.dueAt = now
 	}
 	index, _ := c.searchUnsettled(failed.Sequence)
 	failed.conversation, c.unsettled = c, slices.Insert(c.unsettled, index, failed)
-	e.outbox.unsettledCount++
-	e.scheduler.markReady(c)
+	o.unsettledCount++
+	o.scheduler.markReady(c)
+}
+
+// dequeueMessage gives the pending message at index its outcome, and removes it from the queue.
+// A delivered message is valid only until the next one is created.
+func (o *outbox) dequeueMessage(now clock.Instant, c *conversation, index int, outcome record.Outcome) *outgoing {
+	removed := c.queue.At(index)
+	o.scheduler.flow.Release(now, &c.flow, &removed.ticket)
+	o.scheduler.detachMessage(removed)
+	o.setOutcome(removed, outcome)
+	if index < c.sentCount {
+		c.flightBytes -= removed.getCharge()
+	}
+	for c.queue.Len() > 0 && !c.queue.Front().isPending() {
+		// A message with a reason has failed, and outbox.failures refers to it.
+		resolved := c.queue.PopFront()
+		if resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
+			o.spareMessages.put(resolved)
+		}
+		c.sentCount, c.firstLostIndex = max(0, c.sentCount-1), max(0, c.firstLostIndex-1)
+	}
+	o.scheduler.restartRetryTimer(now, c)
+	return removed
+}
+
+// suspendMessage detaches a message from its conversation, with no outcome. The caller must do the
+// same for the conversation's other messages.
+func (o *outbox) suspendMessage(suspended *outgoing) {
+	c := suspended.conversation
+	if c == nil || !suspended.isPending() {
+		o.stopSettling(suspended)
+		return
+	}
+	o.scheduler.detachMessage(suspended)
+	c.rewindWindow()
+	c.queue.Clear()
+	o.scheduler.markReady(c)
 }

@@ -21,8 +21,8 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.isRecovered() {
 		return nil
 	}
-	if e.generation = e.log.Generation(); e.generation == 0 || e.generation > protocol.MaxGeneration {
-		return fmt.Errorf("log generation is %d, expected 1 to %d", e.generation, uint64(protocol.MaxGeneration))
+	if e.events.generation = e.log.Generation(); e.events.generation == 0 || e.events.generation > protocol.MaxGeneration {
+		return fmt.Errorf("log generation is %d, expected 1 to %d", e.events.generation, uint64(protocol.MaxGeneration))
 	}
 	if _, err := e.ReplayRecords(now, math.MaxInt); err != nil {
 		return err
@@ -31,18 +31,18 @@ func (e *Engine) Recover(now clock.Instant) error {
 		if owner.state != nil {
 			owner.state.mailbox.Sort()
 			for _, entry := range owner.state.mailbox.Entries() {
-				e.chargeEntry(owner, entry, 1)
+				e.events.chargeEntry(owner, entry, 1)
 			}
 		}
 	}
-	e.recoveredAt, e.replies.committed = now, e.log.Committed()
+	e.recoveredAt, e.events.tickedAt, e.replies.committed = now, now, e.log.Committed()
 	e.applyListings(now)
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
 			e.revealStoredEvents(owner)
 		}
 	}
-	if e.generation > 1 {
+	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
 	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
@@ -86,7 +86,7 @@ func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool
 
 // revealStoredEvents makes the events of earlier incarnations visible.
 func (e *Engine) revealStoredEvents(owner *account) {
-	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: e.getIncarnation(owner)}
+	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: e.events.getIncarnation(owner)}
 }
 
 // applyRecord applies a record that is being replayed or imported. It leaves outgoing messages
@@ -169,7 +169,7 @@ func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Eve
 	case event.Type == record.TypeMessage:
 		e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	case event.Type == record.TypeSent:
-		e.retainMessage(e.outbox.createMessage(owner, event, entry))
+		e.outbox.retainMessage(e.outbox.createMessage(owner, event, entry))
 	default:
 		e.applyOutcome(now, owner, event, position)
 	}
@@ -182,7 +182,7 @@ func (e *Engine) applyOutcome(now clock.Instant, sender *account, event *record.
 	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
 		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.Deadline, Account: sender.index, Attempts: event.Attempts}
 		if e.outbox.history.Add(now, entry, position); resolved != nil {
-			e.forgetMessage(resolved)
+			e.outbox.forgetMessage(resolved)
 		}
 	} else if resolved != nil && resolved.Sequence == event.Sequence && event.Outcome != record.OutcomePending {
 		e.outbox.setOutcome(resolved, event.Outcome)
@@ -205,9 +205,9 @@ func (e *Engine) resumeMessages(now clock.Instant, messages []*outgoing) {
 	}
 	for _, stored := range messages {
 		if stored.isPending() {
-			e.enqueueMessage(now, e.openConversation(stored.sender, stored.recipient), stored, arrivalRestored)
+			e.scheduler.enqueueMessage(now, e.scheduler.openConversation(stored.sender, stored.recipient), stored, arrivalRestored)
 		} else {
-			e.trackFailure(now, stored)
+			e.outbox.trackFailure(now, stored)
 		}
 	}
 }

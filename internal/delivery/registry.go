@@ -60,13 +60,13 @@ func (r *registry) allocateSlot(c *conversation) (slot uint32) {
 	return slot
 }
 
-func (e *Engine) openConversation(sender *account, recipient identity.AccountID) *conversation {
-	r := &e.scheduler.registry
+func (s *scheduler) openConversation(sender *account, recipient identity.AccountID) *conversation {
+	r := &s.registry
 	target := r.destinations[recipient]
 	if target == nil {
 		target = r.spareDestinations.get()
 		*target = destination{id: recipient, path: r.variedPaths[recipient]}
-		e.flow.OpenDestination(&target.flow)
+		s.flow.OpenDestination(&target.flow)
 		delete(r.variedPaths, recipient)
 		r.destinations[recipient] = target
 	} else if existing := r.findConversation(sender, target); existing != nil {
@@ -77,7 +77,7 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 		conversationKey: conversationKey{sender, target}, retryAt: clock.Never, queue: c.queue,
 		isReady: c.isReady, // it is still in scheduler.ready
 	}
-	e.flow.OpenFlow(&c.flow, e.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getState().sending.flow, &target.flow)
+	s.flow.OpenFlow(&c.flow, s.random.Uint64()<<tokenSlotBits|uint64(r.allocateSlot(c)), &sender.getState().sending.flow, &target.flow)
 	c.recipientHandle = c.inlineHandle[:0]
 	target.conversationCount++
 	if target.firstConversation == nil {
@@ -88,15 +88,15 @@ func (e *Engine) openConversation(sender *account, recipient identity.AccountID)
 	return c
 }
 
-func (e *Engine) closeIfFinished(now clock.Instant, c *conversation) {
+func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	const maxSpareQueueCapacity = 64
-	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || e.log.Committed() < c.outcomeEnd {
+	if c.isClosed || c.queue.Len() > 0 || len(c.unsettled) > 0 || s.log.Committed() < c.outcomeEnd {
 		return
 	}
-	r, target, slot := &e.scheduler.registry, c.destination, uint32(c.flow.Token()%(1<<tokenSlotBits))
+	r, target, slot := &s.registry, c.destination, uint32(c.flow.Token()%(1<<tokenSlotBits))
 	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
-	e.scheduler.timers.StopTimer(&c.timer)
-	e.flow.CloseFlow(now, &c.flow)
+	s.timers.StopTimer(&c.timer)
+	s.flow.CloseFlow(now, &c.flow)
 	if target.firstConversation == c {
 		target.firstConversation = nil
 	} else {
@@ -107,7 +107,7 @@ func (e *Engine) closeIfFinished(now clock.Instant, c *conversation) {
 	}
 	target.conversationCount--
 	if target.conversationCount == 0 {
-		e.flow.CloseDestination(&target.flow)
+		s.flow.CloseDestination(&target.flow)
 		delete(r.destinations, target.id)
 		r.rememberPath(target)
 		r.spareDestinations.put(target)

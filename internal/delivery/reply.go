@@ -65,7 +65,7 @@ func (e *Engine) queueAnswer(from *source, watermark protocol.Sequence, answer p
 		e.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{from.route, answer, watermark, e.commits.urgentEnd})
+	queue.PushBack(queuedAnswer{from.route, answer, watermark, e.events.commits.urgentEnd})
 }
 
 func (q *replyQueues) hasCommittedAnswer() bool {
@@ -99,7 +99,7 @@ func (e *Engine) flushAnswers(now clock.Instant) {
 func (e *Engine) addToReply(now clock.Instant, queued *queuedAnswer) {
 	route := &queued.route
 	if route.local != nil {
-		e.applyAnswer(now, route.local, queued.watermark, &queued.answer)
+		e.dispatcher.applyAnswer(now, route.local, queued.watermark, &queued.answer)
 		return
 	}
 	reply := &e.replies.open[(route.binding.Sender*7+route.binding.Recipient)%openReplyCount]

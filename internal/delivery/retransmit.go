@@ -55,31 +55,31 @@ func (c *conversation) findOldestRequest() (subject *outgoing, sentAt clock.Inst
 }
 
 // applyFailureReport brings the timeout forward.
-func (e *Engine) applyFailureReport(now clock.Instant, c *conversation, failure flow.Failure) {
+func (s *scheduler) applyFailureReport(now clock.Instant, c *conversation, failure flow.Failure) {
 	c.reason = record.ReasonNoRoute
 	if subject, _ := c.findOldestRequest(); subject != nil {
 		c.loss.reportedFailure = failure
-		c.retryAt = min(c.retryAt, now.Add(e.flow.RecordReport(now, &c.flow)))
-		e.scheduler.markReady(c)
+		c.retryAt = min(c.retryAt, now.Add(s.flow.RecordReport(now, &c.flow)))
+		s.markReady(c)
 	}
 }
 
 // detectLosses runs at c.retryAt, and sets it again. As in QUIC (RFC 9002), a timeout repeats only the
 // oldest request, whose answer then shows which others are missing.
-func (e *Engine) detectLosses(now clock.Instant, c *conversation) {
+func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {
 	c.retryAt = clock.Never
 	subject, sentAt := c.findOldestRequest()
-	timeoutAt := max(sentAt, c.loss.progressAt).Add(e.flow.GetTimeout(now, &c.flow))
+	timeoutAt := max(sentAt, c.loss.progressAt).Add(s.flow.GetTimeout(now, &c.flow))
 	switch {
 	case subject == nil: // no timeout runs, so later requests must not keep the oldest out of the windows
-		e.flow.ReleaseAll(now, &c.flow)
+		s.flow.ReleaseAll(now, &c.flow)
 	case c.loss.reportedFailure != 0 || timeoutAt <= now:
-		e.failRequest(now, c, subject, sentAt)
+		s.failRequest(now, c, subject, sentAt)
 		return
 	default:
 		c.retryAt = timeoutAt
 	}
-	reorderingDelay := e.flow.GetRoundTrip(&c.flow) * 5 / 4
+	reorderingDelay := s.flow.GetRoundTrip(&c.flow) * 5 / 4
 	for index := range c.sentCount {
 		sent := c.queue.At(index)
 		if !sent.isPending() || !c.loss.isMissing(sent) {
@@ -91,21 +91,21 @@ func (e *Engine) detectLosses(now clock.Instant, c *conversation) {
 		}
 		c.destination.path.recordLoss(sent.variation)
 		c.markLost(index)
-		e.flow.Release(now, &c.flow, &sent.ticket)
+		s.flow.Release(now, &c.flow, &sent.ticket)
 	}
 }
 
 // failRequest handles the timeout or reported failure of c's oldest request.
-func (e *Engine) failRequest(now clock.Instant, c *conversation, subject *outgoing, sentAt clock.Instant) {
+func (s *scheduler) failRequest(now clock.Instant, c *conversation, subject *outgoing, sentAt clock.Instant) {
 	target := c.destination
 	wasOpen := target.isOpen()
 	target.path.recordTimeout(subject.variation)
 	target.reason = cmp.Or(c.reason, target.reason)
-	e.flow.RecordFailure(now, &c.flow, sentAt, cmp.Or(c.loss.reportedFailure, flow.FailureTimeout))
+	s.flow.RecordFailure(now, &c.flow, sentAt, cmp.Or(c.loss.reportedFailure, flow.FailureTimeout))
 	c.loss.reportedFailure = 0
 	c.settlement.isInFlight = false
 	if c.flow.IsStalled() {
-		e.markWaiting(c)
+		s.markWaiting(c)
 	}
 	switch {
 	case !target.isOpen():
@@ -119,7 +119,18 @@ func (e *Engine) failRequest(now clock.Instant, c *conversation, subject *outgoi
 	if wasOpen && !target.isOpen() {
 		target.path.startOutage()
 		for queued := range target.flow.ListQueuedFlows() {
-			e.markWaiting(e.scheduler.findByToken(queued.Token()))
+			s.markWaiting(s.findByToken(queued.Token()))
 		}
+	}
+}
+
+// restartRetryTimer keeps the timeout running while c has a request in flight.
+func (s *scheduler) restartRetryTimer(now clock.Instant, c *conversation) {
+	switch {
+	case c.sentCount == 0 && !c.settlement.isInFlight:
+		c.retryAt = clock.Never
+		s.flow.ReleaseAll(now, &c.flow)
+	case c.retryAt == clock.Never:
+		c.retryAt = now.Add(s.flow.GetTimeout(now, &c.flow))
 	}
 }

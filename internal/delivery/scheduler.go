@@ -1,25 +1,48 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
-// stepsPerAdvance bounds the timers, conversations and requests that one Advance handles, each to about
-// a millisecond. After a pause all of them are due, and must not keep the driver from its sockets.
-const stepsPerAdvance = 256
+const (
+	initialDeferral  = 50 * time.Millisecond
+	maxDeferralCount = 20 // keeps the doubled initialDeferral from overflowing
+)
 
-// scheduler decides which conversations act next. Their requests are ordered by package flow.
+// scheduler owns the conversations, and decides which acts next. Package flow orders their requests, and
+// package admission counts their messages.
 type scheduler struct {
+	*environment
 	registry
+	accounts      *accountTable
+	flow          *flow.Controller
+	admission     *admission.Controller
+	getCongestion func(clock.Instant) ratelimit.Congestion
+
 	ready  deque.Deque[*conversation]
 	timers clock.TimerHeap[*conversation]
 }
 
-func newScheduler() scheduler {
-	return scheduler{registry: registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}}}
+func newScheduler(shared *environment, accounts *accountTable, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
+	limits := &shared.limits
+	return &scheduler{
+		environment: shared, accounts: accounts, getCongestion: getCongestion,
+		registry: registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
+		flow: flow.New(flow.Config{
+			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
+			GetCongestion: getCongestion, Random: shared.random,
+		}),
+		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
+	}
 }
 
 // markReady has a later Advance serve a conversation.
@@ -34,61 +57,105 @@ func (s *scheduler) getDeadline() clock.Instant {
 	if s.ready.Len() > 0 {
 		return 0
 	}
-	return s.timers.Deadline()
-}
-
-func (e *Engine) serveConversations(now clock.Instant) {
-	s := &e.scheduler
-	retainCapacity(&s.ready)
-	for step := 0; step < stepsPerAdvance && s.timers.Deadline() <= now; step++ {
-		e.serveConversation(now, s.timers.PopEarliest())
-	}
-	for step := 0; step < stepsPerAdvance && s.ready.Len() > 0; step++ {
-		c := s.ready.PopFront()
-		c.isReady = false
-		if !c.isClosed {
-			e.serveConversation(now, c)
-		}
-	}
-}
-
-// serveConversation handles the deadlines that have passed.
-func (e *Engine) serveConversation(now clock.Instant, c *conversation) {
-	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0 && c.queue.Front().expiresAt <= now; step++ {
-		e.expireMessage(now, c)
-	}
-	if c.retryAt <= now {
-		e.detectLosses(now, c)
-	}
-	e.scheduleConversation(now, c)
-	e.closeIfFinished(now, c)
+	return min(s.timers.Deadline(), s.flow.Deadline())
 }
 
 // scheduleConversation tells flow control whether c has a request to send, and sets its timer.
-func (e *Engine) scheduleConversation(now clock.Instant, c *conversation) {
-	if c.findNextRequest(now, e.limits.WindowBytes) != requestNone {
-		e.flow.Enqueue(now, &c.flow)
+func (s *scheduler) scheduleConversation(now clock.Instant, c *conversation) {
+	if c.findNextRequest(now, s.limits.WindowBytes) != requestNone {
+		s.flow.Enqueue(now, &c.flow)
 	} else {
-		e.flow.Dequeue(now, &c.flow)
+		s.flow.Dequeue(now, &c.flow)
 	}
-	e.scheduler.timers.SetTimer(&c.timer, c, c.getDeadline(now))
+	s.timers.SetTimer(&c.timer, c, c.getDeadline(now))
 }
 
-// sendRequests sends the requests that flow control grants.
-func (e *Engine) sendRequests(now clock.Instant) {
-	for step := 0; step < stepsPerAdvance && e.flow.Deadline() <= now; step++ {
-		grant, isGranted := e.flow.Next(now)
-		if !isGranted {
-			continue
+// arrivalKind says how a message has reached its conversation.
+type arrivalKind uint8
+
+const (
+	arrivalNew      arrivalKind = iota
+	arrivalQueued               // in a burst that has waited for the log, so it is not urgent
+	arrivalRestored             // from before a restart or move, so it is no sign of overload either
+)
+
+// enqueueMessage appends a pending message whose sequence is the conversation's highest.
+func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, arrival arrivalKind) {
+	added.conversation = c
+	added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
+	if added.IsRetry() {
+		c.floor.retryCount++
+	}
+	c.queue.PushBack(added)
+	if arrival == arrivalNew {
+		s.flow.RecordNewMessage(now, &c.flow)
+	}
+	s.markReady(c)
+}
+
+// detachMessage undoes what enqueueMessage has done, except for the position in the queue.
+func (s *scheduler) detachMessage(removed *outgoing) {
+	c := removed.conversation
+	s.admission.Remove(c.getQueues(), removed.class)
+	if removed.IsRetry() {
+		c.floor.retryCount--
+	}
+	c.setState(removed, attemptNone)
+	removed.conversation = nil
+}
+
+// markWaiting moves a stalled conversation's active messages, which are a suffix of its queue, to
+// admission.ClassWaiting.
+func (s *scheduler) markWaiting(c *conversation) {
+	for index := c.queue.Len() - 1; c.pending.CountActive() > 0; index-- {
+		if queued := c.queue.At(index); queued.isPending() {
+			s.admission.MarkWaiting(c.getQueues(), &queued.class)
 		}
-		c := e.scheduler.findByToken(grant.Flow.Token())
-		switch c.findNextRequest(now, e.limits.WindowBytes) {
-		case requestMessage:
-			e.sendMessage(now, c, grant)
-		case requestCancel:
-			e.sendCancels(now, c, grant)
-		case requestNone:
-		}
-		e.scheduleConversation(now, c)
+	}
+}
+
+// recordRequest starts the timeout of a request. One that the forwarder has rejected fails like one
+// that the next relay rejects.
+func (s *scheduler) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) flow.Ticket {
+	if !c.destination.isOpen() {
+		s.counters.probes.Increment()
+	}
+	ticket := s.flow.RecordSend(now, grant, byteCount)
+	c.retryAt = min(c.retryAt, now.Add(s.flow.GetTimeout(now, &c.flow)))
+	if result == sendRejected {
+		s.applyFailureReport(now, c, flow.FailureNoRoute)
+	}
+	return ticket
+}
+
+// markResponsive records that the recipient has answered a request of c.
+func (s *scheduler) markResponsive(now clock.Instant, c *conversation, ticket *flow.Ticket, answer flow.Answer) {
+	s.flow.RecordAnswer(now, &c.flow, ticket, answer)
+	c.loss.reportedFailure = 0
+	c.destination.reason = record.ReasonNone
+	c.settlement.dueAt = min(c.settlement.dueAt, now.Add(minCancelInterval))
+	s.markReady(c)
+}
+
+func (s *scheduler) applyDeferral(now clock.Instant, c *conversation, reason record.Reason) {
+	c.reason = reason
+	if c.sentCount > 0 || c.pausedUntil <= now {
+		c.rewindWindow()
+		s.flow.ReleaseAll(now, &c.flow)
+		s.deferConversation(now, c)
+	}
+}
+
+// deferConversation pauses a conversation whose recipient or epoch is not ready.
+func (s *scheduler) deferConversation(now clock.Instant, c *conversation) {
+	c.pausedUntil = now.Add(s.flow.AddJitter(min(initialDeferral<<c.deferralCount, s.limits.ProbeInterval.Duration)))
+	c.deferralCount = min(c.deferralCount+1, maxDeferralCount)
+	s.markWaiting(c)
+}
+
+func (s *scheduler) applyReturnHint(now clock.Instant, recipient identity.AccountID) {
+	if target := s.destinations[recipient]; target != nil && !target.isOpen() {
+		target.path.recordReturnHint(now)
+		s.flow.RecordReturnHint(now, &target.flow)
 	}
 }

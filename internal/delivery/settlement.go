@@ -30,7 +30,7 @@ func (c *conversation) searchUnsettled(sequence protocol.Sequence) (index int, f
 }
 
 // stopSettling removes a failed message from its conversation, if it has one.
-func (e *Engine) stopSettling(failed *outgoing) {
+func (o *outbox) stopSettling(failed *outgoing) {
 	c := failed.conversation
 	if c == nil {
 		return
@@ -42,29 +42,8 @@ func (e *Engine) stopSettling(failed *outgoing) {
 	}
 	failed.conversation = nil
 	c.settlement.isInFlight = c.settlement.isInFlight && len(c.unsettled) > 0
-	e.outbox.unsettledCount--
-	e.scheduler.markReady(c)
-}
-
-// sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes.
-func (e *Engine) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
-	e.expireOutbox(now)
-	if len(c.unsettled) == 0 {
-		return
-	}
-	result := e.transmitCancels(now, c)
-	if result == sendAwaited {
-		return
-	}
-	age := e.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
-	interval := computeCancelInterval(age, len(e.scheduler.destinations))
-	c.settlement.dueAt = now.Add(minCancelInterval + e.flow.AddJitter(interval)).RoundUp(time.Second)
-	if result != sendBlocked {
-		c.settlement.sentAt, c.settlement.isInFlight = now, true
-		c.settlement.requestCount++
-		e.flow.Release(now, &c.flow, &c.settlement.ticket)
-		c.settlement.ticket = e.recordRequest(now, c, grant, chargeOverhead, result)
-	}
+	o.unsettledCount--
+	o.scheduler.markReady(c)
 }
 
 // computeCancelInterval returns a quarter of age, the time since the failure. A relay with many
@@ -73,59 +52,35 @@ func computeCancelInterval(age time.Duration, destinationCount int) time.Duratio
 	return max(min(age/4, maxCancelInterval), min(2*age, time.Duration(destinationCount)*flow.ProbeSpacing))
 }
 
-func (e *Engine) transmitCancels(now clock.Instant, c *conversation) sendResult {
-	if result := e.openChannel(now, c, e.epochs.active); result != sendStarted {
-		return result
-	}
-	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
-	for index := range cancels {
-		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
-		cancels[index] = c.unsettled[index].Descriptor
-		if cancels[index].SavedAt.Epoch > e.epochs.active.Number {
-			return sendBlocked
-		}
-	}
-	e.counters.cancels.Increment()
-	if c.channel.local != nil {
-		e.receiveCancels(now, &source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}, cancels)
-		return sendStarted
-	}
-	e.buffers.plaintext = protocol.AppendCancels(e.buffers.plaintext[:0], cancels)
-	if !e.sendRequest(now, c, e.epochs.active, c.unsettled[0], c.settlement.requestCount > 0) {
-		return sendRejected
-	}
-	return sendStarted
-}
-
 // settleMessage handles an answer for a message that is no longer pending.
-func (e *Engine) settleMessage(now clock.Instant, c *conversation, answer *protocol.Answer) {
+func (o *outbox) settleMessage(now clock.Instant, c *conversation, answer *protocol.Answer) {
 	index, found := c.searchUnsettled(answer.Sequence)
 	if !found || c.unsettled[index].ID != answer.ID || !answer.Verdict.IsFinal() {
-		e.counters.staleAnswers.Increment()
+		o.counters.staleAnswers.Increment()
 		return
 	}
 	settled := c.unsettled[index]
 	feedback := flow.Answer{SentAt: now}
 	if index == 0 && c.settlement.requestCount > 0 {
 		feedback = flow.Answer{SentAt: c.settlement.sentAt}
-		c.destination.path.recordAnswer(now, settled.variation, feedback.SentAt, &e.counters)
+		c.destination.path.recordAnswer(now, settled.variation, feedback.SentAt, &o.counters)
 	}
-	e.stopSettling(settled)
-	e.markResponsive(now, c, &c.settlement.ticket, feedback)
+	o.stopSettling(settled)
+	o.scheduler.markResponsive(now, c, &c.settlement.ticket, feedback)
 	c.settlement = settlement{dueAt: now}
-	e.restartRetryTimer(now, c)
+	o.scheduler.restartRetryTimer(now, c)
 	switch answer.Verdict {
 	case protocol.VerdictForgotten:
 		settled.reason = record.ReasonForgotten // so it is final, although it stays unknown
-		e.counters.abandoned.Increment()
+		o.counters.abandoned.Increment()
 	case protocol.VerdictLost:
 		settled.reason = record.ReasonLost
-		e.counters.abandoned.Increment()
+		o.counters.abandoned.Increment()
 	case protocol.VerdictDelivered:
 		settled.outcome = record.OutcomeYes
 	default:
 		settled.outcome = record.OutcomeNo
 	}
-	e.appendOutcome(now, c, settled, record.TypeSettled)
-	e.counters.settled.Increment()
+	o.appendOutcome(now, c, settled, record.TypeSettled)
+	o.counters.settled.Increment()
 }

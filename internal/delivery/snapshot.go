@@ -76,7 +76,7 @@ func (e *Engine) emitHistory(entries iter.Seq[history.Entry], emit emitRecord) {
 }
 
 func (e *Engine) emitMessage(retained *outgoing, emit emitRecord) error {
-	event, err := e.readEvent(retained.position)
+	event, err := e.events.readEvent(retained.position)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
 		emit(&e.buffers.record)
@@ -85,7 +85,7 @@ func (e *Engine) emitMessage(retained *outgoing, emit emitRecord) error {
 }
 
 func (e *Engine) emitEvent(entry *mailbox.Entry, emit emitRecord) error {
-	event, err := e.readEvent(entry.Position)
+	event, err := e.events.readEvent(entry.Position)
 	if err == nil {
 		event.Roles &^= record.RoleState
 		emit(&e.buffers.record)

@@ -43,7 +43,7 @@ func (e *Engine) checkStorage(now clock.Instant, owner *account) error {
 		refusal, cause = errOwnEvents, e.counters.refusedMailbox
 	}
 	cause.Increment()
-	e.expireOutbox(now)
+	e.outbox.expireOutbox(now)
 	e.checkCompaction(now)
 	return refusal
 }
@@ -56,32 +56,18 @@ func (e *Engine) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
-func (e *Engine) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
+func (l *eventLog) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
 	charge, class := int64(sign)*computeCharge(int(entry.Size)), quota.ClassOwn
 	if entry.Pair != 0 {
 		class = quota.ClassReceived
-		e.inbox.pairs.At(entry.Pair).UnreadBytes += charge
+		l.inbox.pairs.At(entry.Pair).UnreadBytes += charge
 	}
-	e.inbox.eventCount += sign
-	e.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
-}
-
-// chargeMessage is chargeEntry for a pending or failed message.
-func (e *Engine) chargeMessage(retained *outgoing, sign int) {
-	e.outbox.recordBytes += int64(sign) * int64(retained.size)
-	e.inbox.ledger.Charge(retained.sender.id, &retained.sender.state.usage, quota.ClassRetained, int64(sign)*retained.getCharge())
+	l.inbox.eventCount += sign
+	l.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
 }
 
 func (e *Engine) chargeBlockList(owner *account, addedCount int) {
 	e.inbox.ledger.Charge(owner.id, &owner.state.usage, quota.ClassRetained, int64(addedCount)*settingSize)
-}
-
-// listOwnMessages returns the pending and failed messages of sender, in order of sequence.
-func (e *Engine) listOwnMessages(sender *account) []*outgoing {
-	if sender.getState().usage[quota.ClassRetained] == 0 {
-		return nil // without a scan
-	}
-	return e.outbox.listMessages(func(retained *outgoing) bool { return retained.sender == sender })
 }
 
 // getHistoryPolicy gives statuses and idempotency keys an eighth of the log's capacity.
@@ -91,10 +77,6 @@ func (e *Engine) getHistoryPolicy() history.Policy {
 		Retention: e.limits.Retention.Duration, MinRetention: e.limits.MessageTimeout.Duration,
 		MaxCount: maxCount, ShareCount: max(minHistoryShare, maxCount/max(1, e.accounts.countHosted())),
 	}
-}
-
-func (e *Engine) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
-	return e.outbox.history.ExpireChunk(now, e.getHistoryPolicy())
 }
 
 // StorageUse is what one account stores, with the overhead that byte limits count for each item.

@@ -76,14 +76,14 @@ func (e *Engine) setToken(owner *account, token record.Token) {
 // saveToken is appendToken, and calls done once the change is committed.
 func (e *Engine) saveToken(now clock.Instant, owner *account, token record.Token, done func(error)) {
 	e.appendToken(now, owner, token, true)
-	e.awaitCommit(now, completion{done: done})
+	e.events.awaitCommit(now, completion{done: done})
 }
 
 // appendToken changes a token, and frees the events that all tokens have acknowledged.
 func (e *Engine) appendToken(now clock.Instant, owner *account, token record.Token, urgent bool) store.Position {
 	e.setToken(owner, token)
 	e.freeAcknowledged(owner)
-	return e.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed}, urgent)
+	return e.events.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed}, urgent)
 }
 
 // Authenticate implements message.Service.

@@ -14,12 +14,30 @@ import (
 )
 
 const (
-	// backpressurePause is the wait after the first hop's send buffer was full.
-	backpressurePause  = 5 * time.Millisecond
 	commitPollInterval = 50 * time.Millisecond
-	initialDeferral    = 50 * time.Millisecond
-	maxDeferralCount   = 20 // keeps the doubled initialDeferral from overflowing
 )
+
+// transmitter seals a conversation's requests and opens its replies, or hands the requests to a local recipient.
+type transmitter struct {
+	*environment
+	events    *eventLog
+	scheduler *scheduler
+	accounts  *accountTable
+	network   forward.Sender
+	sealer    *sealing.Sealer
+	keyring   *sealing.Keyring
+	local     localReceiver
+
+	// The arguments of local are kept here, because an interface would move them to the heap.
+	source  source
+	attempt protocol.Message
+}
+
+// localReceiver is the receiving side of the same relay.
+type localReceiver interface {
+	receiveMessage(now clock.Instant, from *source, attempt *protocol.Message)
+	receiveCancels(now clock.Instant, from *source, cancels []protocol.Descriptor)
+}
 
 // channel is how a conversation reaches its recipient in one epoch.
 type channel struct {
@@ -39,7 +57,7 @@ const (
 )
 
 // openChannel sets c.channel for an epoch.
-func (e *Engine) openChannel(now clock.Instant, c *conversation, held *epoch.Epoch) sendResult {
+func (t *transmitter) openChannel(now clock.Instant, c *conversation, held *epoch.Epoch) sendResult {
 	if held == nil {
 		c.reason = record.ReasonEpochUnavailable
 		return sendBlocked
@@ -55,14 +73,14 @@ func (e *Engine) openChannel(now clock.Instant, c *conversation, held *epoch.Epo
 	}
 	binding := sealing.Binding{Epoch: held.Tag, Sender: own.index, Recipient: recipient}
 	pair := sealing.Pair{Local: own.key, Remote: held.Snapshot.PublicKey(recipient)}
-	if local := e.accounts.byID[c.destination.id]; local.isServed() && local.findKey(pair.Remote) != nil {
+	if local := t.accounts.byID[c.destination.id]; local.isServed() && local.findKey(pair.Remote) != nil {
 		c.channel = channel{binding: binding, local: local}
 		return sendStarted
 	}
-	key, ready := e.keyring.GetKey(now, pair)
+	key, ready := t.keyring.GetKey(now, pair)
 	switch {
 	case !ready:
-		e.awaitChannel(c, binding, pair)
+		t.awaitChannel(c, binding, pair)
 		return sendAwaited
 	case key.IsZero():
 		c.reason = record.ReasonKeyUnusable
@@ -72,112 +90,118 @@ func (e *Engine) openChannel(now clock.Instant, c *conversation, held *epoch.Epo
 	return sendStarted
 }
 
-func (e *Engine) awaitChannel(c *conversation, binding sealing.Binding, pair sealing.Pair) {
+func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pair sealing.Pair) {
 	if c.awaitsKey {
 		return
 	}
 	c.awaitsKey = true
-	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
+	t.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		c.awaitsKey, c.channel = false, channel{binding: binding, key: key}
-		e.scheduler.markReady(c)
+		t.scheduler.markReady(c)
 	})
 }
 
-// sendMessage uses grant for the next message of c.
-func (e *Engine) sendMessage(now clock.Instant, c *conversation, grant flow.Grant) {
-	if !c.destination.isOpen() { // the probe is the oldest message
-		c.rewindWindow()
-		e.flow.ReleaseAll(now, &c.flow)
-	}
-	index := c.seekNextMessage()
-	if index == c.queue.Len() {
-		return
-	}
-	next := c.queue.At(index)
-	isPathWorking := index > 0 && index == c.sentCount
-	switch result := e.transmitMessage(now, c, index); {
-	case result == sendAwaited:
-	case result == sendBlocked:
-		e.deferConversation(now, c)
-	case result == sendRejected && isPathWorking:
-		next.attempts-- // backpressure is no reason to vary the path
-		c.pausedUntil = now.Add(backpressurePause)
-	default:
-		c.markSent(index)
-		next.ticket = e.recordRequest(now, c, grant, next.getCharge(), result)
-	}
-}
-
-// recordRequest starts the timeout of a request. One that the forwarder has rejected fails like one
-// that the next relay rejects.
-func (e *Engine) recordRequest(now clock.Instant, c *conversation, grant flow.Grant, byteCount int64, result sendResult) flow.Ticket {
-	if !c.destination.isOpen() {
-		e.counters.probes.Increment()
-	}
-	ticket := e.flow.RecordSend(now, grant, byteCount)
-	c.retryAt = min(c.retryAt, now.Add(e.flow.GetTimeout(now, &c.flow)))
-	if result == sendRejected {
-		e.applyFailureReport(now, c, flow.FailureNoRoute)
-	}
-	return ticket
-}
-
-// deferConversation pauses a conversation whose recipient or epoch is not ready.
-func (e *Engine) deferConversation(now clock.Instant, c *conversation) {
-	c.pausedUntil = now.Add(e.flow.AddJitter(min(initialDeferral<<c.deferralCount, e.limits.ProbeInterval.Duration)))
-	c.deferralCount = min(c.deferralCount+1, maxDeferralCount)
-	e.markWaiting(c)
-}
-
 // transmitMessage makes one attempt to deliver the pending message at index.
-func (e *Engine) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
+func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
 	sent := c.queue.At(index)
-	if sent.awaitsCommit && sent.position >= e.log.Committed() {
+	if sent.awaitsCommit && sent.position >= t.log.Committed() {
 		c.pausedUntil = now.Add(commitPollInterval)
 		return sendAwaited
 	}
-	pinned := e.epochs.findByNumber(sent.epoch)
-	if result := e.openChannel(now, c, pinned); result != sendStarted {
+	pinned := t.epochs.findByNumber(sent.epoch)
+	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
 	}
-	stored, err := e.readEvent(sent.position)
+	stored, err := t.events.readEvent(sent.position)
 	if err != nil {
 		c.reason = record.ReasonStorageError
 		return sendBlocked
 	}
 	sent.attempts++
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
-	attempt := protocol.Message{
-		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(e.log.Committed()),
+	t.attempt = protocol.Message{
+		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
 		Attempt: sent.attempts, Content: stored.Content,
 	}
 	if c.channel.local != nil {
-		e.receiveMessage(now, &source{
+		t.source = source{
 			recipient: c.channel.local, sender: c.sender.id, senderHandle: pinned.Snapshot.Handle(c.channel.binding.Sender),
 			epochNumber: pinned.Number, route: replyRoute{local: c},
-		}, &attempt)
+		}
+		t.local.receiveMessage(now, &t.source, &t.attempt)
 	} else {
-		e.buffers.plaintext = attempt.Append(e.buffers.plaintext[:0])
-		if !e.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
+		t.buffers.plaintext = t.attempt.Append(t.buffers.plaintext[:0])
+		if !t.sendRequest(now, c, pinned, sent, sent.attempts > 1) {
 			return sendRejected
 		}
 	}
 	sent.mayHaveArrived = true
 	if sent.attempts == 1 {
-		e.counters.firstAttempts.Increment()
+		t.counters.firstAttempts.Increment()
 	} else {
-		e.counters.retransmissions.Increment()
+		t.counters.retransmissions.Increment()
 	}
 	return sendStarted
 }
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
-func (e *Engine) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
-	chosen := c.destination.path.chooseVariation(now, e.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
+func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
+	chosen := c.destination.path.chooseVariation(now, t.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
 	subject.variation = chosen
-	return e.network.Send(now, forward.Request{
+	return t.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.Token(),
 		Scatter: chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
-		Payload: e.sealer.SealRequest(c.channel.key, c.channel.binding, e.buffers.plaintext),
+		Payload: t.sealer.SealRequest(c.channel.key, c.channel.binding, t.buffers.plaintext),
 	})
+}
+
+// openReply returns the content of a sealed reply for c, which may be nil, or nil if it is not authentic.
+// The result is valid until the next call.
+func (t *transmitter) openReply(now clock.Instant, c *conversation, payload []byte) *protocol.Reply {
+	tag, sealed, err := sealing.ParseReply(payload)
+	if err != nil {
+		t.counters.malformed.Increment()
+		return nil
+	}
+	held := t.epochs.findByTag(tag)
+	if c == nil || held == nil || t.openChannel(now, c, held) != sendStarted || c.channel.key.IsZero() {
+		t.counters.lateReplies.Increment()
+		return nil
+	}
+	plaintext, err := t.sealer.OpenReply(c.channel.key, c.channel.binding, sealed)
+	if err != nil {
+		t.counters.unauthentic.Increment()
+		return nil
+	}
+	reply := &t.buffers.reply
+	if reply.Decode(plaintext) != nil {
+		t.counters.malformed.Increment()
+		return nil
+	}
+	return reply
+}
+
+func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendResult {
+	if result := t.openChannel(now, c, t.epochs.active); result != sendStarted {
+		return result
+	}
+	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
+	for index := range cancels {
+		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
+		cancels[index] = c.unsettled[index].Descriptor
+		if cancels[index].SavedAt.Epoch > t.epochs.active.Number {
+			return sendBlocked
+		}
+	}
+	t.counters.cancels.Increment()
+	if c.channel.local != nil {
+		t.source = source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}
+		t.local.receiveCancels(now, &t.source, cancels)
+		return sendStarted
+	}
+	t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], cancels)
+	if !t.sendRequest(now, c, t.epochs.active, c.unsettled[0], c.settlement.requestCount > 0) {
+		return sendRejected
+	}
+	return sendStarted
 }

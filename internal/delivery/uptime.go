@@ -13,10 +13,10 @@ import (
 const tickInterval = time.Minute
 
 // appendTickIfDue precedes another append, so ticks cost no timer and no sync of their own.
-func (e *Engine) appendTickIfDue(now clock.Instant) {
-	if now.Sub(max(e.tickedAt, e.recoveredAt)) >= tickInterval {
-		e.tickedAt = now
-		e.appendRecord(now, &record.Record{Kind: record.KindTick}, false)
+func (l *eventLog) appendTickIfDue(now clock.Instant) {
+	if now.Sub(l.tickedAt) >= tickInterval {
+		l.tickedAt = now
+		l.appendRecord(now, &record.Record{Kind: record.KindTick}, false)
 	}
 }
 
@@ -25,6 +25,6 @@ func (e *Engine) applyTick(replayedAt clock.Instant) {
 	e.inbox.pairs.AddAge(tickInterval)
 	e.outbox.history.AddAge(tickInterval)
 	for hasExpired := true; hasExpired; {
-		hasExpired = e.expireHistoryChunk(replayedAt.Add(-tickInterval))
+		hasExpired = e.outbox.expireHistoryChunk(replayedAt.Add(-tickInterval))
 	}
 }

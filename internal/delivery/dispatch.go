@@ -1,0 +1,117 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+)
+
+const (
+	// stepsPerAdvance bounds the timers, conversations and requests that one Advance handles, each to about
+	// a millisecond. After a pause all of them are due, and must not keep the driver from its sockets.
+	stepsPerAdvance = 256
+	// backpressurePause is the wait after the first hop's send buffer was full.
+	backpressurePause = 5 * time.Millisecond
+)
+
+// dispatcher acts on a conversation when its timer fires, flow control grants it a request, or an answer arrives.
+type dispatcher struct {
+	*environment
+	events      *eventLog
+	scheduler   *scheduler
+	outbox      *outbox
+	transmitter *transmitter
+}
+
+func (d *dispatcher) serveConversations(now clock.Instant) {
+	s := d.scheduler
+	retainCapacity(&s.ready)
+	for step := 0; step < stepsPerAdvance && s.timers.Deadline() <= now; step++ {
+		d.serveConversation(now, s.timers.PopEarliest())
+	}
+	for step := 0; step < stepsPerAdvance && s.ready.Len() > 0; step++ {
+		c := s.ready.PopFront()
+		c.isReady = false
+		if !c.isClosed {
+			d.serveConversation(now, c)
+		}
+	}
+}
+
+// serveConversation handles the deadlines that have passed.
+func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
+	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0 && c.queue.Front().expiresAt <= now; step++ {
+		d.outbox.expireMessage(now, c)
+	}
+	if c.retryAt <= now {
+		d.scheduler.detectLosses(now, c)
+	}
+	d.scheduler.scheduleConversation(now, c)
+	d.scheduler.closeIfFinished(now, c)
+}
+
+// sendRequests sends the requests that flow control grants.
+func (d *dispatcher) sendRequests(now clock.Instant) {
+	for step := 0; step < stepsPerAdvance && d.scheduler.flow.Deadline() <= now; step++ {
+		grant, isGranted := d.scheduler.flow.Next(now)
+		if !isGranted {
+			continue
+		}
+		c := d.scheduler.findByToken(grant.Flow.Token())
+		switch c.findNextRequest(now, d.limits.WindowBytes) {
+		case requestMessage:
+			d.sendMessage(now, c, grant)
+		case requestCancel:
+			d.sendCancels(now, c, grant)
+		case requestNone:
+		}
+		d.scheduler.scheduleConversation(now, c)
+	}
+}
+
+// sendMessage uses grant for the next message of c.
+func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.Grant) {
+	if !c.destination.isOpen() { // the probe is the oldest message
+		c.rewindWindow()
+		d.scheduler.flow.ReleaseAll(now, &c.flow)
+	}
+	index := c.seekNextMessage()
+	if index == c.queue.Len() {
+		return
+	}
+	next := c.queue.At(index)
+	isPathWorking := index > 0 && index == c.sentCount
+	switch result := d.transmitter.transmitMessage(now, c, index); {
+	case result == sendAwaited:
+	case result == sendBlocked:
+		d.scheduler.deferConversation(now, c)
+	case result == sendRejected && isPathWorking:
+		next.attempts-- // backpressure is no reason to vary the path
+		c.pausedUntil = now.Add(backpressurePause)
+	default:
+		c.markSent(index)
+		next.ticket = d.scheduler.recordRequest(now, c, grant, next.getCharge(), result)
+	}
+}
+
+// sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes.
+func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
+	d.outbox.expireOutbox(now)
+	if len(c.unsettled) == 0 {
+		return
+	}
+	result := d.transmitter.transmitCancels(now, c)
+	if result == sendAwaited {
+		return
+	}
+	age := d.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
+	interval := computeCancelInterval(age, len(d.scheduler.destinations))
+	c.settlement.dueAt = now.Add(minCancelInterval + d.scheduler.flow.AddJitter(interval)).RoundUp(time.Second)
+	if result != sendBlocked {
+		c.settlement.sentAt, c.settlement.isInFlight = now, true
+		c.settlement.requestCount++
+		d.scheduler.flow.Release(now, &c.flow, &c.settlement.ticket)
+		c.settlement.ticket = d.scheduler.recordRequest(now, c, grant, chargeOverhead, result)
+	}
+}

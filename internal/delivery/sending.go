@@ -1,0 +1,79 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// buildSendingSide connects the parts that take a message from its client to its outcome. Each uses only
+// parts that are built before it.
+func (e *Engine) buildSendingSide(dependencies Dependencies) {
+	shared := e.environment
+	e.scheduler = newScheduler(shared, &e.accounts, dependencies.GetLinkCongestion)
+	e.outbox = &outbox{
+		environment: shared, events: e.events, scheduler: e.scheduler, ledger: &e.inbox.ledger, getHistoryPolicy: e.getHistoryPolicy,
+		messages: map[history.Key]*outgoing{}, history: history.New(dependencies.Random.Uint64()),
+	}
+	e.dispatcher = &dispatcher{
+		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
+		transmitter: &transmitter{
+			environment: shared, events: e.events, scheduler: e.scheduler, accounts: &e.accounts,
+			network: e.network, sealer: e.sealer, keyring: e.keyring, local: e,
+		},
+	}
+	e.submitter = &submitter{
+		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
+		checkAdmission: dependencies.CheckAdmission, checkStorage: e.checkStorage,
+	}
+}
+
+// Submit implements message.Service. Every temporary refusal except CodeUnavailable happens during the call.
+func (e *Engine) Submit(now clock.Instant, session message.Session, request *message.Submission, done func(message.Saved, error)) {
+	sender, err := e.checkSession(session)
+	if err != nil {
+		done(message.Saved{}, err)
+		return
+	}
+	e.submitter.submitMessage(now, sender, request, done)
+}
+
+// Retry implements message.Service. A message that is pending or delivered is only confirmed.
+func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID, done func(message.Saved, error)) {
+	sender, err := e.checkSession(session)
+	if err != nil {
+		done(message.Saved{}, err)
+		return
+	}
+	e.submitter.retryMessage(now, sender, id, done)
+}
+
+// GetStatus implements message.Service.
+func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Status, error) {
+	sender, err := e.checkSession(session)
+	if err != nil {
+		return message.Status{}, err
+	}
+	return e.outbox.describeMessage(sender, id)
+}
+
+// HandleReply implements forward.Handler.
+func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
+	e.dispatcher.handleReply(now, token, payload)
+}
+
+// HandleFailure implements forward.Handler.
+func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
+	e.dispatcher.handleFailure(now, token, failure)
+}
+
+// HandleRouteChange probes a destination whose neighbour has reported a route to it.
+func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipient graph.Index) {
+	e.scheduler.applyReturnHint(now, held.Snapshot.ID(recipient))
+}
+
+// HandleResume must be called when the relay runs again after a long pause.
+func (e *Engine) HandleResume(now clock.Instant) { e.scheduler.admission.RecordResume(now) }
