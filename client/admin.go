@@ -51,6 +51,12 @@ func (a *Admin) AcceptDataLoss(ctx context.Context) error {
 	return err
 }
 
+// Rebalance makes a relay with several shards start to spread its accounts evenly over them.
+func (a *Admin) Rebalance(ctx context.Context) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/rebalance"), nil)
+	return err
+}
+
 func (a *Admin) newAccountRequest(method, account, subpath string) request {
 	return a.newRequest(method, "/v1/admin/accounts/"+escapeSegment(account)+subpath)
 }

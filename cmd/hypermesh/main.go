@@ -17,7 +17,8 @@ func newRootCommand() *cobra.Command {
 	root.Version = relay.ReadVersion()
 	addRoleCommands(root, "an account's owner", newSendCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand())
 	addRoleCommands(root, "a relay's operator",
-		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(), newConfirmFirstStartCommand(), newAcceptDataLossCommand())...)
+		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(),
+			newRebalanceCommand(), newConfirmFirstStartCommand(), newAcceptDataLossCommand())...)
 	addRoleCommands(root, "the graph's publishers", newNetworkCommand(), newGraphCommand(), newEpochCommand(), newEmbedCommand())
 	addRoleCommands(root, "developers", newClusterCommand())
 	return root

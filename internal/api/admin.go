@@ -13,6 +13,7 @@ import (
 type Administration interface {
 	ConfirmFirstStart(ctx context.Context) error
 	AcceptDataLoss(ctx context.Context) error
+	Rebalance(ctx context.Context) error
 	ListAccounts(ctx context.Context) ([]client.HostedAccount, error)
 	CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error)
 	SignEnrolment(ctx context.Context, account string) (client.Enrolment, error)
@@ -37,6 +38,7 @@ func (h *Handler) listAdminRoutes() []route {
 	routes := []route{
 		{http.MethodPost, "/v1/admin/confirm-first-start", serveOverride(admin.ConfirmFirstStart)},
 		{http.MethodPost, "/v1/admin/accept-data-loss", serveOverride(admin.AcceptDataLoss)},
+		{http.MethodPost, "/v1/admin/rebalance", serveOverride(admin.Rebalance)},
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
 		{http.MethodPost, "/v1/admin/accounts", h.createAccount},
 		{http.MethodDelete, accountPath, h.discardAccount},

@@ -445,6 +445,18 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/rebalance:
+    post:
+      operationId: rebalance
+      tags: [operator]
+      summary: Start to spread the accounts evenly over the relay's shards
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The accounts move in the background. The status lists each shard's accounts.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/accept-data-loss:
     post:
       operationId: acceptDataLoss

@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -64,6 +65,9 @@ type Dependencies struct {
 	MeasureClockOffset func(clock.Instant) clock.Offset
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func() *message.Refusal
+	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
+	// to. A client that this Engine cannot serve then gets a temporary refusal.
+	IsOnOtherShard func(identity.AccountID) bool
 	Limits         Limits
 }
 
@@ -87,6 +91,8 @@ type Engine struct {
 	logger  *slog.Logger
 	sealer  *sealing.Sealer
 	keyring *sealing.Keyring
+
+	isOnOtherShard func(identity.AccountID) bool
 
 	recoveredAt clock.Instant // 0 until Recover has succeeded
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
@@ -130,14 +136,15 @@ func New(dependencies Dependencies) *Engine {
 	}
 	limits := &shared.limits
 	e := &Engine{
-		environment: shared,
-		network:     dependencies.Sender,
-		logger:      dependencies.Logger,
-		sealer:      sealing.NewSealer(dependencies.Random),
-		keyring:     sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
-		accounts:    newAccountTable(),
-		inbox:       newInbox(limits),
-		compactor:   compactor{stepAt: clock.Never},
+		environment:    shared,
+		isOnOtherShard: dependencies.IsOnOtherShard,
+		network:        dependencies.Sender,
+		logger:         dependencies.Logger,
+		sealer:         sealing.NewSealer(dependencies.Random),
+		keyring:        sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
+		accounts:       newAccountTable(),
+		inbox:          newInbox(limits),
+		compactor:      compactor{stepAt: clock.Never},
 	}
 	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}}
 	e.buildSendingSide(dependencies)

@@ -193,12 +193,20 @@ func (e *Engine) IsRetired(id identity.AccountID) bool {
 	return e.isRecovered() && found != nil && found.home.Phase != record.PhaseActive
 }
 
-// GetDestination returns the relay that an account is exported to, until it is discarded.
-func (e *Engine) GetDestination(id identity.AccountID) (destination identity.RelayTag, isExported bool) {
-	if found := e.accounts.byID[id]; found != nil && found.home.Phase == record.PhaseExported {
-		return found.home.Destination, true
+// ListExports returns the relay that each exported account is for, until it is discarded.
+func (e *Engine) ListExports() map[identity.AccountID]identity.RelayTag {
+	destinations := map[identity.AccountID]identity.RelayTag{}
+	for _, owner := range e.accounts.all {
+		if owner.home.Phase == record.PhaseExported {
+			destinations[owner.id] = owner.home.Destination
+		}
 	}
-	return 0, false
+	return destinations
+}
+
+// AwaitCommit calls done once every change to an account so far is committed.
+func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
+	e.events.awaitCommit(now, completion{done: done})
 }
 
 // DeleteAccount implements message.Mover.

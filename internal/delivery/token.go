@@ -96,12 +96,12 @@ func (e *Engine) Authenticate(handle string, token message.TokenHash) (message.S
 	}
 	id, found := e.epochs.resolveName(handle)
 	if owner := e.accounts.byID[id]; found && owner != nil && owner.acceptsToken(token) {
-		return message.Session{Account: id, Token: token}, checkServed(owner)
+		return message.Session{Account: id, Token: token}, e.checkServed(owner)
 	}
 	if index, found := e.accounts.tokenOwners[[8]byte(token[:])]; found && e.accounts.all[index].acceptsToken(token) {
 		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
 	}
-	return message.Session{}, errUnauthorized
+	return message.Session{}, e.refuseAccount(id, errUnauthorized)
 }
 
 // checkSession returns the session's account, whose state is then allocated.
@@ -111,21 +111,31 @@ func (e *Engine) checkSession(session message.Session) (*account, error) {
 	case !e.isRecovered():
 		return nil, errRecovering
 	case owner == nil || session.Token == message.TokenHash{}:
-		return nil, errUnauthorized
+		return nil, e.refuseAccount(session.Account, errUnauthorized)
 	case owner.getState().checkedToken != session.Token:
 		if !owner.acceptsToken(session.Token) {
-			return nil, errUnauthorized
+			return nil, e.refuseAccount(session.Account, errUnauthorized)
 		}
 		owner.state.checkedToken = session.Token
 	}
-	return owner, checkServed(owner)
+	return owner, e.checkServed(owner)
 }
 
-func checkServed(owner *account) error {
+func (e *Engine) checkServed(owner *account) error {
 	if !owner.isServed() {
-		return message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id)
+		return e.refuseAccount(owner.id, message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id))
 	}
 	return nil
+}
+
+var errOtherShard = refuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
+
+// refuseAccount returns refusal, unless another attempt may reach the account.
+func (e *Engine) refuseAccount(id identity.AccountID, refusal *message.Refusal) error {
+	if e.isOnOtherShard != nil && e.isOnOtherShard(id) {
+		return errOtherShard
+	}
+	return refusal
 }
 
 // AddToken implements message.Service. A new token sees every event that has not been freed.

@@ -45,7 +45,7 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 		n.Overlay.RemoveAccount(now, id)
 		n.AnnounceAccount(now, id)
 	}
-	if len(outdated) > 0 && n.handleOutdatedAccounts != nil {
+	if n.handleOutdatedAccounts != nil {
 		n.handleOutdatedAccounts(outdated)
 	}
 }

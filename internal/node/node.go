@@ -46,10 +46,11 @@ type Config struct {
 	Limits     Limits
 	Machine    replica.Machine
 
-	// Instance, Hosting and EpochObserver connect the shards of one relay. A node alone needs none.
-	Instance      transport.Instance
-	Hosting       *HostingIndex
-	EpochObserver epoch.Observer
+	// These fields connect the shards of one relay. A node alone needs none.
+	Instance       transport.Instance
+	Hosting        *HostingIndex
+	EpochObserver  epoch.Observer
+	IsOnOtherShard func(identity.AccountID) bool // see delivery.Dependencies
 
 	Output         transport.Output
 	KeyAgreement   noise.DHFunc // see transport.Config
@@ -57,7 +58,7 @@ type Config struct {
 	Loader         epoch.Loader
 	EpochState     []byte // see epoch.Config
 	SaveEpochState func(state []byte)
-	// HandleOutdatedAccounts, if set, receives the accounts for which the log has a later state than Accounts.
+	// HandleOutdatedAccounts, if set, is called once the log is replayed, with the accounts for which it has a later state than Accounts.
 	HandleOutdatedAccounts func([]identity.AccountID)
 	Offload                func(work func(), done func(now clock.Instant))
 	Wall                   clock.Wall
@@ -188,6 +189,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		MeasureClockOffset: n.Clock.MeasureOffset,
 		GetLinkCongestion:  n.Transport.GetCongestion,
+		IsOnOtherShard:     config.IsOnOtherShard,
 		CheckAdmission:     func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {

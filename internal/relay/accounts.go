@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -28,7 +29,8 @@ const maxKeysPerAccount = 256
 type administration struct {
 	relay *Relay
 	// changeMutex serialises changes of the account store, and moves.
-	changeMutex sync.Mutex
+	changeMutex   sync.Mutex
+	isRebalancing atomic.Bool
 }
 
 func (a *administration) ConfirmFirstStart(context.Context) error {
@@ -135,7 +137,7 @@ func (a *administration) hostAccount(record accountstore.Record) {
 		}
 	})
 	a.relay.placement.setShard(record.ID, record.Shard)
-	a.relay.requestGrowth()
+	a.relay.requestMaintenance()
 }
 
 func (a *administration) describeEnrolment(record accountstore.Record, token string) client.Enrolment {

@@ -1,12 +1,14 @@
 package relay_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"runtime"
 	"slices"
@@ -125,20 +127,30 @@ func (r *testRelay) sendToAll(recipients *testRelay, body string) {
 	}
 }
 
+// waitForBodies returns the messages in a mailbox once it has at least count. No refusal on the way may be permanent.
+func (r *testRelay) waitForBodies(handle string, count int) (bodies []string) {
+	r.t.Helper()
+	cursor := ""
+	apitest.WaitUntil(r.t, fmt.Sprintf("%s has %d messages", handle, count), func() bool {
+		page, err := r.openAccount(handle).ReadEvents(r.t.Context(), client.EventQuery{After: cursor, Types: []client.EventType{client.EventMessage}})
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status < http.StatusInternalServerError {
+			r.t.Fatalf("read the events of %s: %v", handle, err)
+		}
+		cursor = cmp.Or(page.Cursor, cursor)
+		for _, event := range page.Events {
+			bodies = append(bodies, event.Body)
+		}
+		return len(bodies) >= count
+	})
+	return bodies
+}
+
 // expectBodies waits until the mailbox of every account of r has these messages, in any order, and no other.
 func (r *testRelay) expectBodies(expected ...string) {
 	r.t.Helper()
 	slices.Sort(expected)
 	for _, handle := range r.listHandles() {
-		var bodies []string
-		apitest.WaitUntil(r.t, fmt.Sprintf("%s has %d messages", handle, len(expected)), func() bool {
-			page, _ := r.openAccount(handle).ReadEvents(r.t.Context(), client.EventQuery{Types: []client.EventType{client.EventMessage}})
-			bodies = nil
-			for _, event := range page.Events {
-				bodies = append(bodies, event.Body)
-			}
-			return len(bodies) >= len(expected)
-		})
+		bodies := r.waitForBodies(handle, len(expected))
 		slices.Sort(bodies)
 		if !slices.Equal(bodies, expected) {
 			r.t.Fatalf("%s has the messages %q, expected %q", handle, bodies, expected)

@@ -15,10 +15,13 @@ import (
 // for concurrent use.
 type placement struct {
 	version atomic.Uint64 // rises, under the mutex, whenever a result of findByName may change
+	// unsettledShardCount counts the shards whose logs have not been read. A log may know better than an old backup.
+	unsettledShardCount atomic.Int32
 
 	mutex         sync.RWMutex
 	shards        map[identity.AccountID]uint8
 	accountCounts [api.MaxShards]int
+	moves         []shardMove // that have not finished
 	// active is the newest epoch that a shard has activated. That shard holds it until it activates a later one.
 	active *epoch.Epoch
 }
@@ -78,6 +81,50 @@ func (p *placement) countAccounts() int {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	return len(p.shards)
+}
+
+func (p *placement) isSettled() bool { return p.unsettledShardCount.Load() == 0 }
+
+// mayBeElsewhere reports whether a shard other than the one at index hosts an account, or may be about to.
+func (p *placement) mayBeElsewhere(id identity.AccountID, index uint8) bool {
+	isSettled := p.isSettled() // first, because a shard settles after its changes
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	home, found := p.shards[id]
+	return !isSettled || found && home != index || slices.ContainsFunc(p.moves, func(move shardMove) bool { return move.id == id })
+}
+
+// sampleAccounts returns up to limit accounts of the shard at index.
+func (p *placement) sampleAccounts(index uint8, limit int) (ids []identity.AccountID) {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	for id, home := range p.shards {
+		if len(ids) == limit {
+			break
+		}
+		if home == index {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (p *placement) addMove(move shardMove) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.moves = append(p.moves, move)
+}
+
+func (p *placement) removeMove(id identity.AccountID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.moves = slices.DeleteFunc(p.moves, func(move shardMove) bool { return move.id == id })
+}
+
+func (p *placement) listMoves() []shardMove {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.Clone(p.moves)
 }
 
 // AddEpoch implements epoch.Observer.

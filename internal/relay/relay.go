@@ -32,6 +32,7 @@ const (
 type Relay struct {
 	configuration
 	systemClock    *systemClock
+	running        context.Context         // ends when the relay stops
 	fail           context.CancelCauseFunc // stops the relay
 	logger         *slog.Logger
 	names          *nameTable
@@ -45,16 +46,16 @@ type Relay struct {
 	background     sync.WaitGroup
 	cleanups       []func() // run in reverse order
 
-	primary        *shard // the first shard, which has the relay's own key
-	shards         atomic.Pointer[[]*shard]
-	shardKeys      []*identity.PrivateKey // of api.MaxShards shards, running or not
-	shardIDs       []identity.RelayID     // likewise
-	placement      placement
-	hosting        node.HostingIndex
-	usedShards     atomic.Uint32 // a bit for each shard that reportUsedShard has named
-	growthRequests chan struct{}
-	growth         sync.WaitGroup
-	fullBatchCount atomic.Int32 // see driver
+	primary             *shard // the first shard, which has the relay's own key
+	shards              atomic.Pointer[[]*shard]
+	shardKeys           []*identity.PrivateKey // of api.MaxShards shards, running or not
+	shardIDs            []identity.RelayID     // likewise
+	placement           placement
+	hosting             node.HostingIndex
+	usedShards          atomic.Uint32 // a bit for each shard that reportUsedShard has named
+	maintenanceRequests chan struct{}
+	maintenance         sync.WaitGroup
+	fullBatchCount      atomic.Int32 // see driver
 
 	reachabilityProblem string // guarded by the mutex of primary
 }
@@ -67,8 +68,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		return err
 	}
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	relay := newRelay(loaded, fail, logger)
-	relay.administration.relay = relay
+	relay := newRelay(running, fail, loaded, logger)
 	defer relay.close()
 	if err := relay.open(running); err != nil {
 		return err
@@ -76,7 +76,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	logger.Info("relay started", "id", relay.key.Public(), "listen", loaded.settings.Listen, "api", loaded.settings.APIListen,
 		"shard_count", len(relay.listShards()))
 	relay.background.Go(func() { fail(relay.socket.Receive(relay.handleDatagrams)) })
-	relay.growth.Go(func() { relay.maintainShards(running) })
+	relay.maintenance.Go(func() { relay.maintainShards(running) })
 	relay.background.Go(func() { relay.maintainEndpoints(running) })
 	relay.background.Go(func() { relay.followNames(running) })
 
@@ -94,11 +94,12 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	return errors.Join(context.Cause(running), err)
 }
 
-func newRelay(loaded configuration, fail context.CancelCauseFunc, logger *slog.Logger) *Relay {
+func newRelay(running context.Context, fail context.CancelCauseFunc, loaded configuration, logger *slog.Logger) *Relay {
 	r := &Relay{
-		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), fail: fail, logger: logger,
-		growthRequests: make(chan struct{}, 1),
+		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), running: running, fail: fail, logger: logger,
+		maintenanceRequests: make(chan struct{}, 1),
 	}
+	r.administration.relay = r
 	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)
@@ -138,7 +139,7 @@ func (r *Relay) postToAll(input func(now clock.Instant, n *node.Node)) {
 
 func (r *Relay) close() {
 	r.fail(nil)
-	r.growth.Wait()
+	r.maintenance.Wait()
 	for _, s := range r.listShards() {
 		s.close()
 	}

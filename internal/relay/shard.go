@@ -23,7 +23,6 @@ type shard struct {
 	driver
 	index    int
 	relayID  identity.RelayID
-	service  *shardService
 	counters counter.Set // guarded by the driver's mutex
 	cleanups []func()    // run in reverse order
 }
@@ -68,8 +67,9 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
+		IsOnOtherShard: func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },
 		HandleOutdatedAccounts: func(ids []identity.AccountID) {
-			r.background.Go(func() { r.administration.restoreAccounts(s, ids) })
+			r.background.Go(func() { r.administration.restoreAccounts(r.running, s, ids) })
 		},
 		Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
@@ -83,7 +83,6 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	if s.node, err = node.New(s.beginStep(), config); err != nil {
 		return err
 	}
-	s.service = &shardService{s.node.Delivery, &r.placement, uint8(s.index)}
 	s.timer.Reset(0)
 	return nil
 }

@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"errors"
-	"time"
-
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -28,7 +25,7 @@ func (r *Relay) FindShard(handle string) int {
 func (s *shard) Do(work func(now clock.Instant, service message.Service)) {
 	s.run(func(now clock.Instant) {
 		s.node.DetectResume(now) // before the sends of the pause are admitted
-		work(now, s.service)
+		work(now, s.node.Delivery)
 	})
 }
 
@@ -37,24 +34,5 @@ func (r *Relay) GetPlacementVersion() uint64 { return r.placement.version.Load()
 
 // Query implements api.Shard.
 func (s *shard) Query(work func(service message.Service)) {
-	s.query(func(*node.Node) { work(s.service) })
-}
-
-var errOtherShard = &message.Refusal{Code: message.CodeNotReady, Detail: "the account is on another shard", RetryAfter: time.Second}
-
-// shardService is the message.Service of one shard.
-type shardService struct {
-	message.Service
-	placement *placement
-	index     uint8
-}
-
-// Authenticate makes a refusal temporary if the request reached this shard just before the relay learned
-// of the right one, as it does when the first epoch is activated.
-func (s *shardService) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
-	session, err := s.Service.Authenticate(handle, token)
-	if refusal, ok := errors.AsType[*message.Refusal](err); ok && refusal.Code == message.CodeUnauthorized && s.placement.findByName(handle) != s.index {
-		return session, errOtherShard
-	}
-	return session, err
+	s.query(func(n *node.Node) { work(n.Delivery) })
 }

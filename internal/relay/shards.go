@@ -18,8 +18,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
-// growthRetryInterval separates attempts to add shards while the existing ones recover, or the disk is full.
-const growthRetryInterval = time.Second
+// maintenanceRetryInterval separates attempts of maintainShards while shards recover, or the disk is full.
+const maintenanceRetryInterval = time.Second
 
 // listShards returns the running shards by index. The slice is immutable, and a later one extends it.
 func (r *Relay) listShards() []*shard { return *r.shards.Load() }
@@ -67,6 +67,7 @@ func (r *Relay) startShards(accounts [][]node.Account) error {
 	openers.Wait()
 	err, all := errors.Join(failures...), slices.Concat(existing, added)
 	if err == nil {
+		r.placement.unsettledShardCount.Add(int32(len(added)))
 		r.shards.Store(&all)
 	}
 	for _, s := range added {
@@ -91,10 +92,10 @@ func (r *Relay) linkShards(all []*shard) {
 	}
 }
 
-// requestGrowth makes maintainShards compare the number of shards with the need.
-func (r *Relay) requestGrowth() {
+// requestMaintenance makes maintainShards look for work.
+func (r *Relay) requestMaintenance() {
 	select {
-	case r.growthRequests <- struct{}{}:
+	case r.maintenanceRequests <- struct{}{}:
 	default:
 	}
 }
@@ -102,26 +103,33 @@ func (r *Relay) requestGrowth() {
 // reportUsedShard records evidence that the shard at index has run, although it may have no directory.
 func (r *Relay) reportUsedShard(index int) {
 	r.usedShards.Or(1 << index)
-	r.requestGrowth()
+	r.requestMaintenance()
 }
 
-// maintainShards adds shards while the relay runs, until ctx ends.
+// maintainShards adds shards, and moves accounts between them, until ctx ends.
 func (r *Relay) maintainShards(ctx context.Context) {
-	for {
-		isFinished, err := r.addMissingShards()
-		if err != nil {
-			r.logger.Warn("cannot add a shard", "error", err)
+	for ctx.Err() == nil {
+		hasAllShards, growthError := r.addMissingShards()
+		hasMoves, moveError := r.administration.moveAccounts(ctx)
+		err := errors.Join(growthError, moveError)
+		switch {
+		case err != nil && ctx.Err() == nil:
+			r.logger.Warn("cannot add a shard or move an account", "error", err)
+			clock.Sleep(ctx, maintenanceRetryInterval)
+		case hasMoves:
+		case hasAllShards:
+			r.waitForMaintenanceRequest(ctx, nil)
+		default:
+			r.waitForMaintenanceRequest(ctx, time.After(maintenanceRetryInterval))
 		}
-		var retry <-chan time.Time
-		if !isFinished {
-			retry = time.After(growthRetryInterval)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-retry:
-		case <-r.growthRequests:
-		}
+	}
+}
+
+func (r *Relay) waitForMaintenanceRequest(ctx context.Context, timeout <-chan time.Time) {
+	select {
+	case <-ctx.Done():
+	case <-timeout:
+	case <-r.maintenanceRequests:
 	}
 }
 
@@ -132,7 +140,7 @@ func (r *Relay) maintainShards(ctx context.Context) {
 // that the restored first shard waits for its own, so nothing is created before all have recovered.
 func (r *Relay) addMissingShards() (isFinished bool, err error) {
 	shards := r.listShards()
-	isRecovered := !slices.ContainsFunc(shards, func(s *shard) bool { return !s.isRecovered() })
+	isRecovered := r.placement.isSettled()
 	storedCount, err := countStoredShards(string(r.directory))
 	if err != nil {
 		return false, err

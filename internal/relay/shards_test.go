@@ -81,10 +81,7 @@ func TestShardsThatCannotReachAnotherRelayRefuseSends(t *testing.T) {
 func TestRelayAddsShardsAndPutsNewAccountsOnThem(t *testing.T) {
 	relays := startRelays(t, 1, 1, 1)
 	r := relays[0]
-	r.stop()
-	r.setMaxShards(3)
-	r.start()
-	r.waitForShards(3)
+	r.growToShards(3)
 	for _, handle := range []string{"new1", "new2", "new3", "new4"} {
 		_, err := r.admin.CreateAccount(t.Context(), client.NewAccount{Account: handle})
 		apitest.RequireNoError(t, err)
@@ -100,11 +97,7 @@ func TestRelayAddsShardsAndPutsNewAccountsOnThem(t *testing.T) {
 func TestShardThatIsNewerThanBothDirectoriesIsFoundThroughItsReplicas(t *testing.T) {
 	relays := startRelays(t, 1, 1, 1)
 	r := relays[0]
-	r.stop()
-	restoreKeys := r.backUpKeys()
-	r.setMaxShards(2)
-	r.start()
-	r.waitForShards(2)
+	restoreKeys := r.growToShards(2)
 	var export bytes.Buffer
 	home, err := r.admin.GetStatus(t.Context())
 	apitest.RequireNoError(t, errors.Join(err, relays[1].admin.ExportAccount(t.Context(), "bob", client.Move{To: home.RelayID}, &export)))

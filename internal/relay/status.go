@@ -48,6 +48,9 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		})
 	}
 	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
+	if problem := r.administration.describeBalance(); problem != "" {
+		status.Problems = append(status.Problems, problem)
+	}
 	r.primary.query(func(*node.Node) {
 		status.Problems = append(status.Problems, r.names.listProblems()...)
 		if r.reachabilityProblem != "" {

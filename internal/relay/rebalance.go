@@ -1,0 +1,183 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/node"
+)
+
+// moveBatchSize accounts move at once. Each is unavailable for about five commits, and has at most one
+// piece of its export in flight.
+const moveBatchSize = 128
+
+// shardMove takes an account from one shard of this relay to another. It is an ordinary export and
+// import, so the source's log records it, and it is finished after any crash or restore.
+// The target is never the first shard, whose ID an operator's export names to cancel a move.
+type shardMove struct {
+	id             identity.AccountID
+	source, target uint8
+}
+
+// Rebalance implements api.Administration.
+func (a *administration) Rebalance(context.Context) error {
+	if len(a.relay.listShards()) == 1 {
+		return message.Refuse(message.CodeConflict, "the relay has one shard; limits.process sets accounts_per_shard and max_shards")
+	}
+	a.isRebalancing.Store(true)
+	a.relay.requestMaintenance()
+	return nil
+}
+
+// describeBalance returns a sentence for the operator, or "" unless one shard has far more than its share.
+func (a *administration) describeBalance() string {
+	counts := a.relay.placement.listAccountCounts(len(a.relay.listShards()))
+	largest, total := slices.Max(counts), a.relay.placement.countAccounts()
+	switch {
+	case a.isRebalancing.Load():
+		return "Accounts are being moved between shards."
+	case largest > 2*a.relay.limits.Process.AccountsPerShard && 2*largest*len(counts) > 3*total:
+		return fmt.Sprintf("Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)
+	}
+	return ""
+}
+
+// findInterruptedMoves records the moves that source had begun when it last ran.
+func (a *administration) findInterruptedMoves(source *shard) {
+	var exports map[identity.AccountID]identity.RelayTag
+	source.query(func(n *node.Node) { exports = n.Delivery.ListExports() })
+	for id, destination := range exports {
+		target := slices.IndexFunc(a.relay.shardIDs, func(relay identity.RelayID) bool { return relay.Tag() == destination })
+		if target > 0 && target != source.index {
+			a.relay.placement.addMove(shardMove{id, uint8(source.index), uint8(target)})
+			a.relay.reportUsedShard(target)
+		}
+	}
+}
+
+// moveAccounts does one batch of moves, and reports whether there may be more.
+func (a *administration) moveAccounts(ctx context.Context) (hasMore bool, err error) {
+	placement := &a.relay.placement
+	if !placement.isSettled() || len(placement.listMoves()) == 0 && !a.isRebalancing.Load() {
+		return false, nil
+	}
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	if len(placement.listMoves()) == 0 && a.planMoves() == 0 {
+		a.isRebalancing.Store(false)
+		a.relay.logger.Info("finished moving accounts between shards")
+		return false, nil
+	}
+	var group errgroup.Group
+	group.SetLimit(moveBatchSize)
+	for _, move := range placement.listMoves() {
+		group.Go(func() error {
+			if err := a.moveAccount(ctx, move); err != nil {
+				return fmt.Errorf("move account %s to shard %d: %w", move.id, move.target, err)
+			}
+			placement.removeMove(move.id)
+			return nil
+		})
+	}
+	return true, group.Wait()
+}
+
+// planMoves adds moves from the shard with the most accounts to those with the fewest, and returns their number.
+func (a *administration) planMoves() (moveCount int) {
+	shards := a.relay.listShards()
+	counts := a.relay.placement.listAccountCounts(len(shards))
+	source := slices.Index(counts, slices.Max(counts))
+	candidates := a.relay.placement.sampleAccounts(uint8(source), 4*moveBatchSize)
+	shards[source].query(func(n *node.Node) { candidates = slices.DeleteFunc(candidates, n.Delivery.IsRetired) })
+	for _, id := range candidates[:min(len(candidates), moveBatchSize)] {
+		target := 1 + slices.Index(counts[1:], slices.Min(counts[1:]))
+		if counts[source]-counts[target] < 2 {
+			break
+		}
+		counts[source]--
+		counts[target]++
+		a.relay.placement.addMove(shardMove{id, uint8(source), uint8(target)})
+		moveCount++
+	}
+	return moveCount
+}
+
+// moveAccount can be repeated after a failure at any step. The source keeps the account's data until
+// the target has committed all of it, with the keys.
+func (a *administration) moveAccount(ctx context.Context, move shardMove) error {
+	shards := a.relay.listShards()
+	if int(move.target) >= len(shards) {
+		return errors.New("the shard has not started")
+	}
+	source, target := shards[move.source], shards[move.target]
+	discardExport := func(now clock.Instant, _ message.Service, done func(error)) {
+		source.node.Delivery.DiscardExport(now, move.id, done)
+	}
+	hosting, isRetired := source.getHosting(move.id)
+	if isRetired && len(hosting.Keys) == 0 { // only the commit of the last step is outstanding
+		return api.AwaitCommit(ctx, source, discardExport)
+	}
+	export, err := api.AwaitResult(ctx, source, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
+		source.node.Delivery.BeginExport(now, move.id, message.Move{Destination: target.relayID.Tag()}, done)
+		source.node.WithdrawIfRetired(now, move.id)
+	})
+	if isConflict(err) { // the operator has exported it elsewhere
+		return nil
+	} else if err != nil {
+		return err
+	}
+	record := accountstore.Record{ID: move.id, Keys: hosting.Keys, Lineage: export.Lineage, MoveCounter: export.MoveCounter}
+	if err := copyAccount(ctx, source, target, record); err != nil {
+		return err
+	}
+	if err := a.storeHosting(target, move.id); err != nil {
+		return err
+	}
+	return api.AwaitCommit(ctx, source, discardExport)
+}
+
+// copyAccount returns nil once target has committed the import of an account that source has exported.
+func copyAccount(ctx context.Context, source, target *shard, record accountstore.Record) (err error) {
+	target.run(func(now clock.Instant) {
+		err = target.node.Delivery.BeginImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
+	})
+	if isConflict(err) { // an earlier attempt finished it
+		return api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
+			target.node.Delivery.AwaitCommit(now, done)
+		})
+	}
+	for offset := uint64(0); err == nil; {
+		var piece []byte
+		source.run(func(now clock.Instant) { piece, offset, err = source.node.Delivery.ReadExport(now, record.ID, offset) })
+		if len(piece) == 0 {
+			break
+		}
+		err = api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
+			target.node.Delivery.ImportPiece(now, record.ID, piece, done)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
+		for _, key := range appendAccountKeys(nil, record) {
+			target.node.AddAccount(now, key)
+		}
+		target.node.Delivery.FinishImport(now, record.ID, done)
+		target.node.AnnounceAccount(now, record.ID)
+	})
+}
+
+func isConflict(err error) bool {
+	refusal, ok := errors.AsType[*message.Refusal](err)
+	return ok && refusal.Code == message.CodeConflict
+}
