@@ -11,6 +11,7 @@ import (
 
 	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519"
+	circl "github.com/cloudflare/circl/sign/ed25519"
 )
 
 // ErrLowOrderKey reports a public key with which key agreement would yield a known secret.
@@ -107,8 +108,11 @@ func (k *PrivateKey) Ed25519() ed25519.PrivateKey { return k.signing[:] }
 func (k *PrivateKey) X25519() [32]byte { return k.agreement }
 
 // Sign signs message, which must start with a string that is unique to its purpose.
+//
+// The standard library gives the same signature, but caches 400 bytes under a weak pointer for as long
+// as the key lives. Each hosted account signs once, so that cache only grows.
 func (k *PrivateKey) Sign(message []byte) Signature {
-	return Signature(ed25519.Sign(k.Ed25519(), message))
+	return Signature(circl.Sign(k.signing[:], message))
 }
 
 // AgreeSecret returns the X25519 secret that k shares with the owner of peer.
