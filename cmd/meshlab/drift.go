@@ -44,7 +44,7 @@ With --relays, also compare the last epoch's routes with those of a fresh embedd
 	flags := command.Flags()
 	flags.IntVar(&config.EpochCount, "epochs", 144, "number of epochs")
 	flags.Float64Var(&config.ChangedShare, "share", 0.01, "share of accounts that change their follows in each epoch")
-	flags.StringVar((*string)(&config.Change), "change", string(drift.Replace), "replace (all follows, at random), relocate (to another neighbourhood) or single (one follow)")
+	flags.StringVar((*string)(&config.Change), "change", string(drift.Relocate), "replace (all follows, at random), relocate (to another neighbourhood) or single (one follow)")
 	flags.Float64Var(&config.SignUpShare, "sign-up-share", 0, "new accounts in each epoch, as a share of all")
 	flags.Float64Var(&config.EditedShare, "edited-share", 0, "share of accounts deleted in each epoch; as many are renamed, and as many get another key")
 	flags.BoolVar(&config.NewBases, "new-bases", false, "make every epoch a new base, as a control")

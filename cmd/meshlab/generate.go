@@ -74,7 +74,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.BoolVar(&scenario.OnePair, "one-pair", false, "send every message from one account to one other")
 	flags.Float64Var(&scenario.OfflineShare, "offline-share", 0, "share of relays that are down at any time")
 	flags.Float64Var(&scenario.DeparturesPerSecond, "churn", 0, "relays killed a second, each in exchange for one that is down")
-	flags.Func("fault", "`RULE` of at=TIME,action=ACTION[,for=DURATION] with hubs=N, share=F, relay=N or shard=I/N; repeatable", options.addFault)
+	flags.Func("fault", "`RULE` of at=TIME,action=ACTION[,for=DURATION] with hubs=N, share=F, relay=N, shard=I/N or base=true; repeatable", options.addFault)
 	_, _ = command.MarkFlagRequired("relays"), command.MarkFlagRequired("out")
 	command.MarkFlagsOneRequired("accounts", "follows")
 	for _, name := range []string{"accounts", "model", "follows-per-account"} {

@@ -13,11 +13,11 @@ import (
 type Change string
 
 const (
-	// Replace draws every follow anew, half from the followees' follows and half by popularity, as the
-	// epoch fault of a generated workload does. Over many epochs that erases the graph's structure.
+	// Replace draws every follow anew, half from the followees' follows and half by popularity. Over
+	// many epochs that erases the graph's structure.
 	Replace Change = "replace"
-	// Relocate replaces every follow by those of another neighbourhood. The structure remains, and
-	// the account's old angle becomes wrong.
+	// Relocate replaces every follow by those of another neighbourhood, as the epoch fault of a
+	// generated workload does. The structure remains, and the account's old angle becomes wrong.
 	Relocate Change = "relocate"
 	// Single replaces one follow.
 	Single Change = "single"

@@ -169,14 +169,21 @@ func (m *mesh) buildSnapshot(changeAccount func(*graph.Account)) *graph.Snapshot
 // publishEpoch hands m.follows to one relay as the next epoch. changeAccount may be nil.
 func (m *mesh) publishEpoch(relay int, changeAccount func(*graph.Account)) {
 	m.t.Helper()
+	m.publishGraph(relay, m.newGraphBuilder(changeAccount))
+}
+
+// publishGraph returns the snapshot, which is valid until the end of the test.
+func (m *mesh) publishGraph(relay int, builder *graph.Builder) *graph.Snapshot {
+	m.t.Helper()
 	m.epochNumber++
 	path := m.cluster.GetScratchPath(fmt.Sprintf("epoch-%d.snapshot", m.epochNumber))
-	snapshot, err := m.newGraphBuilder(changeAccount).BuildFile(path)
+	snapshot, err := builder.BuildFile(path)
 	requireNoError(m.t, err)
-	defer snapshot.Close()
+	m.t.Cleanup(func() { _ = snapshot.Close() })
 	m.waitUntil(func() error {
 		return m.cluster.PublishEpoch(m.t.Context(), m.epochNumber, path, getEpochLead(), m.cluster.Processes[relay:relay+1])
 	})
+	return snapshot
 }
 
 func getEpochLead() time.Duration { return selectByForm(time.Second, 10*time.Second) }

@@ -5,28 +5,46 @@ import (
 	"slices"
 )
 
+// copiedFollowShare is the share of a template's follows that ChangeAccounts copies. The others go
+// one follow further.
+const copiedFollowShare = 0.7
+
 // ChangeFollows returns the graph of a next epoch, in which the given share of follows is replaced.
 func (g *Graph) ChangeFollows(share float64, seed uint64) *Graph {
-	return g.replaceFollows(1, share, seed)
-}
-
-// ChangeAccounts returns the graph of a next epoch, in which the given share of accounts replace all their follows.
-func (g *Graph) ChangeAccounts(share float64, seed uint64) *Graph {
-	return g.replaceFollows(share, 1, seed)
-}
-
-func (g *Graph) replaceFollows(accountShare, followShare float64, seed uint64) *Graph {
-	// The seed is inverted so that the streams differ from those of Generate with the same seed.
-	next := assembleGraph(g.stakes, collectBatches(g.AccountCount(), ^seed, func(batch []follow, account uint32, random *rand.Rand) []follow {
-		selected := random.Float64() < accountShare
+	return g.deriveGraph(seed, func(batch []follow, account uint32, random *rand.Rand) []follow {
 		for _, followee := range g.follows[account] {
-			if selected && random.Float64() < followShare {
+			if random.Float64() < share {
 				followee = g.sampleReplacement(account, followee, random)
 			}
 			batch = append(batch, follow{account, followee})
 		}
 		return batch
-	}))
+	})
+}
+
+// ChangeAccounts returns the graph of a next epoch, in which the given share of accounts replace all
+// their follows by ones like those of a random other account. Most of them then move on the ring.
+func (g *Graph) ChangeAccounts(share float64, seed uint64) *Graph {
+	return g.deriveGraph(seed, func(batch []follow, account uint32, random *rand.Rand) []follow {
+		template := account
+		if random.Float64() < share {
+			template = uint32(random.IntN(len(g.follows)))
+		}
+		for _, followee := range g.follows[template] {
+			if further := g.follows[followee]; template != account && len(further) > 0 && random.Float64() >= copiedFollowShare {
+				followee = further[random.IntN(len(further))]
+			}
+			if followee != account {
+				batch = append(batch, follow{account, followee})
+			}
+		}
+		return batch
+	})
+}
+
+func (g *Graph) deriveGraph(seed uint64, appendFollows func([]follow, uint32, *rand.Rand) []follow) *Graph {
+	// The seed is inverted so that the streams differ from those of Generate with the same seed.
+	next := assembleGraph(g.stakes, collectBatches(g.AccountCount(), ^seed, appendFollows))
 	next.handles = g.handles
 	return next
 }

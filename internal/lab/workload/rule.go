@@ -20,6 +20,7 @@ type FaultRule struct {
 	Share    float64       `json:"share,omitempty"`       // of all relays; for Epoch, of the accounts whose follows change
 	Relays   []int         `json:"relays,omitempty"`
 	Shards   []Shard       `json:"shards,omitempty"`
+	NewBase  bool          `json:"new_base,omitempty"` // for Epoch: a new base instead of a revision
 }
 
 var undoActions = map[Action]Action{
@@ -54,6 +55,8 @@ func (r *FaultRule) applySetting(key, value string) (err error) {
 		r.Hubs, err = parseBounded(key, value, MaxRelays)
 	case "share":
 		r.Share, err = strconv.ParseFloat(value, 64)
+	case "base":
+		r.NewBase, err = strconv.ParseBool(value)
 	case "relay":
 		r.Relays = append(r.Relays, 0)
 		r.Relays[len(r.Relays)-1], err = parseBounded(key, value, MaxRelays-1)
@@ -61,7 +64,7 @@ func (r *FaultRule) applySetting(key, value string) (err error) {
 		r.Shards = append(r.Shards, Shard{})
 		err = r.Shards[len(r.Shards)-1].Set(value)
 	default:
-		err = fmt.Errorf("unknown key %q; expected at, action, for, hubs, share, relay or shard", key)
+		err = fmt.Errorf("unknown key %q; expected at, action, for, hubs, share, base, relay or shard", key)
 	}
 	return err
 }
@@ -73,6 +76,8 @@ func (r *FaultRule) validate() error {
 		return newActionError(r.Action)
 	case r.At < 0 || r.Duration < 0 || r.At > MaxOffset-r.Duration:
 		return fmt.Errorf("at and for must not be negative, and their sum is at most %v", MaxOffset)
+	case r.NewBase && r.Action != Epoch:
+		return fmt.Errorf("base applies to the action %s, not %s", Epoch, r.Action)
 	case !IsShare(r.Share):
 		return fmt.Errorf("share %v is not a fraction from 0 to 1", r.Share)
 	case r.Duration > 0 && undoActions[r.Action] == "":

@@ -2,6 +2,8 @@ package workload
 
 import (
 	"cmp"
+	"fmt"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -159,9 +161,39 @@ func TestWrittenWorkloadLoadsAndShardsAlike(t *testing.T) {
 }
 
 func TestParseFaultRuleRejectsBadRules(t *testing.T) {
-	for _, text := range []string{"", "at=1s", "at=1s,action=kill", "at=-1s,action=heal", "action=epoch,for=1s", "action=kill,share=2", "action=kill,shard=4/4"} {
+	for _, text := range []string{"", "at=1s", "at=1s,action=kill", "at=-1s,action=heal", "action=epoch,for=1s", "action=kill,share=2", "action=kill,shard=4/4", "action=heal,base=true"} {
 		if _, err := ParseFaultRule(text); err == nil {
 			t.Errorf("ParseFaultRule accepted %q", text)
 		}
+	}
+}
+
+func TestEpochsAreRevisionsUnlessARuleStartsANewBase(t *testing.T) {
+	follows, _ := generateGraph(t)
+	scenario := NewScenario(7, 5, Phase{10, time.Second})
+	for _, isNewBase := range []bool{false, false, true, false} {
+		scenario.Faults = append(scenario.Faults, FaultRule{Action: Epoch, Share: 0.1, NewBase: isNewBase})
+	}
+	var lastHashes []graph.Hash
+	for _, write := range []func(*graphgen.Graph, string) (*Workload, error){scenario.WriteDirectory, scenario.WriteCompactDirectory} {
+		directory := t.TempDir()
+		if _, err := write(follows, directory); err != nil {
+			t.Fatal(err)
+		}
+		load, snapshot, err := Open(t.Context(), directory, Shard{})
+		for index, expected := range []int{1, 2, 0, 1} {
+			if err == nil {
+				defer snapshot.Close()
+				snapshot, err = load.BuildEpoch(t.Context(), load.Faults[index], snapshot, filepath.Join(directory, fmt.Sprint(index)))
+			}
+			if err != nil || snapshot.RevisionCount() != expected {
+				t.Fatalf("epoch fault %d gave error %v, or not %d revisions", index, err, expected)
+			}
+		}
+		defer snapshot.Close()
+		lastHashes = append(lastHashes, snapshot.Hash())
+	}
+	if lastHashes[0] != lastHashes[1] {
+		t.Errorf("the two forms end with the snapshots %v", lastHashes)
 	}
 }

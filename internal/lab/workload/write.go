@@ -56,6 +56,9 @@ func (s *Scenario) visitEpochs(load *Workload, follows *graphgen.Graph, nameForm
 	for index := range load.Faults {
 		if fault := &load.Faults[index]; fault.Action == Epoch {
 			fault.File = fmt.Sprintf(nameFormat, number)
+			if rules[number-2].NewBase {
+				fault.File = NewBasePrefix + fault.File
+			}
 			follows = follows.ChangeAccounts(rules[number-2].Share, s.Seed+uint64(number))
 			if err := write(load.GetPath(fault.File), follows); err != nil {
 				return err
