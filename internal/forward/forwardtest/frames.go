@@ -14,6 +14,7 @@ import (
 
 const (
 	tagSize                                                  = 8
+	boundOffset                                              = 5              // in a request
 	targetOffset, attemptOffset, tokenOffset, excludedOffset = 21, 25, 33, 41 // in a request
 	responseTokenOffset, returnPathOffset                    = 4, 12          // in a response
 )
@@ -34,6 +35,7 @@ func IsReceipt(frame []byte) bool { return bytes.HasPrefix(frame, prefixReceipt)
 
 // Request holds the fields of a request. Its slices alias the frame.
 type Request struct {
+	IsLastHop                     bool // its sender takes the receiver for the home of Target
 	Target                        graph.Index
 	Attempt, Token, Path, Payload []byte
 }
@@ -43,7 +45,7 @@ func ParseRequest(frame []byte) Request {
 	_, rest := splitTagList(frame[excludedOffset:])
 	path, payload := splitTagList(rest)
 	target := graph.Index(binary.LittleEndian.Uint32(frame[targetOffset:]))
-	return Request{target, frame[attemptOffset:tokenOffset], frame[tokenOffset:excludedOffset], path, payload}
+	return Request{binary.LittleEndian.Uint64(frame[boundOffset:]) == 0, target, frame[attemptOffset:tokenOffset], frame[tokenOffset:excludedOffset], path, payload}
 }
 
 // ParseResponse requires a valid frame. The results alias it.
