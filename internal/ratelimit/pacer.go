@@ -6,8 +6,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// Congestion is the network's queueing delay, as a multiple of the most that is normal.
+// Congestion is the network's queueing delay, as a multiple of CongestedDelay.
 type Congestion float64
+
+// CongestedDelay is the longest queueing delay that is normal.
+const CongestedDelay = 100 * time.Millisecond
+
+// AsDelay returns the queueing delay that c stands for.
+func (c Congestion) AsDelay() time.Duration { return time.Duration(c * Congestion(CongestedDelay)) }
 
 // IsPresent reports whether more requests would only lengthen queues.
 func (c Congestion) IsPresent() bool { return c >= 1 }

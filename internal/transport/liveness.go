@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/transport/congestion"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	// These apply during congestion. Replacing a link costs far more packets than keeping it.
 	congestedDownTimeout   = time.Minute
 	congestedProbeInterval = 4 * time.Second
-	silentProbesPerSecond  = 8 // for all silent links together, which can be thousands
-	silentProbeBurst       = 32
 
 	// An end that does not hold a link offers to close it after idleTimeout. If the peer holds the
 	// link, the offer only detects a dead peer, and waits for heldIdleTimeout.
@@ -89,25 +88,18 @@ func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 // of the probe shows which others were lost.
 func (t *Transport) probeLink(now clock.Instant, s *session) {
 	maxWait, maxInterval := downTimeout, maxProbeInterval
-	isCongested := t.GetCongestion(now).IsPresent()
-	if isCongested {
+	if t.GetCongestion(now).IsPresent() {
 		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
 	}
 	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
 		t.closeLink(s, t.counters.closedTimeout)
 		return
 	}
-	if isCongested && s.isSilent && !t.silentProbeBudget.Take(now, 1) {
-		s.probeAt = now.Add(maxInterval)
-		return
-	}
 	t.counters.probesSent.Increment()
 	timeout := t.getProbeTimeout(s)
 	if s.probeCount == 0 {
 		s.waitingSince = now.Add(-timeout) // a late timer is this relay's delay, not the peer's
-		if t.postponeDecay(now); !t.IsResuming(now) {
-			t.loss.addTimeout()
-		}
+		t.monitor.PostponeDecay(now)
 	}
 	s.probeCount++
 	if s.probeCount == minProbeCount {
@@ -130,13 +122,13 @@ func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 }
 
 func (t *Transport) getProbeTimeout(s *session) time.Duration {
-	return max(s.roundTrip.ComputeTimeout(minTimerMargin)+maxAckDelay, t.limits.MinSilence.Duration/2) + t.queueDelay.getMargin()
+	return max(s.roundTrip.ComputeTimeout(minTimerMargin)+maxAckDelay, t.limits.MinSilence.Duration/2) + t.monitor.GetTimeoutMargin()
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.
 // During heavy loss, two are not either.
 func (t *Transport) getSilenceDeadline(s *session) clock.Instant {
-	if s.isSilent || s.probeCount == 0 || s.probeCount <= maxLossProbeCount && t.loss.getCongestion().IsPresent() {
+	if s.isSilent || s.probeCount == 0 || s.probeCount <= congestion.MaxLossProbeCount && t.monitor.IsLossHeavy() {
 		return clock.Never
 	}
 	return s.waitingSince.Add(max(t.getProbeTimeout(s)+s.roundTrip.Smoothed()+minTimerMargin, t.limits.MinSilence.Duration))

@@ -65,7 +65,7 @@ func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	paused.expectCount(t, "cookies_sent", 1)
 }
 
-func TestTimeoutsAloneCauseOnlyMildCongestion(t *testing.T) {
+func TestPartitionIsNotCongestion(t *testing.T) {
 	network, hub, _ := newPair(1, 80*time.Millisecond)
 	for range 64 {
 		hub.ConnectTo(addRelay(network).Relay)
@@ -76,7 +76,7 @@ func TestTimeoutsAloneCauseOnlyMildCongestion(t *testing.T) {
 		hub.Transport.Send(hub.Now(), peer, makeFrame(0, 100))
 	}
 	network.RunFor(time.Second / 2)
-	if congestion := hub.Transport.GetCongestion(hub.Now()); congestion < 1 || congestion > 2 {
-		t.Errorf("congestion = %v, expected 1 to 2", congestion)
+	if congestion := hub.Transport.GetCongestion(hub.Now()); congestion.IsPresent() {
+		t.Errorf("congestion = %v, expected under 1", congestion)
 	}
 }

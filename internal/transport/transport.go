@@ -13,23 +13,20 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/transport/congestion"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // Transport holds all links of one relay. It is not safe for concurrent use.
 type Transport struct {
-	queueDelay queueDelayEstimator
-	loss       lossEstimator
-	decayAt    clock.Instant // of both estimators
-	self       identity.RelayID
-	instance   Instance
-	limits     Limits
-	logger     *slog.Logger
-	random     *rand.ChaCha8
-	output     Output
-	counters   counters
-	handlers   [link.ProtocolLimit]link.Handler
+	self     identity.RelayID
+	instance Instance
+	limits   Limits
+	logger   *slog.Logger
+	random   *rand.ChaCha8
+	output   Output
+	counters counters
+	handlers [link.ProtocolLimit]link.Handler
 
 	sessions     map[sessionIndex]*session // in every state
 	peers        []*session                // indexed by link.Peer; nil where free
@@ -49,10 +46,10 @@ type Transport struct {
 	dialer     dialer
 	listener   listener
 
-	timers            clock.TimerHeap[*session]
-	silentProbeBudget ratelimit.Bucket
-	resumingUntil     clock.Instant
-	flushQueue        []*session // sessions with something to send in the next Advance
+	timers        clock.TimerHeap[*session]
+	monitor       congestion.Monitor
+	resumingUntil clock.Instant
+	flushQueue    []*session // sessions with something to send in the next Advance
 
 	ciphers      cipherCache
 	buffers      bufferPool
@@ -84,8 +81,6 @@ func New(config Config) *Transport {
 		agreements: agreementQueue{offload: config.Offload},
 		dialer:     newDialer(config.Limits.newHandshakeBucket()),
 		listener:   newListener(config.Random, config.Limits.newHandshakeBucket()),
-
-		silentProbeBudget: ratelimit.NewBucket(silentProbesPerSecond, silentProbeBurst),
 	}
 }
 
