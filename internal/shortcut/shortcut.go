@@ -1,7 +1,7 @@
 // Package shortcut lets the later messages of a conversation take one hop.
 //
 // Every sealed message and receipt names the relay that sealed it, which is the home of its account.
-// A relay keeps that as a route entry for the correspondent, and sends first attempts there while the
+// A relay keeps that as a route entry for the correspondent, and sends messages there while the
 // two relays have a link. If they have none, the recipient's relay decides whether one pays, and
 // offers its endpoint in the receipt:
 //
@@ -11,8 +11,8 @@
 //	   |-- handshake ------------------------------------->|  entry: recipient at B
 //	   |<------------------- later messages -------------->|
 //
-// Entries are keyed by account ID, so they outlast epochs. Retries never use them, so a wrong entry
-// costs one retry, and the answer to that retry corrects it.
+// Entries are keyed by account ID, so they outlast epochs. The attempt after one that used an entry is
+// routed by address, so a wrong entry costs one retry, and the answer to that retry corrects it.
 package shortcut
 
 import (
@@ -86,12 +86,17 @@ func New(config Config) *Table {
 	}
 }
 
-// FindPeer returns the link to the relay that was last known to host account, or link.NoPeer.
+// FindPeer returns the responsive link to the relay that was last known to host account, or link.NoPeer.
 func (t *Table) FindPeer(account identity.AccountID) link.Peer {
-	if home, exists := t.homes.find(makeKey(account)); exists {
-		return t.links.FindByTag(home)
+	home, exists := t.homes.find(makeKey(account))
+	if !exists {
+		return link.NoPeer
 	}
-	return link.NoPeer
+	peer := t.links.FindByTag(home)
+	if t.links.Info(peer).Silent {
+		return link.NoPeer
+	}
+	return peer
 }
 
 // DescribeHome returns what this relay puts in a message or receipt. isOffering is the result of
@@ -166,7 +171,7 @@ func (t *Table) HandlePeerUp(now clock.Instant, peer link.Peer) { t.keeper.addLi
 // HandlePeerDown implements link.Handler.
 func (t *Table) HandlePeerDown(_ clock.Instant, peer link.Peer) { t.keeper.removeLink(peer) }
 
-// HandlePeerSilent implements link.Handler. The forwarder passes over silent peers.
+// HandlePeerSilent implements link.Handler.
 func (t *Table) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
 
 // HandleFrame implements link.Handler. The protocol has no frames.
