@@ -41,6 +41,7 @@ func (d *dispatcher) applyReply(now clock.Instant, c *conversation, payload []by
 	if reply == nil {
 		return
 	}
+	d.shortcuts.RecordReceipt(now, c.destination.id, reply.Home)
 	for index := range reply.Answers {
 		d.applyAnswer(now, c, reply.Watermark, &reply.Answers[index])
 	}

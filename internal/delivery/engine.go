@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 
@@ -52,13 +53,14 @@ type Log interface {
 
 // Dependencies is everything that an Engine uses.
 type Dependencies struct {
-	Sender   forward.Sender
-	Log      Log
-	Random   *rand.ChaCha8
-	Counters *counter.Set
-	Wall     clock.Wall
-	Logger   *slog.Logger
-	Offload  func(work func(), done func(now clock.Instant))
+	Sender    forward.Sender
+	Shortcuts Shortcuts // nil learns none
+	Log       Log
+	Random    *rand.ChaCha8
+	Counters  *counter.Set
+	Wall      clock.Wall
+	Logger    *slog.Logger
+	Offload   func(work func(), done func(now clock.Instant))
 	// GetLinkCongestion returns the congestion that the transport measures.
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
@@ -73,6 +75,7 @@ type Dependencies struct {
 
 // environment is what every part of an Engine may use.
 type environment struct {
+	shortcuts          Shortcuts
 	log                Log
 	random             *rand.Rand
 	wall               clock.Wall
@@ -131,7 +134,8 @@ var (
 // New returns an Engine that refuses clients and defers arrivals until Recover.
 func New(dependencies Dependencies) *Engine {
 	shared := &environment{
-		log: dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
+		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
+		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
 		limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	limits := &shared.limits

@@ -12,7 +12,11 @@ import (
 // one starts at a pseudorandom peer, and the next passes over the complementary half of all relays.
 type variation uint16
 
-const shortestPath variation = 0
+const (
+	shortestPath variation = 0
+	// shortcutPath marks an attempt over a shortcut, whose outcome says nothing about the other paths.
+	shortcutPath variation = 1<<16 - 1
+)
 
 const (
 	// A lost attempt adds lossPenalty to a path's score and an answered one subtracts 1, so a path
@@ -102,6 +106,7 @@ func (p *pathChoice) recordAnswer(now clock.Instant, used variation, sentAt cloc
 	switch {
 	case used == p.current:
 		p.lossScore = max(p.lossScore, 1) - 1
+	case used == shortcutPath:
 	case sentAt < p.chosenAt: // a relay that drops only some attempts would attract them again
 	case used == shortestPath:
 		counters.pathsRestored.Increment()

@@ -126,6 +126,7 @@ func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sea
 	case len(request.Cancels) > 0:
 		e.receiveCancels(now, from, request.Cancels)
 	default:
+		e.learnSenderHome(now, from, &request.Message)
 		e.receiveMessage(now, from, &request.Message)
 	}
 }

@@ -27,6 +27,8 @@ type replyRoute struct {
 	binding sealing.Binding
 	key     sealing.Key
 	path    forward.ReturnPath
+
+	isOfferingLink bool // see shortcut.Table.RecordMessage
 }
 
 type queuedAnswer struct {
@@ -107,7 +109,7 @@ func (e *Engine) addToReply(now clock.Instant, queued *queuedAnswer) {
 		e.sendReply(now, reply)
 	}
 	if len(reply.plaintext) == 0 {
-		reply.route, reply.plaintext = *route, queued.watermark.Append(reply.plaintext)
+		reply.route, reply.plaintext = *route, queued.watermark.Append(e.shortcuts.DescribeHome(route.isOfferingLink).Append(reply.plaintext))
 	}
 	reply.plaintext = queued.answer.Append(reply.plaintext)
 }

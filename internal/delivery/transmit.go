@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
@@ -121,7 +120,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
-		Attempt: sent.attempts, Content: stored.Content,
+		Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
 	}
 	if c.channel.local != nil {
 		t.source = source{
@@ -146,10 +145,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
 func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoch.Epoch, subject *outgoing, isRetry bool) bool {
-	chosen := c.destination.path.chooseVariation(now, t.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
-	subject.variation = chosen
+	home, chosen := t.choosePath(now, c, subject, isRetry)
 	return t.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.Token(),
+		Home:    home,
 		Scatter: chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
 		Payload: t.sealer.SealRequest(c.channel.key, c.channel.binding, t.buffers.plaintext),
 	})

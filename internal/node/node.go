@@ -185,7 +185,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	}
 	n.Clock = peerclock.New(n.Transport, config.Wall)
 	n.Delivery = delivery.New(delivery.Dependencies{
-		Sender: n.Forwarder, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
+		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		MeasureClockOffset: n.Clock.MeasureOffset,
 		GetLinkCongestion:  n.Transport.GetCongestion,

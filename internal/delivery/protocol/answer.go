@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -36,7 +37,7 @@ type Answer struct {
 	Horizon Timestamp
 }
 
-// Append appends a to a reply, which starts with the encoding of the pair's watermark.
+// Append appends a to a reply, which starts with the encodings of Reply.Home and Reply.Watermark.
 func (a *Answer) Append(buffer []byte) []byte {
 	buffer = a.Sequence.Append(append(append(buffer, byte(a.Verdict)), a.ID[:]...))
 	buffer = binary.AppendUvarint(buffer, uint64(a.Attempt))
@@ -48,13 +49,15 @@ func (a *Answer) Append(buffer []byte) []byte {
 
 // Reply is a batch of answers for one pair.
 type Reply struct {
-	Watermark Sequence // possibly uncommitted, so only a hint for loss detection
+	Home      shortcut.Home // of the recipient
+	Watermark Sequence      // possibly uncommitted, so only a hint for loss detection
 	Answers   []Answer
 }
 
 // Decode decodes a reply.
 func (r *Reply) Decode(data []byte) error {
 	reader := wire.NewReader(data)
+	r.Home = shortcut.ReadHome(&reader)
 	r.Watermark, r.Answers = ReadSequence(&reader), r.Answers[:0]
 	for reader.Len() > 0 {
 		answer := Answer{Verdict: Verdict(reader.Uint8())}

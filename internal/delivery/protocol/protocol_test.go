@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 )
 
 var testDescriptor = Descriptor{ID: message.ID{1}, Sequence: Sequence{2, 9}, Origin: Sequence{1, 300}, SavedAt: Timestamp{5, -1}}
@@ -68,13 +69,13 @@ func FuzzRequest(f *testing.F) {
 
 func FuzzReply(f *testing.F) {
 	seed := Answer{ID: message.ID{1}, Sequence: Sequence{2, 3}, Attempt: 4, Verdict: VerdictHeld}
-	f.Add(seed.Append(Sequence{2, 1}.Append(nil)))
+	f.Add(seed.Append(Sequence{2, 1}.Append(shortcut.Home{Tag: 1}.Append(nil))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Reply
 		if first.Decode(data) != nil {
 			return
 		}
-		encoded := first.Watermark.Append(nil)
+		encoded := first.Watermark.Append(first.Home.Append(nil))
 		for _, answer := range first.Answers {
 			encoded = answer.Append(encoded)
 		}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -17,16 +18,17 @@ const (
 // Message is one attempt to deliver a message.
 type Message struct {
 	Descriptor
-	Previous Sequence // the latest earlier message of the pair that is still pending, or zero
-	Floor    Sequence // the sender durably knows the outcome of everything that it saved below it
-	Attempt  uint32   // echoed in the answer, which makes round-trip samples unambiguous
-	Content  []byte   // encoded by AppendContent
+	Previous Sequence      // the latest earlier message of the pair that is still pending, or zero
+	Floor    Sequence      // the sender durably knows the outcome of everything that it saved below it
+	Attempt  uint32        // echoed in the answer, which makes round-trip samples unambiguous
+	Home     shortcut.Home // of the sender
+	Content  []byte        // encoded by AppendContent
 }
 
 // Append appends a request that carries m.
 func (m *Message) Append(buffer []byte) []byte {
 	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(append(buffer, kindMessage))))
-	return append(binary.AppendUvarint(buffer, uint64(m.Attempt)), m.Content...)
+	return append(m.Home.Append(binary.AppendUvarint(buffer, uint64(m.Attempt))), m.Content...)
 }
 
 // AppendCancels appends a request to bar each message that has not arrived yet.
@@ -66,6 +68,7 @@ func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
 	m.Descriptor = readValidDescriptor(reader, epochNumber)
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	m.Attempt = uint32(reader.Uvarint())
+	m.Home = shortcut.ReadHome(reader)
 	m.Content = reader.Rest()
 	content, err := DecodeContent(m.Content)
 	if err != nil || !IsValidText(&content) || !m.Previous.Less(m.Sequence) || m.Sequence.Less(m.Floor) {

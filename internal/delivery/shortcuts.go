@@ -1,0 +1,49 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
+)
+
+// Shortcuts learns where correspondents live from their sealed packets. See shortcut.Table.
+type Shortcuts interface {
+	FindPeer(account identity.AccountID) link.Peer
+	DescribeHome(isOffering bool) shortcut.Home
+	RecordMessage(now clock.Instant, sender identity.AccountID, home shortcut.Home, hopCount int) (isOffering bool)
+	RecordReceipt(now clock.Instant, recipient identity.AccountID, home shortcut.Home)
+}
+
+type noShortcuts struct{}
+
+func (noShortcuts) FindPeer(identity.AccountID) link.Peer { return link.NoPeer }
+func (noShortcuts) DescribeHome(bool) shortcut.Home       { return shortcut.Home{} }
+func (noShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
+	return false
+}
+func (noShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Home) {}
+
+// choosePath returns the path of the next attempt for subject: the link to the recipient's last known
+// home, or else a variation. An attempt that follows one over that link is routed by address, so
+// delivery never depends on a shortcut.
+func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *outgoing, isRetry bool) (home link.Peer, chosen variation) {
+	if subject.variation != shortcutPath {
+		home = t.shortcuts.FindPeer(c.destination.id)
+	}
+	if home != link.NoPeer {
+		subject.variation = shortcutPath
+		return home, shortestPath
+	}
+	subject.variation = c.destination.path.chooseVariation(now, t.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
+	return link.NoPeer, subject.variation
+}
+
+// learnSenderHome takes an authenticated message. A retry would count as a later message of its conversation.
+func (e *Engine) learnSenderHome(now clock.Instant, from *source, received *protocol.Message) {
+	if received.Attempt == 1 {
+		from.route.isOfferingLink = e.shortcuts.RecordMessage(now, from.sender, received.Home, from.hops)
+	}
+}
