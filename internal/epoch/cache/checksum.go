@@ -15,7 +15,7 @@ import (
 const checksumSuffix = ".checksum"
 
 // isIntactBase reports whether base has the expected hash. Every epoch checks its base for damage, and
-// SHA-256 would take much of its time, so only the first check computes it.
+// SHA-256 would take much of its time, so that is computed only if no stored checksum matches.
 func (c Cache) isIntactBase(base *graph.Snapshot, expected graph.Hash) bool {
 	if base.Hash() != expected {
 		return false
@@ -27,8 +27,28 @@ func (c Cache) isIntactBase(base *graph.Snapshot, expected graph.Hash) bool {
 	if base.VerifyHash() != nil {
 		return false
 	}
-	_ = os.WriteFile(c.getPath(expected, checksumSuffix), checksum, fileMode) // or the next check is slow too
+	c.storeChecksum(expected, checksum)
 	return true
+}
+
+// storeChecksum ignores errors, which only make the next check slow.
+func (c Cache) storeChecksum(hash graph.Hash, checksum []byte) {
+	_ = os.WriteFile(c.getPath(hash, checksumSuffix), checksum, fileMode)
+}
+
+// writeBase stores a base that fill writes and verifies.
+func (c Cache) writeBase(hash graph.Hash, fill func(graph.Output) error) error {
+	checksum := xxhash.New()
+	err := writeVerified(c.getSnapshotPath(hash), func(file *pacedFile) error {
+		return fill(struct {
+			io.Writer
+			io.ReaderAt
+		}{io.MultiWriter(file, checksum), file})
+	})
+	if err == nil {
+		c.storeChecksum(hash, checksum.Sum(nil))
+	}
+	return err
 }
 
 // computeChecksum returns nil if the file cannot be read.

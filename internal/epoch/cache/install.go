@@ -33,7 +33,7 @@ func (c Cache) storeParts(snapshot *graph.Snapshot) error {
 			return err
 		}
 	}
-	return writeVerified(c.getSnapshotPath(snapshot.Base().Hash()), func(file *pacedFile) error {
+	return c.writeBase(snapshot.Base().Hash(), func(file graph.Output) error {
 		_, err := snapshot.Base().WriteTo(file)
 		return err
 	})

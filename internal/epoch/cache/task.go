@@ -96,7 +96,7 @@ func (t task) applyDelta() error {
 		return err
 	}
 	defer base.Close()
-	return writeVerified(t.Cache.getSnapshotPath(t.Snapshot), func(file *pacedFile) error { return graph.ApplyDelta(file, base, delta) })
+	return t.Cache.writeBase(t.Snapshot, func(file graph.Output) error { return graph.ApplyDelta(file, base, delta) })
 }
 
 func (t task) writeDelta() error {
