@@ -3,6 +3,7 @@ package rawio
 import (
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"time"
 	"unsafe"
 
@@ -21,13 +22,15 @@ type Timer struct {
 	descriptor int
 	expire     func() (suspend bool)
 
-	isSuspending, wasInterrupted bool // owned by the goroutine that calls expire
+	// Owned by the goroutine that calls expire.
+	isSuspending, wasInterrupted bool
+	runnable                     [1]metrics.Sample
 }
 
 // NewTimer returns a stopped timer that calls expire each time it runs out.
 //
 // If expire has reset the timer it may return true. The timer then lets the runnable goroutines
-// run, and sleeps until it expires without releasing its processor. With GOMAXPROCS 1 that
+// run and, if none remains, sleeps until it expires without releasing its processor. With GOMAXPROCS 1 that
 // suspends the whole program, so the delay must be short.
 func NewTimer(expire func() (suspend bool)) (*Timer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
@@ -60,9 +63,17 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 	}
 	if t.isSuspending = t.expire(); t.isSuspending {
 		runtime.Gosched()
-		t.wasInterrupted = !t.wasInterrupted && awaitReadable(descriptor) == unix.EINTR
+		t.wasInterrupted = !t.wasInterrupted && !t.hasRunnableGoroutines() && awaitReadable(descriptor) == unix.EINTR
 	}
 	return false
+}
+
+// hasRunnableGoroutines is needed because Gosched returns after at most 61 other goroutines have run.
+// A suspension with work left would cap the process at that many for each expiry.
+func (t *Timer) hasRunnableGoroutines() bool {
+	t.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+	metrics.Read(t.runnable[:])
+	return t.runnable[0].Value.Uint64() > 0
 }
 
 // awaitReadable blocks the thread and its processor.
