@@ -746,6 +746,15 @@ components:
         endpoint: {type: string}
         state: {type: string}
         lag_bytes: {type: integer, format: int64}
+    HeldLog:
+      type: object
+      description: The copy that the relay stores of another relay's log.
+      required: [relay_id, endpoint, linked, bytes]
+      properties:
+        relay_id: {type: string}
+        endpoint: {type: string}
+        linked: {type: boolean}
+        bytes: {type: integer, format: int64}
     RelayStatus:
       type: object
       required: [relay_id, ready, problems, epoch, digest, peers, route_entries, counters]
@@ -766,6 +775,7 @@ components:
         pending_messages: {type: integer, format: int64}
         unsettled_messages: {type: integer, format: int64}
         unacknowledged_events: {type: integer, format: int64}
+        held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}
         log_bytes: {type: integer, format: int64}
         largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
