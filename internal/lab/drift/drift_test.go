@@ -14,7 +14,7 @@ func runGenerated(t *testing.T, model graphgen.Model, accountCount int, config C
 	if err != nil {
 		t.Fatal(err)
 	}
-	snapshot, err := generated.BuildSnapshot(false)
+	snapshot, err := generated.BuildSnapshot(config.EpochCount > 1) // with and without test keys
 	if err != nil {
 		t.Fatal(err)
 	}

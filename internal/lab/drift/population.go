@@ -30,13 +30,14 @@ const (
 
 // population is a mutable graph. A deleted account has an empty handle, and follows of it are ignored.
 type population struct {
-	accounts []graph.Account
-	follows  [][]graph.Index
-	random   *rand.Rand
+	accounts    []graph.Account
+	follows     [][]graph.Index
+	hasTestKeys bool
+	random      *rand.Rand
 }
 
 func newPopulation(snapshot *graph.Snapshot, seed uint64) *population {
-	p := &population{random: rand.New(rand.NewPCG(seed, 0))}
+	p := &population{hasTestKeys: snapshot.HasTestKeys(), random: rand.New(rand.NewPCG(seed, 0))}
 	for account := range graph.Index(snapshot.AccountCount()) {
 		p.accounts, p.follows = append(p.accounts, snapshot.Account(account)), append(p.follows, slices.Clone(snapshot.Follows(account)))
 	}
@@ -44,7 +45,7 @@ func newPopulation(snapshot *graph.Snapshot, seed uint64) *population {
 }
 
 func (p *population) buildSnapshot() (*graph.Snapshot, error) {
-	var builder graph.Builder
+	builder := graph.Builder{HasTestKeys: p.hasTestKeys}
 	ordinals := slices.Repeat([]int32{-1}, len(p.accounts))
 	for index, account := range p.accounts {
 		if account.Handle != "" {
