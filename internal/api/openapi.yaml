@@ -745,6 +745,7 @@ components:
         relay_id: {type: string}
         endpoint: {type: string}
         state: {type: string}
+        primary: {type: boolean}
         lag_bytes: {type: integer, format: int64}
     HeldLog:
       type: object

@@ -69,7 +69,7 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 }
 
 // hasRunnableGoroutines is needed because Gosched returns after at most 61 other goroutines have run.
-// A suspension with work left would cap the process at that many for each expiry.
+// The rest would wait for the end of the suspension, however busy the process is.
 func (t *Timer) hasRunnableGoroutines() bool {
 	t.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
 	metrics.Read(t.runnable[:])
