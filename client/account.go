@@ -81,8 +81,7 @@ func setTypeFilter(query url.Values, types []EventType) {
 
 // Acknowledge records that this token has processed every event up to cursor.
 func (a *Account) Acknowledge(ctx context.Context, cursor string) error {
-	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/events/ack"), map[string]string{"cursor": cursor})
-	return err
+	return a.call(ctx, http.MethodPost, "/events/ack", Acknowledgement{cursor})
 }
 
 // AcknowledgeBatch acknowledges for up to 4,096 accounts of this relay, each with its own token.
@@ -98,8 +97,7 @@ func (a *Account) SetBlocked(ctx context.Context, handle string, blocked bool) e
 	if blocked {
 		method = http.MethodPut
 	}
-	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(method, "/blocks/"+escapeSegment(handle)), nil)
-	return err
+	return a.call(ctx, method, "/blocks/"+escapeSegment(handle), nil)
 }
 
 // ListBlocked returns the handles in the account's block list.

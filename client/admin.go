@@ -102,9 +102,12 @@ func (a *Admin) RevokeToken(ctx context.Context, account, tokenID string) error 
 // ExportAccount retires an account on this relay, and writes its keys, events and pending sends to
 // output. It can be repeated until DiscardAccount.
 func (a *Admin) ExportAccount(ctx context.Context, account string, move Move, output io.Writer) error {
-	r := a.newAccountRequest(http.MethodPost, account, "/export")
+	return a.client.downloadExport(ctx, a.newAccountRequest(http.MethodPost, account, "/export"), move, output)
+}
+
+func (c *Client) downloadExport(ctx context.Context, r request, move Move, output io.Writer) error {
 	r.query = url.Values{"to": {move.To}, "redirect": {strconv.FormatBool(move.Redirect)}}
-	body, err := a.client.sendRequest(ctx, r)
+	body, err := c.sendRequest(ctx, r)
 	if err != nil {
 		return err
 	}

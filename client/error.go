@@ -35,6 +35,8 @@ type Error struct {
 	Message          string `json:"message"`
 	Status           int    `json:"status"`
 	RetryAfterMillis int64  `json:"retry_after_ms,omitzero"`
+	// MovedTo is the start of the ID of the relay that the account has moved to, if that is the cause.
+	MovedTo string `json:"moved_to,omitzero"`
 }
 
 // ErrorResponse is the body of every response with a status of 400 or more.

@@ -22,7 +22,7 @@ func newAccountCommand() *cobra.Command {
 		newAccountCreateCommand(connection), newAccountListCommand(connection),
 		newEnrolmentCommand(connection), newRotateKeyCommand(connection), newTokenCommand(connection),
 		newAccountExportCommand(connection), newAccountImportCommand(connection), newAccountDiscardCommand(connection),
-		newAccountDeleteCommand(connection),
+		newAccountDeleteCommand(connection), newAccountRestrictCommand(connection),
 	)
 	return command
 }

@@ -34,26 +34,41 @@ relay's own ID, and import that file here.`,
 		Example: moveExample,
 		Args:    cobra.ExactArgs(1),
 	}
-	path := command.Flags().String("out", "", "the `file` to create")
-	var move client.Move
-	command.Flags().StringVar(&move.To, "to", "", "`ID` of the only relay that will import the file, as its \"status\" shows it")
-	command.Flags().BoolVar(&move.Redirect, "redirect", false, "replace the destination of an earlier export, which must never be imported")
-	cli.RequireFlags(command, "to", "out")
+	export := addExportFlags(command)
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
-		if _, err := os.Lstat(*path); err == nil || *path == "" {
-			return movedAccount{}, fmt.Errorf("--out is %q, expected a file that does not exist", *path)
-		}
-		meter := progress.NewMeter(command.ErrOrStderr(), "exporting", 0)
-		defer meter.Close()
-		err := atomicfile.Write(*path, 0o600, func(file *os.File) error {
-			return admin.ExportAccount(ctx, arguments[0], move, io.MultiWriter(file, meter))
-		})
-		return movedAccount{arguments[0], *path}, err
-	}, func(output io.Writer, moved movedAccount) {
-		fmt.Fprintf(output, "Account %q is offline until %s is imported on relay %s.\n", moved.Account, moved.File, abbreviateID(move.To))
-		fmt.Fprintln(output, "The file holds its private key and messages: copy it securely, and delete it after the import.")
-	})
+		return export.writeFile(arguments[0], func(output io.Writer) error { return admin.ExportAccount(ctx, arguments[0], export.move, output) })
+	}, export.writeInstructions)
 	return command
+}
+
+// exportFlags is the part of an export that is the same for an operator and an owner.
+type exportFlags struct {
+	command *cobra.Command
+	path    string
+	move    client.Move
+}
+
+func addExportFlags(command *cobra.Command) *exportFlags {
+	export := &exportFlags{command: command}
+	command.Flags().StringVar(&export.path, "out", "", "the `file` to create")
+	command.Flags().StringVar(&export.move.To, "to", "", "`ID` of the only relay that will import the file, as its \"status\" shows it")
+	command.Flags().BoolVar(&export.move.Redirect, "redirect", false, "replace the destination of an earlier export, which must never be imported")
+	cli.RequireFlags(command, "to", "out")
+	return export
+}
+
+func (e *exportFlags) writeFile(account string, download func(io.Writer) error) (movedAccount, error) {
+	if _, err := os.Lstat(e.path); err == nil || e.path == "" {
+		return movedAccount{}, fmt.Errorf("--out is %q, expected a file that does not exist", e.path)
+	}
+	meter := progress.NewMeter(e.command.ErrOrStderr(), "exporting", 0)
+	defer meter.Close()
+	return movedAccount{account, e.path}, atomicfile.Write(e.path, 0o600, func(file *os.File) error { return download(io.MultiWriter(file, meter)) })
+}
+
+func (e *exportFlags) writeInstructions(output io.Writer, moved movedAccount) {
+	fmt.Fprintf(output, "Account %q is offline until %s is imported on relay %s.\n", moved.Account, moved.File, abbreviateID(e.move.To))
+	fmt.Fprintln(output, "The file holds its private key and messages: copy it securely, and delete it after the import.")
 }
 
 func newAccountImportCommand(connection *connectionFlags) *cobra.Command {

@@ -11,7 +11,6 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
 func newTokenCommand(connection *connectionFlags) *cobra.Command {
@@ -58,7 +57,7 @@ func writeTokens(output io.Writer, list client.TokenList) {
 func revokeToken(ctx context.Context, admin *client.Admin, arguments []string) (client.Token, error) {
 	id := arguments[1]
 	if _, err := hex.DecodeString(id); err != nil { // a token starts with "hm_", and an ID is hexadecimal
-		id = relay.FormatTokenID(message.HashToken(id))
+		id = message.HashToken(id).FormatID()
 	}
 	return client.Token{ID: id}, admin.RevokeToken(ctx, arguments[0], id)
 }

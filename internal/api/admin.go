@@ -18,6 +18,8 @@ type Administration interface {
 	CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error)
 	SignEnrolment(ctx context.Context, account string) (client.Enrolment, error)
 	RotateKey(ctx context.Context, account string) (client.Enrolment, error)
+	GetRestriction(ctx context.Context, account string) (client.Restriction, error)
+	SetRestriction(ctx context.Context, account string, restriction client.Restriction) error
 	CreateToken(ctx context.Context, account string) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
 	RevokeToken(ctx context.Context, account, tokenID string) error
@@ -48,6 +50,8 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPost, accountPath + "/tokens", serveAccountCall(admin.CreateToken)},
 		{http.MethodGet, accountPath + "/tokens", h.listTokens},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
+		{http.MethodGet, accountPath + "/restriction", serveAccountCall(admin.GetRestriction)},
+		{http.MethodPut, accountPath + "/restriction", h.setRestriction},
 		{http.MethodPost, accountPath + "/export", h.exportAccount},
 		{http.MethodPost, "/v1/admin/imports", h.importAccount},
 	}
@@ -124,6 +128,10 @@ func (t *transfer) Write(data []byte) (int, error) {
 }
 
 func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
+	return h.writeExport(w, r, r.PathValue("account"))
+}
+
+func (h *Handler) writeExport(w http.ResponseWriter, r *http.Request, account string) error {
 	redirect, err := parseFlag(r.URL.Query(), "redirect")
 	if err != nil {
 		return err
@@ -131,7 +139,7 @@ func (h *Handler) exportAccount(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &transfer{response: w, request: r}
 	move := client.Move{To: r.URL.Query().Get("to"), Redirect: redirect}
-	err = h.config.Administration.ExportAccount(r.Context(), r.PathValue("account"), move, body)
+	err = h.config.Administration.ExportAccount(r.Context(), account, move, body)
 	if err != nil && body.hasWritten {
 		h.config.Logger.Warn("account export was interrupted", "error", err)
 		panic(http.ErrAbortHandler) // breaks the connection, so that the client sees the truncation

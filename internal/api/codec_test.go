@@ -93,6 +93,7 @@ func FuzzAppendEvent(f *testing.F) {
 func TestAppendRefusedMatchesTheJSONTags(t *testing.T) {
 	for _, refusal := range []*client.Error{
 		{Code: client.CodeOverloaded, Message: "a \"b\"\n", Status: 429, RetryAfterMillis: 1000},
+		{Code: client.CodeForbidden, Status: 403, MovedTo: "3712f9aef5c7bee5"},
 		{Code: client.CodeNotFound, Status: 404},
 	} {
 		actual, expected := append(appendRefused(nil, 7, refusal), '}'), appendValue(nil, client.SendResult{Index: 7, Error: refusal})

@@ -10,6 +10,7 @@ import (
 	"net/url"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
 // Backend is the relay behind the API. Its methods are safe for concurrent use. An error that is
@@ -44,6 +45,7 @@ type Config struct {
 	Backend        Backend
 	Administration Administration // if nil, the paths below /v1/admin do not exist
 	AdminToken     string         // if empty, no request is an operator's
+	PushKey        string         // see webpush.Pusher.PublicKey
 	Logger         *slog.Logger
 	Settings
 }
@@ -61,6 +63,8 @@ type Settings struct {
 	// MaxConnections limits the connections that accounts use. By default, memory does. The limit
 	// on open files always does.
 	MaxConnections int `json:"max_connections,omitzero"`
+	// Push configures the wake-ups of sleeping devices.
+	Push webpush.Settings `json:"push,omitzero"`
 }
 
 // ResolvePaths returns the settings with resolve applied to each file name.
@@ -84,5 +88,5 @@ func (s Settings) Validate() error {
 	if s.MaxConnections < 0 {
 		return fmt.Errorf("max_connections is %d, expected a positive number", s.MaxConnections)
 	}
-	return nil
+	return s.Push.Validate()
 }

@@ -78,7 +78,7 @@ func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
 	if refusal.RetryAfterMillis != 0 {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), refusal.RetryAfterMillis, 10)
 	}
-	return append(output, '}')
+	return append(appendOptionalString(output, `,"moved_to":`, refusal.MovedTo), '}')
 }
 
 // appendValue appends an infrequent line by reflection.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ type route struct {
 // listRoutes returns the operations that the OpenAPI file describes.
 func (h *Handler) listRoutes() []route {
 	const get, post, put, remove = http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete
-	return append(h.listAdminRoutes(), []route{
+	return slices.Concat(h.listAdminRoutes(), h.listOwnerRoutes(), []route{
 		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
 		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
 		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},
@@ -69,7 +70,7 @@ func (h *Handler) listRoutes() []route {
 		{get, "/healthz", checkHealth},
 		{get, "/readyz", h.checkReady},
 		{get, "/metrics", h.newMetricsHandler()},
-	}...)
+	})
 }
 
 // NewHandler returns the handler for config.

@@ -154,6 +154,159 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Empty'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/whoami:
+    get:
+      operationId: identifyToken
+      tags: [owner]
+      summary: Tell which account the token opens
+      responses:
+        '200':
+          description: The account.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Identity'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/tokens:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: listDevices
+      tags: [owner]
+      summary: List the account's tokens
+      description: A restricted token sees only itself.
+      responses:
+        '200':
+          description: The tokens.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DeviceList'}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createDevice
+      tags: [owner]
+      summary: Create a token for another device
+      description: Needs an unrestricted token.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/NewDevice'}}
+      responses:
+        '200':
+          description: The token, which is shown only this once.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Device'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/tokens/{token_id}:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/TokenID'}]
+    put:
+      operationId: renameDevice
+      tags: [owner]
+      summary: Name a token
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/DeviceName'}}
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: revokeDevice
+      tags: [owner]
+      summary: Revoke a token and end its streams
+      description: The last unrestricted token cannot be revoked here.
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/push/key:
+    get:
+      operationId: getPushKey
+      tags: [owner]
+      summary: Get the applicationServerKey of push subscriptions
+      security: []
+      responses:
+        '200':
+          description: The relay's VAPID key.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/PushKey'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/push:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    put:
+      operationId: subscribePush
+      tags: [owner]
+      summary: Set this token's Web Push subscription
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/PushSubscription'}}
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: unsubscribePush
+      tags: [owner]
+      summary: Remove this token's Web Push subscription
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Empty'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/preferences:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: getPreferences
+      tags: [owner]
+      summary: Get whose messages the account accepts
+      responses:
+        '200':
+          description: The preferences.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Preferences'}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: setPreferences
+      tags: [owner]
+      summary: Replace the preferences
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Preferences'}}
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Preferences'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/export:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    post:
+      operationId: exportOwnAccount
+      tags: [owner]
+      summary: Retire an account on this relay and download it
+      description: Needs an unrestricted token. It can be repeated until the operator discards the account.
+      parameters:
+        - name: to
+          in: query
+          required: true
+          description: The ID of the only relay that will import the file, or its first 16 digits.
+          schema: {type: string}
+        - name: redirect
+          in: query
+          description: Replace the destination of an earlier export, which must never be imported.
+          schema: {type: boolean}
+      responses:
+        '200':
+          description: The export file, which holds private keys.
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/streams/messages:
     parameters: [{$ref: '#/components/parameters/Caller'}]
     post:
@@ -417,6 +570,34 @@ paths:
           content:
             application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/admin/accounts/{account}/restriction:
+    parameters: [{$ref: '#/components/parameters/Account'}]
+    get:
+      operationId: getRestriction
+      tags: [operator]
+      summary: Get the limit on what an account sends
+      security: [{adminToken: []}]
+      responses:
+        '200':
+          description: The restriction.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Restriction'}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: setRestriction
+      tags: [operator]
+      summary: Limit or suspend an account
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Restriction'}}
+      responses:
+        '200':
+          description: The change is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Restriction'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/admin/imports:
     post:
       operationId: importAccount
@@ -540,6 +721,67 @@ components:
         message: {type: string}
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}
+        moved_to: {type: string, description: The start of the ID of the relay that the account has moved to.}
+    Identity:
+      type: object
+      required: [account, id, token_id]
+      properties:
+        account: {type: string}
+        id: {type: string}
+        token_id: {type: string}
+    Device:
+      type: object
+      required: [id, name, unrestricted, current, dormant, push]
+      properties:
+        id: {type: string}
+        token: {type: string, description: Only on creation.}
+        name: {type: string}
+        unrestricted: {type: boolean, description: It can manage the other tokens and export the account.}
+        current: {type: boolean, description: It made this request.}
+        dormant: {type: boolean, description: The relay keeps no events for its sake.}
+        push: {type: boolean, description: It has a push subscription.}
+    DeviceList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: '#/components/schemas/Device'}}
+    NewDevice:
+      type: object
+      properties:
+        name: {type: string, description: At most 128 bytes.}
+        unrestricted: {type: boolean, default: false}
+    DeviceName:
+      type: object
+      properties:
+        name: {type: string, description: At most 128 bytes.}
+    PushKey:
+      type: object
+      required: [public_key]
+      properties:
+        public_key: {type: string, description: An uncompressed P-256 point in base64url.}
+    PushSubscription:
+      type: object
+      required: [endpoint, keys]
+      properties:
+        endpoint: {type: string, description: An https URL of at most 2048 bytes.}
+        expirationTime: {type: number, nullable: true, description: Ignored.}
+        keys:
+          type: object
+          required: [p256dh, auth]
+          properties:
+            p256dh: {type: string}
+            auth: {type: string}
+    Preferences:
+      type: object
+      required: [accept]
+      properties:
+        accept: {type: string, enum: [anyone, followed]}
+        stranger_quota: {type: integer, format: int64, minimum: 0, description: Unacknowledged messages from each account that this one does not follow. 0 selects the relay's default.}
+    Restriction:
+      type: object
+      properties:
+        suspended: {type: boolean}
+        messages_per_hour: {type: integer, format: int64, minimum: 0, description: 0 is unlimited.}
     Message:
       type: object
       description: Has exactly one of body and body_base64.
@@ -746,6 +988,7 @@ components:
         endpoint: {type: string}
         state: {type: string}
         primary: {type: boolean}
+        same_machine: {type: boolean}
         lag_bytes: {type: integer, format: int64}
     HeldLog:
       type: object

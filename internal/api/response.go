@@ -65,6 +65,9 @@ func (h *Handler) reportError(err error) *client.Error {
 		Code: client.Code(refusal.Code), Message: refusal.Detail,
 		Status: statusByCode[refusal.Code], RetryAfterMillis: refusal.RetryAfter.Milliseconds(),
 	}
+	if refusal.MovedTo != 0 {
+		reported.MovedTo = refusal.MovedTo.String()
+	}
 	if reported.IsTemporary() && reported.RetryAfterMillis <= 0 {
 		reported.RetryAfterMillis = defaultRetryAfter.Milliseconds()
 	}

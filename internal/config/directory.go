@@ -4,7 +4,6 @@ package config
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
@@ -82,7 +82,7 @@ func (d Directory) Create(settings Settings, network []byte) error {
 	}
 	if err := errors.Join(
 		atomicfile.WriteBytes(d.Resolve(NetworkFile), network, privateMode),
-		atomicfile.WriteBytes(d.Resolve(AdminTokenFile), []byte(GenerateToken()+"\n"), privateMode),
+		atomicfile.WriteBytes(d.Resolve(AdminTokenFile), []byte(message.GenerateToken()+"\n"), privateMode),
 	); err != nil {
 		return err
 	}
@@ -117,9 +117,6 @@ func (d Directory) ReadAdminToken() (string, error) {
 	text, err := d.readText(AdminTokenFile)
 	return strings.TrimSpace(string(text)), err
 }
-
-// GenerateToken returns a new bearer token with at least 128 random bits.
-func GenerateToken() string { return "hm_" + rand.Text() }
 
 // maxAccountsFileSize allows several million accounts.
 const maxAccountsFileSize = 1 << 30

@@ -102,7 +102,7 @@ func (e *Engine) sendVerdict(from *source, pair *dedup.Pair, subject *protocol.D
 
 func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	verdict := e.classifyMessage(now, pair, &attempt.Descriptor)
-	isBlocked := from.recipient.state.isBlocked(from.sender)
+	isBlocked := e.refusesSender(from.recipient, from.sender)
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		e.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
@@ -129,6 +129,9 @@ func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair
 		e.counters.blocked.Increment()
 		e.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
 		return protocol.VerdictBlocked
+	case e.exceedsStrangerQuota(from.recipient, pair):
+		e.counters.strangerQuota.Increment()
+		return protocol.VerdictFull
 	case e.isMailboxFull(from.recipient, pair):
 		e.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull

@@ -39,6 +39,7 @@ type accountState struct {
 	tokens     []record.Token
 	blocked    []identity.AccountID // sorted
 	absorbed   []protocol.Sequence  // sorted; see record.Record.Absorbed
+	settings   *accountSettings     // may be nil
 	departures []record.Departure
 	gaps       dedup.Gaps // of earlier homes; see also dedup.Table.Gaps
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from

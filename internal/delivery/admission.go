@@ -13,10 +13,17 @@ func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient i
 		s.counters.refusedNotReady.Increment()
 		return refusal
 	}
+	if err := s.checkRestriction(now, sender); err != nil {
+		return err
+	}
 	if err := s.checkStorage(now, sender); err != nil {
 		return err
 	}
-	return s.scheduler.checkQueues(now, sender, recipient)
+	if err := s.scheduler.checkQueues(now, sender, recipient); err != nil {
+		return err
+	}
+	sender.state.chargeSendBudget(now)
+	return nil
 }
 
 // queueRefusals has the counter's name and the error for each admission.Cause.

@@ -215,7 +215,7 @@ func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
 		emitSettings(owner, emit)
 	}
 	if state.settingsPosition != noPosition {
-		c.measuredBytes += int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize
+		c.measuredBytes += int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize + measureOwnerSettings(state)
 	}
 	c.index, c.stamp = c.index+1, protocol.Sequence{}
 	return nil

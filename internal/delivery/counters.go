@@ -18,6 +18,7 @@ type counters struct {
 	refusedByQueues                                              [admission.CauseCount]*counter.Counter
 	queuedSubmissions, refusedLogQueue                           *counter.Counter
 	receiptLatency                                               *counter.Histogram
+	refusedRestricted, strangerQuota                             *counter.Counter
 	belowFloor, failedAsForgotten                                *counter.Counter
 	commitTimeouts, staleAnswers                                 *counter.Counter
 	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
@@ -63,11 +64,13 @@ func registerCounters(set *counter.Set) counters {
 
 		queuedSubmissions: set.Register("delivery_submissions_queued"),
 		refusedLogQueue:   registerRefusal("log_queue"),
+		refusedRestricted: registerRefusal("restricted"),
 		refusedInvalid:    registerRefusal("invalid"),
 		refusedNotReady:   registerRefusal("not_ready"),
 		refusedMailbox:    registerRefusal("unacknowledged_events"),
 		refusedStorage:    registerRefusal("storage"),
 
+		strangerQuota: registerRejection("stranger_quota"),
 		malformed:     registerRejection("malformed"),
 		unauthentic:   registerRejection("unauthentic"),
 		notHosted:     registerRejection("not_hosted"),

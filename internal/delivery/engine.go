@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -70,7 +71,9 @@ type Dependencies struct {
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool
-	Limits         Limits
+	// WakeDevice, unless it is nil, sends a push message. It must not block.
+	WakeDevice func(message.WakeUp)
+	Limits     Limits
 }
 
 // environment is what every part of an Engine may use.
@@ -121,6 +124,7 @@ type buffers struct {
 	record, emitted                 record.Record
 	request                         protocol.Request
 	reply                           protocol.Reply
+	rows                            graph.RowReader
 	strings                         stringArena
 }
 
@@ -150,7 +154,7 @@ func New(dependencies Dependencies) *Engine {
 		inbox:          newInbox(limits),
 		compactor:      compactor{stepAt: clock.Never},
 	}
-	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}}
+	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
 	e.buildSendingSide(dependencies)
 	return e
 }
@@ -165,6 +169,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.dispatcher.sendRequests(now)
 	e.keyring.StartBatches()
 	e.expireCommitWaits(now)
+	e.events.wakeUps.runDueChecks(now)
 	if now >= e.compactor.stepAt {
 		e.stepCompaction(now)
 	}
@@ -175,7 +180,7 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.events.wakeUps.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.

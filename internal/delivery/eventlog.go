@@ -16,6 +16,7 @@ type eventLog struct {
 	*environment
 	inbox      *inbox
 	commits    commitQueues
+	wakeUps    wakeUpQueue
 	generation uint64
 	tickedAt   clock.Instant // see appendTickIfDue
 }
@@ -54,6 +55,9 @@ func (l *eventLog) appendEvent(now clock.Instant, owner *account, event *record.
 	}
 	owner.getState().mailbox.Add(entry)
 	l.chargeEntry(owner, entry, 1)
+	if event.Type == record.TypeMessage || event.Type == record.TypeFailed {
+		l.wakeUps.noteEvent(now, owner, event.Stamp)
+	}
 	l.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
 	return entry
 }

@@ -188,18 +188,19 @@ func (e *Engine) AcknowledgeLazily(now clock.Instant, session message.Session, t
 	token := owner.getToken(session.Token)
 	if cursor.RaiseTo(token.Acknowledged); cursor != token.Acknowledged {
 		token.Acknowledged = cursor
+		e.events.countMissedDays(now, owner, token)
 		e.events.commits.acknowledgedEnd = e.appendToken(now, owner, token, false) + 1
 	}
 	return nil
 }
 
-// freeAcknowledged deletes the events that every token has acknowledged. An account without
-// tokens keeps its events.
+// freeAcknowledged deletes the events that every token has acknowledged, except the dormant ones.
+// An account without other tokens keeps its events.
 func (e *Engine) freeAcknowledged(owner *account) {
 	var lowest protocol.Sequence
 	isFirst := true
 	for token := range owner.getValidTokens {
-		if isFirst || token.Acknowledged.Events.Less(lowest) {
+		if (isFirst || token.Acknowledged.Events.Less(lowest)) && !e.isDormant(owner, token.Hash) {
 			lowest, isFirst = token.Acknowledged.Events, false
 		}
 	}

@@ -46,6 +46,7 @@ func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, move mess
 	progress := &moveProgress{history: e.outbox.history.ListEntries(owner.index), messages: e.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
+	emitOwnerSettings(owner, !move.IsLocal, encode)
 	emitClientSettings(owner, listExportedTokens(owner), encode)
 	for _, slot := range e.inbox.pairs.ListSlots(owner.index) {
 		if pair := e.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted {

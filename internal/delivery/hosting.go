@@ -224,11 +224,15 @@ func (e *Engine) DeleteAccount(now clock.Instant, id identity.AccountID, done fu
 
 // discardAccount durably deletes an account's keys and data, and ends its sessions.
 func (e *Engine) discardAccount(now clock.Instant, owner *account) {
+	destination := owner.findDestination()
 	e.suspendMessages(owner)
 	e.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
 	e.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
 	e.deleteAccountData(now, owner)
+	if destination != 0 {
+		e.events.appendPolicy(now, owner, record.Policy{MovedTo: destination})
+	}
 	owner.notifyWatchers()
 }
 
@@ -249,5 +253,5 @@ func (e *Engine) purgeAccount(owner *account) {
 	state := owner.getState()
 	e.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.gaps.CompleteFrom = 0
+	state.settings, state.gaps.CompleteFrom = nil, 0
 }

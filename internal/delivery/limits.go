@@ -71,6 +71,12 @@ type Limits struct {
 
 	// TokensPerAccount limits the valid tokens of one account.
 	TokensPerAccount int `json:"tokens_per_account"`
+	// DormantTokenDays is the number of days with acknowledgements of other tokens after which a
+	// token that has made none no longer keeps events from being deleted.
+	DormantTokenDays int `json:"dormant_token_days"`
+	// StrangerMessages is the default limit on the unacknowledged messages that an account has from
+	// one sender that it does not follow.
+	StrangerMessages int `json:"stranger_messages"`
 	// BlockedPerAccount limits the block list of one account.
 	BlockedPerAccount int `json:"blocked_per_account"`
 	// CompactionSlackBytes is how far the log may exceed twice its live size.
@@ -101,6 +107,8 @@ func DefaultLimits() Limits {
 		PairKeys:              1 << 20,
 		AgreementWorkers:      4,
 		TokensPerAccount:      64,
+		DormantTokenDays:      30,
+		StrangerMessages:      5000,
 		BlockedPerAccount:     10000,
 		CompactionSlackBytes:  32 << 20,
 	}

@@ -40,6 +40,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
 			e.revealStoredEvents(owner)
+			e.events.wakeUps.noteStoredEvents(now, owner)
 		}
 	}
 	if e.events.generation > 1 {
@@ -137,6 +138,10 @@ func (e *Engine) applySetting(owner *account, setting *record.Record, position s
 	case record.KindToken:
 		e.setToken(owner, setting.Token)
 		state.mailbox.Freed.RaiseTo(setting.Freed)
+	case record.KindDevice:
+		state.setDevice(*setting.Device)
+	case record.KindPolicy:
+		state.setPolicy(setting.Policy)
 	case record.KindBlock:
 		e.setBlocked(owner, setting.Peer, setting.Blocked)
 	case record.KindHome:

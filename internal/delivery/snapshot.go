@@ -22,6 +22,7 @@ func emitSettings(owner *account, emit emitRecord) {
 	if gaps := owner.state.gaps; gaps != (dedup.Gaps{}) {
 		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: gaps})
 	}
+	emitOwnerSettings(owner, false, emit)
 	emitClientSettings(owner, owner.state.tokens, emit)
 }
 

@@ -60,7 +60,9 @@ func (l *eventLog) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
 	charge, class := int64(sign)*computeCharge(int(entry.Size)), quota.ClassOwn
 	if entry.Pair != 0 {
 		class = quota.ClassReceived
-		l.inbox.pairs.At(entry.Pair).UnreadBytes += charge
+		pair := l.inbox.pairs.At(entry.Pair)
+		pair.UnreadBytes += charge
+		pair.UnreadCount += int32(sign)
 	}
 	l.inbox.eventCount += sign
 	l.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)

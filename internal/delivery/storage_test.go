@@ -54,7 +54,7 @@ func TestNoAccountTakesMoreThanItsShareOfTheLog(t *testing.T) {
 }
 
 func TestIdempotencyKeysOutlastABusyRelay(t *testing.T) {
-	w, busy, recipient := newPair(t, func(limits *delivery.Limits) { limits.HistoryMessages = 500 })
+	w, busy, recipient := newPair(t, func(limits *delivery.Limits) { limits.HistoryMessages, limits.StrangerMessages = 500, 1<<20 })
 	quiet := w.users[3]
 	quiet.deliverEach(recipient, "once")
 	for minute := range 59 {

@@ -62,6 +62,9 @@ func (e *Engine) setToken(owner *account, token record.Token) {
 	state.checkedToken = message.TokenHash{}
 	index := slices.IndexFunc(state.tokens, func(stored record.Token) bool { return stored.Hash == token.Hash })
 	isDefault := token == record.Token{Hash: token.Hash}
+	if isDefault || token.Status == record.TokenRevoked {
+		state.deleteDevice(token.Hash)
+	}
 	switch {
 	case index >= 0 && isDefault:
 		state.tokens = slices.Delete(state.tokens, index, index+1)
@@ -130,10 +133,13 @@ func (e *Engine) checkServed(owner *account) error {
 
 var errOtherShard = refuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
 
-// refuseAccount returns refusal, unless another attempt may reach the account.
+// refuseAccount returns refusal, unless another attempt may reach the account, or it has moved to another relay.
 func (e *Engine) refuseAccount(id identity.AccountID, refusal *message.Refusal) error {
 	if e.isOnOtherShard != nil && e.isOnOtherShard(id) {
 		return errOtherShard
+	}
+	if destination := e.accounts.byID[id].findDestination(); destination != 0 {
+		return newMovedError(destination)
 	}
 	return refusal
 }
@@ -142,7 +148,7 @@ func (e *Engine) refuseAccount(id identity.AccountID, refusal *message.Refusal) 
 func (e *Engine) AddToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
 	tokens, err := e.ListTokens(id)
 	if len(tokens) >= e.limits.TokensPerAccount && !slices.Contains(tokens, hash) {
-		err = message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, e.limits.TokensPerAccount)
+		err = newTokenLimitError(id, e.limits.TokensPerAccount)
 	}
 	if err != nil {
 		done(err)
@@ -152,6 +158,10 @@ func (e *Engine) AddToken(now clock.Instant, id identity.AccountID, hash message
 	token := owner.getToken(hash)
 	token.Status = record.TokenAdded
 	e.saveToken(now, owner, token, done)
+}
+
+func newTokenLimitError(id identity.AccountID, limit int) error {
+	return message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, limit)
 }
 
 // RevokeToken implements message.Service.

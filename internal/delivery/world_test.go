@@ -65,6 +65,7 @@ type testRelay struct {
 	isCutOff     bool
 	refusal      *message.Refusal
 	congestion   ratelimit.Congestion
+	wakeUps      []message.WakeUp
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -257,6 +258,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
+		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		CheckAdmission:     func() *message.Refusal { return r.refusal },
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		Offload: func(work func(), done func(clock.Instant)) {

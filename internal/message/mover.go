@@ -13,6 +13,8 @@ type Move struct {
 	Destination identity.RelayTag
 	// Redirect replaces the destination of an earlier export. The new one has a higher move counter.
 	Redirect bool
+	// IsLocal marks a move between shards of one relay, which keeps its Restriction and push subscriptions.
+	IsLocal bool
 }
 
 // Export describes an account that its home relay has retired.

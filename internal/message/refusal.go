@@ -3,6 +3,8 @@ package message
 import (
 	"fmt"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // Code is the machine-readable cause of a Refusal.
@@ -29,7 +31,8 @@ const (
 type Refusal struct {
 	Code       Code
 	Detail     string
-	RetryAfter time.Duration // positive if the same request can succeed later
+	RetryAfter time.Duration     // positive if the same request can succeed later
+	MovedTo    identity.RelayTag // the account's new home, if that is the cause; otherwise 0
 }
 
 // Refuse returns a Refusal with a formatted Detail.

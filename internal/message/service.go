@@ -27,6 +27,8 @@ type Session struct {
 // only if the change is durable. Callbacks run inside the state machine, so they must neither
 // block nor call the Service. Arguments are not retained.
 type Service interface {
+	OwnerService
+
 	// Authenticate checks that token opens the account with that handle.
 	Authenticate(handle string, token TokenHash) (Session, error)
 

@@ -58,6 +58,8 @@ type Config struct {
 	Loader         epoch.Loader
 	EpochState     []byte // see epoch.Config
 	SaveEpochState func(state []byte)
+	// WakeDevice is that of delivery.Dependencies.
+	WakeDevice func(message.WakeUp)
 	// HandleOutdatedAccounts, if set, is called once the log is replayed, with the accounts for which it has a later state than Accounts.
 	HandleOutdatedAccounts func([]identity.AccountID)
 	Offload                func(work func(), done func(now clock.Instant))
@@ -190,6 +192,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		MeasureClockOffset: n.Clock.MeasureOffset,
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
+		WakeDevice:         config.WakeDevice,
 		CheckAdmission:     func() *message.Refusal { return n.refusal },
 	})
 	for _, account := range config.Accounts {

@@ -18,38 +18,54 @@ import (
 
 const newHomeProbeTimeout = 5 * time.Second
 
+// ExportAccount does not hold changeMutex while it writes, because an owner can call it and read slowly.
 func (a *administration) ExportAccount(ctx context.Context, account string, requested client.Move, output io.Writer) error {
-	a.changeMutex.Lock()
-	defer a.changeMutex.Unlock()
 	record, err := a.findRecord(account)
 	if err != nil {
 		return err
 	}
+	_, isExporting := a.exporting.LoadOrStore(record.ID, nil)
+	if isExporting {
+		return message.Refuse(message.CodeConflict, "another export of account %.80q is still being written", account)
+	}
+	defer a.exporting.Delete(record.ID)
 	move, err := a.validateMove(ctx, record, requested)
 	if err != nil {
 		return err
 	}
-	home := a.relay.getShard(record)
-	node := home.node
-	export, err := api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
-		node.Delivery.BeginExport(now, record.ID, move, done)
-		node.WithdrawIfRetired(now, record.ID)
-	})
+	record, export, err := a.beginExport(ctx, record.ID, move)
 	if err != nil {
 		return err
 	}
+	home := a.relay.getShard(record)
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
 		Seeds: exportfile.ListSeeds(record.Keys), Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination,
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
-		home.run(func(now clock.Instant) { piece, offset, err = node.Delivery.ReadExport(now, record.ID, offset) })
+		home.run(func(now clock.Instant) { piece, offset, err = home.node.Delivery.ReadExport(now, record.ID, offset) })
 		if isLast = len(piece) == 0; err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}
 	}
 	return err
+}
+
+// beginExport retires an account, and returns its keys as they are at that moment.
+func (a *administration) beginExport(ctx context.Context, id identity.AccountID, move message.Move) (accountstore.Record, message.Export, error) {
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	record, err := a.findRecord(id.String())
+	if err != nil {
+		return record, message.Export{}, err
+	}
+	home := a.relay.getShard(record)
+	export, err := api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
+		home.node.Delivery.BeginExport(now, id, move, done)
+		home.node.WithdrawIfRetired(now, id)
+	})
+	return record, export, err
 }
 
 func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (message.Move, error) {

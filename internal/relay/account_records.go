@@ -103,7 +103,7 @@ func describeRecord(record accountstore.Record) client.HostedAccount {
 
 // generateRecord returns a new account and its first token.
 func generateRecord(handle string, id identity.AccountID) (record accountstore.Record, token string) {
-	token = config.GenerateToken()
+	token = message.GenerateToken()
 	return accountstore.Record{
 		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
 		Lineage: 1 + rand.N[identity.Lineage](math.MaxUint32), // 0 is that of test clusters and of version 0.1

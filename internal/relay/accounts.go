@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -30,6 +28,7 @@ type administration struct {
 	relay *Relay
 	// changeMutex serialises changes of the account store, and moves.
 	changeMutex   sync.Mutex
+	exporting     sync.Map // its keys are the IDs of the accounts whose export is being written
 	isRebalancing atomic.Bool
 }
 
@@ -198,9 +197,6 @@ func (a *administration) RotateKey(_ context.Context, account string) (client.En
 	return a.describeEnrolment(record, ""), nil
 }
 
-// FormatTokenID returns the name of a token that may be shown and logged.
-func FormatTokenID(hash message.TokenHash) string { return hex.EncodeToString(hash[:8]) }
-
 func (a *administration) findTokens(account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
 	record, err = a.findRecord(account)
 	if err == nil {
@@ -212,7 +208,7 @@ func (a *administration) findTokens(account string) (record accountstore.Record,
 func (a *administration) ListTokens(_ context.Context, account string) (tokens []client.Token, err error) {
 	_, hashes, err := a.findTokens(account)
 	for _, hash := range hashes {
-		tokens = append(tokens, client.Token{ID: FormatTokenID(hash)})
+		tokens = append(tokens, client.Token{ID: hash.FormatID()})
 	}
 	return tokens, err
 }
@@ -222,7 +218,7 @@ func (a *administration) CreateToken(ctx context.Context, account string) (clien
 	if err != nil {
 		return client.Token{}, err
 	}
-	token := config.GenerateToken()
+	token := message.GenerateToken()
 	hash := message.HashToken(token)
 	err = api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
 		service.AddToken(now, record.ID, hash, done)
@@ -234,7 +230,7 @@ func (a *administration) CreateToken(ctx context.Context, account string) (clien
 		})
 		return client.Token{}, err
 	}
-	return client.Token{ID: FormatTokenID(hash), Token: token}, nil
+	return client.Token{ID: hash.FormatID(), Token: token}, nil
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
@@ -242,7 +238,7 @@ func (a *administration) RevokeToken(ctx context.Context, account, tokenID strin
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return FormatTokenID(hash) == tokenID })
+	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return hash.FormatID() == tokenID })
 	if index < 0 {
 		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
 	}

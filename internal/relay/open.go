@@ -50,6 +50,9 @@ func (r *Relay) open(ctx context.Context) error {
 	for _, key := range r.shardKeys {
 		r.shardIDs = append(r.shardIDs, identity.RelayID(key.Public()))
 	}
+	if err := r.openPusher(ctx); err != nil {
+		return err
+	}
 	if err := r.openDistribution(); err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 		return api.AwaitCommit(ctx, source, discardExport)
 	}
 	export, err := api.AwaitResult(ctx, source, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
-		source.node.Delivery.BeginExport(now, move.id, message.Move{Destination: target.relayID.Tag()}, done)
+		source.node.Delivery.BeginExport(now, move.id, message.Move{Destination: target.relayID.Tag(), IsLocal: true}, done)
 		source.node.WithdrawIfRetired(now, move.id)
 	})
 	if isConflict(err) { // the operator has exported it elsewhere

@@ -21,6 +21,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
+	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
 const (
@@ -42,6 +43,7 @@ type Relay struct {
 	administration administration
 	distribution   *distribution.Service
 	epochs         *sharedEpochs
+	pusher         *webpush.Pusher
 	apiListener    net.Listener
 	background     sync.WaitGroup
 	cleanups       []func() // run in reverse order
@@ -87,7 +89,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: &relay.administration,
+		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(),
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })

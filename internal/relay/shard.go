@@ -71,7 +71,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		HandleOutdatedAccounts: func(ids []identity.AccountID) {
 			r.background.Go(func() { r.administration.restoreAccounts(r.running, s, ids) })
 		},
-		Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
+		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}
 	if s.index == 0 {
 		config.SaveEpochState = r.distribution.SaveState

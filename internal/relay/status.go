@@ -47,6 +47,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 			}
 		})
 	}
+	r.pusher.AddCounters(status.Counters)
 	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
 	if problem := r.administration.describeBalance(); problem != "" {
 		status.Problems = append(status.Problems, problem)

@@ -102,6 +102,18 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = alice.TraceRoute(ctx, "bob")
 	_, _ = relay.GetAddress(ctx, "bob")
 	_ = relay.CheckReady(ctx)
+	_, _ = relay.Identify(ctx, token)
+	_, _ = relay.GetPushKey(ctx)
+	device, _ := alice.CreateDevice(ctx, client.NewDevice{Name: "phone"})
+	_ = alice.RenameDevice(ctx, device.ID, "tablet")
+	_ = relay.Account("alice", device.Token).SubscribePush(ctx, newPushSubscription(t, "https://localhost:1/unused"))
+	_, _ = alice.ListDevices(ctx)
+	_ = relay.Account("alice", device.Token).UnsubscribePush(ctx)
+	_ = alice.RevokeDevice(ctx, device.ID)
+	_ = alice.SetPreferences(ctx, client.Preferences{Accept: client.AcceptFollowed, StrangerQuota: 3})
+	_, _ = alice.GetPreferences(ctx)
+	_ = admin.SetRestriction(ctx, "alice", client.Restriction{MessagesPerHour: 1000})
+	_, _ = admin.GetRestriction(ctx, "alice")
 	_, _ = alice.OpenSocket(ctx, client.SocketOptions{})
 	for _, call := range []struct{ method, path, token, body string }{
 		{http.MethodPost, "/v1/streams/messages?account=alice", token, `{"to":"bob","body":"text","resume":true}`},
@@ -127,6 +139,8 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = admin.ListTokens(ctx, "newcomer")
 	_ = admin.RevokeToken(ctx, "newcomer", created.ID)
 	var export bytes.Buffer
+	_ = alice.Export(ctx, client.Move{To: status.RelayID}, io.Discard)
+	_, _ = alice.ListDevices(ctx) // an error with moved_to
 	_ = admin.ExportAccount(ctx, "alice", client.Move{To: status.RelayID}, &export)
 	_, _ = admin.ImportAccount(ctx, &export)
 	_ = admin.ExportAccount(ctx, "newcomer", client.Move{To: status.RelayID}, io.Discard)

@@ -45,6 +45,7 @@ type Pair struct {
 	State
 	inlineAccepted [1]Accepted    // backs Accepted while that is enough, which saves an allocation
 	Slot           Slot           // 0 while the slot is free
+	UnreadCount    int32          // of the messages that UnreadBytes counts
 	Position       store.Position // State can be rebuilt from the log records from here on
 	UnreadBytes    int64          // the pair's use of the mailbox; a pair with any is never dropped
 

@@ -39,10 +39,12 @@ const (
 	KindToken                // Token, Freed
 	KindBlock                // Peer, Blocked
 	KindHome                 // Home, Freed, Credentials
-	KindPurge                // deletes the account's events, outgoing messages, tokens and block list
+	KindPurge                // deletes the account's events, outgoing messages, tokens and settings
 	KindAbsorbed             // Absorbed
 	KindTick                 // a minute of uptime has passed since the previous one
 	KindAgedPair             // as KindPair, and PairAge
+	KindDevice               // Device
+	KindPolicy               // Policy
 	kindLimit
 )
 
@@ -82,6 +84,8 @@ type Record struct {
 	Gaps    dedup.Gaps
 	Token   Token
 	Freed   protocol.Sequence // mailbox.Mailbox.Freed
+	Device  *Device
+	Policy  Policy
 	Blocked bool
 	Home    Home
 
@@ -122,6 +126,10 @@ func (r *Record) Append(buffer []byte) []byte {
 		if beforeLoss := r.Token.Acknowledged.BeforeLoss; !beforeLoss.IsZero() {
 			buffer = beforeLoss.Append(buffer)
 		}
+	case KindDevice:
+		buffer = r.Device.append(buffer)
+	case KindPolicy:
+		buffer = r.Policy.append(buffer)
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
@@ -169,6 +177,10 @@ func (r *Record) Decode(data []byte) error {
 		if r.Freed = protocol.ReadSequence(&reader); reader.Len() > 0 {
 			r.Token.Acknowledged.BeforeLoss = protocol.ReadSequence(&reader)
 		}
+	case KindDevice:
+		r.Device = readDevice(&reader)
+	case KindPolicy:
+		r.Policy = readPolicy(&reader)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
 		r.Blocked = reader.Bool()

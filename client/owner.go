@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+)
+
+// Device describes one token of an account. A relay stores only a token's hash, so Token is set
+// only on creation.
+type Device struct {
+	ID    string `json:"id"` // as in Token
+	Token string `json:"token,omitzero"`
+	Name  string `json:"name"`
+	// Unrestricted tokens can manage the account's other tokens, and export its key.
+	Unrestricted bool `json:"unrestricted"`
+	Current      bool `json:"current"` // this token made the request
+	// Dormant tokens have not acknowledged for so long that the relay keeps no events for their sake.
+	Dormant bool `json:"dormant"`
+	Push    bool `json:"push"` // the token has a push subscription
+}
+
+// DeviceList is the response body that lists an account's tokens to its owner.
+type DeviceList struct {
+	Tokens []Device `json:"tokens"`
+}
+
+// NewDevice is the request body that creates a token.
+type NewDevice struct {
+	Name         string `json:"name"`
+	Unrestricted bool   `json:"unrestricted,omitzero"`
+}
+
+// DeviceName is the request body that names a token.
+type DeviceName struct {
+	Name string `json:"name"`
+}
+
+// Identity is the account that a token opens.
+type Identity struct {
+	Account string `json:"account"` // the handle, or the ID if the active epoch does not list the account
+	ID      string `json:"id"`
+	TokenID string `json:"token_id"`
+}
+
+// PushSubscription is a Web Push subscription, as PushSubscription.toJSON of a browser gives it.
+type PushSubscription struct {
+	Endpoint       string   `json:"endpoint"`
+	ExpirationTime *float64 `json:"expirationTime,omitzero"` // ignored
+	Keys           PushKeys `json:"keys"`
+}
+
+// PushKeys holds the keys of a PushSubscription, in base64url.
+type PushKeys struct {
+	PublicKey  string `json:"p256dh"`
+	AuthSecret string `json:"auth"`
+}
+
+// PushKey holds the applicationServerKey (VAPID key) of a relay, in base64url.
+type PushKey struct {
+	PublicKey string `json:"public_key"`
+}
+
+// Acceptance selects the senders whose messages an account accepts.
+type Acceptance string
+
+// The values of Acceptance.
+const (
+	AcceptAnyone   Acceptance = "anyone"
+	AcceptFollowed Acceptance = "followed" // those that the account follows in the active epoch
+)
+
+// Preferences says whose messages an account accepts.
+type Preferences struct {
+	Accept Acceptance `json:"accept"`
+	// StrangerQuota limits the unacknowledged messages from each account that this one does not
+	// follow. 0 selects the relay's default.
+	StrangerQuota uint32 `json:"stranger_quota"`
+}
+
+// Restriction is an operator's limit on what a hosted account sends.
+type Restriction struct {
+	Suspended       bool   `json:"suspended"`
+	MessagesPerHour uint32 `json:"messages_per_hour"` // 0 is unlimited
+}
+
+// Identify returns the account that token opens.
+func (c *Client) Identify(ctx context.Context, token string) (Identity, error) {
+	return callJSON[Identity](ctx, c, request{method: http.MethodGet, path: "/v1/whoami", token: token}, nil)
+}
+
+// GetPushKey returns the key that a push subscription for this relay must name.
+func (c *Client) GetPushKey(ctx context.Context) (PushKey, error) {
+	return callJSON[PushKey](ctx, c, request{method: http.MethodGet, path: "/v1/push/key"}, nil)
+}
+
+// call makes a request whose response has no content.
+func (a *Account) call(ctx context.Context, method, subpath string, input any) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(method, subpath), input)
+	return err
+}
+
+// ListDevices returns the account's tokens, or only this one if it is restricted.
+func (a *Account) ListDevices(ctx context.Context) ([]Device, error) {
+	list, err := callJSON[DeviceList](ctx, a.client, a.newRequest(http.MethodGet, "/tokens"), nil)
+	return list.Tokens, err
+}
+
+// CreateDevice returns a new token, which sees every event that has not been deleted.
+func (a *Account) CreateDevice(ctx context.Context, device NewDevice) (Device, error) {
+	return callJSON[Device](ctx, a.client, a.newRequest(http.MethodPost, "/tokens"), device)
+}
+
+// RenameDevice names the token with that ID.
+func (a *Account) RenameDevice(ctx context.Context, tokenID, name string) error {
+	return a.call(ctx, http.MethodPut, "/tokens/"+escapeSegment(tokenID), DeviceName{name})
+}
+
+// RevokeDevice invalidates the token with that ID and ends its streams.
+func (a *Account) RevokeDevice(ctx context.Context, tokenID string) error {
+	return a.call(ctx, http.MethodDelete, "/tokens/"+escapeSegment(tokenID), nil)
+}
+
+// SubscribePush has the relay wake this token's device when it leaves a message unacknowledged.
+func (a *Account) SubscribePush(ctx context.Context, subscription PushSubscription) error {
+	return a.call(ctx, http.MethodPut, "/push", subscription)
+}
+
+// UnsubscribePush undoes SubscribePush.
+func (a *Account) UnsubscribePush(ctx context.Context) error {
+	return a.call(ctx, http.MethodDelete, "/push", nil)
+}
+
+// GetPreferences returns the account's preferences.
+func (a *Account) GetPreferences(ctx context.Context) (Preferences, error) {
+	return callJSON[Preferences](ctx, a.client, a.newRequest(http.MethodGet, "/preferences"), nil)
+}
+
+// SetPreferences replaces the account's preferences.
+func (a *Account) SetPreferences(ctx context.Context, preferences Preferences) error {
+	return a.call(ctx, http.MethodPut, "/preferences", preferences)
+}
+
+// Export is Admin.ExportAccount for the account's owner. It needs an unrestricted token.
+func (a *Account) Export(ctx context.Context, move Move, output io.Writer) error {
+	return a.client.downloadExport(ctx, a.newRequest(http.MethodPost, "/export"), move, output)
+}
+
+// GetRestriction returns the operator's restriction of an account.
+func (a *Admin) GetRestriction(ctx context.Context, account string) (Restriction, error) {
+	return callJSON[Restriction](ctx, a.client, a.newAccountRequest(http.MethodGet, account, "/restriction"), nil)
+}
+
+// SetRestriction replaces the operator's restriction of an account.
+func (a *Admin) SetRestriction(ctx context.Context, account string, restriction Restriction) error {
+	_, err := callJSON[struct{}](ctx, a.client, a.newAccountRequest(http.MethodPut, account, "/restriction"), restriction)
+	return err
+}

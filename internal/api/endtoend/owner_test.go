@@ -1,0 +1,154 @@
+package endtoend
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/webpush"
+)
+
+func newPushSubscription(t *testing.T, endpoint string) client.PushSubscription {
+	key, err := ecdh.P256().GenerateKey(rand.Reader)
+	apitest.RequireNoError(t, err)
+	encode := base64.RawURLEncoding.EncodeToString
+	return client.PushSubscription{Endpoint: endpoint, Keys: client.PushKeys{PublicKey: encode(key.PublicKey().Bytes()), AuthSecret: encode(make([]byte, 16))}}
+}
+
+func startShardedCluster(t *testing.T) *testCluster {
+	return startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"process.accounts_per_shard=8", "process.max_shards=3"}})
+}
+
+func TestOwnerManagesDevices(t *testing.T) {
+	c := startShardedCluster(t)
+	for handle, token := range c.findHome("alice").Accounts {
+		expectText(t, c.runCommand("whoami --token", token), handle+"  id ")
+	}
+	c.expectFailure("not valid", "whoami --token wrong")
+	phone := runJSON[client.Device](c, "device create alice phone")
+	c.runCommand("device rename alice "+phone.ID+" --token "+phone.Token, "old \x1b phone")
+	c.restartRelay(c.findHome("alice").Index)
+	expectText(t, c.runCommand("device list alice"), `""  current  unrestricted`, phone.ID+`  "old \x1b phone"`)
+	c.expectFailure("restricted", "device create alice other --token "+phone.Token)
+	c.expectFailure("restricted", "leave alice --to 3712f9aef5c7bee5 --out stolen --token "+phone.Token)
+	socket, err := c.findHome("alice").Client.Account("alice", phone.Token).OpenSocket(t.Context(), client.SocketOptions{})
+	apitest.RequireNoError(t, err)
+	c.runCommand("device revoke alice " + phone.ID)
+	expectText(t, fmt.Sprint(socket.Receive(&client.SocketEvent{})), "401")
+}
+
+func TestPreferencesAndRestrictionsStopMessages(t *testing.T) {
+	c := startCluster(t, 3)
+	expectText(t, c.runCommand("preferences bob --accept followed --stranger-quota 2"), "followed", "quota  2")
+	c.expectFailure(`expected "anyone" or "followed"`, "preferences bob --accept friends")
+	stranger := ""
+	for handle := range c.findHome("alice").Accounts {
+		if output, _ := c.newCommand("send --wait --to bob text --from " + handle).CombinedOutput(); strings.Contains(string(output), "blocked") {
+			stranger = handle
+			break
+		}
+	}
+	c.runCommand("inbox bob --ack --wait 0s")
+	expectText(t, c.runCommand("preferences bob --accept anyone"), "anyone", "quota  2")
+	c.runCommand("send --wait --to bob first --from " + stranger)
+	c.runCommand("send --wait --to bob second --from " + stranger)
+	third := runJSON[client.MessageStatus](c, "send --to bob third --from "+stranger)
+	apitest.WaitUntil(t, "the third message waits", func() bool {
+		status, _ := c.openAccount(stranger).GetMessageStatus(t.Context(), third.ID)
+		return status.Reason == "mailbox_full"
+	})
+	c.runCommand("inbox bob --ack")
+	c.expectBodies("bob", "third")
+
+	c.runCommand("account restrict alice --suspended")
+	c.restartRelay(c.findHome("alice").Index)
+	c.expectFailure("suspended", "send --from alice --to bob text")
+	expectText(t, c.runCommand("account restrict alice --suspended=false --messages-per-hour 1"), "false", "hour  1")
+	c.runCommand("send --from alice --to alice text")
+	_, err := c.openAccount("alice").SendOnce(t.Context(), client.Message{To: "bob"})
+	expectText(t, fmt.Sprint(err), "1 messages an hour", "429")
+}
+
+func TestOwnerLeavesAndTheOldHomeSaysWhere(t *testing.T) {
+	c := startShardedCluster(t)
+	oldHome, newHome := c.findHome("alice"), c.findHome("bob")
+	destination := runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", newHome.Index)).RelayID
+	c.runCommand("send --wait --from carol --to alice before the move")
+	for _, file := range []string{"interrupted", "complete"} {
+		c.runCommand("leave alice --to " + destination + " --out " + file)
+	}
+	c.runCommand(fmt.Sprint("account import complete --relay ", newHome.Index))
+	moved := newHome.Client.Account("alice", oldHome.Accounts["alice"])
+	if events := waitForEvents(t, moved, client.EventMessage, 1); events[0].Body != "before the move" {
+		t.Errorf("the new home has %+v, expected the earlier message", events)
+	}
+	expectMoved := func(stage string) {
+		t.Helper()
+		_, err := c.openAccount("alice").ReadEvents(t.Context(), client.EventQuery{})
+		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.MovedTo == "" || !strings.HasPrefix(destination, refusal.MovedTo) {
+			t.Errorf("%s the old home answers %v, expected a move to %s", stage, err, destination)
+		}
+	}
+	expectMoved("after the export")
+	c.runCommand("account discard alice --force")
+	c.restartRelay(oldHome.Index)
+	expectMoved("after the discard and a restart")
+}
+
+func TestSleepingDeviceIsWokenOnlyAtAnAllowedAddress(t *testing.T) {
+	c := startCluster(t, 3)
+	home, bob := c.findHome("bob"), c.openAccount("bob")
+	var connectionCount, status atomic.Int32
+	requests := make(chan string, 16)
+	service := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		w.WriteHeader(int(status.Load()))
+		requests <- fmt.Sprintf("%s %s %v %d bytes", r.Method, r.URL, r.Header, len(body))
+	}))
+	service.Config.ConnState = func(net.Conn, http.ConnState) { connectionCount.Add(1) }
+	service.Start()
+	defer service.Close()
+	subscription := newPushSubscription(t, strings.Replace(service.URL, "http://127.0.0.1", "https://localhost", 1))
+	subscribe := "device push bob --p256dh " + subscription.Keys.PublicKey + " --auth " + subscription.Keys.AuthSecret + " --endpoint "
+
+	c.expectFailure("not public", subscribe+strings.Replace(service.URL, "http:", "https:", 1))
+	c.runCommand(subscribe + subscription.Endpoint)
+	c.runCommand("send --from alice --to bob first")
+	apitest.WaitUntil(t, "the relay refuses the name's address", func() bool {
+		return runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", home.Index)).Counters["push_requests.address_not_allowed"] == 1
+	})
+	c.runCommand("device push bob --off")
+	if count := connectionCount.Load(); count > 0 {
+		t.Errorf("the private address saw %d connection events, expected none", count)
+	}
+
+	c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.Push.AllowPrivateAddresses = true })
+	key, err := home.Client.GetPushKey(t.Context())
+	apitest.RequireNoError(t, err)
+	c.runCommand(subscribe + service.URL + "/bob")
+	status.Store(http.StatusCreated)
+	c.runCommand("send --from alice --to bob", strings.Repeat("private ", 100))
+	const overheadSize = 86 + 1 + 16 // header, delimiter and tag
+	expectText(t, <-requests, "POST /bob", "k="+key.PublicKey, "Content-Encoding:[aes128gcm]", "Ttl:[", "Topic:[wake]", fmt.Sprint(" ", overheadSize+len(webpush.Payload), " bytes"))
+
+	c.runCommand("inbox bob --ack")
+	status.Store(http.StatusGone)
+	c.runCommand("send --from alice --to bob last")
+	apitest.WaitUntil(t, "the ended subscription is removed", func() bool {
+		devices, err := bob.ListDevices(t.Context())
+		return err == nil && !devices[0].Push
+	})
+}

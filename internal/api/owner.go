@@ -1,0 +1,179 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// listOwnerRoutes returns the operations with which an owner manages an account.
+func (h *Handler) listOwnerRoutes() []route {
+	const accountPath = "/v1/accounts/{account}"
+	routes := []route{
+		{http.MethodGet, "/v1/whoami", h.identifyToken},
+		{http.MethodGet, accountPath + "/tokens", h.requireAccount(listDevices)},
+		{http.MethodPost, accountPath + "/tokens", h.requireAccount(createDevice)},
+		{http.MethodPut, accountPath + "/tokens/{token_id}", h.requireAccount(renameDevice)},
+		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.requireAccount(revokeDevice)},
+		{http.MethodGet, "/v1/push/key", h.getPushKey},
+		{http.MethodPut, accountPath + "/push", h.requireAccount(h.subscribePush)},
+		{http.MethodDelete, accountPath + "/push", h.requireAccount(unsubscribePush)},
+		{http.MethodGet, accountPath + "/preferences", h.requireAccount(getPreferences)},
+		{http.MethodPut, accountPath + "/preferences", h.requireAccount(setPreferences)},
+	}
+	if h.config.Administration != nil {
+		routes = append(routes, route{http.MethodPost, accountPath + "/export", h.exportOwnAccount})
+	}
+	return routes
+}
+
+// writeCommitted answers with result once change is durable.
+func writeCommitted(w http.ResponseWriter, r *http.Request, account caller, result any, change func(clock.Instant, message.Service, func(error))) error {
+	return writeResult(w, result, AwaitCommit(r.Context(), account.shard, change))
+}
+
+// identifyToken asks every shard. One that cannot answer yet may be the token's.
+func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
+	token, err := hashBearerToken(r)
+	if err != nil {
+		return err
+	}
+	for index := range h.backend.ShardCount() {
+		identity, shardError := queryService(h.getShard(index), func(service message.Service) (client.Identity, error) {
+			session, handle, err := service.IdentifyToken(token)
+			return client.Identity{Account: handle, ID: session.Account.String(), TokenID: token.FormatID()}, err
+		})
+		if shardError == nil {
+			return writeJSON(w, http.StatusOK, identity)
+		}
+		if err == nil || hasCode(err, message.CodeUnauthorized) {
+			err = shardError
+		}
+	}
+	return err
+}
+
+func convertDevice(device message.Device, account caller) client.Device {
+	return client.Device{
+		ID: device.Token.FormatID(), Name: device.Name, Unrestricted: !device.IsRestricted,
+		Current: device.Token == account.session.Token, Dormant: device.IsDormant, Push: device.Push.Endpoint != "",
+	}
+}
+
+func listDevices(w http.ResponseWriter, _ *http.Request, account caller) error {
+	devices, err := queryService(account.shard, func(service message.Service) ([]message.Device, error) { return service.ListDevices(account.session) })
+	var list client.DeviceList
+	for _, device := range devices {
+		list.Tokens = append(list.Tokens, convertDevice(device, account))
+	}
+	return writeResult(w, list, err)
+}
+
+func createDevice(w http.ResponseWriter, r *http.Request, account caller) error {
+	request, err := decodeRequest[client.NewDevice](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	token := message.GenerateToken()
+	device := message.Device{Token: message.HashToken(token), Name: request.Name, IsRestricted: !request.Unrestricted}
+	created := convertDevice(device, account)
+	created.Token = token
+	return writeCommitted(w, r, account, created, func(now clock.Instant, service message.Service, done func(error)) {
+		service.AddDevice(now, account.session, device, done)
+	})
+}
+
+func renameDevice(w http.ResponseWriter, r *http.Request, account caller) error {
+	request, err := decodeRequest[client.DeviceName](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	tokenID := r.PathValue("token_id")
+	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+		service.RenameDevice(now, account.session, tokenID, request.Name, done)
+	})
+}
+
+func revokeDevice(w http.ResponseWriter, r *http.Request, account caller) error {
+	tokenID := r.PathValue("token_id")
+	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+		service.RemoveDevice(now, account.session, tokenID, done)
+	})
+}
+
+func (h *Handler) getPushKey(w http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(w, http.StatusOK, client.PushKey{PublicKey: h.config.PushKey})
+}
+
+func (h *Handler) subscribePush(w http.ResponseWriter, r *http.Request, account caller) error {
+	request, err := decodeRequest[client.PushSubscription](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	subscription, err := h.config.Push.ParseSubscription(request.Endpoint, request.Keys.PublicKey, request.Keys.AuthSecret)
+	if err != nil {
+		return message.Refuse(message.CodeInvalid, "%v", err)
+	}
+	return savePushSubscription(w, r, account, subscription)
+}
+
+func unsubscribePush(w http.ResponseWriter, r *http.Request, account caller) error {
+	return savePushSubscription(w, r, account, message.PushSubscription{})
+}
+
+func savePushSubscription(w http.ResponseWriter, r *http.Request, account caller, subscription message.PushSubscription) error {
+	return writeCommitted(w, r, account, struct{}{}, func(now clock.Instant, service message.Service, done func(error)) {
+		service.SetPushSubscription(now, account.session, subscription, done)
+	})
+}
+
+func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) error {
+	stored, err := queryService(account.shard, func(service message.Service) (message.Preferences, error) {
+		return service.GetPreferences(account.session)
+	})
+	preferences := client.Preferences{Accept: client.AcceptAnyone, StrangerQuota: stored.StrangerQuota}
+	if stored.RefusesStrangers {
+		preferences.Accept = client.AcceptFollowed
+	}
+	return writeResult(w, preferences, err)
+}
+
+func setPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
+	request, err := decodeRequest[client.Preferences](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	if request.Accept != client.AcceptAnyone && request.Accept != client.AcceptFollowed {
+		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected %q or %q", request.Accept, client.AcceptAnyone, client.AcceptFollowed)
+	}
+	preferences := message.Preferences{RefusesStrangers: request.Accept == client.AcceptFollowed, StrangerQuota: request.StrangerQuota}
+	return writeCommitted(w, r, account, request, func(now clock.Instant, service message.Service, done func(error)) {
+		service.SetPreferences(now, account.session, preferences, done)
+	})
+}
+
+// exportOwnAccount also accepts an account that is already exported, so that a broken download can be repeated.
+func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error {
+	account, err := h.authenticateAccount(r)
+	if refusal, isRefusal := errors.AsType[*message.Refusal](err); err != nil && (!isRefusal || refusal.MovedTo == 0 || account.session == message.Session{}) {
+		return err
+	}
+	account.shard.shard.Query(func(service message.Service) { err = service.CheckUnrestricted(account.session) })
+	if err != nil {
+		return err
+	}
+	return h.serveAccount(w, r, account, streamRequest, func(w http.ResponseWriter, r *http.Request, account caller) error {
+		return h.writeExport(w, r, account.session.Account.String())
+	})
+}
+
+func (h *Handler) setRestriction(w http.ResponseWriter, r *http.Request) error {
+	request, err := decodeRequest[client.Restriction](w, r, maxRequestSize)
+	if err != nil {
+		return err
+	}
+	return writeResult(w, request, h.config.Administration.SetRestriction(r.Context(), r.PathValue("account"), request))
+}

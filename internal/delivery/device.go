@@ -1,0 +1,194 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// device is the stored description of a token, and the state of its wake-ups.
+type device struct {
+	record.Device
+	wokenAt clock.Instant
+	// At wokenAt the token had acknowledged up to wokenAfter, and events up to wokenThrough were visible.
+	wokenAfter, wokenThrough protocol.Sequence
+}
+
+var errRestricted = message.Refuse(message.CodeForbidden, "the token is restricted: it cannot manage other tokens or export the account")
+
+// findDevice returns nil for a token of which nothing is stored.
+func (s *accountState) findDevice(hash message.TokenHash) *device {
+	if s.settings != nil {
+		for _, candidate := range s.settings.devices {
+			if candidate.Hash == hash {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// getDevice returns default values for a token of which nothing is stored.
+func (s *accountState) getDevice(hash message.TokenHash) record.Device {
+	if found := s.findDevice(hash); found != nil {
+		return found.Device
+	}
+	return record.Device{Hash: hash}
+}
+
+func (s *accountState) setDevice(stored record.Device) {
+	if found := s.findDevice(stored.Hash); found != nil {
+		found.Device = stored
+		return
+	}
+	settings := s.getSettings()
+	settings.devices = append(settings.devices, &device{Device: stored})
+}
+
+func (s *accountState) deleteDevice(hash message.TokenHash) {
+	if s.settings != nil {
+		s.settings.devices = slices.DeleteFunc(s.settings.devices, func(candidate *device) bool { return candidate.Hash == hash })
+	}
+}
+
+func (l *eventLog) appendDevice(now clock.Instant, owner *account, stored record.Device, urgent bool) {
+	owner.state.setDevice(stored)
+	l.appendSetting(now, owner, &record.Record{Kind: record.KindDevice, Device: &stored}, urgent)
+}
+
+// countMissedDays is called when acknowledged has advanced. It counts changes of the date, not their
+// size, so a wrong calendar clock makes no token dormant early.
+func (l *eventLog) countMissedDays(now clock.Instant, owner *account, acknowledged record.Token) {
+	if own := owner.state.getDevice(acknowledged.Hash); own.MissedDayCount > 0 {
+		own.MissedDayCount = 0
+		l.appendDevice(now, owner, own, false)
+	}
+	for token := range owner.getValidTokens {
+		if token.Hash == acknowledged.Hash || !token.Acknowledged.Events.Less(acknowledged.Acknowledged.Events) {
+			continue
+		}
+		other, day := owner.state.getDevice(token.Hash), uint32(l.wall(now).Unix()/int64(24*time.Hour/time.Second))
+		if other.MissedDay != day && !l.isDormant(owner, token.Hash) {
+			other.MissedDay, other.MissedDayCount = day, other.MissedDayCount+1
+			l.appendDevice(now, owner, other, false)
+		}
+	}
+}
+
+// isDormant reports whether events are deleted without the acknowledgement of this token.
+func (e *environment) isDormant(owner *account, hash message.TokenHash) bool {
+	found := owner.state.findDevice(hash)
+	return found != nil && int64(found.MissedDayCount) > int64(e.limits.DormantTokenDays)
+}
+
+// IdentifyToken implements message.OwnerService.
+func (e *Engine) IdentifyToken(token message.TokenHash) (session message.Session, handle string, err error) {
+	index, found := e.accounts.tokenOwners[[8]byte(token[:])]
+	switch {
+	case !e.isRecovered():
+		return session, "", errRecovering
+	case e.epochs.active == nil:
+		return session, "", errNoEpoch
+	case !found:
+		return session, "", errUnauthorized
+	}
+	session = message.Session{Account: e.accounts.all[index].id, Token: token}
+	_, err = e.checkSession(session)
+	return session, e.epochs.getName(session.Account), err
+}
+
+// CheckUnrestricted implements message.OwnerService.
+func (e *Engine) CheckUnrestricted(session message.Session) error {
+	owner, err := e.checkSession(session)
+	switch {
+	case err != nil && (owner == nil || owner.home.Phase != record.PhaseExported):
+		return err
+	case owner.state.getDevice(session.Token).IsRestricted:
+		return errRestricted
+	}
+	return nil
+}
+
+// ListDevices implements message.OwnerService.
+func (e *Engine) ListDevices(session message.Session) (devices []message.Device, err error) {
+	owner, err := e.checkSession(session)
+	if err != nil {
+		return nil, err
+	}
+	isRestricted := owner.state.getDevice(session.Token).IsRestricted
+	for token := range owner.getValidTokens {
+		if stored := owner.state.getDevice(token.Hash); !isRestricted || token.Hash == session.Token {
+			devices = append(devices, message.Device{
+				Token: token.Hash, Name: stored.Name, IsRestricted: stored.IsRestricted, IsDormant: e.isDormant(owner, token.Hash), Push: stored.Push,
+			})
+		}
+	}
+	return devices, nil
+}
+
+func checkDeviceName(name string) error {
+	if len(name) > message.MaxDeviceNameSize {
+		return message.Refuse(message.CodeInvalid, "name has %d bytes, the limit is %d", len(name), message.MaxDeviceNameSize)
+	}
+	return nil
+}
+
+// AddDevice implements message.OwnerService.
+func (e *Engine) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
+	devices, err := e.ListDevices(session)
+	if err == nil && len(devices) >= e.limits.TokensPerAccount {
+		err = newTokenLimitError(session.Account, e.limits.TokensPerAccount)
+	}
+	if err = cmp.Or(err, e.CheckUnrestricted(session), checkDeviceName(added.Name)); err != nil {
+		done(err)
+		return
+	}
+	// The restriction precedes the token in the log, so that no crash leaves the token without it.
+	e.events.appendDevice(now, e.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name), IsRestricted: added.IsRestricted}, true)
+	e.AddToken(now, session.Account, added.Token, done)
+}
+
+// findOwnDevice returns the token with that ID among those that session may manage, and all of those.
+func (e *Engine) findOwnDevice(session message.Session, tokenID string) (found message.Device, devices []message.Device, err error) {
+	if devices, err = e.ListDevices(session); err != nil {
+		return found, nil, err
+	}
+	if index := slices.IndexFunc(devices, func(candidate message.Device) bool { return candidate.Token.FormatID() == tokenID }); index >= 0 {
+		return devices[index], devices, nil
+	}
+	return found, nil, cmp.Or[error](e.CheckUnrestricted(session), message.Refuse(message.CodeNotFound, "the account has no token with ID %.40q", tokenID))
+}
+
+// RenameDevice implements message.OwnerService.
+func (e *Engine) RenameDevice(now clock.Instant, session message.Session, tokenID, name string, done func(error)) {
+	found, _, err := e.findOwnDevice(session, tokenID)
+	if err = cmp.Or(err, checkDeviceName(name)); err != nil {
+		done(err)
+		return
+	}
+	owner := e.accounts.byID[session.Account]
+	stored := owner.state.getDevice(found.Token)
+	stored.Name = strings.Clone(name)
+	e.events.appendDevice(now, owner, stored, true)
+	e.events.awaitCommit(now, completion{done: done})
+}
+
+// RemoveDevice implements message.OwnerService.
+func (e *Engine) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
+	found, devices, err := e.findOwnDevice(session, tokenID)
+	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && !other.IsRestricted }
+	switch {
+	case err != nil:
+		done(err)
+	case !found.IsRestricted && !slices.ContainsFunc(devices, isOtherUnrestricted):
+		done(message.Refuse(message.CodeConflict, "token %s is the account's last unrestricted one; create another first", tokenID))
+	default:
+		e.RevokeToken(now, session.Account, found.Token, done)
+	}
+}

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Device is what is stored about a token besides its Token, which every acknowledgement rewrites.
+type Device struct {
+	Hash         message.TokenHash
+	Name         string
+	IsRestricted bool
+	// MissedDayCount counts the days since the token's last acknowledgement on which another token
+	// acknowledged more. MissedDay is the latest day that was counted, in days since 1970.
+	MissedDayCount, MissedDay uint32
+	Push                      message.PushSubscription
+}
+
+// Policy holds the settings of a whole account.
+type Policy struct {
+	message.Preferences
+	message.Restriction
+	MovedTo identity.RelayTag // the destination of the export after which the account was discarded, or 0
+}
+
+func (d *Device) append(buffer []byte) []byte {
+	buffer = wire.AppendBool(wire.AppendBytes(append(buffer, d.Hash[:]...), d.Name), d.IsRestricted)
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, d.MissedDayCount), d.MissedDay)
+	buffer = wire.AppendBytes(buffer, d.Push.Endpoint)
+	if d.Push.Endpoint == "" {
+		return buffer
+	}
+	return append(append(buffer, d.Push.PublicKey[:]...), d.Push.AuthSecret[:]...)
+}
+
+func readDevice(reader *wire.Reader) *Device {
+	d := &Device{}
+	reader.Fill(d.Hash[:])
+	d.Name, d.IsRestricted = string(reader.Bytes()), reader.Bool()
+	d.MissedDayCount, d.MissedDay = reader.Uint32(), reader.Uint32()
+	d.Push.Endpoint = string(reader.Bytes())
+	if d.Push.Endpoint != "" {
+		reader.Fill(d.Push.PublicKey[:])
+		reader.Fill(d.Push.AuthSecret[:])
+	}
+	if len(d.Name) > message.MaxDeviceNameSize || len(d.Push.Endpoint) > message.MaxPushEndpointSize {
+		reader.Fail()
+	}
+	return d
+}
+
+func (p *Policy) append(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.RefusesStrangers), p.StrangerQuota)
+	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.IsSuspended), p.MessagesPerHour)
+	return binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo))
+}
+
+func readPolicy(reader *wire.Reader) (p Policy) {
+	p.RefusesStrangers, p.StrangerQuota = reader.Bool(), reader.Uint32()
+	p.IsSuspended, p.MessagesPerHour = reader.Bool(), reader.Uint32()
+	p.MovedTo = identity.RelayTag(reader.Uint64())
+	return p
+}

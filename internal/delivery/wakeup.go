@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// A device is woken when it has not acknowledged a message or a failure after wakeUpDelay. An open
+// connection proves nothing, because a suspended application keeps its sockets. Until the device
+// acknowledges again, further events cause one wake-up each wakeUpInterval at most.
+const (
+	wakeUpDelay    = 2 * time.Second
+	wakeUpInterval = time.Minute
+)
+
+// pendingWakeUp is an account's state in the wakeUpQueue.
+type pendingWakeUp struct {
+	isQueued    bool
+	latestStamp protocol.Sequence // of the newest event that is worth a wake-up
+}
+
+type wakeUpCheck struct {
+	owner *account
+	stamp protocol.Sequence // that each device should have acknowledged
+	dueAt clock.Instant
+}
+
+// wakeUpQueue holds at most one check for each account, in order of dueAt.
+type wakeUpQueue struct {
+	checks deque.Deque[wakeUpCheck]
+	wake   func(message.WakeUp) // if nil, nothing is queued
+}
+
+func (q *wakeUpQueue) getDeadline() clock.Instant {
+	if q.checks.Len() == 0 {
+		return clock.Never
+	}
+	return q.checks.Front().dueAt
+}
+
+// noteEvent arranges a wake-up of owner's subscribed devices, unless they acknowledge stamp in time.
+func (q *wakeUpQueue) noteEvent(now clock.Instant, owner *account, stamp protocol.Sequence) {
+	settings := owner.state.settings
+	if q.wake == nil || settings == nil || !slices.ContainsFunc(settings.devices, (*device).hasSubscription) {
+		return
+	}
+	settings.wakeUp.latestStamp = stamp
+	if !settings.wakeUp.isQueued {
+		settings.wakeUp.isQueued = true
+		q.checks.PushBack(wakeUpCheck{owner, stamp, now.Add(wakeUpDelay)})
+	}
+}
+
+// noteStoredEvents repeats the wake-up that a restart may have lost.
+func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
+	if owner.state.settings == nil {
+		return
+	}
+	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+		if entry.Class == mailbox.ClassPlain {
+			q.noteEvent(now, owner, entry.Stamp)
+			return
+		}
+	}
+}
+
+func (d *device) hasSubscription() bool { return d.Push.Endpoint != "" }
+
+func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
+	for step := 0; step < stepsPerAdvance && q.getDeadline() <= now; step++ {
+		check := q.checks.PopFront()
+		settings := check.owner.state.settings
+		if settings == nil { // the account was deleted
+			continue
+		}
+		settings.wakeUp.isQueued = false
+		if check.owner.isServed() && (!q.wakeDevices(now, check) || check.stamp.Less(settings.wakeUp.latestStamp)) {
+			q.noteEvent(now, check.owner, settings.wakeUp.latestStamp)
+		}
+	}
+}
+
+// wakeDevices reports whether each device has acknowledged the event, or has now been woken for it.
+func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isComplete bool) {
+	state := check.owner.state
+	if visible := state.mailbox.Visible; visible.Events.Less(check.stamp) && visible.Notices.Less(check.stamp) {
+		return false
+	}
+	isComplete = true
+	for _, target := range state.settings.devices {
+		acknowledged := check.owner.getToken(target.Hash).Acknowledged.Events
+		switch {
+		case !target.hasSubscription() || !acknowledged.Less(check.stamp) || !target.wokenThrough.Less(check.stamp):
+		case target.wokenAt != 0 && acknowledged == target.wokenAfter && now.Sub(target.wokenAt) < wakeUpInterval:
+			isComplete = false
+		default:
+			target.wokenAt, target.wokenAfter, target.wokenThrough = now, acknowledged, check.stamp
+			target.wokenThrough.RaiseTo(state.mailbox.Visible.Events)
+			q.wake(message.WakeUp{Session: message.Session{Account: check.owner.id, Token: target.Hash}, Push: target.Push})
+		}
+	}
+	return isComplete
+}
+
+// SetPushSubscription implements message.OwnerService.
+func (e *Engine) SetPushSubscription(now clock.Instant, session message.Session, push message.PushSubscription, done func(error)) {
+	owner, err := e.checkSession(session)
+	if err == nil && len(push.Endpoint) > message.MaxPushEndpointSize {
+		err = message.Refuse(message.CodeInvalid, "endpoint has %d bytes, the limit is %d", len(push.Endpoint), message.MaxPushEndpointSize)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	stored := owner.state.getDevice(session.Token)
+	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
+	e.events.appendDevice(now, owner, stored, true)
+	e.events.awaitCommit(now, completion{done: done})
+}
+
+// DropPushSubscription removes a subscription that its push service has ended, unless the device has replaced it.
+func (e *Engine) DropPushSubscription(now clock.Instant, ended message.WakeUp) {
+	if owner, err := e.checkSession(ended.Session); err == nil && owner.state.getDevice(ended.Token).Push == ended.Push {
+		e.SetPushSubscription(now, ended.Session, message.PushSubscription{}, func(error) {})
+	}
+}

@@ -1,0 +1,83 @@
+package message
+
+import (
+	"encoding/hex"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// Size limits of a Device, in bytes.
+const (
+	MaxDeviceNameSize   = 128
+	MaxPushEndpointSize = 2048
+)
+
+// FormatID returns the name of a token that may be shown and logged.
+func (h TokenHash) FormatID() string { return hex.EncodeToString(h[:8]) }
+
+// Device describes one token of an account.
+type Device struct {
+	Token TokenHash
+	Name  string
+	// IsRestricted marks a token that can manage no other token, and cannot export the account.
+	IsRestricted bool
+	// IsDormant marks a token for which the relay no longer keeps what the others have acknowledged.
+	IsDormant bool
+	Push      PushSubscription
+}
+
+// PushSubscription is a Web Push subscription (RFC 8030 and 8291). The zero value is none.
+type PushSubscription struct {
+	Endpoint   string
+	PublicKey  [65]byte // an uncompressed point of P-256
+	AuthSecret [16]byte
+}
+
+// WakeUp asks for a push message to a device that has unacknowledged events.
+type WakeUp struct {
+	Session
+	Push PushSubscription
+}
+
+// Preferences says whose messages an account accepts. A stranger is an account that it does not follow.
+type Preferences struct {
+	RefusesStrangers bool
+	StrangerQuota    uint32 // of unacknowledged messages from each stranger; 0 selects the relay's default
+}
+
+// Restriction is an operator's limit on what a hosted account sends. The zero value is none.
+type Restriction struct {
+	IsSuspended     bool
+	MessagesPerHour uint32 // 0 is unlimited
+}
+
+// OwnerService is the part of Service that manages an account's devices and settings. A token ID is
+// the result of TokenHash.FormatID.
+type OwnerService interface {
+	// IdentifyToken returns the account that token opens, and its handle.
+	IdentifyToken(token TokenHash) (session Session, handle string, err error)
+	// CheckUnrestricted returns nil if the session's token is valid and not restricted. Unlike the
+	// other calls, it accepts an account that has been exported.
+	CheckUnrestricted(session Session) error
+	// ListDevices returns the account's tokens, or only the session's own if that is restricted.
+	ListDevices(session Session) ([]Device, error)
+	// AddDevice adds the token of device, with its Name and IsRestricted.
+	AddDevice(now clock.Instant, session Session, device Device, done func(error))
+	// RenameDevice names a token.
+	RenameDevice(now clock.Instant, session Session, tokenID, name string, done func(error))
+	// RemoveDevice revokes a token, unless it is the last unrestricted one.
+	RemoveDevice(now clock.Instant, session Session, tokenID string, done func(error))
+	// SetPushSubscription replaces the subscription of the session's token.
+	SetPushSubscription(now clock.Instant, session Session, push PushSubscription, done func(error))
+
+	// GetPreferences returns the preferences of the session's account.
+	GetPreferences(session Session) (Preferences, error)
+	// SetPreferences replaces them.
+	SetPreferences(now clock.Instant, session Session, preferences Preferences, done func(error))
+
+	// GetRestriction returns the restriction of account. The caller must have authenticated the operator.
+	GetRestriction(account identity.AccountID) (Restriction, error)
+	// SetRestriction replaces it. The caller must have authenticated the operator.
+	SetRestriction(now clock.Instant, account identity.AccountID, restriction Restriction, done func(error))
+}
