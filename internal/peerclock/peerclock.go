@@ -43,7 +43,6 @@ type Clock struct {
 
 	// consensus is the origin of the peers' clocks, or zero if they disagree.
 	consensus    time.Time
-	isUnanimous  bool
 	settleAt     clock.Instant // 0 before the first query, and Never once the clock is settled
 	queriedAt    clock.Instant
 	isRefreshDue bool
@@ -57,7 +56,7 @@ func New(links link.Links, local clock.Wall) *Clock {
 }
 
 // MeasureOffset returns how far the local clock is ahead of the peers'. A wrong offset is worse than an
-// unknown one, so it takes two peers to confirm the clock, with at most one dissenter among many, and all to refute it.
+// unknown one, so at least two peers must agree, and at most one may dissent.
 func (c *Clock) MeasureOffset(now clock.Instant) clock.Offset {
 	if c.consensus.IsZero() {
 		return 0
@@ -67,9 +66,6 @@ func (c *Clock) MeasureOffset(now clock.Instant) clock.Offset {
 		return clock.NewOffset(0)
 	}
 	c.isRefreshDue = c.isRefreshDue || now.Sub(c.queriedAt) >= refreshInterval // the peers' clocks may have stepped too
-	if !c.isUnanimous {
-		return 0
-	}
 	return clock.NewOffset(ahead)
 }
 
@@ -160,9 +156,7 @@ func (c *Clock) addSample(added sample) {
 	c.samples = append(slices.DeleteFunc(c.samples, func(old sample) bool { return old.endpoint == added.endpoint }), added)
 	c.samples, c.consensus = c.samples[max(0, len(c.samples)-sampleCount):], time.Time{}
 	for _, candidate := range c.samples {
-		agreeingCount := c.countAgreeing(candidate.origin)
-		c.isUnanimous = agreeingCount == len(c.samples)
-		if c.isUnanimous && agreeingCount >= 2 || agreeingCount >= sampleCount-1 {
+		if c.countAgreeing(candidate.origin) >= max(2, len(c.samples)-1) {
 			c.consensus = candidate.origin
 			return
 		}

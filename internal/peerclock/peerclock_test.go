@@ -39,10 +39,10 @@ func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
 		{[]time.Duration{time.Second, 0, 0}, clock.NewOffset(0)},
 		{[]time.Duration{-90 * time.Second, 0, 0}, clock.NewOffset(-90 * time.Second)},
 		{[]time.Duration{-57 * year, 0, 0, 0}, clock.NewOffset(-57 * year)},
-		{[]time.Duration{0, hour, 0, 0, 0, 0, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{0, hour, 0, 0}, clock.NewOffset(0)},
 		{[]time.Duration{hour, 0}, unknown},
-		{[]time.Duration{0, hour, hour, 0}, unknown},
-		{[]time.Duration{0, 0, hour, hour, hour, hour, hour, hour}, unknown},
+		{[]time.Duration{0, hour, hour, 0, 0}, unknown},
+		{[]time.Duration{0, 0, 0, hour, hour, hour, hour, hour}, unknown},
 	} {
 		t.Run(fmt.Sprint(c.skews), func(t *testing.T) {
 			network, _, measured := startStar(c.skews...)

@@ -27,8 +27,13 @@ func (c *testCluster) publishEnrolments(epochNumber uint64, enrolments ...client
 	}
 	c.writeFile("follows.csv", follows)
 	c.writeFile("enrolments.csv", records)
+	c.importAndPublish(epochNumber)
+}
+
+// importAndPublish activates the epoch of follows.csv and enrolments.csv.
+func (c *testCluster) importAndPublish(epochNumber uint64, importOptions ...string) {
 	snapshotPath := filepath.Join(c.workingDirectory, fmt.Sprint(epochNumber, ".snapshot"))
-	c.runCommand("graph import --follows follows.csv --enrolments enrolments.csv --test-keys --out", snapshotPath)
+	c.runCommand("graph import --follows follows.csv --enrolments enrolments.csv --test-keys --out", append([]string{snapshotPath}, importOptions...)...)
 	apitest.RequireNoError(c.t, c.PublishEpoch(c.t.Context(), epochNumber, snapshotPath, time.Second, c.Processes))
 	for _, process := range c.Processes {
 		apitest.WaitUntil(c.t, "the epoch is active", func() bool {

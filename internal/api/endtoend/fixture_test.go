@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,6 +49,13 @@ func startCluster(t *testing.T, relayCount int) *testCluster {
 }
 
 func startClusterWithOptions(t *testing.T, relayCount int, options cluster.Options) *testCluster {
+	c := createCluster(t, relayCount, options)
+	apitest.RequireNoError(t, c.Start(c.Processes))
+	apitest.RequireNoError(t, c.WaitReady(t.Context(), c.Processes))
+	return c
+}
+
+func createCluster(t *testing.T, relayCount int, options cluster.Options) *testCluster {
 	t.Parallel()
 	snapshot, placement, err := cluster.BuildDemo(relayCount)
 	apitest.RequireNoError(t, err)
@@ -56,8 +64,6 @@ func startClusterWithOptions(t *testing.T, relayCount int, options cluster.Optio
 	c.Cluster, err = cluster.New(t.Context(), options, snapshot, placement)
 	apitest.RequireNoError(t, err)
 	t.Cleanup(func() { c.Stop(syscall.SIGKILL) })
-	apitest.RequireNoError(t, c.Start(c.Processes))
-	apitest.RequireNoError(t, c.WaitReady(t.Context(), c.Processes))
 	return c
 }
 
@@ -153,7 +159,7 @@ func waitForEvents(t *testing.T, account *client.Account, eventType client.Event
 	apitest.WaitUntil(t, "the events arrive", func() bool {
 		page, err := account.ReadEvents(t.Context(), client.EventQuery{Limit: 10000, Types: []client.EventType{eventType}})
 		apitest.RequireNoError(t, err)
-		events = page.Events
+		events = slices.DeleteFunc(page.Events, func(event client.Event) bool { return event.Type != eventType }) // no filter omits data_loss
 		return len(events) >= count
 	})
 	return events

@@ -1,0 +1,106 @@
+package endtoend
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/config"
+)
+
+func readFixture[T any](c *testCluster, name string) (value T) {
+	data, err := os.ReadFile(filepath.Join(c.workingDirectory, name))
+	apitest.RequireNoError(c.t, errors.Join(err, json.Unmarshal(data, &value)))
+	return value
+}
+
+func (c *testCluster) readText(name string) string {
+	data, err := os.ReadFile(filepath.Join(c.workingDirectory, name))
+	apitest.RequireNoError(c.t, err)
+	return strings.TrimSpace(string(data))
+}
+
+// startReleasedCluster runs this program on the directories that testdata/2d12b00/generate wrote, with new
+// ports, and with clocks that continue from when they were written.
+func startReleasedCluster(t *testing.T) *testCluster {
+	c := createCluster(t, 3, cluster.Options{})
+	c.captureOutput(exec.Command("tar", "--no-same-owner", "-xzf", "testdata/2d12b00/network.tar.gz", "-C", c.workingDirectory))
+	stoppedAt, err := time.Parse(time.RFC3339, c.readText("stopped_at"))
+	apitest.RequireNoError(t, err)
+	for index, released := range readFixture[cluster.Descriptor](c, "cluster.json").Relays {
+		process, name := c.Processes[index], strconv.Itoa(index)
+		keys, data := config.Directory(filepath.Join(c.workingDirectory, "keys", name)), filepath.Join(c.workingDirectory, "data", name)
+		settings, err := process.KeysDirectory.ReadSettings()
+		settings.DataDirectory, settings.CacheDirectory = data, filepath.Join(c.workingDirectory, "cache")
+		settings.Limits = []byte(`{"replica": {"discovery_timeout": "2s"}}`)
+		apitest.RequireNoError(t, errors.Join(err, keys.WriteSettings(settings),
+			os.Rename(process.KeysDirectory.Resolve(config.AdminTokenFile), keys.Resolve(config.AdminTokenFile)),
+			os.RemoveAll(string(process.KeysDirectory)), os.Rename(string(keys), string(process.KeysDirectory)),
+			process.UpdateConditions(func(conditions *config.Conditions) {
+				conditions.ClockOffset.Duration = time.Until(stoppedAt) + time.Second
+			})))
+		process.Accounts = released.Accounts
+	}
+	apitest.RequireNoError(t, c.Start(c.Processes))
+	for _, process := range c.Processes { // every copy of every log is a restored one, so none can vouch for another
+		apitest.WaitUntil(t, "the relay is ready", func() bool {
+			_ = process.Client.Admin(process.AdminToken).AcceptDataLoss(t.Context()) // refused until the relay is blocked
+			status, _ := process.QueryStatus(t.Context())
+			return status.Ready
+		})
+	}
+	return c
+}
+
+func expectBodies(t *testing.T, account *client.Account, expected ...string) {
+	t.Helper()
+	var bodies []string
+	for _, event := range waitForEvents(t, account, client.EventMessage, len(expected)) {
+		bodies = append(bodies, event.Body)
+	}
+	if !slices.Equal(bodies, expected) {
+		t.Errorf("the unacknowledged messages are %q, expected %q", bodies, expected)
+	}
+}
+
+func sendMessage(t *testing.T, sender *client.Account, message client.Message) client.Saved {
+	t.Helper()
+	saved, err := sender.Send(t.Context(), message)
+	apitest.RequireNoError(t, err)
+	return saved
+}
+
+func TestKeysDataAndExportOfTheReleaseOpenWhole(t *testing.T) {
+	c := startReleasedCluster(t)
+	alice, bob, carol := c.openAccount("alice"), c.openAccount("bob"), c.openAccount("carol")
+	expectBodies(t, carol, "pending at the upgrade")
+	c.expectAccountState(0, "dave", client.AccountRetired)
+	c.runCommand("account import dave.export --relay 1")
+	c.runCommand("account discard dave --relay 0")
+	expectBodies(t, carol, "pending at the upgrade", "pending at the export")
+	for range 2 { // the second time from what this program has written
+		sendMessage(t, alice, client.Message{To: "bob", Body: "unread", IdempotencyKey: "repeated"})
+		sendMessage(t, alice, client.Message{To: "bob", Body: "new", IdempotencyKey: "new"})
+		expectBodies(t, bob, "unread", "new")
+		expectBodies(t, c.Processes[1].Client.Account("dave", c.Processes[0].Accounts["dave"]), "before the export")
+		expectBodies(t, c.Processes[1].Client.Account("erin", c.readText("erin.token")))
+		c.expectFailure("401", "inbox erin --relay 1 --token", c.Processes[1].Accounts["erin"])
+		if blocked, err := bob.ListBlocked(t.Context()); !slices.Equal(blocked, []string{"erin"}) {
+			t.Errorf("bob blocks %q with error %v, expected erin", blocked, err)
+		}
+		for index, handle := range []string{"newcomer", "erin"} {
+			expectText(t, c.runCommand("account enrolment --relay", strconv.Itoa(index), handle), readFixture[client.Enrolment](c, handle+".json").PublicKey)
+			c.restartRelay(index)
+		}
+	}
+}
