@@ -1,49 +1,46 @@
 package overlay
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/route"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
 const (
 	claimTimeout            = time.Second
+	claimRoundTrips         = 4
 	maxClaimRequests        = 4 // for one entry
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
-	maxMoves                = 4096 // per generation
-	validClaimsPerAccount   = 2
 
-	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
-	distrustStrikeCount = 8
-	bannedStrikeCount   = math.MaxUint8
+	// claimsPerSecond bounds the routine checks to about 3% of a core. A typical relay never reaches
+	// it. A large one checks a sample of the entries that it uses, and one false claim bans the peer.
+	claimsPerSecond = 500
+	// signatureBatchDelay collects signatures for one job, since starting one costs about as much as a check.
+	signatureBatchDelay = 50 * time.Millisecond
+	maxSignatureBatch   = 4096
 )
 
-type claimState struct {
-	pending  map[claimKey]struct{}
-	timeouts deque.Deque[claimTimer]
-	// The highest move counters seen, except 0, in two generations of bounded size.
-	moves, olderMoves map[accountKey]homeProof
-	// The digests of valid claims, also in two generations. See verifyProof.
-	valid, olderValid map[[sha256.Size]byte]bool
+// homeProof is a hosting claim with the relay that it names.
+type homeProof struct {
+	home  identity.RelayID
+	claim identity.HostingClaim
 }
 
+// claimKey is a peer's statement that it hosts an account.
 type claimKey struct {
 	peer    *peerState
-	tag     epoch.Tag
+	ring    *epochRing
 	account graph.Index
 }
+
+func (k claimKey) isObsolete() bool { return k.peer.isClosed || k.ring.isRemoved }
 
 type claimTimer struct {
 	claimKey
@@ -51,204 +48,169 @@ type claimTimer struct {
 	requestCount     int
 }
 
-// accountKey includes the public key, so that a replaced key cannot outbid its successor.
-type accountKey struct {
-	id  identity.AccountID
-	key identity.PublicKey
+// signatureCheck holds copies of its inputs, because a worker reads them while epochs come and go.
+type signatureCheck struct {
+	key     accountKey
+	proof   homeProof
+	isValid bool
+	finish  func(isValid bool)
 }
 
-type homeProof struct {
-	home  identity.RelayID
-	claim identity.HostingClaim
+// claimChecker requests hosting claims, and has their signatures checked on another thread.
+type claimChecker struct {
+	*environment
+	peers     *peerSet
+	announcer *announcer
+	offload   func(work func(), done func(now clock.Instant))
+	// handleValidClaim receives the claims whose signature is valid.
+	handleValidClaim func(claimKey, homeProof)
+	// handleDistrust reports that the unverified entries of a peer must go.
+	handleDistrust func()
+
+	routineBudget ratelimit.Bucket
+	requested     map[claimKey]struct{}
+	timeouts      deque.Deque[claimTimer]
+
+	checking   map[claimKey]struct{}
+	batch      []signatureCheck
+	batchAt    clock.Instant
+	isChecking bool // a job is running
 }
 
-func newClaimState() claimState {
-	return claimState{pending: map[claimKey]struct{}{}, moves: map[accountKey]homeProof{}, valid: map[[sha256.Size]byte]bool{}}
+func (c *claimChecker) isPending(key claimKey) bool {
+	_, isRequested := c.requested[key]
+	_, isChecking := c.checking[key]
+	return isRequested || isChecking
 }
 
-// isDistrusted reports whether the peer gets entries only with a verified claim.
-func (p *peerState) isDistrusted() bool { return p.strikeCount >= distrustStrikeCount }
+// admitRoutineCheck reports whether there is budget for a check that no conflict calls for. The
+// budget must not fall below reserve, which gives the callers with less priority.
+func (c *claimChecker) admitRoutineCheck(reserve float64) bool {
+	return c.routineBudget.Available(c.now) >= reserve+1 && c.routineBudget.Take(c.now, 1)
+}
 
-// checkAddress bans a peer that claims another address than the table whose digest it announced.
-func (o *Overlay) checkAddress(v *view, peer *peerState, claimed accountAddress) bool {
-	if !v.hasAccount(claimed.account) || v.describeAccount(claimed.account) != claimed {
-		o.banPeer(peer, o.counters.wrongAddress)
+// requestClaim asks for the claim behind key, and reports whether a request or check is now pending.
+func (c *claimChecker) requestClaim(key claimKey) bool {
+	if c.isPending(key) {
+		return true
+	}
+	if key.peer.pendingClaimCount == maxPendingClaimsPerPeer || len(c.requested) == maxPendingClaims {
 		return false
 	}
+	c.requested[key] = struct{}{}
+	key.peer.pendingClaimCount++
+	c.sendRequest(claimTimer{claimKey: key})
 	return true
-}
-
-// VerifyEntry implements forward.Topology.
-func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry) {
-	if v := o.findView(held.Tag); v != nil && entry.Peer != link.NoPeer && entry.Flags&route.Verified == 0 {
-		o.now = now
-		o.requestClaim(v, o.peers.states[entry.Peer], entry.Account)
-	}
-}
-
-func (o *Overlay) requestClaim(v *view, peer *peerState, account graph.Index) {
-	key := claimKey{peer, v.epoch.Tag, account}
-	if _, isPending := o.claims.pending[key]; isPending || peer.pendingClaims == maxPendingClaimsPerPeer || len(o.claims.pending) == maxPendingClaims {
-		return
-	}
-	o.claims.pending[key] = struct{}{}
-	peer.pendingClaims++
-	o.sendClaimRequest(claimTimer{claimKey: key})
 }
 
 // isResponsive reports whether the peer has been heard since the last request, which it has then
 // probably received.
-func (o *Overlay) isResponsive(timer claimTimer) bool {
-	return timer.peer.silentSince == 0 && o.links.Info(timer.peer.handle).LastHeard > timer.sentAt
+func (c *claimChecker) isResponsive(timer claimTimer) bool {
+	return timer.peer.silentSince == 0 && c.links.Info(timer.peer.handle).LastHeard > timer.sentAt
 }
 
-func (o *Overlay) sendClaimRequest(timer claimTimer) {
-	if o.isResponsive(timer) && o.sendFrame(timer.peer, claimRequest{timer.tag, timer.account, timer.requestCount > 0}) {
-		timer.requestCount, timer.sentAt = timer.requestCount+1, o.now
+func (c *claimChecker) sendRequest(timer claimTimer) {
+	request := claimRequest{timer.ring.epoch.Tag, timer.account, timer.requestCount > 0}
+	if c.isResponsive(timer) && c.announcer.transmitFrame(timer.peer, request) {
+		timer.requestCount, timer.sentAt = timer.requestCount+1, c.now
 	}
-	o.startClaimTimer(timer)
+	c.startRequestTimer(timer)
 }
 
-func (o *Overlay) startClaimTimer(timer claimTimer) {
-	timer.deadline = o.startTimer(o.extendTimeout(claimTimeout))
-	o.claims.timeouts.PushBack(timer)
+func (c *claimChecker) startRequestTimer(timer claimTimer) {
+	timer.deadline = c.startTimer(c.computeTimeout(claimTimeout, claimRoundTrips))
+	c.timeouts.PushBack(timer)
 }
 
-func (o *Overlay) advanceClaims() {
-	for timeouts := &o.claims.timeouts; timeouts.Len() > 0 && o.budget > 0; timeouts.PopFront() {
-		timer := timeouts.Front()
-		if _, isPending := o.claims.pending[timer.claimKey]; !isPending {
+// finishRequest reports whether key was requested.
+func (c *claimChecker) finishRequest(key claimKey) bool {
+	_, isRequested := c.requested[key]
+	if isRequested {
+		delete(c.requested, key)
+		key.peer.pendingClaimCount--
+	}
+	return isRequested
+}
+
+func (c *claimChecker) advance() {
+	c.startBatch()
+	for ; c.timeouts.Len() > 0 && c.hasBudget(); c.timeouts.PopFront() {
+		timer := c.timeouts.Front()
+		if _, isRequested := c.requested[timer.claimKey]; !isRequested {
 			continue
 		}
 		switch {
-		case !o.isDue(timer.deadline):
+		case !c.pollTimer(timer.deadline):
 			return
-		case o.peers.states[timer.peer.handle] != timer.peer:
-			o.claims.finishRequest(timer.claimKey)
-		case o.isOverloaded(): // distrust would remove advertised entries, and longer routes add load
-			o.startClaimTimer(timer)
-		case timer.requestCount < maxClaimRequests || !o.isResponsive(timer):
-			o.sendClaimRequest(timer)
+		case timer.isObsolete():
+			c.finishRequest(timer.claimKey)
+		case c.isOverloaded(): // distrust would remove entries, and longer routes add load
+			c.startRequestTimer(timer)
+		case timer.requestCount < maxClaimRequests || !c.isResponsive(timer):
+			c.sendRequest(timer)
 		default:
-			o.claims.finishRequest(timer.claimKey)
-			o.counters.unansweredClaim.Increment()
-			o.addStrikes(timer.peer, distrustStrikeCount)
+			c.finishRequest(timer.claimKey)
+			c.counters.unansweredClaim.Increment()
+			c.addStrikes(timer.peer, distrustStrikeCount)
 		}
 	}
 }
 
-func (s *claimState) finishRequest(key claimKey) bool {
-	_, isPending := s.pending[key]
-	if isPending {
-		delete(s.pending, key)
-		key.peer.pendingClaims--
-	}
-	return isPending
-}
-
-// addStrikes removes all unverified entries of a peer that reaches distrustStrikeCount.
-func (o *Overlay) addStrikes(peer *peerState, count uint8) {
-	if peer.isDistrusted() {
+func (c *claimChecker) addStrikes(peer *peerState, count uint8) {
+	if peer.host.isDistrusted() {
 		return
 	}
-	if peer.strikeCount += count; peer.isDistrusted() {
-		for _, v := range o.views {
-			o.scheduleReview(v, peer.handle, peerNeedsTrim)
-		}
+	peer.host.strikeCount += count
+	if peer.host.isDistrusted() {
+		c.handleDistrust()
 	}
 }
 
-// handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
-func (o *Overlay) handleClaimRequest(peer *peerState, request claimRequest) {
-	reply := claimReply{tag: request.tag, account: request.account}
-	if v := o.findView(request.tag); v != nil && v.hasAccount(request.account) {
-		if hosted := o.findHosted(v, request.account); hosted != nil {
-			reply.isHosted, reply.claim = true, o.getClaim(hosted)
-		}
-	}
-	if request.isRetry {
-		o.sendFrame(peer, reply)
+// checkClaim queues the check of a claim that a peer sent for itself. An invalid one bans the peer.
+func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
+	if _, isChecking := c.checking[key]; isChecking || len(c.batch) == maxSignatureBatch {
 		return
 	}
-	o.frameBuffer = encodeFrame(o.frameBuffer[:0], reply)
-	o.links.SendUnreliable(o.now, peer.handle, o.frameBuffer)
-}
-
-func (o *Overlay) handleClaimReply(peer *peerState, reply claimReply) {
-	switch v := o.findSharedView(peer, reply.tag); {
-	case !o.claims.finishRequest(claimKey{peer, reply.tag, reply.account}):
-		o.counters.unsolicitedReply.Increment()
-	case v == nil:
-	case reply.isHosted:
-		o.acceptClaim(v, peer, reply.account, reply.claim)
-	default:
-		o.handleDenial(v, peer, reply.account, false)
-	}
-}
-
-// handleDenial removes the entry of an account that peer says it does not host, if there is one.
-// An unordered denial may be older than a claim, so it leaves a verified entry.
-func (o *Overlay) handleDenial(v *view, peer *peerState, account graph.Index, isOrdered bool) bool {
-	if entry, _ := v.getEntry(account); !isOrdered && entry.Flags&route.Verified != 0 || !o.removeOwnedEntry(v, peer, account) {
-		return false
-	}
-	o.counters.deniedClaim.Increment()
-	o.addStrikes(peer, 1)
-	return true
-}
-
-// verifyProof checks a claim's signature, unless the same statement was recently found valid. The
-// end of a partition brings back most nearest neighbours at once, so each generation holds them all.
-func (o *Overlay) verifyProof(key accountKey, proof homeProof) bool {
-	claims := &o.claims
-	digest := sha256.Sum256(binary.LittleEndian.AppendUint32(
-		slices.Concat(key.id[:], key.key[:], proof.home[:], proof.claim.Signature[:]), proof.claim.MoveCounter))
-	if !claims.valid[digest] && !claims.olderValid[digest] {
-		if !proof.claim.Verify(key.id, key.key, proof.home) {
-			return false
+	c.checking[key] = struct{}{}
+	proof := homeProof{key.peer.host.address.relay, claim}
+	c.checkSignature(key.ring.getAccountKey(key.account), proof, func(isValid bool) {
+		delete(c.checking, key)
+		if !isValid {
+			c.peers.banPeer(key.peer, c.counters.invalidClaim)
+		} else if !key.isObsolete() {
+			c.handleValidClaim(key, proof)
 		}
-		o.counters.claimsVerified.Increment()
-	}
-	if len(claims.valid) > validClaimsPerAccount*len(o.accounts.ids) {
-		claims.valid, claims.olderValid = map[[sha256.Size]byte]bool{}, claims.valid
-	}
-	claims.valid[digest] = true
-	return true
+	})
 }
 
-// acceptClaim checks peer's claim to account. If the result is true, the account has a verified
-// entry for peer in v, and no entry for another peer in any epoch with the same key.
-func (o *Overlay) acceptClaim(v *view, peer *peerState, account graph.Index, claim identity.HostingClaim) bool {
-	key := v.getAccountKey(account)
-	existing, exists := v.getEntry(account)
-	if exists && existing.Peer == peer.handle && existing.Flags&route.Verified != 0 && claim.MoveCounter == o.claims.getMove(key).claim.MoveCounter {
-		return true
+// checkSignature calls finish from a later input, unless the queue is full.
+func (c *claimChecker) checkSignature(key accountKey, proof homeProof, finish func(isValid bool)) {
+	if len(c.batch) == 0 {
+		c.batchAt = c.startTimer(signatureBatchDelay)
 	}
-	proof := homeProof{o.links.Info(peer.handle).Relay, claim}
-	if !o.verifyProof(key, proof) {
-		o.banPeer(peer, o.counters.invalidClaim)
-		return false
+	if len(c.batch) < maxSignatureBatch {
+		c.batch = append(c.batch, signatureCheck{key: key, proof: proof, finish: finish})
 	}
-	if !o.resolveConflict(v, peer, account, key, proof) {
-		return false
+}
+
+// startBatch runs one job at a time, of a size whose results one call can apply.
+func (c *claimChecker) startBatch() {
+	const maxJobSize = 256
+	if len(c.batch) == 0 || c.isChecking || !c.pollTimer(c.batchAt) {
+		return
 	}
-	for _, other := range o.views {
-		translated, hasAccount := other.translateAccount(v, account)
-		if !hasAccount {
-			continue
+	job := slices.Clone(c.batch[:min(len(c.batch), maxJobSize)])
+	c.batch, c.isChecking = append([]signatureCheck(nil), c.batch[len(job):]...), true
+	c.offload(func() {
+		for index, check := range job {
+			job[index].isValid = check.proof.claim.Verify(check.key.id, check.key.key, check.proof.home)
 		}
-		if entry, hasEntry := other.getEntry(translated); hasEntry && entry.Peer == peer.handle {
-			o.setEntryFlags(other, entry, entry.Flags|route.Verified)
-		} else if hasEntry {
-			o.removeEntry(other, entry)
-			o.scheduleReview(other, peer.handle, peerNeedsCopy)
+	}, func(now clock.Instant) {
+		c.beginInput(now)
+		c.isChecking = false
+		for _, check := range job {
+			c.counters.claimsVerified.Increment()
+			check.finish(check.isValid)
 		}
-	}
-	if _, hasEntry := v.getEntry(account); !hasEntry {
-		entry := v.makeEntry(account, peer.handle)
-		entry.Flags = o.classifyEntry(v, entry, route.Verified)
-		o.insertEntry(v, entry)
-		o.considerContact(v, o.makeContact(entry))
-	}
-	return true
+	})
 }

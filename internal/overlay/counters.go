@@ -6,6 +6,7 @@ type counters struct {
 	lookups, lookupsFailed, linkRequests, dialsFailed  *counter.Counter
 	neighbourChanges, suspicions, deadEndRepairs, bans *counter.Counter
 	referrals, accountsMoved, claimsVerified           *counter.Counter
+	exchanges, linksResumed                            *counter.Counter
 
 	// Causes of a rejection that prove misbehaviour.
 	malformed, wrongAddress, invalidClaim *counter.Counter
@@ -28,6 +29,8 @@ func registerCounters(set *counter.Set) counters {
 		referrals:         set.Register("overlay_referrals_sent"),
 		accountsMoved:     set.Register("overlay_accounts_moved_away"),
 		claimsVerified:    set.Register("overlay_claims_verified"),
+		exchanges:         set.Register("overlay_exchanges"),
+		linksResumed:      set.Register("overlay_links_resumed"),
 		malformed:         registerRejection("malformed"),
 		wrongAddress:      registerRejection("wrong_address"),
 		invalidClaim:      registerRejection("invalid_claim"),

@@ -34,60 +34,59 @@ const (
 
 // discovery finds peers without routing: from bootstrap and remembered endpoints, and by referral.
 type discovery struct {
+	*environment
+	peers     *peerSet
+	hosts     *hostSet
+	announcer *announcer
+	dialer    *dialer
+	advertise netip.AddrPort
+	// holdsActiveEpoch is also true while this relay has no active epoch.
+	holdsActiveEpoch func(*peerState) bool
+	// probeThrough reports a peer that was not found through the ring, and so may belong to another.
+	probeThrough func(*peerState)
+
 	anchors     []*peerState
 	anchoredAt  clock.Instant // when the first anchor was adopted
 	searchAt    clock.Instant
 	searchDelay time.Duration
 
-	bootstrap, remembered []netip.AddrPort // shuffled, and rotated on use
-	visiting              []netip.AddrPort // bootstrap endpoints that are being dialled
-	visitAt               clock.Instant
-	visitDelay            time.Duration
-	revisitAt             clock.Instant // as a bootstrap relay requested
-
-	ownEndpoint netip.AddrPort // Config.Advertise, or else as most peers observe it
-	ownVotes    int
+	remembered []netip.AddrPort // shuffled, and rotated on use
+	fallbacks  []netip.AddrPort // the same in their original order
+	visiting   []netip.AddrPort // bootstrap endpoints that are being dialled
+	visitAt    clock.Instant
+	visitDelay time.Duration
+	revisitAt  clock.Instant // as a bootstrap relay requested
 
 	// State of a bootstrap relay.
 	nextRevisitAt clock.Instant
 	visitors      deque.Deque[*peerState]
 }
 
+func (d *discovery) setBootstrap(endpoints []netip.AddrPort) {
+	d.dialer.bootstrap = d.shuffleEndpoints(endpoints)
+	d.visiting = slices.DeleteFunc(d.visiting, func(endpoint netip.AddrPort) bool { return !slices.Contains(d.dialer.bootstrap, endpoint) })
+}
+
 // shuffleEndpoints returns endpoints in random order, without this relay's own if that is known.
-func (o *Overlay) shuffleEndpoints(endpoints []netip.AddrPort) []netip.AddrPort {
+func (d *discovery) shuffleEndpoints(endpoints []netip.AddrPort) []netip.AddrPort {
 	var shuffled []netip.AddrPort
-	for _, index := range o.random.Perm(len(endpoints)) {
-		if endpoint := normalizeEndpoint(endpoints[index]); endpoint != normalizeEndpoint(o.config.Advertise) {
+	for _, index := range d.random.Perm(len(endpoints)) {
+		if endpoint := normalizeEndpoint(endpoints[index]); endpoint != normalizeEndpoint(d.advertise) {
 			shuffled = append(shuffled, endpoint)
 		}
 	}
 	return shuffled
 }
 
-// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
-func (o *Overlay) IsBootstrap(endpoint netip.AddrPort) bool {
-	return slices.Contains(o.discovery.bootstrap, endpoint)
-}
-
-// SetBootstrap replaces Config.Bootstrap, for example after its names were resolved again.
-func (o *Overlay) SetBootstrap(now clock.Instant, endpoints []netip.AddrPort) {
-	o.beginInput(now)
-	state := &o.discovery
-	state.bootstrap = o.shuffleEndpoints(endpoints)
-	state.visiting = slices.DeleteFunc(state.visiting, func(endpoint netip.AddrPort) bool { return !slices.Contains(state.bootstrap, endpoint) })
-}
-
-// ListRememberedEndpoints returns a few endpoints for Config.Remembered of the relay's next run.
-// The result rarely changes while the links do not.
-func (o *Overlay) ListRememberedEndpoints() []netip.AddrPort {
+func (d *discovery) listRememberedEndpoints() []netip.AddrPort {
 	var endpoints []netip.AddrPort
-	for peer := range o.peers.listAll() {
-		if peer.hold == holdKeepalive && !peer.isSuspected && len(endpoints) < maxRememberedEndpoints {
-			endpoints = append(endpoints, o.getPeerAddress(peer).endpoint)
+	for peer := range d.peers.listAll() {
+		if peer.hold == holdKeepalive && !peer.isSuspected && !peer.isSibling && len(endpoints) < maxRememberedEndpoints {
+			endpoints = append(endpoints, d.dialer.getPeerAddress(peer).endpoint)
 		}
 	}
-	fallbacks := slices.Clone(o.config.Remembered) // for a relay that stops while it is cut off
-	for _, lost := range o.detector.lost {
+	fallbacks := slices.Clone(d.fallbacks) // for a relay that stops while it is cut off
+	for _, lost := range d.dialer.lost {
 		fallbacks = slices.Insert(fallbacks, 0, lost.endpoint)
 	}
 	for _, endpoint := range fallbacks {
@@ -98,48 +97,48 @@ func (o *Overlay) ListRememberedEndpoints() []netip.AddrPort {
 	return endpoints
 }
 
-func (o *Overlay) advanceDiscovery() {
-	state, usefulCount := &o.discovery, o.countUsefulAnchors()
-	visitAt := state.visitAt
+func (d *discovery) advance() {
+	usefulCount := d.countUsefulAnchors()
+	visitAt := d.visitAt
 	if usefulCount > 0 {
-		visitAt = max(visitAt, state.revisitAt)
+		visitAt = max(visitAt, d.revisitAt)
 	}
-	if len(state.bootstrap)+len(state.remembered) > 0 && o.isDue(visitAt) {
-		o.visitEndpoints(usefulCount == 0)
+	if len(d.dialer.bootstrap)+len(d.remembered) > 0 && d.pollTimer(visitAt) {
+		d.visitEndpoints(usefulCount == 0)
 	}
 	if usefulCount == anchorCount {
-		state.searchAt, state.searchDelay = 0, 0
-	} else if o.peers.count > 0 && o.isDue(state.searchAt) {
-		o.searchAnchors()
+		d.searchAt, d.searchDelay = 0, 0
+	} else if d.peers.count > len(d.peers.siblings) && d.pollTimer(d.searchAt) {
+		d.searchAnchors()
 	}
-	o.closeVisitors()
+	d.closeVisitors()
 }
 
 // visitEndpoints asks the next bootstrap relay for referrals. A relay without anchors also dials
 // remembered endpoints; at first only those, so that a restart costs the bootstrap relays nothing.
-func (o *Overlay) visitEndpoints(isIsolated bool) {
-	state, maxDelay := &o.discovery, maxVisitDelay
+func (d *discovery) visitEndpoints(isIsolated bool) {
+	maxDelay := maxVisitDelay
 	if isIsolated {
 		maxDelay = maxIsolatedVisitDelay
-		for range min(len(state.remembered), anchorCount) {
-			o.links.Connect(o.now, rotateEndpoints(state.remembered), identity.RelayID{})
+		for range min(len(d.remembered), anchorCount) {
+			d.links.Connect(d.now, rotateEndpoints(d.remembered), identity.RelayID{})
 		}
 	}
-	if state.visitDelay == 0 && len(state.remembered) > 0 {
-		state.revisitAt = o.now.Add(time.Duration(o.random.Int64N(int64(maxVisitDelay))))
-	} else if len(state.bootstrap) > 0 {
-		endpoint := rotateEndpoints(state.bootstrap)
-		if peer := o.findPeer(o.links.FindByEndpoint(endpoint)); peer != nil {
-			o.requestReferrals(peer, true)
+	if d.visitDelay == 0 && len(d.remembered) > 0 {
+		d.revisitAt = d.now.Add(time.Duration(d.random.Int64N(int64(maxVisitDelay))))
+	} else if len(d.dialer.bootstrap) > 0 {
+		endpoint := rotateEndpoints(d.dialer.bootstrap)
+		if peer := d.peers.findPeer(d.links.FindByEndpoint(endpoint)); peer != nil && !peer.isSibling {
+			d.requestReferrals(peer, true)
 		} else {
-			o.links.Connect(o.now, endpoint, identity.RelayID{})
-			if !slices.Contains(state.visiting, endpoint) {
-				state.visiting = append(state.visiting, endpoint)
+			d.links.Connect(d.now, endpoint, identity.RelayID{})
+			if !slices.Contains(d.visiting, endpoint) {
+				d.visiting = append(d.visiting, endpoint)
 			}
 		}
 	}
-	state.visitDelay = doubleDelay(state.visitDelay, minVisitDelay, maxDelay)
-	state.visitAt = o.startTimer(o.addJitter(state.visitDelay))
+	d.visitDelay = doubleDelay(d.visitDelay, minVisitDelay, maxDelay)
+	d.visitAt = d.startTimer(d.addJitter(d.visitDelay))
 }
 
 // rotateEndpoints moves the first endpoint to the end and returns it.
@@ -150,46 +149,45 @@ func rotateEndpoints(endpoints []netip.AddrPort) netip.AddrPort {
 }
 
 // continueVisit sends the referral request of a visit whose handshake has succeeded.
-func (o *Overlay) continueVisit(peer *peerState, info link.Info) {
-	if index := slices.Index(o.discovery.visiting, info.Endpoint); index >= 0 {
-		o.discovery.visiting = slices.Delete(o.discovery.visiting, index, index+1)
-		o.requestReferrals(peer, true)
+func (d *discovery) continueVisit(peer *peerState, info link.Info) {
+	if index := slices.Index(d.visiting, info.Endpoint); index >= 0 {
+		d.visiting = slices.Delete(d.visiting, index, index+1)
+		d.requestReferrals(peer, true)
 	}
 }
 
-func (o *Overlay) searchAnchors() {
-	state := &o.discovery
-	for peer := range o.listPeersFromRandom() {
+func (d *discovery) searchAnchors() {
+	for peer := range d.peers.listFromRandom() {
 		if !peer.awaitsReferral {
-			o.considerAnchor(peer)
+			d.considerAnchor(peer)
 		}
 	}
-	if anchor := o.pickAnchor(); anchor != nil && state.searchDelay > 0 && o.countUsefulAnchors() < anchorCount {
-		o.requestReferrals(anchor, false)
+	if anchor := d.pickAnchor(); anchor != nil && d.searchDelay > 0 && d.countUsefulAnchors() < anchorCount {
+		d.requestReferrals(anchor, false)
 	}
-	state.searchDelay = doubleDelay(state.searchDelay, minSearchDelay+2*o.peers.roundTrip, maxSearchDelay)
-	state.searchAt = o.startTimer(o.addJitter(state.searchDelay))
+	d.searchDelay = doubleDelay(d.searchDelay, minSearchDelay+2*d.roundTrip, maxSearchDelay)
+	d.searchAt = d.startTimer(d.addJitter(d.searchDelay))
 }
 
 // isUseful reports whether peer can be the first hop of a lookup in the active epoch.
-func (o *Overlay) isUseful(peer *peerState) bool {
-	return peer.hostsAccounts && !peer.isDistrusted() && (o.active == nil || o.active.isHeldBy(peer.handle))
+func (d *discovery) isUseful(peer *peerState) bool {
+	return peer.accountCount > 0 && !peer.host.isDistrusted() && d.holdsActiveEpoch(peer)
 }
 
-func (o *Overlay) countUsefulAnchors() int {
+func (d *discovery) countUsefulAnchors() int {
 	count := 0
-	for _, anchor := range o.discovery.anchors {
-		if o.isUseful(anchor) {
+	for _, anchor := range d.anchors {
+		if d.isUseful(anchor) {
 			count++
 		}
 	}
 	return count
 }
 
-func (o *Overlay) areAnchorsJoined() bool {
+func (d *discovery) areAnchorsJoined() bool {
 	balance := 0
-	for _, anchor := range o.discovery.anchors {
-		if anchor.isJoined && anchor.hostsAccounts {
+	for _, anchor := range d.anchors {
+		if anchor.isJoined && anchor.accountCount > 0 {
 			balance++
 		} else {
 			balance--
@@ -198,55 +196,60 @@ func (o *Overlay) areAnchorsJoined() bool {
 	return balance >= 0
 }
 
-func (o *Overlay) pickAnchor() *peerState {
-	if anchors := o.discovery.anchors; len(anchors) > 0 {
-		return anchors[o.random.IntN(len(anchors))]
+// pickFirstHop returns a random peer whose choice does not depend on the ring, or nil.
+func (d *discovery) pickFirstHop() *peerState {
+	if siblings := d.peers.siblings; len(siblings) > 0 && d.countUsefulAnchors() == 0 {
+		return siblings[d.random.IntN(len(siblings))]
+	}
+	return d.pickAnchor()
+}
+
+func (d *discovery) pickAnchor() *peerState {
+	if anchors := d.anchors; len(anchors) > 0 {
+		return anchors[d.random.IntN(len(anchors))]
 	}
 	return nil
 }
 
 // considerAnchor makes peer an anchor if there is a vacancy, or if it is useful and an anchor is not.
-func (o *Overlay) considerAnchor(peer *peerState) {
-	state := &o.discovery
-	if peer.isAnchor || !peer.isGreeted || peer.silentSince != 0 {
+func (d *discovery) considerAnchor(peer *peerState) {
+	if peer.isPinned() || !peer.isGreeted() || peer.silentSince != 0 {
 		return
 	}
-	if len(state.anchors) == anchorCount {
-		index := slices.IndexFunc(state.anchors, func(anchor *peerState) bool { return !o.isUseful(anchor) })
-		if index < 0 || !o.isUseful(peer) {
+	if len(d.anchors) == anchorCount {
+		index := slices.IndexFunc(d.anchors, func(anchor *peerState) bool { return !d.isUseful(anchor) })
+		if index < 0 || !d.isUseful(peer) {
 			return
 		}
-		o.removeAnchor(state.anchors[index])
+		d.removeAnchor(d.anchors[index])
 	}
-	if state.anchoredAt == 0 {
-		state.anchoredAt = o.now
+	if d.anchoredAt == 0 {
+		d.anchoredAt = d.now
 	}
-	state.anchors, peer.isAnchor = append(state.anchors, peer), true
-	o.updateHold(peer)
-	o.probeThrough(peer)
+	d.anchors, peer.isAnchor = append(d.anchors, peer), true
+	d.hosts.markChanged(peer.host.id)
+	d.probeThrough(peer)
 }
 
-func (o *Overlay) removeAnchor(peer *peerState) {
-	state := &o.discovery
-	if index := slices.Index(state.anchors, peer); index >= 0 {
-		state.anchors, peer.isAnchor = slices.Delete(state.anchors, index, index+1), false
-		o.updateHold(peer)
-		state.searchAt, state.searchDelay = 0, 0
-		if len(state.anchors) == 0 {
-			state.visitDelay, state.visitAt = minVisitDelay, min(state.visitAt, o.startTimer(minVisitDelay))
+func (d *discovery) removeAnchor(peer *peerState) {
+	if index := slices.Index(d.anchors, peer); index >= 0 {
+		d.anchors, peer.isAnchor = slices.Delete(d.anchors, index, index+1), false
+		d.hosts.markChanged(peer.host.id)
+		d.searchAt, d.searchDelay = 0, 0
+		if len(d.anchors) == 0 {
+			d.visitDelay, d.visitAt = minVisitDelay, min(d.visitAt, d.startTimer(minVisitDelay))
 		}
 	}
 }
 
 // isAlone reports whether a view that has no remote entry should stop waiting for one.
-func (o *Overlay) isAlone(v *view) bool {
-	state := &o.discovery
-	switch since := max(state.anchoredAt, v.builder.startedAt); {
-	case len(state.anchors) == 0:
-		return len(state.bootstrap) == 0 && (len(state.remembered) == 0 || o.isDue(since.Add(aloneDelay)))
-	case slices.ContainsFunc(state.anchors, func(anchor *peerState) bool { return anchor.hostsAccounts }):
-		return o.isDue(since.Add(maxJoinDelay))
+func (d *discovery) isAlone(waitingSince clock.Instant) bool {
+	switch since := max(d.anchoredAt, waitingSince); {
+	case len(d.anchors) == 0:
+		return len(d.dialer.bootstrap) == 0 && (len(d.remembered) == 0 || d.pollTimer(since.Add(aloneDelay)))
+	case slices.ContainsFunc(d.anchors, func(anchor *peerState) bool { return anchor.accountCount > 0 }):
+		return d.pollTimer(since.Add(maxJoinDelay))
 	default:
-		return o.isDue(since.Add(aloneDelay))
+		return d.pollTimer(since.Add(aloneDelay))
 	}
 }

@@ -2,77 +2,44 @@ package overlay
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// predecessorLifetime is how long the previously active epoch keeps a full table: the lifetime
-// of the messages pinned to it.
-const predecessorLifetime = 5 * time.Minute
+const (
+	// predecessorLifetime is how long the previously active epoch keeps a full table: the lifetime
+	// of the messages pinned to it.
+	predecessorLifetime = 5 * time.Minute
+	// A view waits at most maxBaseWait for a built one, from which relinking is far cheaper than a join.
+	maxBaseWait = 30 * time.Second
+	// Superseded epochs are rebuilt one by one, newest first, but at most supersededStartInterval apart.
+	supersededStartInterval = 3 * time.Second
+)
 
-// AddEpoch implements epoch.Observer.
-func (o *Overlay) AddEpoch(now clock.Instant, added *epoch.Epoch) {
-	o.beginInput(now)
-	v := newView(added, slices.Clip(o.accounts.ids))
-	o.views = append(o.views, v)
-	o.rankViews()
-	for peer := range o.peers.listAll() {
-		index := slices.IndexFunc(peer.otherEpochs, func(held heldEpoch) bool { return held.tag == added.Tag })
-		if index >= 0 {
-			o.setEpochHeld(v, peer, o.checkDigest(v, peer.otherEpochs[index]))
-		}
-	}
+// viewSet holds the views, and shares the overlay's time among them.
+type viewSet struct {
+	*services
+	getActivationTime func(clock.Instant, *epoch.Epoch) clock.Instant
+	// handleNewMembers reports that more accounts may be advertised.
+	handleNewMembers func()
+
+	views     []*view // in order of priority: active, upcoming, superseded
+	active    *view
+	audits    auditTimer
+	follows   followFiller
+	turn      int           // counts calls of advanceRings
+	startedAt clock.Instant // when a view was last announced
 }
 
-// ActivateEpoch implements epoch.Observer.
-func (o *Overlay) ActivateEpoch(now clock.Instant, active *epoch.Epoch) {
-	o.beginInput(now)
-	for _, v := range o.views {
-		v.reduceAt = clock.Never
-	}
-	if o.active != nil {
-		o.active.reduceAt = o.startTimer(predecessorLifetime)
-	}
-	o.active = o.findView(active.Tag)
-	o.active.repair.retryNow()
-	o.rankViews()
-	o.restartAudit()
-	o.startPeerPass() // moves the keepalives to the new nearest neighbours
-}
-
-// RemoveEpoch implements epoch.Observer. Peers learn of the removal with the next hello: no
-// message is pinned to the epoch any more, so it does not justify a packet on every link.
-func (o *Overlay) RemoveEpoch(now clock.Instant, removed *epoch.Epoch) {
-	o.beginInput(now)
-	v := o.findView(removed.Tag)
-	o.views = slices.DeleteFunc(o.views, func(held *view) bool { return held == v })
-	o.cancelTasks(v)
-	for peer := range o.peers.listAll() {
-		if entries := v.peerEntries[peer.handle]; entries != nil {
-			for kind, count := range entries.counts {
-				peer.entryCounts[kind] -= count
-			}
-			o.updateHold(peer)
-		}
-	}
-	o.rankViews()
-}
-
-// Table implements forward.Topology. It returns an empty table for an epoch that is not held.
-func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
-	if v := o.findView(held.Tag); v != nil {
-		return &v.table
-	}
-	return &route.Table{}
-}
-
-func (o *Overlay) findView(tag epoch.Tag) *view {
-	for _, v := range o.views {
+func (s *viewSet) findView(tag epoch.Tag) *view {
+	for _, v := range s.views {
 		if v.epoch.Tag == tag {
 			return v
 		}
@@ -81,16 +48,15 @@ func (o *Overlay) findView(tag epoch.Tag) *view {
 }
 
 // findSharedView returns the view with tag if both this relay and peer have announced it.
-func (o *Overlay) findSharedView(peer *peerState, tag epoch.Tag) *view {
-	if v := o.findView(tag); v != nil && v.isAnnounced && v.isHeldBy(peer.handle) {
+func (s *viewSet) findSharedView(peer *peerState, tag epoch.Tag) *view {
+	if v := s.findView(tag); v != nil && v.isAnnounced && v.table.isBound(peer) {
 		return v
 	}
 	return nil
 }
 
-// findBaseView returns the best view other than v in which lookups can be routed, or nil.
-func (o *Overlay) findBaseView(v *view) *view {
-	for _, base := range o.views {
+func (s *viewSet) findBase(v *view) *view {
+	for _, base := range s.views {
 		if base != v && base.isBuilt {
 			return base
 		}
@@ -98,52 +64,252 @@ func (o *Overlay) findBaseView(v *view) *view {
 	return nil
 }
 
-func (o *Overlay) isUpcoming(v *view) bool {
-	return o.active != nil && v.epoch.Number > o.active.epoch.Number
+// findPredecessor returns the view of the epoch before v's, if v's is the newest.
+func (s *viewSet) findPredecessor(v *view) (predecessor *view) {
+	for _, other := range s.views {
+		if other.epoch.Number > v.epoch.Number {
+			return nil
+		}
+		if other.epoch.Number+1 == v.epoch.Number {
+			predecessor = other
+		}
+	}
+	return predecessor
+}
+
+func (s *viewSet) holdsActiveEpoch(peer *peerState) bool {
+	return s.active == nil || s.active.table.isBound(peer)
+}
+
+func (s *viewSet) getActiveCounts(counted *host) entryCounts {
+	if s.active == nil {
+		return entryCounts{}
+	}
+	return s.active.table.getHostCounts(counted)
+}
+
+// addView binds the peers that have named the epoch, and those that hold its predecessor.
+func (s *viewSet) addView(added *epoch.Epoch) {
+	v := newView(s.services, s, added)
+	v.relinker.isPunctual = s.active != nil && s.active.isBuilt && added.Number > s.active.epoch.Number
+	predecessor := s.findPredecessor(v)
+	s.views = append(s.views, v)
+	s.rankViews()
+	for peer := range s.peers.listAll() {
+		if index := slices.IndexFunc(peer.otherEpochs, func(held heldEpoch) bool { return held.tag == added.Tag }); index >= 0 {
+			v.setBound(peer, s.checkDigest(v, peer.otherEpochs[index]))
+		} else if predecessor != nil && predecessor.table.isBound(peer) {
+			v.setBound(peer, true)
+		}
+	}
+}
+
+// checkDigest reports whether a peer's addresses equal this relay's. A mismatch does not show which
+// of the two is wrong, so the link stays, for gossip and replication. After a second one this relay
+// probably is, and peers must not presume that it holds the epoch.
+func (s *viewSet) checkDigest(v *view, held heldEpoch) bool {
+	if held.digest == v.describeEpoch().digest {
+		return true
+	}
+	s.counters.digestMismatch.Increment()
+	v.mismatchedCount++
+	if v.mismatchedCount == 2 && v.isAnnounced {
+		s.announcer.correctAllPeers()
+	}
+	return false
+}
+
+// handleAnnounced tells of v the peers that do not presume it.
+func (s *viewSet) handleAnnounced(v *view) {
+	predecessor := s.findPredecessor(v)
+	isPresumed := predecessor != nil && predecessor.isAnnounced && v.mismatchedCount < 2
+	s.startedAt = s.now
+	s.announcer.invalidateHello()
+	for peer := range s.peers.listAll() {
+		if !isPresumed || len(peer.otherEpochs) > 0 {
+			s.announcer.updatePeer(peer)
+		}
+		peer.otherEpochs = slices.DeleteFunc(peer.otherEpochs, func(held heldEpoch) bool { return held.tag == v.epoch.Tag })
+	}
+	s.handleNewMembers()
+}
+
+func (s *viewSet) activateView(v *view) {
+	for _, other := range s.views {
+		other.reduceAt = clock.Never
+	}
+	if s.active != nil {
+		s.active.reduceAt = s.startTimer(predecessorLifetime)
+	}
+	s.active = v
+	s.rankViews()
+	v.slots.endRetryDelay()
+	s.audits.restartAudits()
+	s.holder.reviewAllHolds()
+	// A late relay learns from these hellos that it is late, and then tells all of its peers.
+	for peer := range s.peers.listAll() {
+		if v.isAnnounced && (peer.isAnchor || !v.table.isBound(peer) && peer.hold != holdNone) {
+			s.announcer.repeatHello(peer)
+		}
+	}
+}
+
+// removeView tells no peer: no message is pinned to the epoch any more, so it does not justify a
+// packet on every link.
+func (s *viewSet) removeView(v *view) {
+	s.views = slices.DeleteFunc(s.views, func(held *view) bool { return held == v })
+	v.isRemoved = true
+	v.table.discardCounts()
+	s.rankViews()
 }
 
 // rankViews sorts the views by priority and decides which are reduced.
-func (o *Overlay) rankViews() {
-	if o.active == nil {
+func (s *viewSet) rankViews() {
+	if s.active == nil {
 		return
 	}
+	activeNumber := s.active.epoch.Number
 	getRank := func(v *view) uint64 {
-		if v.epoch.Number >= o.active.epoch.Number {
-			return v.epoch.Number - o.active.epoch.Number
+		if v.epoch.Number >= activeNumber {
+			return v.epoch.Number - activeNumber
 		}
 		return math.MaxUint64 - v.epoch.Number
 	}
-	slices.SortStableFunc(o.views, func(a, b *view) int { return cmp.Compare(getRank(a), getRank(b)) })
-	for index, v := range o.views {
-		isFull := v == o.active || index == 1 && o.isUpcoming(v) || v.reduceAt != clock.Never
-		o.setReduced(v, !isFull)
+	slices.SortStableFunc(s.views, func(a, b *view) int { return cmp.Compare(getRank(a), getRank(b)) })
+	for index, v := range s.views {
+		switch {
+		case v == s.active:
+			v.role = roleActive
+		case v.epoch.Number > activeNumber:
+			v.role = roleUpcoming
+		default:
+			v.role = roleSuperseded
+		}
+		v.setReduced(v != s.active && (index > 1 || v.role != roleUpcoming) && v.reduceAt == clock.Never)
 	}
 }
 
-func (o *Overlay) setReduced(v *view, isReduced bool) {
-	if v.isReduced != isReduced {
-		v.isReduced = isReduced
-		v.follows.selector, v.follows.selectAt = nil, o.startTimer(0) // ends with a review of every peer
-		o.scheduleFarPass(v, 0)
+// advanceRings gives the active view the first use of every other budget, and the other views take
+// turns at the rest. Each view has its own task window, so none can starve another.
+func (s *viewSet) advanceRings() {
+	if s.active == nil {
+		return
+	}
+	if s.audits.pollAudit() {
+		s.addProbes(s.discovery.pickFirstHop(), 1)
+	}
+	s.turn++
+	first := s.turn % 2 * (1 + s.turn/2%max(len(s.views)-1, 1))
+	for offset := range s.views {
+		v := s.views[(first+offset)%len(s.views)]
+		if !v.isAnnounced && s.pollStart(v) {
+			v.prepareAnnouncement(func() time.Duration { return s.getLeadTime(v) })
+		}
+		if v.isAnnounced {
+			v.advanceRing()
+		}
 	}
 }
 
-func (o *Overlay) advanceView(v *view) {
-	if o.isDue(v.reduceAt) {
-		v.reduceAt = clock.Never
-		o.setReduced(v, true)
+// pollStart reports whether a view that is not announced may start.
+func (s *viewSet) pollStart(v *view) bool {
+	switch {
+	case v == s.active || len(v.members.accounts) > 0:
+		return true
+	case s.findBase(v) == nil:
+		return s.pollTimer(max(v.addedAt, s.startedAt).Add(maxBaseWait))
+	case v.role == roleUpcoming || v.isInDemand:
+		return true
 	}
-	if !v.isAnnounced && v != o.active && o.findBaseView(v) == nil {
-		return // relinking from a built ring is far cheaper than a second join
+	previous := s.views[slices.Index(s.views, v)-1]
+	return previous.role != roleSuperseded || previous.isBuilt || previous.isAnnounced && s.pollTimer(s.startedAt.Add(supersededStartInterval))
+}
+
+func (s *viewSet) getLeadTime(v *view) time.Duration {
+	if v.role != roleUpcoming {
+		return 0
 	}
-	if !o.resolveMembers(v) {
-		return
+	return s.getActivationTime(s.now, v.epoch).Sub(s.now)
+}
+
+func (s *viewSet) advanceBackground() {
+	for _, v := range s.views {
+		if s.pollTimer(v.reduceAt) {
+			v.reduceAt = clock.Never
+			v.setReduced(true)
+		}
+		if v.isAnnounced {
+			v.advanceBackground()
+		}
 	}
-	if hasFollows := o.advanceFollowSelection(v); !v.isAnnounced && (!hasFollows || !o.announceView(v)) {
-		return
+	if s.active != nil {
+		s.follows.advance(s.active)
 	}
-	o.advanceReview(v)
-	o.advanceRepair(v)
-	o.advanceBuilder(v)
-	o.advanceProbes(v)
+}
+
+func (s *viewSet) hasUrgentWork() bool { return slices.ContainsFunc(s.views, (*view).hasUrgentWork) }
+
+func (s *viewSet) scheduleSweeps() {
+	for _, v := range s.views {
+		v.sweeper.scheduleSweep(0)
+	}
+}
+
+// addProbes probes every full view through a peer that may belong to another ring.
+func (s *viewSet) addProbes(via *peerState, count int) {
+	for _, v := range s.views {
+		if via != nil && !v.isReduced && v.table.isBound(via) {
+			v.prober.addProbes(via, count)
+		}
+	}
+}
+
+func (s *viewSet) probeThrough(peer *peerState) { s.addProbes(peer, probesPerNewLink) }
+
+func (s *viewSet) handleProbeSuccess() {
+	s.audits.restartAudits()
+	s.follows.endBackOff(minFollowPassDelay)
+}
+
+func (s *viewSet) handleRoundEnd() { s.handleNewMembers() }
+
+func (s *viewSet) handleBuilt(v *view) {
+	if !v.isReduced {
+		s.audits.restartAudits()
+	}
+	if !s.holder.isJoined {
+		s.holder.isJoined = true
+		s.holder.scheduleRebalancing()
+		s.follows.refillAt = s.startTimer(followStartDelay)
+		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)
+	}
+	s.wakeAt(s.now) // other views can relink from this one
+}
+
+// listTranslations yields each view that lists account of source with the same key, and its index there.
+func (s *viewSet) listTranslations(source *epochRing, account graph.Index) iter.Seq2[*view, graph.Index] {
+	return func(yield func(*view, graph.Index) bool) {
+		for _, v := range s.views {
+			if translated, exists := v.translateAccount(source, account); exists && !yield(v, translated) {
+				return
+			}
+		}
+	}
+}
+
+func (s *viewSet) shareEntry(source *view, peer *peerState, entry route.Entry) {
+	for v, account := range s.listTranslations(source.epochRing, entry.Account) {
+		if v != source && v.isAnnounced && v.table.isBound(peer) {
+			v.offerEntry(peer, account, entry.Flags&route.Verified, !v.isReduced)
+		}
+	}
+}
+
+// handleLivenessChange follows the start or end of a suspicion.
+func (s *viewSet) handleLivenessChange(peer *peerState) {
+	for _, v := range s.views {
+		if v.table.isBound(peer) {
+			v.handleLivenessChange(peer.host, !peer.isSuspected)
+		}
+	}
 }

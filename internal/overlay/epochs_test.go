@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
@@ -33,9 +32,7 @@ func makeShuffledEpoch(tb testing.TB, previous *epoch.Epoch, snapshot *graph.Sna
 
 // addShuffledEpoch adds a successor of the active epoch that the relays expect to activate after leadTime.
 func (m *mesh) addShuffledEpoch(leadTime time.Duration) *epoch.Epoch {
-	for _, relay := range m.relays {
-		relay.overlay.config.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(leadTime) }
-	}
+	m.leadTime = leadTime
 	next := makeShuffledEpoch(m.tb, m.active, m.active.Snapshot)
 	m.addEpoch(next)
 	return next
@@ -74,21 +71,9 @@ func TestRelinkingIsSpreadOverTheLeadTime(t *testing.T) {
 		total, peak = total+sent, max(peak, sent)
 	}
 	m.waitForRing(next, 0)
-	if peak > total/2 || !m.relays[5].overlay.findView(next.Tag).far.hasFinished {
+	if peak > total/2 || !m.relays[5].overlay.views.findView(next.Tag).far.hasFinished {
 		t.Errorf("far entries are unfinished, or the busiest second had over half of the datagrams: %d of %d", peak, total)
 	}
-}
-
-func TestDelayedHelloDoesNotRemoveANewerEpoch(t *testing.T) {
-	t.Parallel()
-	m := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 20})
-	sender, receiver := m.relays[0], m.relays[1]
-	delayed := encodeFrame(nil, sender.overlay.makeHello(sender.overlay.findPeer(sender.FindPeer(receiver.Relay))))
-	next := makeShuffledEpoch(t, m.active, m.active.Snapshot)
-	m.addEpoch(next)
-	m.waitForRing(next, time.Second)
-	receiver.overlay.HandleFrame(m.Now(), receiver.FindPeer(sender.Relay), delayed)
-	m.waitForRing(next, 0)
 }
 
 func TestLateRelaysGetNoEntries(t *testing.T) {

@@ -1,222 +1,259 @@
 package overlay
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 const (
 	farRepairDelay    = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
 	farRefreshDelay   = 10 * time.Second // after a change of nearest neighbour, or a failed task
+	farRepairDuration = 10 * time.Second // over which a later pass is spread
+	// passIntervalPerMember keeps the passes of a large relay to about 1% of a core.
+	passIntervalPerMember = 500 * time.Microsecond
+	// overloadedFarInterval separates the tasks while links are overloaded, which may be for good.
+	overloadedFarInterval = time.Second
+
 	stableRingDelay   = 250 * time.Millisecond
 	maxStableRingWait = 20 * time.Second
-
-	spacingUnit       = 256 // the fixed-point form of 1 rank
-	maxSpacingSamples = 512
-	// reducedFarMembers keep their far entries in a reduced view.
-	reducedFarMembers = 8
 )
 
-// farPass fills the ring slots above level 0, one level and side at a time.
+// farStage is the state of a farLinker.
+type farStage uint8
+
+const (
+	farIdle farStage = iota
+	// farWaiting delays the first pass until the nearest neighbours stop changing, since entries chosen
+	// while other relays join would be replaced.
+	farWaiting
+	farFilling
+)
+
+// farLinker looks up the backups and band entries that the table lacks, in passes over all members.
 //
-// A counted level is at most contactsPerSide offsets beyond the previous one, whose relay therefore
-// knows the exact account. Any other level is estimated from the density of live accounts.
-type farPass struct {
-	startAt      clock.Instant // of the next pass
-	startedAt    clock.Instant
-	isRunning    bool
-	isFilling    bool  // the running pass has stopped waiting for the ring
-	hasFinished  bool  // at least once
-	offsets      []int // by level
-	spacing      int64 // mean ranks between live accounts, times spacingUnit; 0 if unknown
-	level        int
-	direction    side
-	member       int
-	runningCount int
+// A pass takes one level and side at a time. Each level's lookups then travel over the previous
+// level, and the second side is mostly filled by the requests of other relays.
+type farLinker struct {
+	*epochState
+	selector *ringSelector
+	slots    *slotTable
+	nearest  *nearestLinker
+	sweeper  *sweeper
+
+	group       taskGroup
+	stage       farStage
+	hasFinished bool          // at least one pass
+	startAt     clock.Instant // of the next pass
+	startedAt   clock.Instant
+	schedule    period
+	lastTaskAt  clock.Instant
+
+	level     int
+	direction side
+	member    int
 }
 
-// estimateGap returns the expected number of ranks that offset live accounts span.
-func (p *farPass) estimateGap(offset int) int {
-	return int(min((int64(offset)*p.spacing+spacingUnit/2)/spacingUnit, math.MaxInt32/8))
-}
-
-func (p *farPass) isCounted(level int) bool {
-	return p.offsets[level]-p.offsets[level-1] <= contactsPerSide
-}
-
-func (v *view) estimateSpacing() int64 {
-	var gapSum, sampleCount int64
-	for index := range min(len(v.slots[0]), maxSpacingSamples) {
-		if gap := v.measureSlotGap(slotID(index)); gap > 0 && v.slots[0][index].flags&slotConfirmed != 0 {
-			gapSum += int64(gap)
-			sampleCount++
-		}
-	}
-	return gapSum * spacingUnit / max(sampleCount, 1)
-}
-
-func (o *Overlay) scheduleFarPass(v *view, delay time.Duration) {
-	if v.isBuilt {
-		v.far.startAt = min(v.far.startAt, o.startTimer(delay))
+func (f *farLinker) schedulePass(delay time.Duration) {
+	if f.isBuilt {
+		earliest := f.startedAt.Add(time.Duration(f.members.countMembers()) * passIntervalPerMember)
+		f.startAt = min(f.startAt, f.startTimer(max(delay, earliest.Sub(f.now))))
 	}
 }
 
-func (o *Overlay) advanceFarPass(v *view) {
-	pass := &v.far
-	if !pass.isRunning {
-		if !o.isDue(pass.startAt) {
-			return
-		}
-		*pass = farPass{
-			startAt: clock.Never, isRunning: true, hasFinished: pass.hasFinished, level: 1, startedAt: o.now,
-			offsets: o.limits.ListRingOffsets(len(v.memberIndexes)), spacing: v.estimateSpacing(),
-		}
+func (f *farLinker) advance() {
+	if f.stage == farIdle && f.pollTimer(f.startAt) {
+		f.stage, f.startAt, f.startedAt = farWaiting, clock.Never, f.now
 	}
-	if !o.resizeFarSlots(v) || !o.waitForStableRing(v) {
-		return
+	if f.stage == farWaiting && (f.hasFinished || f.pollStableRing()) {
+		f.beginPass()
 	}
-	isPaced := pass.hasFinished || v.builder.relinkCount > 0
-	for pass.level < len(pass.offsets) {
-		for ; 2*pass.member < len(v.slots[pass.level]); pass.member++ {
-			if o.budget -= entryCost; v.repair.queue.Len() > 0 || !o.hasTaskCapacity(false) || isPaced && !o.hasPace(v) {
-				return
-			}
-			if id := makeSlotID(pass.level, pass.member, pass.direction); o.needsFarEntry(v, id) {
-				state := farTask{overlay: o, id: id}
-				pass.runningCount++
-				if o.startTask(v, state.runStep) && isPaced {
-					v.pace.Charge(1)
-				}
-			}
+	if f.stage == farFilling && f.fillLevels() {
+		if !f.hasFinished {
+			f.schedulePass(farRefreshDelay)
 		}
-		if pass.runningCount > 0 {
-			return // the next side is partly filled by peers' requests, and the next level builds on this one
-		}
-		pass.level, pass.direction, pass.member = pass.level+int(pass.direction), pass.direction.getOpposite(), 0
+		f.stage, f.hasFinished = farIdle, true
+		f.wakeAt(f.startAt)
 	}
-	if !pass.hasFinished {
-		o.setPace(v, repairPaceDuration)
-		o.scheduleFarPass(v, farRefreshDelay) // the informants' own entries may have been incomplete
-	}
-	pass.isRunning, pass.hasFinished = false, true
-	o.wakeAt(pass.startAt)
 }
 
-// waitForStableRing reports whether the pass may go on. The first one waits until the nearest
-// neighbours stop changing, since entries chosen while other relays join would be replaced.
-func (o *Overlay) waitForStableRing(v *view) bool {
-	if pass := &v.far; !pass.isFilling {
-		stableAt := v.builder.changedAt.Add(o.extendTimeout(stableRingDelay) + 2*roundPauseRoundTrips*o.peers.roundTrip)
-		if pass.isFilling = pass.hasFinished || o.isDue(min(stableAt, pass.startedAt.Add(maxStableRingWait))); pass.isFilling {
-			pass.spacing = v.estimateSpacing()
-		}
-	}
-	return v.far.isFilling
+func (f *farLinker) pollStableRing() bool {
+	stableAt := f.nearest.changedAt.Add(f.computeTimeout(stableRingDelay, 2*roundPauseRoundTrips))
+	return f.pollTimer(min(stableAt, f.startedAt.Add(maxStableRingWait)))
 }
 
-// resizeFarSlots gives each level the slots that the limits allow, and reports whether it finished.
-func (o *Overlay) resizeFarSlots(v *view) bool {
-	for level := 1; level < maxRingLevels; level++ {
-		slotCount := 2 * len(v.members)
-		if level >= len(v.far.offsets) {
-			slotCount = 0
-		} else if v.isReduced {
-			slotCount = min(slotCount, 2*reducedFarMembers)
-		}
-		if len(v.slots[level]) == slotCount {
-			continue
-		}
-		for last := len(v.slots[level]) - 1; last >= slotCount; last-- {
-			if o.budget -= entryCost; o.budget <= 0 {
+func (f *farLinker) beginPass() {
+	formerBands := f.selector.bands
+	f.selector.updateBands(f.slots.measureSpacing())
+	if !slices.Equal(formerBands, f.selector.bands) {
+		f.sweeper.scheduleSweep(trimDelay)
+	}
+	if f.hasFinished {
+		f.schedule = period{f.now, farRepairDuration}
+	}
+	f.stage, f.level, f.direction, f.member = farFilling, 1, clockwise, 0
+}
+
+// fillLevels reports whether the pass has ended.
+func (f *farLinker) fillLevels() bool {
+	memberCount := len(f.members.accounts)
+	if f.isReduced {
+		memberCount = min(memberCount, reducedFarMembers)
+	}
+	for f.level < len(f.selector.offsets) {
+		for ; f.member < memberCount; f.member++ {
+			if !f.hasBudget() || !f.fillSlot(makeSlotID(f.member, f.direction), memberCount) {
 				return false
 			}
-			o.assignSlot(v, slotID(last).withLevel(level), noAccount)
-			v.slots[level] = v.slots[level][:last]
 		}
-		v.slots[level] = slices.Concat(v.slots[level], slices.Repeat([]slot{{account: noAccount}}, slotCount-len(v.slots[level])))
+		if f.group.runningCount > 0 {
+			return false
+		}
+		f.level, f.direction, f.member = f.level+int(f.direction), f.direction.getOpposite(), 0
 	}
 	return true
 }
 
-// needsFarEntry reports whether a far slot should get a task. It empties a slot beyond half a turn.
-func (o *Overlay) needsFarEntry(v *view, id slotID) bool {
-	if _, isPublished := v.findPublished(v.members[id.getMember()]); !isPublished {
-		return false
-	}
-	current, level := v.getSlot(id), id.getLevel()
-	expected := v.far.estimateGap(v.far.offsets[level])
-	if expected == 0 || expected > v.epoch.Addresses.Len()/2 {
-		o.assignSlot(v, id, noAccount)
-		return false
-	}
-	if !o.isSlotLive(v, id) {
+// fillSlot starts a task if the slot needs one at the current level. It returns false if that must wait.
+func (f *farLinker) fillSlot(id slotID, memberCount int) bool {
+	searchedLevels, levelBit := &f.slots.slots[id].searchedLevels, uint16(1)<<f.level
+	if !f.claimKnownEntry(id, f.level) {
+		if *searchedLevels&levelBit != 0 {
+			return true
+		}
+		turn := (2*(f.level-1)+int(f.direction))*memberCount + f.member
+		if !f.pollTurn(f.schedule, turn, 2*(len(f.selector.offsets)-1)*memberCount) || !f.pollCapacity() {
+			return false
+		}
+		state := farTask{farLinker: f, id: id, level: f.level}
+		f.lastTaskAt = f.now
+		f.tasks.startTask(&f.group, state.runStep)
 		return true
 	}
-	gap := v.measureSlotGap(id)
-	if v.far.isCounted(level) {
-		return gap <= v.measureSlotGap(id.withLevel(level-1)) || gap > maxCountedGapFactor*expected ||
-			gap > 2*expected && current.flags&slotRechecked == 0
-	}
-	return gap < expected/2 || gap > 2*expected
+	*searchedLevels &^= levelBit
+	return true
 }
 
-// maxCountedGapFactor times the expected gap is more than chance explains: the informant lacked
-// the entries in between.
-const maxCountedGapFactor = 4
+func (f *farLinker) pollCapacity() bool {
+	return f.slots.queue.Len() == 0 && f.tasks.hasCapacity(&f.group, backgroundWindow) &&
+		(!f.isOverloaded() || f.pollTimer(f.lastTaskAt.Add(overloadedFarInterval)))
+}
 
-func (o *Overlay) isSlotLive(v *view, id slotID) bool {
-	account := v.getSlot(id).account
-	if account == noAccount {
+// claimKnownEntry makes a suitable table entry a ring entry for one level of a slot. It reports
+// whether that level is now filled, or needs no entry.
+func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
+	own, direction := f.slots.getOwner(id), id.getSide()
+	f.spendBudget(entryCost)
+	if !f.members.isPublished(own) || level >= len(f.selector.offsets) {
+		return true
+	}
+	if f.selector.offsets[level] == backupOffset {
+		return f.claimBackup(own, direction)
+	}
+	if !f.selector.isBandKept(level, f.members.measureSegment(own, direction)) {
+		return true
+	}
+	entry, gap := f.selector.findBandEntry(own, direction, f.selector.bands[level])
+	if gap > 0 {
+		f.table.addFlags(entry, route.Ring)
+	}
+	return gap > 0
+}
+
+// claimBackup accepts the second live entry, or a member, unless several accounts could precede it.
+func (f *farLinker) claimBackup(own graph.Index, direction side) bool {
+	nearest, exists := f.table.findNeighbour(own, direction)
+	if !exists || nearest.Host == route.Self {
+		return true
+	}
+	second, exists := f.table.findNeighbour(nearest.Account, direction)
+	if !exists || f.measureGap(nearest.Account, second.Account, direction) > f.selector.estimateGap(backupOffset) {
 		return false
 	}
-	entry, _ := v.getEntry(account)
-	return o.isLive(entry)
+	if second.Host != route.Self {
+		f.table.addFlags(second, route.Ring)
+	}
+	return true
 }
 
-// adoptFar uses a peer's request to fill this relay's opposite slot, so that one link serves both.
-func (o *Overlay) adoptFar(v *view, peer *peerState, id slotID, request linkFields) {
-	level := id.getLevel()
-	if v.getSlot(id) == nil || level >= len(v.far.offsets) {
-		return
-	}
-	gap, expected := v.measureGap(request.receiver, request.sender.account, request.side), v.far.estimateGap(v.far.offsets[level])
-	isBetter := !o.isSlotLive(v, id) && gap >= expected/2 && gap <= 2*expected
-	if v.far.isCounted(level) {
-		isBetter = gap > v.measureSlotGap(id.withLevel(level-1)) && gap <= maxCountedGapFactor*expected &&
-			(!o.isSlotLive(v, id) || gap < v.measureSlotGap(id) && !v.leadsToPeer(id.withLevel(level-1), peer.handle))
-	}
-	if isBetter && o.acceptClaim(v, peer, request.sender.account, request.claim) {
-		o.setFar(v, id, request.sender.account)
-	}
+// farTask fills one level of one slot.
+type farTask struct {
+	*farLinker
+	id         slotID
+	level      int
+	candidates []contact // best first
 }
 
-// retainDisplacedNeighbour moves the account of nearest slot id up one level before newcomer, of
-// another relay, replaces it. Otherwise a relay that joins on both sides of an account can be left
-// with the only entry for it, and no retry could avoid that relay.
-func (o *Overlay) retainDisplacedNeighbour(v *view, id slotID, newcomer graph.Index) {
-	entry, _ := v.getEntry(newcomer)
-	if next := id.withLevel(1); v.far.hasFinished && v.getSlot(next) != nil && o.isSlotLive(v, id) && !v.leadsToPeer(id, entry.Peer) {
-		o.setFar(v, next, v.getSlot(id).account)
-	}
-}
-
-func (v *view) leadsToPeer(id slotID, peer link.Peer) bool {
-	current := v.getSlot(id)
-	if current == nil || current.account == noAccount {
+func (f *farTask) runStep(running *task) bool {
+	own := f.slots.getOwner(f.id)
+	switch {
+	case own == noAccount || f.level >= len(f.selector.offsets):
 		return false
+	case running.lookupRing == nil:
+		return f.tasks.startLookup(running, f.epochRing, forward.Request{Target: f.getLookupTarget(), Unreliable: !f.hasFinished})
+	case len(running.tried) == 0:
+		f.candidates = f.rankCandidates(running.contacts)
 	}
-	entry, _ := v.getEntry(current.account)
-	return entry.Peer == peer
+	for _, candidate := range f.candidates {
+		if entry, exists := f.table.getEntry(candidate.account); exists && entry.Host != route.Self && f.table.isLive(entry) {
+			f.table.addFlags(entry, route.Ring)
+			f.recordSearch()
+			return false
+		}
+		if f.tasks.startLink(running, candidate, linkProposal{linkFar, own, f.id.getSide(), noAccount}) {
+			return true // a valid reply makes the entry
+		}
+	}
+	if len(running.tried) > 0 || running.contacts == nil {
+		f.schedulePass(farRefreshDelay) // after a timeout or a refusal
+	} else {
+		f.recordSearch()
+	}
+	return false
 }
 
-func (o *Overlay) setFar(v *view, id slotID, account graph.Index) {
-	o.assignSlot(v, id, account)
-	if v.far.hasFinished {
-		v.getSlot(id).flags |= slotRechecked
+// recordSearch keeps later passes from repeating a lookup that left the level unfilled. The first
+// pass of a join does not count, because the informants' own entries may have been incomplete.
+func (f *farTask) recordSearch() {
+	if (f.hasFinished || f.schedule != period{}) && !f.claimKnownEntry(f.id, f.level) {
+		f.slots.slots[f.id].searchedLevels |= 1 << f.level
 	}
+}
+
+// getSearchedBand returns the gaps at which the task's level may have its entry.
+func (f *farTask) getSearchedBand() band {
+	if f.selector.offsets[f.level] != backupOffset {
+		return f.selector.bands[f.level]
+	}
+	_, nearestGap, _ := f.slots.findCandidate(f.id)
+	return band{nearestGap + 1, nearestGap, nearestGap + f.selector.estimateGap(maxBackupOffset)}
+}
+
+func (f *farTask) getLookupTarget() graph.Index {
+	return f.getAccountAtGap(f.slots.getOwner(f.id), min(f.getSearchedBand().idealGap, f.countRanks()), f.id.getSide())
+}
+
+// rankCandidates orders the contacts in the band by their deviation from the ideal gap. Accounts on
+// the relay of the nearest entry come last, since they would fail together.
+func (f *farTask) rankCandidates(contacts []contact) []contact {
+	searched, nearestHome := f.getSearchedBand(), f.self
+	if nearest, _, exists := f.slots.findCandidate(f.id); exists {
+		nearestHome = f.makeContact(nearest).relay
+	}
+	measureGap := func(candidate contact) int {
+		return f.measureGap(f.slots.getOwner(f.id), candidate.account, f.id.getSide())
+	}
+	measureCost := func(candidate contact) int {
+		return searched.measureDeviation(measureGap(candidate)) + countTrue(candidate.relay == nearestHome)*searched.maxGap
+	}
+	candidates := slices.DeleteFunc(slices.Clone(contacts), func(candidate contact) bool {
+		return measureGap(candidate) < searched.minGap || measureGap(candidate) > searched.maxGap
+	})
+	slices.SortStableFunc(candidates, func(a, b contact) int { return cmp.Compare(measureCost(a), measureCost(b)) })
+	return candidates
 }

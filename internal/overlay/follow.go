@@ -1,10 +1,12 @@
 package overlay
 
 import (
+	"math"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 const (
@@ -19,7 +21,9 @@ const (
 
 // followSelection holds the accounts for which a view keeps follow entries.
 type followSelection struct {
-	selected followSet
+	*epochState
+	isSelected bool // at least once; until then, copied entries keep their flag
+	selected   followSet
 	// edges is the order of lookups. Short edges shorten strangers' routes most, and an order that
 	// all relays share would send all followers of a hub to its relay at the same time.
 	edges    []followEdge
@@ -28,49 +32,59 @@ type followSelection struct {
 	member   int             // the selector's position
 }
 
-func (o *Overlay) scheduleFollowSelection(v *view) {
-	v.follows.selectAt = min(v.follows.selectAt, o.startTimer(followSelectionDelay))
+// getFlags returns route.Follow if entry is a follow entry.
+func (s *followSelection) getFlags(entry route.Entry) route.Flags {
+	if !s.isSelected {
+		return entry.Flags & route.Follow
+	}
+	if s.selected.contains(entry.Account) {
+		return route.Follow
+	}
+	return 0
 }
 
-// advanceFollowSelection reports whether no selection is in progress.
-func (o *Overlay) advanceFollowSelection(v *view) bool {
-	selection := &v.follows
-	if selection.selector == nil {
-		if !o.isDue(selection.selectAt) {
-			return true
-		}
-		selection.selectAt, selection.member = clock.Never, 0
-		selection.selector = newFollowSelector(v.epoch.Snapshot, v.epoch.Addresses, o.limits.FollowEntries)
+// reviewMember schedules a selection if the member at an index, new or removed, can change the result.
+func (s *followSelection) reviewMember(member int) {
+	if member < s.limits.FollowEntries {
+		s.selectAt = min(s.selectAt, s.startTimer(followSelectionDelay))
 	}
-	for !v.isReduced && selection.member < len(v.members) && o.budget > 0 {
+}
+
+// advance reports whether it has finished a selection.
+func (s *followSelection) advance() bool {
+	if s.selector == nil {
+		if !s.pollTimer(s.selectAt) {
+			return false
+		}
+		s.selectAt, s.member = clock.Never, 0
+		s.selector = newFollowSelector(s.epoch.Snapshot, s.epoch.Addresses, s.limits.FollowEntries)
+	}
+	for !s.isReduced && s.member < min(len(s.members.accounts), s.limits.FollowEntries) && s.hasBudget() {
 		cost, done := 1, true
-		if account := v.members[selection.member]; account != noAccount {
-			cost, done = selection.selector.scanEdges(account, o.budget)
+		if account := s.members.accounts[s.member]; account != noAccount {
+			cost, done = s.selector.scanEdges(account, s.budget)
+		} else {
+			s.selector.edgeOffset = 0
 		}
-		if o.budget -= cost; done {
-			selection.member++
-		}
+		s.spendBudget(cost)
+		s.member += countTrue(done)
 	}
-	if o.budget <= 0 {
+	if !s.hasBudget() {
 		return false
 	}
-	selection.edges, selection.selector = selection.selector.listEdges(), nil
-	selection.selected = newFollowSet(selection.edges)
-	o.budget -= len(selection.selected)
-	o.wakeAt(selection.selectAt)
-	for peer := range o.peers.listAll() {
-		if v.isHeldBy(peer.handle) {
-			o.scheduleReview(v, peer.handle, peerNeedsTrim|peerNeedsCopy)
-		}
-	}
+	s.edges, s.selector = s.selector.listEdges(), nil
+	s.selected, s.isSelected = newFollowSet(s.edges), true
+	s.spendBudget(len(s.selected))
+	s.wakeAt(s.selectAt)
 	return true
 }
 
 // followFiller looks up the missing follow entries of the active view in repeated passes. Its
 // position and back-off outlive epochs, as the entries do.
 type followFiller struct {
+	*services
 	cursor      int
-	credits     int // lookups left in the current second
+	credits     float64 // lookups that may start now
 	refillAt    clock.Instant
 	missCount   int           // in the current pass
 	passDelay   time.Duration // before the current pass
@@ -84,49 +98,53 @@ func (f *followFiller) countSearched(selectedCount int) int {
 	return min(f.cursor, selectedCount)
 }
 
-// restartFollows ends the back-off, because accounts that were missing may now be found.
-func (o *Overlay) restartFollows(delay time.Duration) {
-	o.follows.passDelay, o.follows.refillAt = 0, min(o.follows.refillAt, o.startTimer(delay))
+// endBackOff starts the next pass within delay, because accounts that were missing may now be found.
+func (f *followFiller) endBackOff(delay time.Duration) {
+	f.passDelay, f.refillAt = 0, min(f.refillAt, f.startTimer(delay))
 }
 
-func (o *Overlay) advanceFollows() {
-	v, filler := o.active, &o.follows
-	if v == nil || !v.far.hasFinished || len(v.follows.edges) == 0 || o.limits.FollowLookupsPerSecond == 0 {
+// pollCredit reports whether a lookup may start. Credits arrive on whole seconds.
+func (f *followFiller) pollCredit() bool {
+	if f.credits < 1 && f.pollTimer(f.refillAt) {
+		rate := f.limits.FollowLookupsPerSecond
+		seconds := math.Ceil(min(1/rate, maxFollowPassDelay.Seconds()))
+		f.refillAt = f.now.Add(time.Duration(seconds-1)*time.Second + 1).RoundUp(time.Second)
+		if !f.isOverloaded() {
+			f.credits += rate * seconds
+		}
+		f.wakeAt(f.refillAt)
+	}
+	return f.credits >= 1
+}
+
+func (f *followFiller) advance(v *view) {
+	edges := v.follows.edges
+	if !v.far.hasFinished || len(edges) == 0 || f.limits.FollowLookupsPerSecond == 0 {
 		return
 	}
-	if filler.credits == 0 {
-		if !o.isDue(filler.refillAt) {
+	for ; f.cursor < len(edges); f.cursor++ {
+		if !f.pollCredit() || !f.tasks.hasCapacity(&v.followGroup, backgroundWindow) {
 			return
 		}
-		if filler.refillAt = (o.now + 1).RoundUp(time.Second); !o.isOverloaded() {
-			filler.credits = o.limits.FollowLookupsPerSecond
+		f.spendBudget(entryCost)
+		edge := edges[f.cursor]
+		if _, exists := v.table.getEntry(edge.getRemote()); !exists && v.isEnrolled(edge.getRemote()) {
+			f.credits--
+			f.tasks.startTask(&v.followGroup, func(running *task) bool { return f.runStep(running, edge) })
 		}
 	}
-	for ; filler.cursor < len(v.follows.edges); filler.cursor++ {
-		if o.budget -= 2; filler.credits == 0 || !o.hasTaskCapacity(false) {
-			o.isDue(filler.refillAt)
-			return
-		}
-		edge := v.follows.edges[filler.cursor]
-		if _, exists := v.getEntry(edge.getRemote()); !exists && !v.epoch.Snapshot.PublicKey(edge.getRemote()).IsZero() {
-			if filler.credits--; filler.credits == 0 {
-				o.wakeAt(filler.refillAt)
-			}
-			o.startTask(v, func(running *task) bool { return o.runFollowStep(running, edge) })
-		}
-	}
-	missDelay := time.Duration(filler.missCount) * followMissDelay
-	delay := doubleDelay(filler.passDelay, minFollowPassDelay+missDelay/16, maxFollowPassDelay+missDelay)
-	*filler = followFiller{refillAt: o.startTimer(o.addJitter(delay)), passDelay: delay, hasFinished: true}
+	missDelay := time.Duration(f.missCount) * followMissDelay
+	delay := doubleDelay(f.passDelay, minFollowPassDelay+missDelay/16, maxFollowPassDelay+missDelay)
+	*f = followFiller{services: f.services, refillAt: f.startTimer(f.addJitter(delay)), passDelay: delay, hasFinished: true}
 }
 
-func (o *Overlay) runFollowStep(running *task, edge followEdge) bool {
-	if running.lookupView == nil {
-		return o.startLookup(running, running.view, forward.Request{Target: edge.getRemote(), Unreliable: true})
+func (f *followFiller) runStep(running *task, edge followEdge) bool {
+	if running.lookupRing == nil {
+		return f.tasks.startLookup(running, running.group.ring, forward.Request{Target: edge.getRemote(), Unreliable: true})
 	}
 	found, exists := running.findContact(edge.getRemote())
 	if !exists {
-		o.follows.missCount++
+		f.missCount++
 	}
-	return exists && o.startLink(running, edge.getHosted(), found, followLevel, clockwise)
+	return exists && f.tasks.startLink(running, found, linkProposal{linkFollow, edge.getHosted(), clockwise, noAccount})
 }

@@ -2,7 +2,6 @@ package overlay
 
 import (
 	"encoding/binary"
-	"net/netip"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/geometry"
@@ -12,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-const wireVersion = 1
+const wireVersion = 2
 
 // frameKind is the second byte of a frame. docs/overlay.md gives the layouts.
 type frameKind uint8
@@ -30,6 +29,9 @@ const (
 	kindClaimRequest
 	kindClaimReply
 	kindMoved
+	kindRelease
+	kindExchangeRequest
+	kindAccountList
 )
 
 // Length limits of the lists in a frame.
@@ -37,6 +39,7 @@ const (
 	maxHelloEpochs      = 128
 	maxReferrals        = 8
 	maxAccountsPerFrame = 256
+	maxRanksPerFrame    = 2048
 	contactsPerSide     = 3
 	maxContacts         = 2*contactsPerSide + 1
 )
@@ -84,41 +87,62 @@ func decodeFrame(data []byte) (frame, error) {
 		message = claimReply{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32()), reader.Bool(), readClaim(&reader)}
 	case kindMoved:
 		message = movedFrame{readAccountID(&reader), homeProof{readRelayID(&reader), readClaim(&reader)}}
+	case kindRelease:
+		message = readRelease(&reader)
+	case kindExchangeRequest:
+		message = exchangeRequest{epoch.Tag(reader.Uint64()), reader.Bool()}
+	case kindAccountList:
+		message = readAccountList(&reader)
 	default:
 		return nil, reader.Err()
 	}
 	return message, reader.Finish()
 }
 
-// helloFrame is the first frame on a link. It is repeated when the sender adds an epoch.
+// helloFrame is the first frame on a link. It is repeated before any frame that depends on a change.
 type helloFrame struct {
-	sequence      uint32 // orders hellos, which can be sent unreliably
-	hostsAccounts bool
-	isJoined      bool
-	observed      netip.AddrPort // the receiver's endpoint, as the sender sees it
-	advertised    netip.AddrPort // the sender's Config.Advertise
-	epochs        []heldEpoch
+	helloIdentity
+	accountCount uint32
+	activeNumber uint64 // of the sender's active epoch, or 0
+	epochs       []heldEpoch
+}
+
+// helloIdentity is the part of a link's first hello that decides whether dormant entries return.
+type helloIdentity struct {
+	isJoined         bool
+	accountsDigest   uint64 // see accountSet
+	rememberedDigest uint64 // the receiver's accountsDigest on an earlier link, or 0
+}
+
+// canResume reports whether the sender of h is in the state that the sender of other remembers.
+func (h helloIdentity) canResume(other helloIdentity) bool {
+	return h.isJoined && h.accountsDigest == other.rememberedDigest
 }
 
 type heldEpoch struct {
-	tag    epoch.Tag
-	digest uint64 // prefix of the address table's digest
+	tag      epoch.Tag
+	digest   uint64 // prefix of the address table's digest
+	isShared bool   // the sender believes that the receiver holds the epoch too
 }
 
 func (f helloFrame) appendTo(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(kindHello), wireVersion), f.sequence)
-	buffer = wire.AppendBool(wire.AppendBool(buffer, f.hostsAccounts), f.isJoined)
-	buffer = wire.AppendEndpoint(wire.AppendEndpoint(buffer, f.observed), f.advertised)
+	buffer = wire.AppendBool(append(buffer, byte(kindHello), wireVersion), f.isJoined)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, f.accountsDigest), f.rememberedDigest)
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(buffer, f.accountCount), f.activeNumber)
 	return appendList(buffer, f.epochs, func(buffer []byte, held heldEpoch) []byte {
-		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(held.tag)), held.digest)
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, uint64(held.tag)), held.digest)
+		return wire.AppendBool(buffer, held.isShared)
 	})
 }
 
 func readHello(reader *wire.Reader) helloFrame {
-	return helloFrame{reader.Uint32(), reader.Bool(), reader.Bool(), readEndpoint(reader), readEndpoint(reader),
+	return helloFrame{
+		helloIdentity{reader.Bool(), reader.Uint64(), reader.Uint64()},
+		reader.Uint32(), reader.Uint64(),
 		readList(reader, maxHelloEpochs, func(reader *wire.Reader) heldEpoch {
-			return heldEpoch{epoch.Tag(reader.Uint64()), reader.Uint64()}
-		})}
+			return heldEpoch{epoch.Tag(reader.Uint64()), reader.Uint64(), reader.Bool()}
+		}),
+	}
 }
 
 // pingFrame only elicits the transport's acknowledgement.
@@ -173,72 +197,6 @@ type withdrawFrame struct{ accounts []identity.AccountID }
 
 func (f withdrawFrame) appendTo(buffer []byte) []byte {
 	return appendList(append(buffer, byte(kindWithdraw)), f.accounts, appendAccountID)
-}
-
-// linkFields pair an account of the sender with an account of the receiver.
-type linkFields struct {
-	tag      epoch.Tag
-	token    uint64 // 0 in a reply that answers no request
-	level    uint8  // index into the ring offsets, or followLevel
-	side     side   // of receiver on which sender lies
-	receiver graph.Index
-	beyond   graph.Index // the neighbour that sender links to on its other side, or noAccount
-	sender   accountAddress
-	claim    identity.HostingClaim // for sender
-}
-
-const followLevel = 255
-
-// linkRequest proposes that the two accounts become each other's entries.
-type linkRequest struct{ linkFields }
-
-func (f linkRequest) appendTo(buffer []byte) []byte { return f.appendFields(buffer, kindLinkRequest) }
-
-type linkResult uint8
-
-const (
-	linkAccepted     linkResult = iota
-	linkRedirected              // the sender knows a nearer neighbour, or a better claim
-	linkNotHosted               // the claim is absent
-	linkUnknownEpoch            // the claim and the address are absent
-	linkResultLimit
-)
-
-// linkReply answers a linkRequest, or tells a nearest neighbour that it has been replaced.
-type linkReply struct {
-	linkFields
-	result   linkResult
-	contacts []contact // around the receiver's account
-}
-
-func (f linkReply) appendTo(buffer []byte) []byte {
-	return appendList(append(f.appendFields(buffer, kindLinkReply), byte(f.result)), f.contacts, appendContact)
-}
-
-func readLinkReply(reader *wire.Reader) linkReply {
-	reply := linkReply{readLinkFields(reader), linkResult(reader.Uint8()), readList(reader, maxContacts, readContact)}
-	if reply.result >= linkResultLimit {
-		reader.Fail()
-	}
-	return reply
-}
-
-func (f linkFields) appendFields(buffer []byte, kind frameKind) []byte {
-	buffer = binary.LittleEndian.AppendUint64(appendEpochHeader(buffer, kind, f.tag), f.token)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, f.level, byte(f.side)), uint32(f.receiver))
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(f.beyond))
-	return appendClaim(appendAccountAddress(buffer, f.sender), f.claim)
-}
-
-func readLinkFields(reader *wire.Reader) linkFields {
-	fields := linkFields{
-		epoch.Tag(reader.Uint64()), reader.Uint64(), reader.Uint8(), side(reader.Uint8()),
-		graph.Index(reader.Uint32()), graph.Index(reader.Uint32()), readAccountAddress(reader), readClaim(reader),
-	}
-	if fields.side > counterclockwise || fields.level >= maxRingLevels && fields.level != followLevel {
-		reader.Fail()
-	}
-	return fields
 }
 
 type claimRequest struct {

@@ -23,9 +23,9 @@ var (
 
 func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index) []frame {
 	claim := identity.HostingClaim{MoveCounter: 7, Signature: identity.Signature{8}}
-	fields := linkFields{tag: tag, token: 9, level: 2, side: counterclockwise, receiver: receiver, sender: sender, claim: claim}
+	fields := linkFields{tag: tag, token: 9, kind: linkNearest, side: counterclockwise, receiver: receiver, sender: sender, claim: claim}
 	return []frame{
-		helloFrame{1, true, false, sampleContacts[0].endpoint, netip.AddrPort{}, []heldEpoch{{tag, 6}}},
+		helloFrame{helloIdentity{true, 2, 3}, 4, 1, []heldEpoch{{tag, 6, true}}},
 		pingFrame{},
 		referralRequest{true},
 		referralFrame{50, []relayAddress{sampleContacts[1].relayAddress}},
@@ -34,6 +34,10 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 		withdrawFrame{[]identity.AccountID{{1}, {2}}},
 		linkRequest{fields},
 		linkReply{fields, linkRedirected, sampleContacts},
+		linkRequest{linkFields{tag: tag, token: 9, kind: linkFar, receiver: receiver, sender: sender}},
+		releaseFrame{tag, counterclockwise, receiver, sender.account},
+		exchangeRequest{tag, true},
+		accountList{tag, false, true, 90, []uint32{0, 1, 7, 300, 1 << 31}},
 		claimRequest{tag, receiver, true},
 		claimReply{tag, sender.account, true, claim},
 		movedFrame{identity.AccountID{1}, homeProof{identity.RelayID{2}, claim}},

@@ -39,6 +39,7 @@ type mesh struct {
 	epochs        []*epoch.Epoch // held by every relay that starts
 	active        *epoch.Epoch
 	queueDelay    time.Duration  // reported to every overlay
+	leadTime      time.Duration  // from the addition of an epoch to its expected activation
 	batchInterval time.Duration  // the least time between calls of an overlay's Advance
 	arrived       map[uint64]int // hops by request number
 }
@@ -47,7 +48,6 @@ type testRelay struct {
 	*simnet.Relay
 	mesh        *mesh
 	accounts    []identity.Account
-	advertise   netip.AddrPort
 	bootstrap   []netip.AddrPort
 	remembered  []netip.AddrPort
 	movedAway   []identity.AccountID
@@ -111,12 +111,15 @@ func newConvergedMesh(tb testing.TB, options meshOptions) *mesh {
 func (r *testRelay) boot(host *simnet.Relay) {
 	r.forwarder = forward.New(forward.Config{
 		Self: host.ID, Links: host.Transport, Limits: forward.DefaultLimits(), Random: host.Random, Counters: host.Counters,
+		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) { r.overlay.ReportEpochMismatch(now, peer) },
 	})
 	r.overlay = New(Config{
-		Self: host.ID, Accounts: r.accounts, Advertise: r.advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
+		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
-		GetQueueDelay: func(clock.Instant) time.Duration { return r.mesh.queueDelay },
-		Random:        host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
+		Offload:           host.Offload,
+		GetActivationTime: func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(r.mesh.leadTime) },
+		GetQueueDelay:     func(clock.Instant) time.Duration { return r.mesh.queueDelay },
+		Random:            host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
 		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
 	})
 	r.forwarder.SetTopology(r.overlay)
@@ -220,13 +223,13 @@ func checkRing(held *epoch.Epoch, ring []placedAccount) error {
 }
 
 func hasNeighbour(held *epoch.Epoch, own placedAccount, direction side, expected placedAccount) bool {
-	v := own.home.overlay.findView(held.Tag)
-	member, isPublished := v.findPublished(own.account)
-	if !isPublished || own == expected {
+	v := own.home.overlay.views.findView(held.Tag)
+	if isPublished := v.members.isPublished(own.account); !isPublished || own == expected {
 		return isPublished
 	}
-	entry, _ := v.getEntry(expected.account)
-	return v.getSlot(makeSlotID(0, member, direction)).account == expected.account && entry.Peer == own.home.FindPeer(expected.home.Relay)
+	entry, exists := v.table.getEntry(expected.account)
+	return exists && entry.Peer == own.home.FindPeer(expected.home.Relay) && getEntryKind(entry) <= entryNearest &&
+		v.slots.hasAgreed(v.members.getSlotID(own.account, direction), entry)
 }
 
 // waitForRing fails the test unless the running relays form the exact ring within timeout.

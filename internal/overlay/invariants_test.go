@@ -1,9 +1,10 @@
 package overlay
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -18,93 +19,73 @@ func (m *mesh) checkInvariants() {
 }
 
 func (o *Overlay) checkInvariants() error {
-	peerCounts := make([]entryCounts, len(o.peers.states)+1)
-	for _, v := range o.views {
-		var counts entryCounts
-		for entry := range v.table.All() {
-			counts[getEntryKind(entry)]++
-			peerCounts[entry.Peer][getEntryKind(entry)]++
-			if err := v.checkEntry(entry); err != nil {
-				return err
-			}
+	hostCounts := make([]entryCounts, len(o.hosts.byID))
+	for _, v := range o.views.views {
+		if err := cmp.Or(v.checkEntries(hostCounts), v.checkSlots()); err != nil {
+			return fmt.Errorf("epoch %d: %w", v.epoch.Number, err)
 		}
-		if counts != v.entryCounts || int(counts[entryAdvertised]) > o.limits.AdvertisedEntries || int(counts[entryFollow]) > o.limits.FollowEntries {
-			return fmt.Errorf("entry counts are %v, recorded as %v, with limits %+v", counts, v.entryCounts, o.limits)
-		}
-		if err := v.checkPeerIndex(); err != nil {
-			return err
-		}
-		if err := v.checkSlots(); err != nil {
-			return err
+	}
+	for id, counted := range o.hosts.byID {
+		if counted != nil && counted.entryCounts != hostCounts[id] {
+			return fmt.Errorf("host %d has entry counts %v, expected %v", id, counted.entryCounts, hostCounts[id])
 		}
 	}
 	ringPeerCount, heldCount := 0, 0
 	for peer := range o.peers.listAll() {
-		if peer.entryCounts != peerCounts[peer.handle] {
-			return fmt.Errorf("peer %d has entry counts %v, expected %v", peer.handle, peer.entryCounts, peerCounts[peer.handle])
-		}
-		if peer.isAnchor || peer.entryCounts[entryNearest]+peer.entryCounts[entryFar] > 0 {
-			ringPeerCount++
-		}
-		if peer.isRingPeer || peer.entryCounts[entryFollow] > 0 {
-			heldCount++
-		}
-	}
-	if heldCount != o.peers.heldCount {
-		return fmt.Errorf("heldCount is %d, expected %d", o.peers.heldCount, heldCount)
-	}
-	if ringPeerCount != o.peers.ringPeerCount {
-		return fmt.Errorf("ringPeerCount is %d, expected %d", o.peers.ringPeerCount, ringPeerCount)
-	}
-	return nil
-}
-
-func (v *view) checkEntry(entry route.Entry) error {
-	_, isReferred := v.referrers[entry.Account]
-	isRing := entry.Flags&route.Ring != 0
-	if entry.Peer != link.NoPeer && (!v.isHeldBy(entry.Peer) || isRing != isReferred || isRing && entry.Flags&route.Verified == 0) {
-		return fmt.Errorf("entry %+v: peer holds the epoch: %t; in a slot: %t", entry, v.isHeldBy(entry.Peer), isReferred)
-	}
-	return nil
-}
-
-func (v *view) checkPeerIndex() error {
-	indexedCount := int(v.entryCounts[entryHosted])
-	for peer, entries := range v.peerEntries {
-		indexedCount += len(entries.accounts)
-		for _, account := range entries.accounts {
-			if entry, _ := v.getEntry(account); entry.Peer != peer {
-				return fmt.Errorf("account %d is indexed under peer %d, but its entry is %+v", account, peer, entry)
+		ringPeerCount, heldCount = ringPeerCount+countTrue(peer.isRingPeer), heldCount+countTrue(peer.hold != holdNone)
+		if peer.isGreeted() && !o.hosts.changed.isQueued[peer] {
+			counts := peer.host.entryCounts
+			if isNeeded := peer.isPinned() || counts.sumAll() > counts[entryAdvertised]; isNeeded != (peer.hold != holdNone) {
+				return fmt.Errorf("peer %d has hold %d with entry counts %v", peer.handle, peer.hold, counts)
 			}
 		}
 	}
-	if indexedCount != v.table.Len() {
-		return fmt.Errorf("%d entries are indexed, expected %d", indexedCount, v.table.Len())
+	if heldCount != o.holder.heldCount || ringPeerCount != o.holder.ringPeerCount {
+		return fmt.Errorf("heldCount and ringPeerCount are %d and %d, expected %d and %d",
+			o.holder.heldCount, o.holder.ringPeerCount, heldCount, ringPeerCount)
+	}
+	return nil
+}
+
+// checkEntries adds the view's entries to totalHostCounts.
+func (v *view) checkEntries(totalHostCounts []entryCounts) error {
+	var counts entryCounts
+	hostCounts := make([]entryCounts, len(v.table.hostCounts))
+	for entry := range walkFromCursor(&v.table.routes, 0) {
+		kind := getEntryKind(entry)
+		counts[kind]++
+		if kind == entryHosted {
+			if !v.members.isMember(entry.Account) || !v.members.isPublished(entry.Account) {
+				return fmt.Errorf("entry %+v is not that of a published member", entry)
+			}
+			continue
+		}
+		owner := v.table.getHost(entry)
+		if owner == nil || entry.Peer != route.Unbound && (owner.peer == nil || owner.peer.handle != entry.Peer) {
+			return fmt.Errorf("entry %+v has the host %+v", entry, owner)
+		}
+		hostCounts[entry.Host][kind]++
+		totalHostCounts[entry.Host][kind]++
+	}
+	if counts != v.table.counts || !slices.Equal(hostCounts, v.table.hostCounts) || int(counts[entryHosted]) != v.members.published.Len() {
+		return fmt.Errorf("entry counts are %v, recorded as %v, or differ for a host", counts, v.table.counts)
 	}
 	return nil
 }
 
 func (v *view) checkSlots() error {
-	var pendingCount, deferredCount, unlistedCount int
-	for _, slots := range v.slots {
-		for _, current := range slots {
-			pendingCount += int(current.flags & slotPending / slotPending)
-			deferredCount += int(current.flags & slotDeferred / slotDeferred)
-			if current.account != noAccount {
-				unlistedCount++
-			}
-		}
+	var pendingCount, deferredCount, awaitedRanks int
+	for _, current := range v.slots.slots {
+		pendingCount += countTrue(current.flags&slotPending != 0)
+		deferredCount += countTrue(current.flags&slotDeferred != 0)
 	}
-	for account := range v.referrers {
-		for id := range v.listReferrers(account) {
-			if _, exists := v.getEntry(account); exists && v.getSlot(id).account == account {
-				unlistedCount--
-			}
-		}
+	for _, running := range v.exchanger.running {
+		awaitedRanks += running.awaitedRanks
 	}
-	if pendingCount != v.repair.pendingCount || deferredCount != v.repair.deferredCount || unlistedCount != 0 {
-		return fmt.Errorf("slots: %d pending, recorded as %d; %d deferred, recorded as %d; %d without an entry or a referrer",
-			pendingCount, v.repair.pendingCount, deferredCount, v.repair.deferredCount, unlistedCount)
+	if pendingCount != v.slots.pendingCount || pendingCount != v.slots.queue.Len()+v.repairer.group.runningCount ||
+		deferredCount != v.slots.deferredCount || awaitedRanks != v.exchanger.awaitedRanks {
+		return fmt.Errorf("%d slots are pending, recorded as %d; %d are deferred, recorded as %d; %d ranks are awaited, recorded as %d",
+			pendingCount, v.slots.pendingCount, deferredCount, v.slots.deferredCount, awaitedRanks, v.exchanger.awaitedRanks)
 	}
 	return nil
 }

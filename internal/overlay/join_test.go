@@ -100,7 +100,7 @@ func TestSetBootstrapJoinsALoneRelay(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{relayCount: 5, accountCount: 100})
 	lone := m.relays[4]
-	lone.advertise, lone.bootstrap = lone.Endpoint, []netip.AddrPort{lone.Endpoint}
+	lone.Advertise, lone.bootstrap = lone.Endpoint, []netip.AddrPort{lone.Endpoint}
 	lone.Restart()
 	if m.RunFor(time.Minute); !lone.overlay.IsJoined() || lone.Transport.PeerCount() > 0 {
 		t.Fatalf("a relay that is its only bootstrap relay has status %+v", lone.overlay.Status())
@@ -113,11 +113,11 @@ func TestContactsNameTheAdvertisedEndpoint(t *testing.T) {
 	t.Parallel()
 	m := newMesh(t, meshOptions{relayCount: 2, accountCount: 10})
 	relay, other := m.relays[1], m.relays[0]
-	relay.advertise = netip.AddrPortFrom(relay.Endpoint.Addr(), 1)
+	relay.Advertise = netip.AddrPortFrom(relay.Endpoint.Addr(), 1)
 	relay.Restart()
 	m.waitForRing(m.active, time.Second)
-	if found := other.overlay.listContacts(other.overlay.active, relay.overlay.active.members[0])[0]; found.endpoint != relay.advertise {
-		t.Errorf("contact has endpoint %v, expected %v", found.endpoint, relay.advertise)
+	if found := other.overlay.views.active.listContacts(relay.overlay.views.active.members.accounts[0])[0]; found.endpoint != relay.Advertise {
+		t.Errorf("contact has endpoint %v, expected %v", found.endpoint, relay.Advertise)
 	}
 }
 

@@ -15,6 +15,7 @@ type Limits struct {
 	// may advertise too few accounts for a route across the ring.
 	MinRingEntries int `json:"min_ring_entries"`
 	// MaxRingEntries truncates RingOffsets on a relay with many accounts. Offset 1 is always kept.
+	// The default truncates nothing, so the table grows in proportion to the hosted accounts.
 	MaxRingEntries int `json:"max_ring_entries"`
 	// FollowEntries bounds the entries for accounts that hosted accounts follow or are followed by.
 	FollowEntries int `json:"follow_entries"`
@@ -24,7 +25,7 @@ type Limits struct {
 	// epoch, its predecessor and its successor.
 	ReducedAdvertisedEntries int `json:"reduced_advertised_entries"`
 	// FollowLookupsPerSecond is the rate at which missing follow entries are looked up.
-	FollowLookupsPerSecond int `json:"follow_lookups_per_second"`
+	FollowLookupsPerSecond float64 `json:"follow_lookups_per_second"`
 }
 
 // DefaultLimits returns the limits for a network of 2,000,000 accounts on 40,000 relays.
@@ -32,7 +33,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		RingOffsets:              []int{1, 2, 4, 8, 16, 32, 64},
 		MinRingEntries:           160,
-		MaxRingEntries:           65536,
+		MaxRingEntries:           1 << 25,
 		FollowEntries:            8192,
 		AdvertisedEntries:        49152,
 		ReducedAdvertisedEntries: 4096,
@@ -59,11 +60,14 @@ func (l Limits) Validate() error {
 	}{
 		{"min_ring_entries", l.MinRingEntries}, {"max_ring_entries", l.MaxRingEntries},
 		{"follow_entries", l.FollowEntries}, {"advertised_entries", l.AdvertisedEntries},
-		{"reduced_advertised_entries", l.ReducedAdvertisedEntries}, {"follow_lookups_per_second", l.FollowLookupsPerSecond},
+		{"reduced_advertised_entries", l.ReducedAdvertisedEntries},
 	} {
 		if field.value < 0 {
 			return fmt.Errorf("%s is %d, expected 0 or more", field.name, field.value)
 		}
+	}
+	if l.FollowLookupsPerSecond < 0 {
+		return fmt.Errorf("follow_lookups_per_second is %g, expected 0 or more", l.FollowLookupsPerSecond)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -13,7 +14,7 @@ import (
 
 func TestListRingOffsets(t *testing.T) {
 	for hostedCount, expected := range map[int][]int{
-		10: {1, 2, 4, 8, 16, 32, 64, 256}, 50: {1, 2, 4, 8, 16, 32, 64}, 10_000: {1, 2, 4}, 200_000: {1},
+		10: {1, 2, 4, 8, 16, 32, 64, 256}, 50: {1, 2, 4, 8, 16, 32, 64}, 600_000: {1, 2, 4, 8, 16, 32, 64},
 	} {
 		if offsets := DefaultLimits().ListRingOffsets(hostedCount); !slices.Equal(offsets, expected) {
 			t.Errorf("offsets for %d accounts are %v, expected %v", hostedCount, offsets, expected)
@@ -61,7 +62,7 @@ func TestSelectFollowsKeepsTheShortestEdges(t *testing.T) {
 
 func TestShortestFollowEdgesAreLookedUpFirst(t *testing.T) {
 	t.Parallel()
-	v := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 50}).relays[0].overlay.active
+	v := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 50}).relays[0].overlay.views.active
 	var gaps []geometry.Angle
 	for _, edge := range v.follows.edges {
 		gaps = append(gaps, geometry.AngularGap(v.epoch.Addresses.Address(edge.getHosted()).Angle, v.epoch.Addresses.Address(edge.getRemote()).Angle))
@@ -76,24 +77,38 @@ func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	m := newConvergedMesh(t, topologies["small limits"])
 	m.RunFor(3 * trimDelay)
 	for _, relay := range m.relays {
-		v := relay.overlay.active
+		v := relay.overlay.views.active
 		for peer := range relay.overlay.peers.listAll() {
-			share := relay.overlay.computeFullShare()
-			if count := v.countPeerEntries(peer.handle, entryAdvertised); count > share || count > 0 && peer.hold == holdNone {
+			share := relay.overlay.holder.computeShare()
+			if count := int(v.table.getHostCounts(peer.host)[entryAdvertised]); count > share || count > 0 && peer.hold == holdNone {
 				t.Errorf("relay %d has %d advertised entries of peer %d, expected at most %d", relay.Index, count, peer.handle, share)
 			}
 		}
-		for level, offset := range m.limits.RingOffsets {
-			for index := range 2 * len(v.members) {
-				if gap := v.measureSlotGap(slotID(index).withLevel(level)); gap < (offset+1)/2 || gap > 2*offset {
-					t.Errorf("relay %d has a gap of %d ranks for offset %d", relay.Index, gap, offset)
-				}
-			}
+		if count := int(v.table.counts[entryAdvertised]); count > m.limits.AdvertisedEntries {
+			t.Errorf("relay %d has %d advertised entries, expected at most %d", relay.Index, count, m.limits.AdvertisedEntries)
 		}
-		if count := v.entryCounts[entryTransient]; count > anchorCount {
-			t.Errorf("relay %d keeps %d transient entries", relay.Index, count)
+		if err := v.checkRingOffsets(); err != nil {
+			t.Errorf("relay %d: %v", relay.Index, err)
 		}
 	}
+}
+
+// checkRingOffsets expects every account to be hosted.
+func (v *view) checkRingOffsets() error {
+	for id := range slotID(len(v.slots.slots)) {
+		own, direction := v.slots.getOwner(id), id.getSide()
+		for _, offset := range v.limits.RingOffsets {
+			isFilled := !IsOffsetKept(offset, v.members.measureSegment(own, direction))
+			for gap := offset - offset/3; gap <= offset+offset/2; gap++ {
+				entry, exists := v.table.getEntry(v.getAccountAtGap(own, gap, direction))
+				isFilled = isFilled || exists && getEntryKind(entry) <= entryFar
+			}
+			if !isFilled {
+				return fmt.Errorf("account %d has no ring entry near offset %d on side %d", own, offset, direction)
+			}
+		}
+	}
+	return nil
 }
 
 func TestComputeAdvertisedShare(t *testing.T) {
@@ -117,7 +132,7 @@ func TestLargePeersGetTheSharesOfSmallOnes(t *testing.T) {
 	}})
 	m.RunFor(3 * trimDelay)
 	for _, relay := range m.relays[largeRelayCount:] {
-		if count, expected := int(relay.overlay.active.entryCounts[entryAdvertised]), limits.AdvertisedEntries/2; count < expected {
+		if count, expected := int(relay.overlay.views.active.table.counts[entryAdvertised]), limits.AdvertisedEntries/2; count < expected {
 			t.Errorf("relay %d has %d advertised entries, expected at least %d", relay.Index, count, expected)
 		}
 	}

@@ -1,39 +1,48 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
-	// suspicionDelay is how long a peer stays silent before its ring entries are replaced. The
-	// forwarder routes around it meanwhile, and most stalls are shorter.
-	suspicionDelay = 250 * time.Millisecond
+	// suspicionDelay, plus suspicionQueueDelays times the queueing delay, is how long a peer stays silent
+	// before its ring entries are replaced. The forwarder routes around it meanwhile, and most stalls are shorter.
+	suspicionDelay       = 250 * time.Millisecond
+	suspicionQueueDelays = 8
 	// maxStallDuration separates the silence of an overloaded peer from that of a paused or cut-off one.
 	maxStallDuration = 3 * time.Second
-
-	unreachableDuration = 3 * time.Second
-	maxUnreachable      = 4096
-
-	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
-	redialInterval  = 6 * time.Second
-	maxLostRelays   = 32
-	lostRelayExpiry = time.Hour
 )
 
-type failureDetector struct {
-	silences          deque.Deque[silence]
-	sweep             pingSweep
-	unreachableUntil  map[relayAddress]clock.Instant // contacts that others may still recommend
-	unreachableExpiry clock.Instant                  // of the newest of them
+// Failures are correlated, so each suspicion pings other peers, and more of them if a ping caused
+// it. That dies out after one failure, and reaches every peer if over about 1/pingsPerFailedPing of
+// them have failed. Otherwise each dead link would be found by a message, at the cost of a detour.
+const (
+	pingsPerSuspicion  = 8
+	pingsPerFailedPing = 24
 
-	lost     []lostRelay // oldest first; redialled, because they may be across a partition
-	redialAt clock.Instant
+	minPingInterval      = time.Second // for one peer
+	minSweepPingInterval = keepaliveInterval / 2
+	pingBatchInterval    = 250 * time.Millisecond
+	minPingBatchSize     = 16
+	maxPingBatches       = 8 // after the last suspicion
+)
+
+// failureDetector turns the transport's reports of silence into suspicions.
+type failureDetector struct {
+	*environment
+	peers           *peerSet
+	accounts        *accountSet
+	announcer       *announcer
+	handleSuspicion func(*peerState)
+
+	silences     deque.Deque[silence]
+	pingCount    int // that suspicions have paid for
+	pingAt       clock.Instant
+	pingedHandle [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
 }
 
 type silence struct {
@@ -41,99 +50,83 @@ type silence struct {
 	since clock.Instant
 }
 
-type lostRelay struct {
-	relayAddress
-	lostAt clock.Instant
+func (d *failureDetector) beginSilence(peer *peerState) {
+	peer.silentSince = d.now
+	d.silences.PushBack(silence{peer, d.now})
 }
 
-func newFailureDetector() failureDetector {
-	return failureDetector{unreachableUntil: map[relayAddress]clock.Instant{}}
+// endSilence returns whether peer was suspected, and for how long it was silent.
+func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool, duration time.Duration) {
+	wasSuspected, duration = peer.isSuspected, d.now.Sub(peer.silentSince)
+	peer.isSuspected, peer.silentSince = false, 0
+	return wasSuspected, duration
 }
 
-// HandlePeerSilent implements link.Handler.
-func (o *Overlay) HandlePeerSilent(now clock.Instant, handle link.Peer, silent bool) {
-	o.beginInput(now)
-	peer := o.peers.states[handle]
-	if silent {
-		peer.silentSince = now
-		o.detector.silences.PushBack(silence{peer, now})
-		return
-	}
-	wasStall := now.Sub(peer.silentSince) < maxStallDuration
-	if wasStall {
-		o.throttle.raiseLevel(now)
-	}
-	if peer.silentSince = 0; peer.isSuspected {
-		o.setSuspected(peer, false)
-		o.considerAnchor(peer)
-		if !wasStall { // a stall is too short for a second ring to form
-			o.probeThrough(peer)
-		}
-	}
-}
-
-func (o *Overlay) advanceFailureDetector() {
-	for silences := &o.detector.silences; silences.Len() > 0 && o.budget > 0; silences.PopFront() {
-		oldest := silences.Front()
-		if o.peers.states[oldest.peer.handle] != oldest.peer || oldest.peer.silentSince != oldest.since {
+func (d *failureDetector) advance() {
+	for ; d.silences.Len() > 0 && d.hasBudget(); d.silences.PopFront() {
+		oldest := d.silences.Front()
+		if oldest.peer.isClosed || oldest.peer.silentSince != oldest.since {
 			continue
 		}
-		if !o.isDue(oldest.since.Add(o.extendTimeout(suspicionDelay))) {
+		if !d.pollTimer(oldest.since.Add(suspicionDelay + suspicionQueueDelays*d.getQueueDelay())) {
 			break
 		}
-		o.counters.suspicions.Increment()
-		o.setSuspected(oldest.peer, true)
-		o.removeAnchor(oldest.peer)
-		o.resumeTasks(o.links.Info(oldest.peer.handle).Relay)
-		o.addPings(oldest.peer)
+		d.counters.suspicions.Increment()
+		oldest.peer.isSuspected = true
+		d.handleSuspicion(oldest.peer)
+		d.addPings(oldest.peer)
 	}
-	o.advancePingSweep()
-	o.redialLostRelay()
+	d.sendPings()
 }
 
-func (o *Overlay) setSuspected(peer *peerState, isSuspected bool) {
-	peer.isSuspected = isSuspected
-	for _, v := range o.views {
-		if v.peerEntries[peer.handle] != nil {
-			o.scheduleReview(v, peer.handle, peerLivenessChanged)
+func (d *failureDetector) addPings(suspected *peerState) {
+	count := pingsPerSuspicion
+	if d.now.Sub(suspected.pingedAt) < maxStallDuration {
+		count = pingsPerFailedPing
+	}
+	d.pingCount = min(d.pingCount+count, maxPingBatches*d.getPingBatchSize())
+}
+
+func (d *failureDetector) getPingBatchSize() int {
+	return max(minPingBatchSize, d.accounts.countAccounts()/4)
+}
+
+func (d *failureDetector) sendPings() {
+	if d.pingCount == 0 || !d.pollTimer(d.pingAt) {
+		return
+	}
+	count := min(d.pingCount, d.getPingBatchSize())
+	d.pingCount, d.pingAt = d.pingCount-count, d.now.Add(pingBatchInterval)
+	if d.isOverloaded() || !d.pingHeldPeers(count) {
+		d.pingCount = 0
+	}
+	if d.pingCount > 0 {
+		d.wakeAt(d.pingAt)
+	}
+}
+
+// pingHeldPeers pings count peers, nearest neighbours first, and reports whether that many needed it.
+func (d *failureDetector) pingHeldPeers(count int) bool {
+	for _, hold := range [...]holdLevel{holdKeepalive, holdOpen} {
+		for peer := range d.peers.listFrom(d.pingedHandle[hold]) {
+			if peer.hold == hold && d.now >= peer.pingedAt.Add(minSweepPingInterval) && d.pingPeer(peer) {
+				count--
+			}
+			if count == 0 {
+				d.pingedHandle[hold] = int(peer.handle)
+				return true
+			}
 		}
+		d.spendBudget(len(d.peers.states) / 8)
 	}
+	return false
 }
 
-func (o *Overlay) markUnreachable(address relayAddress) {
-	detector := &o.detector
-	if len(detector.unreachableUntil) == maxUnreachable || o.now > detector.unreachableExpiry {
-		detector.unreachableUntil = map[relayAddress]clock.Instant{}
+// pingPeer makes the transport test a link that has been quiet, and reports whether it did.
+func (d *failureDetector) pingPeer(peer *peerState) bool {
+	if peer.silentSince != 0 || d.now < max(peer.pingedAt, d.links.Info(peer.handle).LastHeard).Add(minPingInterval) {
+		return false
 	}
-	detector.unreachableExpiry = o.now.Add(unreachableDuration)
-	detector.unreachableUntil[address] = detector.unreachableExpiry
-}
-
-// markReachable forgets the failures of a new peer, and reports whether it had been lost.
-func (d *failureDetector) markReachable(info link.Info) bool {
-	delete(d.unreachableUntil, relayAddress{info.Relay, info.Endpoint})
-	lostCount := len(d.lost)
-	d.lost = slices.DeleteFunc(d.lost, func(lost lostRelay) bool { return lost.relay == info.Relay })
-	return len(d.lost) < lostCount
-}
-
-func (o *Overlay) recordLostRelay(address relayAddress) {
-	o.markUnreachable(address)
-	if len(o.detector.lost) == maxLostRelays {
-		index := o.random.IntN(maxLostRelays) // not the oldest, or churn would erase a partition's other side
-		o.detector.lost = slices.Delete(o.detector.lost, index, index+1)
-	}
-	o.detector.lost = append(o.detector.lost, lostRelay{address, o.now})
-}
-
-func (o *Overlay) redialLostRelay() {
-	detector := &o.detector
-	for len(detector.lost) > 0 && o.now.Sub(detector.lost[0].lostAt) > lostRelayExpiry {
-		detector.lost = detector.lost[1:]
-	}
-	if len(detector.lost) > 0 && o.isDue(detector.redialAt) {
-		lost := detector.lost[o.random.IntN(len(detector.lost))]
-		o.links.Connect(o.now, lost.endpoint, lost.relay)
-		detector.redialAt = o.startTimer(o.addJitter(redialInterval))
-	}
+	peer.pingedAt = d.now
+	return d.announcer.transmitFrame(peer, pingFrame{})
 }

@@ -4,104 +4,175 @@ import (
 	"cmp"
 	"slices"
 
-	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-func (s *claimState) getMove(key accountKey) homeProof {
-	if proof, exists := s.moves[key]; exists {
+const maxMoves = 4096 // per generation
+
+// claimArbiter answers claim requests, and decides between the homes that claim one account.
+type claimArbiter struct {
+	*services
+	views *viewSet
+	// surrenderAccount removes a hosted account that has a newer home.
+	surrenderAccount func(id identity.AccountID, moveCounter uint32)
+
+	// The highest move counters seen, except 0, in two generations of bounded size.
+	moves, olderMoves map[accountKey]homeProof
+}
+
+func (a *claimArbiter) getMove(key accountKey) homeProof {
+	if proof, exists := a.moves[key]; exists {
 		return proof
 	}
-	return s.olderMoves[key]
+	return a.olderMoves[key]
 }
 
-func (s *claimState) recordMove(key accountKey, proof homeProof) {
-	if len(s.moves) == maxMoves {
-		s.moves, s.olderMoves = map[accountKey]homeProof{}, s.moves
+func (a *claimArbiter) recordMove(key accountKey, proof homeProof) {
+	if a.moves == nil || len(a.moves) == maxMoves {
+		a.moves, a.olderMoves = map[accountKey]homeProof{}, a.moves
 	}
-	s.moves[key] = proof
+	a.moves[key] = proof
 }
 
-// resolveConflict reports whether peer's valid proof beats every other known home of account.
+// handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
+func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest) {
+	reply := claimReply{tag: request.tag, account: request.account}
+	v := a.views.findView(request.tag)
+	if v == nil {
+		a.announcer.repeatHello(peer) // the peer presumed the epoch, and a denial would count against this relay
+		return
+	}
+	if v.hasAccount(request.account) {
+		if hosted := v.findHosted(request.account); hosted != nil {
+			reply.isHosted, reply.claim = true, hosted.signClaim(a.environment)
+		}
+	}
+	if request.isRetry {
+		a.announcer.transmitFrame(peer, reply)
+	} else {
+		a.announcer.transmitUnreliably(peer, reply)
+	}
+}
+
+func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
+	switch v := a.views.findView(reply.tag); {
+	case v == nil || !a.claims.finishRequest(v.makeClaimKey(peer, reply.account)):
+		a.counters.unsolicitedReply.Increment()
+	case reply.isHosted:
+		a.claims.checkClaim(v.makeClaimKey(peer, reply.account), reply.claim)
+	default:
+		v.handleDenial(peer, reply.account, false)
+	}
+}
+
+// acceptClaim takes a valid claim. Unless another home beats it, the account then has no entry for
+// another peer in any epoch with the same key, and its entries for this peer are verified.
+func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {
+	source, peer := a.views.findView(claimed.ring.epoch.Tag), claimed.peer
+	needsEntry := peer.host.isDistrusted() || source.members.isMember(claimed.account)
+	if !source.table.isBound(peer) || !a.resolveConflict(source, claimed, proof) {
+		return
+	}
+	for v, account := range a.views.listTranslations(claimed.ring, claimed.account) {
+		entry, exists := v.table.getStoredEntry(account)
+		if exists && entry.Host == peer.host.id {
+			v.table.addFlags(entry, route.Verified)
+			continue
+		}
+		if exists && entry.Host != route.Self {
+			v.removeEntry(entry)
+		}
+		// Other missing entries are not made, since the peer may have withdrawn them during the check.
+		if (exists || v == source && needsEntry) && v.table.isBound(peer) {
+			v.offerEntry(peer, account, route.Verified|route.Ring|v.selector.classifyOffer(account, peer.host.id), true)
+			v.sweeper.scheduleSweep(trimDelay)
+		}
+	}
+}
+
+// resolveConflict reports whether a valid proof beats every other known home of the account.
 // The higher move counter wins, and the loser is shown the winner's claim. Between equal counters
 // the verified incumbent stays for as long as it responds.
-func (o *Overlay) resolveConflict(v *view, peer *peerState, account graph.Index, key accountKey, proof homeProof) bool {
-	best, hosted := o.claims.getMove(key), o.findHosted(v, account)
+func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProof) bool {
+	peer, key := claimed.peer, v.getAccountKey(claimed.account)
+	best, hosted := a.getMove(key), v.findHosted(claimed.account)
 	if hosted != nil {
-		best = homeProof{o.config.Self, o.getClaim(hosted)}
+		best = homeProof{a.self, hosted.signClaim(a.environment)}
 	}
-	existing, _ := v.getEntry(account)
+	existing, _ := v.table.getEntry(claimed.account)
 	var incumbent *peerState
-	if existing.Peer != link.NoPeer && existing.Peer != peer.handle {
-		incumbent = o.peers.states[existing.Peer]
+	if existing.Host != route.Self && existing.Host != peer.host.id {
+		incumbent = v.table.getHost(existing).peer
 	}
 	switch {
 	case proof.claim.MoveCounter < best.claim.MoveCounter:
-		o.counters.staleClaim.Increment()
-		o.sendFrame(peer, movedFrame{key.id, best})
-		o.removeOwnedEntry(v, peer, account)
+		a.counters.staleClaim.Increment()
+		a.announcer.sendFrame(peer, movedFrame{key.id, best})
+		v.removeOwnedEntry(peer, claimed.account)
 		return false
 	case proof.claim.MoveCounter > best.claim.MoveCounter:
-		o.claims.recordMove(key, proof)
+		a.recordMove(key, proof)
 		if hosted != nil {
-			return o.surrenderAccount(key, proof)
+			return a.acceptMove(key, proof)
 		}
 		if incumbent != nil {
-			o.sendFrame(incumbent, movedFrame{key.id, proof})
+			a.announcer.sendFrame(incumbent, movedFrame{key.id, proof})
 		}
 	case hosted != nil:
-		o.counters.duplicateClaim.Increment()
+		a.counters.duplicateClaim.Increment()
 		return false
-	case incumbent != nil && existing.Flags&route.Verified != 0 && !incumbent.isSuspected:
-		o.counters.duplicateClaim.Increment()
-		o.pingPeer(incumbent)
+	case incumbent != nil && isVerified(existing) && !incumbent.isSuspected:
+		a.counters.duplicateClaim.Increment()
+		a.detector.pingPeer(incumbent)
 		return false
 	}
-	if incumbent != nil && existing.Flags&route.Verified == 0 {
-		o.requestClaim(v, incumbent, account) // its move counter is unknown, and may be higher still
+	if incumbent != nil && !isVerified(existing) {
+		v.challengeEntry(existing) // its move counter is unknown, and may be higher still
 	}
 	return true
 }
 
 // handleMoved needs no trust in the sender, because the claim is signed with the account's own key.
-func (o *Overlay) handleMoved(message movedFrame) {
+func (a *claimArbiter) handleMoved(message movedFrame) {
 	proof := message.proof
-	for hosted := o.accounts.byID[message.account]; hosted != nil; hosted = hosted.next {
-		key := accountKey{hosted.ID, hosted.Key.Public()}
-		if proof.claim.MoveCounter > hosted.MoveCounter && proof.home != o.config.Self && proof.claim.Verify(key.id, key.key, proof.home) {
-			o.claims.recordMove(key, proof)
-			o.surrenderAccount(key, proof)
-			return
+	for hosted := a.accounts.byID[message.account]; hosted != nil; hosted = hosted.next {
+		key := hosted.getKey()
+		if proof.home == a.self || proof.claim.MoveCounter <= hosted.MoveCounter {
+			a.counters.invalidMove.Increment()
+			continue
 		}
-		if hosted.next == nil {
-			o.counters.invalidMove.Increment()
-		}
+		a.claims.checkSignature(key, proof, func(isValid bool) {
+			switch current := a.accounts.findAccount(key); {
+			case !isValid:
+				a.counters.invalidMove.Increment()
+			case current != nil && proof.claim.MoveCounter > current.MoveCounter:
+				a.recordMove(key, proof)
+				a.acceptMove(key, proof)
+			}
+		})
 	}
 }
 
 // isKeyReplaced reports whether the newest epoch lists another key for the account. The former
 // key may have been stolen, so it cannot move the account.
-func (o *Overlay) isKeyReplaced(key accountKey) bool {
-	if len(o.views) == 0 {
+func (a *claimArbiter) isKeyReplaced(key accountKey) bool {
+	if len(a.views.views) == 0 {
 		return true // unknown
 	}
-	newest := slices.MaxFunc(o.views, func(a, b *view) int { return cmp.Compare(a.epoch.Number, b.epoch.Number) })
+	newest := slices.MaxFunc(a.views.views, func(a, b *view) int { return cmp.Compare(a.epoch.Number, b.epoch.Number) })
 	account, exists := newest.epoch.Snapshot.FindID(key.id)
 	return exists && newest.getAccountKey(account) != key
 }
 
-// surrenderAccount stops hosting an account that has a newer home, and reports whether it did.
-func (o *Overlay) surrenderAccount(key accountKey, proof homeProof) bool {
-	if o.isKeyReplaced(key) {
-		o.counters.invalidMove.Increment()
+// acceptMove stops hosting an account that has a newer home, and reports whether it did.
+func (a *claimArbiter) acceptMove(key accountKey, proof homeProof) bool {
+	if a.isKeyReplaced(key) {
+		a.counters.invalidMove.Increment()
 		return false
 	}
-	o.counters.accountsMoved.Increment()
-	o.config.Logger.Warn("account moved to another relay", "account", key.id, "relay", proof.home, "move_counter", proof.claim.MoveCounter)
-	o.RemoveAccount(o.now, key.id)
-	if o.config.HandleAccountMoved != nil {
-		o.config.HandleAccountMoved(o.now, key.id, proof.claim.MoveCounter)
-	}
+	a.counters.accountsMoved.Increment()
+	a.logger.Warn("account moved to another relay", "account", key.id, "relay", proof.home, "move_counter", proof.claim.MoveCounter)
+	a.surrenderAccount(key.id, proof.claim.MoveCounter)
 	return true
 }

@@ -1,83 +1,211 @@
 package overlay
 
 import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// Nearest neighbours converge by three rules:
+// releaseDelay gives a replaced neighbour the time to learn of its successor from that relay itself.
+const releaseDelay = 3 * time.Second
+
+// nearestLinker is the protocol by which nearest neighbours agree. They converge by three rules:
 //
 //  1. A member asks the nearest account that it knows on each side to be its neighbour.
 //  2. An account accepts only the nearest that it knows, and answers with the accounts that it
 //     knows around the requester.
-//  3. A neighbour that is replaced gets the same answer, unrequested.
+//  3. A neighbour that is replaced is told so.
 //
 // An account is dropped only after it has been told of a nearer one, so a connected set of accounts
-// stays connected and ends as a locally sorted ring. Probes (probe.go) merge rings that overlap.
+// stays connected and ends as a locally sorted ring. Probes merge rings that overlap.
+//
+// Two accounts that have nothing between them and an entry for each other need no request.
+type nearestLinker struct {
+	*epochState
+	slots *slotTable
+	// handleChange reports a new neighbour. peer is set if it was agreed by a request.
+	handleChange func(neighbour route.Entry, peer *peerState)
 
-// adoptNearest puts the sender of fields in a nearest slot, if nothing nearer is known and its
-// claim holds. It reports whether it did.
-func (o *Overlay) adoptNearest(v *view, peer *peerState, id slotID, fields linkFields, isConfirmed bool) bool {
-	own, remote := fields.receiver, fields.sender.account
-	neighbour, exists := o.findNeighbour(v, own, fields.side)
-	if peer.isSuspected || exists && v.measureGap(own, neighbour.Account, fields.side) < v.measureGap(own, remote, fields.side) {
-		o.considerContact(v, o.makeContact(v.makeEntry(remote, peer.handle))) // for other members
-		return false
-	}
-	if !o.acceptClaim(v, peer, remote, fields.claim) {
-		return false
-	}
-	if v.isBuilt && v.getSlot(id).account != remote {
-		o.probeNewNeighbour(v, peer)
-	}
-	if current := v.getSlot(id); current.account == fields.beyond {
-		current.flags &^= slotConfirmed // needs no redirect, because remote links to it
-	}
-	o.setNearest(v, id, remote, isConfirmed)
-	return true
+	changedAt  clock.Instant
+	releases   deque.Deque[release]
+	unverified deque.Deque[graph.Index] // neighbours whose claim is still to be checked
 }
 
-// setNearest assigns a nearest slot, and redirects the neighbour that it replaces.
-func (o *Overlay) setNearest(v *view, id slotID, account graph.Index, isConfirmed bool) {
-	current := v.getSlot(id)
-	if previous := *current; previous.account != account {
-		o.retainDisplacedNeighbour(v, id, account)
-		o.assignSlot(v, id, account)
-		o.counters.neighbourChanges.Increment()
-		v.builder.changedAt = o.now
-		o.scheduleFarPass(v, farRefreshDelay)
-		if previous.flags&slotConfirmed != 0 {
-			if entry, _ := v.getEntry(previous.account); entry.Peer != link.NoPeer {
-				o.sendRedirect(v, o.peers.states[entry.Peer], id, previous.account)
-			}
-		}
+// release is a pending notice to the former neighbour of a slot.
+type release struct {
+	id     slotID
+	former graph.Index
+	sendAt clock.Instant
+}
+
+// assignNeighbour settles a slot, and returns the account that neighbour replaces, or noAccount.
+func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *peerState) graph.Index {
+	n.slots.activateSlot(id)
+	if neighbour.Host != route.Self {
+		neighbour = n.table.addFlags(neighbour, nearestFlags)
 	}
-	if !isConfirmed {
-		current.flags &^= slotConfirmed
-		o.scheduleRepair(v, id, 0)
+	if n.slots.hasAgreed(id, neighbour) {
+		return noAccount
+	}
+	current := &n.slots.slots[id]
+	former := current.account
+	current.account, current.host = neighbour.Account, neighbour.Host
+	if neighbour.Host != route.Self && !isVerified(neighbour) {
+		n.unverified.PushBack(neighbour.Account)
+	}
+	n.counters.neighbourChanges.Increment()
+	n.ringRevision++
+	n.changedAt = n.now
+	n.handleChange(neighbour, peer)
+	if former == neighbour.Account {
+		return noAccount
+	}
+	return former
+}
+
+// settleSilently settles a slot with a neighbour that is hosted here, or does the same at its end.
+func (n *nearestLinker) settleSilently(id slotID, neighbour route.Entry) {
+	if former := n.assignNeighbour(id, neighbour, nil); n.findLivePeer(former) != nil {
+		n.releases.PushBack(release{id, former, n.startTimer(releaseDelay)})
+	}
+}
+
+// findLivePeer returns the peer of account's entry, or nil if that is not a live remote one.
+func (n *nearestLinker) findLivePeer(account graph.Index) *peerState {
+	if account == noAccount {
+		return nil
+	}
+	if entry, exists := n.table.getEntry(account); exists && entry.Host != route.Self && n.table.isLive(entry) {
+		return n.table.getHost(entry).peer
+	}
+	return nil
+}
+
+// adoptSender makes the sender of fields an entry if nothing nearer is known, and reports whether it did.
+func (n *nearestLinker) adoptSender(peer *peerState, id slotID, fields linkFields) (route.Entry, bool) {
+	remote := fields.sender.account
+	_, candidateGap, _ := n.slots.findCandidate(id)
+	if peer.isSuspected || candidateGap < n.measureGap(fields.receiver, remote, fields.side) {
+		n.slots.considerContact(contact{remote, n.dialer.getPeerAddress(peer)}) // for other members
+		return route.Entry{}, false
+	}
+	key := n.makeClaimKey(peer, remote)
+	existing, exists := n.table.getEntry(remote)
+	isKnown := exists && existing.Host == peer.host.id
+	isContested := exists && !isKnown || peer.host.isDistrusted() || n.members.isMember(remote)
+	if !(isKnown && isVerified(existing)) && (isContested || n.claims.admitRoutineCheck(0)) {
+		n.claims.checkClaim(key, fields.claim)
+	}
+	return n.admitEntry(peer, remote, nearestFlags, false)
+}
+
+// agreeWith settles a slot after a request or a reply, and redirects the neighbour that it replaces.
+// That one needs no redirect if the new neighbour links to it, as the account beyond.
+func (n *nearestLinker) agreeWith(peer *peerState, id slotID, neighbour route.Entry, beyond graph.Index) {
+	former := n.assignNeighbour(id, neighbour, peer)
+	if formerPeer := n.findLivePeer(former); formerPeer != nil && former != beyond {
+		n.sendRedirect(formerPeer, id, former)
+	}
+	n.slots.reviewFacingSlots(neighbour.Account, 0) // the member on its other side
+}
+
+func (n *nearestLinker) handleRequest(peer *peerState, request linkFields) {
+	id := n.members.getSlotID(request.receiver, request.side)
+	if entry, isAdopted := n.adoptSender(peer, id, request); isAdopted {
+		n.agreeWith(peer, id, entry, request.beyond)
+		n.sendReply(peer, request.makeReply(), linkAccepted)
 		return
 	}
-	current.flags |= slotConfirmed
-	v.clearDeferral(current)
+	// The requester may already know that the nearer entry is dead.
+	if nearer, _, exists := n.slots.findCandidate(id); exists && nearer.Host != route.Self {
+		n.detector.pingPeer(n.table.getHost(nearer).peer)
+	}
+	n.sendReply(peer, request.makeReply(), linkRedirected)
 }
 
-// sendRedirect tells peer that its account is not the neighbour in a nearest slot.
-func (o *Overlay) sendRedirect(v *view, peer *peerState, id slotID, account graph.Index) {
-	o.sendLinkReply(v, peer, linkFields{
-		tag: v.epoch.Tag, side: id.getSide().getOpposite(),
-		receiver: account, beyond: noAccount, sender: accountAddress{account: v.members[id.getMember()]},
+// sendReply completes fields with the address and claim of the sender's account, and sends them.
+func (n *nearestLinker) sendReply(peer *peerState, fields linkFields, result linkResult) {
+	fields.sender = n.describeAccount(fields.sender.account)
+	fields.claim = n.findHosted(fields.sender.account).signClaim(n.environment)
+	reply := linkReply{linkFields: fields, result: result}
+	// A requester that has accepted neighbours on both sides gains nothing from contacts, but only a
+	// relay with many accounts gets enough requests for their size to matter.
+	if result == linkRedirected || n.members.countMembers() < minBulkMemberCount {
+		reply.contacts = n.listContacts(fields.receiver)
+	}
+	n.announcer.sendFrame(peer, reply)
+}
+
+// sendRedirect tells peer that its account is not the neighbour in a slot.
+func (n *nearestLinker) sendRedirect(peer *peerState, id slotID, account graph.Index) {
+	n.sendReply(peer, linkFields{
+		tag: n.epoch.Tag, side: id.getSide().getOpposite(),
+		receiver: account, beyond: noAccount, sender: accountAddress{account: n.slots.getOwner(id)},
 	}, linkRedirected)
 }
 
-func (o *Overlay) applyNearestReply(v *view, peer *peerState, id slotID, reply linkReply) {
-	isAccepted := reply.result == linkAccepted
-	isAdopted := o.adoptNearest(v, peer, id, reply.linkFields, isAccepted)
-	if !isAdopted && isAccepted {
-		o.sendRedirect(v, peer, id, reply.sender.account)
+// handleReply counts even without a request, because a reply states what the peer now believes.
+func (n *nearestLinker) handleReply(peer *peerState, reply linkReply) {
+	id, remote := n.members.getSlotID(reply.receiver, reply.side), reply.sender.account
+	entry, isAdopted := n.adoptSender(peer, id, reply.linkFields)
+	switch isAccepted := reply.result == linkAccepted; {
+	case isAdopted && isAccepted:
+		n.agreeWith(peer, id, entry, noAccount)
+	case isAccepted:
+		n.sendRedirect(peer, id, remote)
+	case isAdopted:
+		n.endAgreement(id, remote)
+		n.slots.scheduleRepair(id, 0)
+	default:
+		n.endAgreement(id, remote)
 	}
-	if current := v.getSlot(id); !isAdopted && current.account == reply.sender.account {
-		current.flags &^= slotConfirmed
-		o.scheduleRepair(v, id, 0)
+	n.slots.considerContacts(reply.contacts)
+}
+
+func (n *nearestLinker) endAgreement(id slotID, remote graph.Index) {
+	if current := &n.slots.slots[id]; current.account == remote {
+		current.account = noAccount
+		n.slots.scheduleRepair(id, 0)
 	}
-	o.considerContacts(v, reply.contacts)
+}
+
+func (n *nearestLinker) handleRelease(peer *peerState, message releaseFrame) {
+	if id := n.members.getSlotID(message.receiver, message.side); n.slots.slots[id].host == peer.host.id {
+		n.endAgreement(id, message.sender)
+	}
+}
+
+func (n *nearestLinker) advance() {
+	for n.releases.Len() > 0 && n.hasBudget() && n.pollTimer(n.releases.Front().sendAt) {
+		due := n.releases.PopFront()
+		n.spendBudget(entryCost)
+		own, peer := n.slots.getOwner(due.id), n.findLivePeer(due.former)
+		if peer != nil && own != noAccount && n.slots.slots[due.id].account != due.former {
+			n.announcer.sendFrame(peer, releaseFrame{n.epoch.Tag, due.id.getSide().getOpposite(), due.former, own})
+		}
+	}
+	n.verifyNeighbours()
+	if n.releases.Len()+n.unverified.Len() == 0 {
+		n.releases, n.unverified = deque.Deque[release]{}, deque.Deque[graph.Index]{}
+	}
+}
+
+// verifyNeighbours requests the claims of new neighbours with the budget that first uses leave.
+func (n *nearestLinker) verifyNeighbours() {
+	for ; n.unverified.Len() > 0 && n.hasBudget(); n.unverified.PopFront() {
+		n.spendBudget(entryCost)
+		entry, exists := n.table.getEntry(n.unverified.Front())
+		if !exists || getEntryKind(entry) != entryNearest || isVerified(entry) {
+			continue
+		}
+		key := n.makeClaimKey(n.table.getHost(entry).peer, entry.Account)
+		if !n.claims.isPending(key) && !(n.claims.admitRoutineCheck(claimsPerSecond/2) && n.claims.requestClaim(key)) {
+			n.wakeAt((n.now + 1).RoundUp(batchInterval))
+			return
+		}
+	}
 }

@@ -1,21 +1,32 @@
 // Package overlay joins the mesh, and maintains a relay's links and its route table in each epoch.
 //
 // Delivery rests on one invariant: every hosted account has an entry for the nearest live account
-// on each side (nearest.go). Far ring entries, follow entries and advertised entries only shorten
-// routes. An entry always comes from the relay that hosts the account; what third parties say is
-// a contact, which is dialled and verified first. docs/overlay.md describes the protocol.
+// on each side. Far ring entries, follow entries and advertised entries only shorten routes. An entry
+// always comes from the relay that hosts the account; what third parties say is a contact, which is
+// dialled and asked first. docs/overlay.md describes the protocol.
+//
+// The parts form four layers, and each calls upward only through the functions that it is given:
+//
+//	Overlay                      passes each input to its part, and divides the work budget
+//	viewSet and frame handlers   greeter, advertiser, linkResponder, claimArbiter
+//	view, one for each epoch     joiner, relinker, exchanger, repairer, nearestLinker, farLinker, prober
+//	                             and sweeper, on the epochState with its entryTable and memberSet
+//	services                     peerSet, hostSet, announcer, dialer, discovery, failureDetector,
+//	                             linkHolder, taskRunner and claimChecker
 package overlay
 
 import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -24,7 +35,7 @@ import (
 type Config struct {
 	Self       identity.RelayID
 	Accounts   []identity.Account // may repeat an ID with another key
-	Advertise  netip.AddrPort     // at which others should dial this relay; if zero, where its datagrams come from
+	Advertise  netip.AddrPort     // if set, left out of Bootstrap and Remembered
 	Bootstrap  []netip.AddrPort   // may include this relay, and may be empty on a bootstrap relay
 	Remembered []netip.AddrPort   // an earlier run's ListRememberedEndpoints
 	Links      link.Links
@@ -33,75 +44,48 @@ type Config struct {
 	Random     *rand.ChaCha8
 	Counters   *counter.Set
 	Logger     *slog.Logger
-	// GetActivationTime, if set, returns when a held epoch becomes active. Relinking is spread over
-	// the time until then.
+
+	// The remaining fields may be nil.
+
+	// Offload runs work on another thread, and then done as an input. Without it, Advance checks signatures itself.
+	Offload func(work func(), done func(now clock.Instant))
+	// GetActivationTime returns when a held epoch becomes active. Relinking is spread over the time until then.
 	GetActivationTime func(now clock.Instant, held *epoch.Epoch) clock.Instant
-	// GetQueueDelay, if set, returns the mean queueing delay of all links, to which background work yields.
+	// GetQueueDelay returns the mean queueing delay of all links, which shrinks task windows and extends timeouts.
 	GetQueueDelay func(clock.Instant) time.Duration
-	// HandleAccountMoved, if set, reports that another relay proved a higher move counter for a
-	// hosted account. The Overlay has removed the account.
+	// HandleAccountMoved reports that another relay proved a higher move counter for a hosted
+	// account. The Overlay has removed the account.
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)
+	// ReportHosting reports that a hosted account has entered or left the route table of an epoch,
+	// other than by the epoch's removal.
+	ReportHosting func(held *epoch.Epoch, account graph.Index, isHosted bool)
 }
 
-// Queued work is metered in units of about 100 ns, so that one Advance takes about 1 ms.
 const (
-	workPerAdvance = 10_000
-	entryCost      = 8
-	frameCost      = 200
-	signatureCost  = 400 // made here and verified by the peer
-
-	joinPause       = time.Millisecond // after an Advance that used its budget while the active ring is incomplete
+	// After an Advance that used its budget, the overlay leaves the node to messages for urgentPause
+	// while a ring is incomplete, and otherwise for backgroundPause.
+	urgentPause     = time.Millisecond
 	backgroundPause = 4 * time.Millisecond
 
-	// A driver that batches calls Advance late. Work on nearest entries then gets the budget of the
-	// calls that it missed.
-	latenessPerAdvance = 2 * time.Millisecond
-	maxMissedAdvances  = 8
+	// Work on nearest entries gets another workPerAdvance for each accountsPerBudget hosted accounts,
+	// and for each latenessPerBudget by which a driver that batches calls Advance late.
+	accountsPerBudget = 16384
+	latenessPerBudget = 2 * time.Millisecond
+	maxBudgetFactor   = 8
 )
 
 // Overlay is the state machine that maintains links and route tables. It implements link.Handler,
 // forward.Handler, forward.Topology and epoch.Observer.
 type Overlay struct {
-	config   Config
-	links    link.Links
-	limits   Limits
-	random   *rand.Rand
-	counters counters
+	*services
+	views      *viewSet
+	greeter    *greeter
+	advertiser *advertiser
+	responder  *linkResponder
+	arbiter    *claimArbiter
 
-	now         clock.Instant // of the current call
-	deadline    clock.Instant
 	pausedUntil clock.Instant
-	budget      int // work units left in this Advance
-
-	accounts accountSet
-	views    []*view // in order of priority: active, upcoming, superseded
-	active   *view
-	isJoined bool
-
-	peers     peerSet
-	announcer announcer
-	discovery discovery
-	detector  failureDetector
-	claims    claimState
-	follows   followFiller
-	prober    prober
-	tasks     []*task
-	throttle  throttle
-
-	frameBuffer []byte
-}
-
-// New returns an Overlay that starts to join at its first Advance.
-func New(config Config) *Overlay {
-	o := &Overlay{
-		config: config, links: config.Links, limits: config.Limits,
-		random: rand.New(config.Random), counters: registerCounters(config.Counters),
-		accounts: newAccountSet(config.Accounts), detector: newFailureDetector(),
-		claims: newClaimState(), prober: newProber(), announcer: announcer{helloVersion: 1, trimAt: clock.Never},
-	}
-	o.discovery.remembered, o.discovery.ownEndpoint = o.shuffleEndpoints(config.Remembered), normalizeEndpoint(config.Advertise)
-	o.discovery.bootstrap = o.shuffleEndpoints(config.Bootstrap)
-	return o
+	replyBuffer []byte
 }
 
 // Deadline returns when Advance is next needed.
@@ -109,68 +93,102 @@ func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUnti
 
 // Advance runs due timers and a bounded amount of queued work, most urgent first.
 func (o *Overlay) Advance(now clock.Instant) {
-	missedCount := int(min(now.Sub(min(o.Deadline(), now))/latenessPerAdvance, maxMissedAdvances))
-	o.now, o.deadline, o.budget = now, clock.Never, (1+missedCount)*workPerAdvance*min(1+len(o.accounts.ids)/16384, 4)
-	o.advanceFailureDetector()
-	o.advanceClaims()
-	o.advanceDiscovery()
-	o.advanceTasks()
-	o.advanceAudit()
-	for _, v := range o.views {
-		o.advanceView(v)
-	}
+	lateness := min(now.Sub(min(o.Deadline(), now)), maxBudgetFactor*latenessPerBudget)
+	factor := min(1+o.accounts.countAccounts()/accountsPerBudget+int(lateness/latenessPerBudget), maxBudgetFactor)
+	o.now, o.deadline, o.budget = now, clock.Never, factor*workPerAdvance
+	o.detector.advance()
+	o.dialer.advance()
+	o.claims.advance()
+	o.discovery.advance()
+	o.announcer.advance()
+	o.tasks.advance()
+	o.views.advanceRings()
+	isExhausted := !o.hasBudget()
+
 	// Delivery does not depend on the rest, of which a large relay can have a minute's worth.
-	o.budget = min(o.budget, workPerAdvance)
-	o.advanceAnnouncer()
-	for _, v := range o.views {
-		o.advanceFarPass(v)
+	o.budget = min(max(o.budget, workPerAdvance/8), workPerAdvance)
+	isRebalanced, hasExpired := o.holder.advance(), o.hosts.expireHosts()
+	if isRebalanced || hasExpired {
+		o.views.scheduleSweeps()
 	}
-	o.advanceFollows()
-	for _, running := range o.tasks {
-		o.wakeAt(running.deadline)
-	}
-	if o.budget <= 0 {
+	o.advertiser.advance()
+	o.views.advanceBackground()
+	if isExhausted || !o.hasBudget() {
 		o.deadline, o.pausedUntil = now, now.Add(backgroundPause)
-		if o.active != nil && !o.active.isSettled() {
-			o.pausedUntil = now.Add(joinPause)
+		if o.views.hasUrgentWork() {
+			o.pausedUntil = now.Add(urgentPause)
 		}
 	}
 }
 
-// beginInput starts a call that can create work for Advance.
-func (o *Overlay) beginInput(now clock.Instant) {
-	o.now = now
-	o.wakeAt(now)
-}
-
-func (o *Overlay) wakeAt(deadline clock.Instant) { o.deadline = min(o.deadline, deadline) }
-
-// isDue reports whether deadline has passed, and otherwise requests an Advance for it. Every
-// running timer is polled in every Advance, so a cancelled one leaves no wake-up behind.
-func (o *Overlay) isDue(deadline clock.Instant) bool {
-	if deadline > o.now {
-		o.wakeAt(deadline)
+// AddAccount starts to host account in every epoch that has its ID with its public key.
+// Other keys of the same ID stay, for the epochs that list them.
+func (o *Overlay) AddAccount(now clock.Instant, account identity.Account) {
+	o.beginInput(now)
+	if o.accounts.countAccounts() == 0 {
+		o.announcer.updateAllPeers()
 	}
-	return deadline <= o.now
-}
-
-// startTimer requests an Advance after delay and returns its instant. Delays of a second or more
-// end on whole seconds, so that slow timers share wake-ups.
-func (o *Overlay) startTimer(delay time.Duration) clock.Instant {
-	deadline := o.now.Add(delay)
-	if delay >= time.Second {
-		deadline = deadline.RoundUp(time.Second)
+	o.accounts.putAccount(account)
+	o.announcer.invalidateHello()
+	for _, v := range o.views.views {
+		v.members.unresolved = append(v.members.unresolved, account.ID)
+		v.follows.reviewMember(len(v.members.accounts))
 	}
-	o.wakeAt(deadline)
-	return deadline
+	o.views.follows.endBackOff(2 * followSelectionDelay)
 }
 
-// addJitter returns a random duration within 25% of delay.
-func (o *Overlay) addJitter(delay time.Duration) time.Duration {
-	return delay*3/4 + time.Duration(o.random.Int64N(int64(delay/2)+1))
+// RemoveAccount stops hosting an account under any key, and withdraws it from every peer.
+func (o *Overlay) RemoveAccount(now clock.Instant, id identity.AccountID) {
+	if !o.accounts.removeAccount(id) {
+		return
+	}
+	o.beginInput(now)
+	o.announcer.invalidateHello()
+	o.announcer.announceWithdrawal(id)
+	for _, v := range o.views.views {
+		if account, exists := v.epoch.Snapshot.FindID(id); exists {
+			v.removeMember(account)
+		}
+	}
 }
 
-// doubleDelay returns the next delay of an exponential back-off.
-func doubleDelay(delay, minDelay, maxDelay time.Duration) time.Duration {
-	return min(max(2*delay, minDelay), maxDelay)
+// AddEpoch implements epoch.Observer.
+func (o *Overlay) AddEpoch(now clock.Instant, added *epoch.Epoch) {
+	o.beginInput(now)
+	o.views.addView(added)
+}
+
+// ActivateEpoch implements epoch.Observer.
+func (o *Overlay) ActivateEpoch(now clock.Instant, active *epoch.Epoch) {
+	o.beginInput(now)
+	o.views.activateView(o.views.findView(active.Tag))
+}
+
+// RemoveEpoch implements epoch.Observer.
+func (o *Overlay) RemoveEpoch(now clock.Instant, removed *epoch.Epoch) {
+	o.beginInput(now)
+	o.views.removeView(o.views.findView(removed.Tag))
+}
+
+// SetBootstrap replaces Config.Bootstrap, for example after its names were resolved again.
+func (o *Overlay) SetBootstrap(now clock.Instant, endpoints []netip.AddrPort) {
+	o.beginInput(now)
+	o.discovery.setBootstrap(endpoints)
+}
+
+// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
+func (o *Overlay) IsBootstrap(endpoint netip.AddrPort) bool {
+	return slices.Contains(o.dialer.bootstrap, endpoint)
+}
+
+// IsEndpointAllowed reports whether this relay may dial an endpoint that a peer named. It keeps
+// peers from directing handshakes into the relay's host or private network.
+func (o *Overlay) IsEndpointAllowed(endpoint netip.AddrPort) bool {
+	return o.dialer.isAllowed(endpoint)
+}
+
+// ListRememberedEndpoints returns a few endpoints for Config.Remembered of the relay's next run.
+// The result rarely changes while the links do not.
+func (o *Overlay) ListRememberedEndpoints() []netip.AddrPort {
+	return o.discovery.listRememberedEndpoints()
 }

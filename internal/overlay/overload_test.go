@@ -8,34 +8,35 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
-func TestFarEntriesYieldToQueueDelayOnlyWhileItLasts(t *testing.T) {
+func TestFarLookupsYieldToQueueDelayOnlyWhileItLasts(t *testing.T) {
 	for _, queueDelay := range []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			t.Parallel()
-			checkFarEntriesYield(t, queueDelay)
+			checkFarLookupsYield(t, queueDelay)
 		})
 	}
 }
 
-func checkFarEntriesYield(t *testing.T, queueDelay time.Duration) {
-	const leadTime = 8 * time.Second
-	m := newConvergedMesh(t, meshOptions{relayCount: 30, accountCount: 300, limits: getSmallLimits()})
+func checkFarLookupsYield(t *testing.T, queueDelay time.Duration) {
+	const leadTime, overloadDuration = 8 * time.Second, 10 * time.Second
+	// The relays are too small for exchanges.
+	m := newConvergedMesh(t, meshOptions{relayCount: 120, accountCount: 360, limits: getSmallLimits()})
 	m.queueDelay = queueDelay
 	next := m.addShuffledEpoch(leadTime)
 	m.RunFor(leadTime)
 	m.waitForRing(next, 0)
 	m.activateEpoch(next)
-	m.RunFor(10 * time.Second)
 	countFinished := func() (count int) {
 		for _, relay := range m.relays {
-			if relay.overlay.active.far.hasFinished {
-				count++
-			}
+			count += countTrue(relay.overlay.views.active.far.hasFinished)
 		}
 		return count
 	}
-	if count := countFinished(); count > 0 {
-		t.Errorf("%d relays linked all far entries under overload, expected none", count)
+	before := m.sumCounters()["overlay_lookups"]
+	m.RunFor(overloadDuration)
+	lookupCount, limit := m.sumCounters()["overlay_lookups"]-before, uint64(len(m.relays))*uint64(overloadDuration/overloadedFarInterval)
+	if lookupCount > limit {
+		t.Errorf("the relays made %d lookups under overload, expected at most %d", lookupCount, limit)
 	}
 	m.queueDelay = 0
 	if m.RunFor(leadTime); countFinished() < len(m.relays) {
@@ -68,12 +69,12 @@ func TestOverloadDefersDistrust(t *testing.T) {
 	peer := newFaultyPeer(t)
 	peer.mesh.queueDelay = 200 * time.Millisecond
 	peer.advertiseAccount(peer.neighbour)
-	state := peer.subject.overlay.findPeer(peer.subject.FindPeer(peer.Relay))
-	if peer.mesh.RunFor(40 * time.Second); state.isDistrusted() {
+	state := peer.subject.overlay.peers.findPeer(peer.subject.FindPeer(peer.Relay))
+	if peer.mesh.RunFor(40 * time.Second); state.host.isDistrusted() {
 		t.Error("a claim counted as unanswered under overload")
 	}
 	peer.mesh.queueDelay = 0
-	if peer.mesh.RunFor(15 * time.Second); !state.isDistrusted() {
+	if peer.mesh.RunFor(15 * time.Second); !state.host.isDistrusted() {
 		t.Error("the claim did not count as unanswered after the overload")
 	}
 }

@@ -1,75 +1,109 @@
 package overlay
 
 import (
-	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
-	// keepaliveInterval costs a relay with keepalivePeerCount nearest peers 10 packets a second, in and out.
-	// A relay with more extends it in proportion, and so detects mass failures just as soon.
-	keepaliveInterval  = 20 * time.Second
-	keepalivePeerCount = 100
-	maxKeepaliveFactor = 6
-
 	banDuration = time.Hour
+
+	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
+	distrustStrikeCount = 8
 )
 
-type peerSet struct {
-	states        []*peerState // indexed by link.Peer; nil where there is no link
-	count         int
-	ringPeerCount int           // peers with isRingPeer
-	heldCount     int           // peers whose hold is not holdNone; each gets a share of the advertised entries
-	small         smallPeers    // among the held peers, at the last trim
-	roundTrip     time.Duration // smoothed over recent links
+// relayAddress says where to dial a relay.
+type relayAddress struct {
+	relay    identity.RelayID
+	endpoint netip.AddrPort
 }
 
-// holdLevel is what the overlay asks of the transport for a link.
-type holdLevel uint8
-
-const (
-	holdNone holdLevel = iota
-	holdOpen
-	holdKeepalive
-)
-
+// peerState is the overlay's state for one link.
 type peerState struct {
-	handle      link.Peer
-	entryCounts entryCounts // in all views
-	hold        holdLevel
-	isRingPeer  bool // has a ring entry or is an anchor
-	isAnchor    bool
-	isSuspected bool // silent for suspicionDelay
+	handle    link.Peer
+	host      *host // nil until the peer's first hello
+	isSibling bool  // another node of this process
+	isClosed  bool
+	isBanned  bool
 
 	// From the peer's hello.
-	greetedVersion uint32
-	isGreeted      bool
-	hostsAccounts  bool
-	isJoined       bool
-	advertised     netip.AddrPort // or zero
-	otherEpochs    []heldEpoch    // that this relay did not hold then
+	accountCount int
+	isJoined     bool
+	otherEpochs  []heldEpoch // that this relay had not announced then
 
+	// The fields of each remaining group belong to the part that it names.
+
+	// announcer
+	helloVersion   uint32 // of the last hello sent
+	helloSentAt    clock.Instant
+	firstHello     helloIdentity
+	withdrawnCount int // withdrawals sent, or made before the link existed
+
+	// discovery
+	isAnchor       bool
 	awaitsReferral bool
-	needsProbe     bool // the link may lead to another ring
-	pendingClaims  uint8
-	strikeCount    uint8
+	closeAt        clock.Instant // of a bootstrap visitor, or 0
 
-	requestedQuota    int32 // of this relay's subscription
-	subscription      subscription
-	helloVersion      uint32 // of the last hello sent reliably
-	lossyHelloVersion uint32
-	withdrawnCount    int // withdrawals sent, or made before the link existed
-
+	// failureDetector
 	silentSince clock.Instant // or 0
 	pingedAt    clock.Instant
-	closeAt     clock.Instant // of a bootstrap visitor, or 0
+	isSuspected bool // silent for suspicionDelay
+	wasLost     bool // the previous link timed out, so this one may lead to another ring
+
+	// linkHolder
+	hold           holdLevel
+	requestedQuota int32 // of this relay's subscription
+	isRingPeer     bool  // has a ring entry or is pinned
+
+	// claimChecker
+	pendingClaimCount uint8
+
+	// advertiser
+	subscription subscription
+}
+
+func (p *peerState) isGreeted() bool { return p.host != nil }
+
+// isPinned reports whether the peer is held, and keeps one entry, whatever accounts it hosts.
+func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }
+
+// peerSet holds the peers by handle.
+type peerSet struct {
+	*environment
+	states   []*peerState // nil where there is no link
+	count    int
+	siblings []*peerState
+}
+
+func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
+	if missing := int(handle) + 1 - len(s.states); missing > 0 {
+		s.states = append(s.states, make([]*peerState, missing)...)
+	}
+	peer := &peerState{handle: handle, isSibling: info.Sibling}
+	s.states[handle] = peer
+	s.count++
+	if peer.isSibling {
+		s.siblings = append(s.siblings, peer)
+		return peer
+	}
+	const smoothedLinkCount = 16
+	s.roundTrip += (min(info.RoundTrip, time.Second) - s.roundTrip) / time.Duration(min(s.count-len(s.siblings), smoothedLinkCount))
+	return peer
+}
+
+func (s *peerSet) removePeer(peer *peerState) {
+	s.states[peer.handle], peer.isClosed = nil, true
+	s.count--
+	s.siblings = slices.DeleteFunc(s.siblings, func(sibling *peerState) bool { return sibling == peer })
 }
 
 // listAll yields every peer in ascending order of handle.
@@ -86,203 +120,78 @@ func (s *peerSet) listFrom(start int) iter.Seq[*peerState] {
 	}
 }
 
-func (o *Overlay) listPeersFromRandom() iter.Seq[*peerState] {
-	return o.peers.listFrom(o.random.IntN(len(o.peers.states) + 1))
+func (s *peerSet) listFromRandom() iter.Seq[*peerState] {
+	return s.listFrom(s.random.IntN(len(s.states) + 1))
 }
 
 // findPeer returns nil for a handle whose HandlePeerUp has not arrived.
-func (o *Overlay) findPeer(handle link.Peer) *peerState {
-	if int(handle) < len(o.peers.states) {
-		return o.peers.states[handle]
+func (s *peerSet) findPeer(handle link.Peer) *peerState {
+	if uint64(handle) < uint64(len(s.states)) {
+		return s.states[handle]
 	}
 	return nil
 }
 
-// getPeerAddress returns where other relays should dial peer.
-func (o *Overlay) getPeerAddress(peer *peerState) relayAddress {
-	info := o.links.Info(peer.handle)
-	return relayAddress{info.Relay, cmp.Or(peer.advertised, info.Endpoint)}
-}
-
-// HandlePeerUp implements link.Handler.
-func (o *Overlay) HandlePeerUp(now clock.Instant, handle link.Peer) {
-	o.beginInput(now)
-	if missing := int(handle) + 1 - len(o.peers.states); missing > 0 {
-		o.peers.states = append(o.peers.states, make([]*peerState, missing)...)
-		o.announcer.extendPass(missing)
+// findRelay returns the peer that is relay, or nil.
+func (s *peerSet) findRelay(relay identity.RelayID) *peerState {
+	peer := s.findPeer(s.links.FindByTag(relay.Tag()))
+	if peer == nil || s.links.Info(peer.handle).Relay != relay {
+		return nil
 	}
-	peer, info := &peerState{handle: handle, withdrawnCount: o.announcer.withdrawnCount}, o.links.Info(handle)
-	o.peers.states[handle] = peer
-	o.peers.count++
-	o.peers.roundTrip += (min(info.RoundTrip, time.Second) - o.peers.roundTrip) / time.Duration(min(o.peers.count, 16))
-	o.flushAnnouncements(peer)
-	peer.needsProbe = o.detector.markReachable(info)
-	o.continueVisit(peer, info)
-	o.resumeTasks(info.Relay)
-}
-
-// HandlePeerDown implements link.Handler.
-func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
-	o.beginInput(now)
-	peer, info := o.peers.states[handle], o.links.Info(handle)
-	if info.Silent && peer.isGreeted {
-		o.recordLostRelay(o.getPeerAddress(peer))
-	}
-	o.removeAnchor(peer)
-	for _, v := range o.views {
-		if !info.Silent {
-			o.hintFormerNeighbours(v, peer)
-		}
-		o.setEpochHeld(v, peer, false)
-	}
-	o.peers.states[handle] = nil
-	o.peers.count--
-	o.resumeTasks(info.Relay)
-}
-
-// HandleFrame implements link.Handler.
-func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) {
-	o.beginInput(now)
-	peer := o.peers.states[handle]
-	decoded, err := decodeFrame(data)
-	if err != nil {
-		o.banPeer(peer, o.counters.malformed)
-		return
-	}
-	switch message := decoded.(type) {
-	case helloFrame:
-		o.handleHello(peer, message)
-	case pingFrame:
-	case referralRequest:
-		o.handleReferralRequest(peer, message)
-	case referralFrame:
-		o.handleReferral(peer, message)
-	case subscribeFrame:
-		o.handleSubscribe(peer, message)
-	case advertiseFrame:
-		o.handleAdvertise(peer, message)
-	case withdrawFrame:
-		o.handleWithdraw(peer, message)
-	case linkRequest:
-		o.handleLinkRequest(peer, message.linkFields)
-	case linkReply:
-		o.handleLinkReply(peer, message)
-	case claimRequest:
-		o.handleClaimRequest(peer, message)
-	case claimReply:
-		o.handleClaimReply(peer, message)
-	case movedFrame:
-		o.handleMoved(message)
-	default:
-		o.counters.unknownFrame.Increment()
-	}
-}
-
-func (o *Overlay) handleHello(peer *peerState, hello helloFrame) {
-	if hello.sequence < peer.greetedVersion {
-		return
-	}
-	peer.greetedVersion = hello.sequence
-	peer.isGreeted, peer.hostsAccounts, peer.isJoined, peer.otherEpochs = true, hello.hostsAccounts, hello.isJoined, nil
-	if !o.config.Advertise.IsValid() {
-		o.discovery.voteEndpoint(hello.observed, o.links.Info(peer.handle))
-	}
-	if o.IsEndpointAllowed(hello.advertised) {
-		peer.advertised = hello.advertised
-	}
-	for _, held := range hello.epochs {
-		if o.findView(held.tag) == nil {
-			peer.otherEpochs = append(peer.otherEpochs, held)
-		}
-	}
-	for _, v := range o.views {
-		index := slices.IndexFunc(hello.epochs, func(held heldEpoch) bool { return held.tag == v.epoch.Tag })
-		o.setEpochHeld(v, peer, index >= 0 && o.checkDigest(v, hello.epochs[index]))
-	}
-	if !peer.awaitsReferral {
-		o.considerAnchor(peer)
-	}
-	if peer.needsProbe {
-		peer.needsProbe = false
-		o.probeThrough(peer)
-	}
-	o.advertiseAccounts(peer)
-}
-
-// checkDigest reports whether a peer's addresses equal this relay's. A mismatch does not show
-// which of the two is wrong, so the link stays, for gossip and replication.
-func (o *Overlay) checkDigest(v *view, held heldEpoch) bool {
-	if held != v.describeEpoch() {
-		o.counters.digestMismatch.Increment()
-		return false
-	}
-	return true
-}
-
-func (o *Overlay) setEpochHeld(v *view, peer *peerState, isHeld bool) {
-	switch {
-	case isHeld == v.isHeldBy(peer.handle):
-	case isHeld:
-		*v.getPeerFlags(peer.handle) |= peerHoldsEpoch
-		if peer.entryCounts != (entryCounts{}) {
-			o.scheduleReview(v, peer.handle, peerNeedsCopy)
-		}
-	default:
-		*v.getPeerFlags(peer.handle) &= peerQueued
-		o.removePeerEntries(v, peer.handle)
-	}
-}
-
-// updateHold derives the peer's role from its entries.
-func (o *Overlay) updateHold(peer *peerState) {
-	isRingPeer := peer.isAnchor || peer.entryCounts[entryNearest]+peer.entryCounts[entryFar] > 0
-	if isRingPeer != peer.isRingPeer {
-		if peer.isRingPeer = isRingPeer; isRingPeer {
-			o.peers.ringPeerCount++
-		} else {
-			o.peers.ringPeerCount--
-		}
-	}
-	hold := holdNone
-	switch {
-	case peer.isAnchor || o.active != nil && o.active.countPeerEntries(peer.handle, entryNearest) > 0:
-		hold = holdKeepalive
-	case isRingPeer || peer.entryCounts[entryFollow] > 0:
-		hold = holdOpen
-	}
-	if hold == peer.hold {
-		return
-	}
-	if peer.hold == holdNone {
-		o.peers.heldCount++
-		o.subscribeTo(peer)
-		o.scheduleTrim(false)
-	}
-	switch peer.hold = hold; hold {
-	case holdKeepalive:
-		o.startKeepalive(peer)
-	case holdOpen:
-		o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, 0)
-	case holdNone:
-		o.peers.heldCount--
-		o.scheduleTrim(false)
-		o.links.Release(o.now, peer.handle, link.ProtocolOverlay)
-	}
-}
-
-func (o *Overlay) startKeepalive(peer *peerState) {
-	nearestPeerBound := min(2*len(o.accounts.ids), o.peers.ringPeerCount, maxKeepaliveFactor*keepalivePeerCount)
-	interval := keepaliveInterval * time.Duration(max(nearestPeerBound, keepalivePeerCount)) / keepalivePeerCount
-	o.links.Hold(o.now, peer.handle, link.ProtocolOverlay, o.addJitter(interval))
+	return peer
 }
 
 // banPeer ends the link of a peer that sent what no correct relay sends.
-func (o *Overlay) banPeer(peer *peerState, cause *counter.Counter) {
+func (s *peerSet) banPeer(peer *peerState, cause *counter.Counter) {
 	cause.Increment()
-	if peer.strikeCount != bannedStrikeCount {
-		peer.strikeCount = bannedStrikeCount
-		o.counters.bans.Increment()
-		o.config.Logger.Warn("peer banned", "relay", o.links.Info(peer.handle).Relay, "cause", cause.Cause)
-		o.links.Close(o.now, peer.handle, banDuration)
+	if !peer.isBanned && !peer.isClosed {
+		peer.isBanned = true
+		s.counters.bans.Increment()
+		s.logger.Warn("peer banned", "relay", s.links.Info(peer.handle).Relay, "cause", cause.Cause)
+		s.links.Close(s.now, peer.handle, banDuration)
+	}
+}
+
+// peerQueue is a queue that holds each peer at most once. The zero value is empty.
+type peerQueue struct {
+	peers      deque.Deque[*peerState]
+	isQueued   map[*peerState]bool
+	peakLength int
+}
+
+func (q *peerQueue) isEmpty() bool { return q.peers.Len() == 0 }
+
+func (q *peerQueue) pushPeer(peer *peerState) {
+	if q.isQueued == nil {
+		q.isQueued = map[*peerState]bool{}
+	}
+	if !q.isQueued[peer] {
+		q.isQueued[peer] = true
+		q.peers.PushBack(peer)
+		q.peakLength = max(q.peakLength, q.peers.Len())
+	}
+}
+
+// popPeer removes the first peer, whose link may have ended.
+func (q *peerQueue) popPeer() *peerState {
+	const maxRetainedCapacity = 16
+	peer := q.peers.PopFront()
+	delete(q.isQueued, peer)
+	if q.isEmpty() && q.peakLength > maxRetainedCapacity {
+		*q = peerQueue{}
+	}
+	return peer
+}
+
+// drainPeers removes and yields the peers whose link is open, for as long as the budget lasts.
+func (q *peerQueue) drainPeers(s *scheduler) iter.Seq[*peerState] {
+	return func(yield func(*peerState) bool) {
+		for !q.isEmpty() && s.hasBudget() {
+			peer := q.popPeer()
+			s.spendBudget(entryCost)
+			if !peer.isClosed && !yield(peer) {
+				return
+			}
+		}
 	}
 }

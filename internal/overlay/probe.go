@@ -4,10 +4,8 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -25,9 +23,17 @@ const (
 	deadEndDelay  = 2 * time.Second // between repairs for the same target
 )
 
+// prober sends the probes of one view.
 type prober struct {
-	auditAt    clock.Instant
-	auditDelay time.Duration
+	*epochState
+	slots *slotTable
+	// handleSuccess reports a probe that found a nearer neighbour.
+	handleSuccess func()
+
+	group  taskGroup
+	count  int        // of probes to send
+	via    *peerState // their first hop; a random peer if it is nil or not usable
+	cursor int        // the last member probed
 
 	neighbourBudget ratelimit.Bucket
 	deadEndBudget   ratelimit.Bucket
@@ -35,84 +41,50 @@ type prober struct {
 	lastDeadEndAt   clock.Instant
 }
 
-func newProber() prober {
-	return prober{
-		auditAt: clock.Never, lastDeadEnd: noAccount,
-		neighbourBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(0.1, 8),
+func (p *prober) addProbes(via *peerState, count int) {
+	p.count, p.via = min(p.count+count, len(p.members.accounts)), via
+	p.wakeAt(p.now)
+}
+
+func (p *prober) probeNewNeighbour(peer *peerState) {
+	if p.neighbourBudget.Take(p.now, 1) {
+		p.addProbes(peer, 1)
 	}
 }
 
-// probeQueue holds the probes that a view has still to send.
-type probeQueue struct {
-	count  int
-	via    link.Peer // their first hop; a random peer if it is not usable
-	cursor int       // the last member probed
-}
-
-func (o *Overlay) addProbes(v *view, via link.Peer, count int) {
-	v.probes.count, v.probes.via = min(v.probes.count+count, len(v.members)), via
-	o.wakeAt(o.now)
-}
-
-// probeThrough probes every full view through a peer that may belong to another ring.
-func (o *Overlay) probeThrough(peer *peerState) {
-	for _, v := range o.views {
-		if !v.isReduced && v.isHeldBy(peer.handle) {
-			o.addProbes(v, peer.handle, probesPerNewLink)
-		}
-	}
-}
-
-func (o *Overlay) probeNewNeighbour(v *view, peer *peerState) {
-	if o.prober.neighbourBudget.Take(o.now, 1) {
-		o.addProbes(v, peer.handle, 1)
-	}
-}
-
-func (o *Overlay) restartAudit() {
-	o.prober.auditDelay = minAuditDelay
-	o.prober.auditAt = min(o.prober.auditAt, o.startTimer(minAuditDelay))
-}
-
-// advanceAudit sends the periodic probes, through anchors because their choice is independent of the ring.
-func (o *Overlay) advanceAudit() {
-	if !o.isDue(o.prober.auditAt) {
-		return
-	}
-	o.prober.auditDelay = doubleDelay(o.prober.auditDelay, minAuditDelay, maxAuditDelay)
-	o.prober.auditAt = o.startTimer(o.addJitter(o.prober.auditDelay))
-	if anchor := o.pickAnchor(); anchor != nil {
-		for _, v := range o.views {
-			if !v.isReduced {
-				o.addProbes(v, anchor.handle, 1)
-			}
-		}
-	}
-}
-
-func (o *Overlay) advanceProbes(v *view) {
-	for ; v.probes.count > 0 && o.hasTaskCapacity(v == o.active); v.probes.count-- {
-		o.budget -= maxProbeSearch
-		target, exists := v.findProbeTarget()
+func (p *prober) advance() {
+	for ; p.count > 0 && p.slots.queue.Len() == 0 && p.tasks.hasCapacity(&p.group, p.tasks.getWindow()); p.count-- {
+		p.spendBudget(maxProbeSearch)
+		target, exists := p.findTarget()
 		if !exists {
 			continue
 		}
-		request := forward.Request{Target: target, Scatter: true}
-		if peer := o.findPeer(v.probes.via); peer != nil && !peer.isSuspected && v.isHeldBy(peer.handle) {
-			request.Via = peer.handle
+		request, via := forward.Request{Target: target, Scatter: true}, p.via
+		if via != nil && !via.isSuspected && p.table.isBound(via) {
+			request.Via = via.handle
 		}
-		o.startTask(v, func(running *task) bool { return o.runProbeStep(running, request) })
+		p.tasks.startTask(&p.group, func(running *task) bool {
+			if running.lookupRing == nil {
+				return p.tasks.startLookup(running, p.epochRing, request)
+			}
+			if p.slots.considerContacts(running.contacts) {
+				p.addProbes(via, probesPerSuccess)
+				p.handleSuccess()
+			}
+			return false
+		})
 	}
 }
 
-// findProbeTarget returns the next member that could have an unknown neighbour. A neighbour at the
+// findTarget returns the next member that could have an unknown neighbour. A neighbour at the
 // adjacent rank is certain.
-func (v *view) findProbeTarget() (graph.Index, bool) {
-	for range min(len(v.members), maxProbeSearch) {
-		v.probes.cursor = (v.probes.cursor + 1) % len(v.members)
+func (p *prober) findTarget() (graph.Index, bool) {
+	memberCount := len(p.slots.slots) / 2
+	for range min(memberCount, maxProbeSearch) {
+		p.cursor = (p.cursor + 1) % memberCount
 		for direction := range sideCount {
-			id := makeSlotID(0, v.probes.cursor, direction)
-			if account := v.members[v.probes.cursor]; account != noAccount && v.getSlot(id).flags&slotPassive == 0 && v.measureSlotGap(id) != 1 {
+			id := makeSlotID(p.cursor, direction)
+			if account := p.slots.getOwner(id); account != noAccount && !p.slots.isPassive(id) && p.slots.measureSlotGap(id) != 1 {
 				return account, true
 			}
 		}
@@ -120,54 +92,60 @@ func (v *view) findProbeTarget() (graph.Index, bool) {
 	return noAccount, false
 }
 
-func (o *Overlay) runProbeStep(running *task, request forward.Request) bool {
-	v := running.view
-	if running.lookupView == nil {
-		return o.startLookup(running, v, request)
-	}
-	if o.considerContacts(v, running.contacts) {
-		o.addProbes(v, request.Via, probesPerSuccess)
-		o.restartAudit()
-		o.restartFollows(minFollowPassDelay)
-	}
-	return false
-}
-
-// GetRingRevision implements forward.Topology.
-func (o *Overlay) GetRingRevision() uint64 { return o.counters.neighbourChanges.Value }
-
-// ReportDeadEnd implements forward.Topology. Usually the target is offline. If another route or
-// another epoch reaches it, this relay's ring entries are wrong and are repaired.
-func (o *Overlay) ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index) {
-	state, v := &o.prober, o.findView(held.Tag)
-	isRepeated := target == state.lastDeadEnd && now < state.lastDeadEndAt.Add(deadEndDelay)
-	if v == nil || !v.isAnnounced || isRepeated || !state.deadEndBudget.Take(now, 1) {
+// repairDeadEnd looks target up in active, or in the view itself if active lacks it. Usually the target
+// is offline. If that route reaches it, this relay's ring entries are wrong and are repaired.
+func (p *prober) repairDeadEnd(target graph.Index, active *epochState) {
+	isRepeated := target == p.lastDeadEnd && p.now < p.lastDeadEndAt.Add(deadEndDelay)
+	if isRepeated || !p.deadEndBudget.Take(p.now, 1) {
 		return
 	}
-	o.beginInput(now)
-	state.lastDeadEnd, state.lastDeadEndAt = target, now
-	o.counters.deadEndRepairs.Increment()
+	p.lastDeadEnd, p.lastDeadEndAt = target, p.now
+	p.counters.deadEndRepairs.Increment()
 	// The first step waits for Advance, because the forwarder is in the middle of a call.
-	o.tasks = append(o.tasks, &task{view: v, step: func(running *task) bool { return o.runDeadEndStep(running, target) }})
+	p.tasks.queueTask(&p.group, func(running *task) bool {
+		if running.lookupRing == nil {
+			return p.startDeadEndLookup(running, target, active)
+		}
+		contacts := running.contacts
+		if running.lookupRing != p.epochRing {
+			contacts = nil
+			if found, exists := running.findContact(target); exists {
+				contacts = []contact{found}
+			}
+		}
+		if p.slots.considerContacts(contacts) {
+			p.addProbes(nil, probesPerSuccess)
+		}
+		return false
+	})
 }
 
-func (o *Overlay) runDeadEndStep(running *task, target graph.Index) bool {
-	v := running.view
-	if running.token == 0 {
-		if translated, exists := o.active.translateAccount(v, target); exists && o.active.isBuilt {
-			return o.startLookup(running, o.active, forward.Request{Target: translated, Scatter: true})
-		}
-		return o.startLookup(running, v, forward.Request{Target: target, Scatter: true})
-	}
-	contacts := running.contacts
-	if running.lookupView != v {
-		contacts = nil
-		if found, exists := running.findContact(target); exists {
-			contacts = []contact{found}
+func (p *prober) startDeadEndLookup(running *task, target graph.Index, active *epochState) bool {
+	if active.isBuilt && !active.isRemoved {
+		if translated, exists := active.translateAccount(p.epochRing, target); exists {
+			return p.tasks.startLookup(running, active.epochRing, forward.Request{Target: translated, Scatter: true})
 		}
 	}
-	if o.considerContacts(v, contacts) {
-		o.addProbes(v, link.NoPeer, probesPerSuccess)
+	return p.tasks.startLookup(running, p.epochRing, forward.Request{Target: target, Scatter: true})
+}
+
+// auditTimer spaces the periodic probes. They back off while they find nothing.
+type auditTimer struct {
+	*environment
+	auditAt clock.Instant
+	delay   time.Duration
+}
+
+func (a *auditTimer) restartAudits() {
+	a.delay, a.auditAt = minAuditDelay, min(a.auditAt, a.startTimer(minAuditDelay))
+}
+
+// pollAudit reports whether an audit is due, and then schedules the next.
+func (a *auditTimer) pollAudit() bool {
+	if !a.pollTimer(a.auditAt) {
+		return false
 	}
-	return false
+	a.delay = doubleDelay(a.delay, minAuditDelay, maxAuditDelay)
+	a.auditAt = a.startTimer(a.addJitter(a.delay))
+	return true
 }

@@ -1,11 +1,8 @@
 package overlay
 
 import (
-	"net/netip"
 	"slices"
 	"time"
-
-	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -18,37 +15,35 @@ const (
 	// unless either end holds it.
 	busyPeerCount = 64
 	visitDuration = 3 * time.Second
-
-	maxEndpointVotes = 4
 )
 
-func (o *Overlay) requestReferrals(peer *peerState, isBootstrap bool) {
-	peer.awaitsReferral = o.sendFrame(peer, referralRequest{isBootstrap})
+func (d *discovery) requestReferrals(peer *peerState, isBootstrap bool) {
+	peer.awaitsReferral = d.announcer.sendFrame(peer, referralRequest{isBootstrap})
 }
 
-func (o *Overlay) handleReferralRequest(peer *peerState, request referralRequest) {
-	state, referral := &o.discovery, referralFrame{relays: o.samplePeers(peer)}
+func (d *discovery) handleReferralRequest(peer *peerState, request referralRequest) {
+	referral := referralFrame{relays: d.samplePeers(peer)}
 	if request.isBootstrap {
-		state.nextRevisitAt = min(max(state.nextRevisitAt, o.now).Add(revisitSpacing), o.now.Add(maxRevisitDelay))
-		referral.revisitMillis = uint32(state.nextRevisitAt.Sub(o.now).Milliseconds())
-		if peer.closeAt == 0 && o.peers.count > busyPeerCount {
-			peer.closeAt = o.startTimer(visitDuration)
-			state.visitors.PushBack(peer)
+		d.nextRevisitAt = min(max(d.nextRevisitAt, d.now).Add(revisitSpacing), d.now.Add(maxRevisitDelay))
+		referral.revisitMillis = uint32(d.nextRevisitAt.Sub(d.now).Milliseconds())
+		if peer.closeAt == 0 && d.peers.count > busyPeerCount {
+			peer.closeAt = d.startTimer(visitDuration)
+			d.visitors.PushBack(peer)
 		}
 	}
-	o.counters.referrals.Increment()
-	o.sendFrame(peer, referral)
+	d.counters.referrals.Increment()
+	d.announcer.sendFrame(peer, referral)
 }
 
 // samplePeers returns random live peers other than requester, preferring those that host accounts.
-func (o *Overlay) samplePeers(requester *peerState) []relayAddress {
+func (d *discovery) samplePeers(requester *peerState) []relayAddress {
 	var sample []relayAddress
 	addRandomPeer := func(mustBeUseful bool) bool {
-		for peer := range o.listPeersFromRandom() {
-			if peer == requester || !peer.isGreeted || peer.silentSince != 0 || mustBeUseful && !o.isUseful(peer) {
+		for peer := range d.peers.listFromRandom() {
+			if peer == requester || !peer.isGreeted() || peer.silentSince != 0 || mustBeUseful && !d.isUseful(peer) {
 				continue
 			}
-			if address := o.getPeerAddress(peer); !slices.Contains(sample, address) {
+			if address := d.dialer.getPeerAddress(peer); address.endpoint.IsValid() && !slices.Contains(sample, address) {
 				sample = append(sample, address)
 				return true
 			}
@@ -63,64 +58,34 @@ func (o *Overlay) samplePeers(requester *peerState) []relayAddress {
 	return sample
 }
 
-func (o *Overlay) closeVisitors() {
-	for visitors := &o.discovery.visitors; visitors.Len() > 0 && o.budget > 0 && o.isDue(visitors.Front().closeAt); {
-		visitor := visitors.PopFront()
-		if visitor.closeAt = 0; o.peers.states[visitor.handle] == visitor && !o.links.Info(visitor.handle).Held {
-			o.links.Close(o.now, visitor.handle, 0)
-			o.budget -= frameCost
+func (d *discovery) closeVisitors() {
+	for d.visitors.Len() > 0 && d.hasBudget() && d.pollTimer(d.visitors.Front().closeAt) {
+		visitor := d.visitors.PopFront()
+		visitor.closeAt = 0
+		if !visitor.isClosed && !d.links.Info(visitor.handle).Held {
+			d.links.Close(d.now, visitor.handle, 0)
+			d.spendBudget(frameCost)
 		}
 	}
 }
 
-func (o *Overlay) handleReferral(peer *peerState, referral referralFrame) {
+func (d *discovery) handleReferral(peer *peerState, referral referralFrame) {
 	if !peer.awaitsReferral {
-		o.counters.unsolicitedReply.Increment()
+		d.counters.unsolicitedReply.Increment()
 		return
 	}
 	peer.awaitsReferral = false
-	if o.IsBootstrap(o.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
-		o.discovery.revisitAt = o.now.Add(min(time.Duration(referral.revisitMillis)*time.Millisecond, maxRevisitDelay))
+	if slices.Contains(d.dialer.bootstrap, d.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
+		d.revisitAt = d.now.Add(min(time.Duration(referral.revisitMillis)*time.Millisecond, maxRevisitDelay))
 	}
-	o.probeThrough(peer)
+	d.probeThrough(peer)
 	if len(referral.relays) < anchorCount { // so a bootstrap relay anchors only its first few visitors
-		o.considerAnchor(peer)
+		d.considerAnchor(peer)
 	}
-	missingCount := anchorCount - o.countUsefulAnchors()
+	missingCount := anchorCount - d.countUsefulAnchors()
 	for _, address := range referral.relays {
-		if missingCount > 0 && o.findRelay(address) == nil && o.isReachable(address) && o.dialRelay(address) {
+		if missingCount > 0 && d.peers.findRelay(address.relay) == nil && d.dialer.isReachable(address) && d.dialer.dialRelay(address) {
 			missingCount--
 		}
-	}
-}
-
-// dialRelay starts a handshake with a relay that a peer named, unless the endpoint is forbidden.
-func (o *Overlay) dialRelay(address relayAddress) bool {
-	if !o.IsEndpointAllowed(address.endpoint) {
-		o.counters.forbiddenEndpoint.Increment()
-		o.markUnreachable(address)
-		return false
-	}
-	o.budget -= signatureCost
-	o.links.Connect(o.now, address.endpoint, address.relay)
-	return true
-}
-
-// voteEndpoint runs a majority vote on this relay's endpoint. Anyone can open inbound links, so
-// they count only while no other peer has voted. No peer can observe an endpoint that is more local
-// than its own.
-func (d *discovery) voteEndpoint(observed netip.AddrPort, voter link.Info) {
-	if classifyAddress(observed.Addr()) < classifyAddress(voter.Endpoint.Addr()) {
-		return
-	}
-	if d.ownVotes == 0 {
-		d.ownEndpoint = observed
-	}
-	switch {
-	case voter.Inbound:
-	case observed == d.ownEndpoint:
-		d.ownVotes = min(d.ownVotes+1, maxEndpointVotes)
-	default:
-		d.ownVotes--
 	}
 }

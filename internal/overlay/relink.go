@@ -1,67 +1,165 @@
 package overlay
 
 import (
-	"mosaiccommons.example/hypermesh/internal/forward"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"iter"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/geometry"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// maxScannedRanks finds the nearest live account for 99.9% of slots when 10% of accounts are live.
-const maxScannedRanks = 64
+const (
+	minRelinkDuration = 500 * time.Millisecond
+	maxRelinkDuration = 4 * time.Minute
+	// maxCarriedGap bounds the ranks that are compared to carry one slot over.
+	maxCarriedGap = 256
+)
 
-// advanceRelink starts the scans of a view's initial members, and reports whether all have started.
-// Clockwise slots go first: each one that is confirmed saves its neighbour a scan.
-func (o *Overlay) advanceRelink(v *view) bool {
-	builder := &v.builder
-	for ; builder.relinkCursor < 2*builder.relinkCount; builder.relinkCursor++ {
-		if o.advanceRepair(v); !o.hasTaskCapacity(!o.isUpcoming(v)) || o.isUpcoming(v) && !o.hasPace(v) {
+// relinkPlan spreads the traffic of a new epoch over the time until its activation.
+type relinkPlan struct{ exchanges, nearest, far period }
+
+// makeRelinkPlan uses nine tenths of leadTime: a quarter for exchanges, while slower relays load the
+// epoch, a quarter for nearest slots and half for far entries.
+func makeRelinkPlan(now clock.Instant, leadTime time.Duration) relinkPlan {
+	quarter := min(max(leadTime/10*9, minRelinkDuration), maxRelinkDuration) / 4
+	return relinkPlan{period{now, quarter}, period{now.Add(quarter), quarter}, period{now.Add(2 * quarter), 2 * quarter}}
+}
+
+// relinker builds the ring of a view from that of a base: another view that is already built.
+//
+// It copies the base's entries, and settles without traffic each slot that both ends can tell is
+// right. The others get a scan, which looks the adjacent accounts up in the base.
+type relinker struct {
+	*epochState
+	selector *ringSelector
+	slots    *slotTable
+	nearest  *nearestLinker
+	repairer *repairer
+
+	// isPunctual is true if the base was built when the epoch arrived, before its activation. A
+	// neighbour that lacks an entry for this relay then finds it by its own scan.
+	isPunctual   bool
+	memberCount  int // that are relinked; later ones join
+	copySource   *slotTable
+	copyCursor   uint64 // an angle, or above all of them
+	carriedCount int    // slots that carrySlot has seen
+	missingCount int    // those of them that it could not settle
+	scanCursor   int    // counts the clockwise slots, then the counterclockwise slots
+	schedule     period
+}
+
+// copyBase does the work that needs no traffic, and reports whether it has finished.
+func (r *relinker) copyBase(base *slotTable) bool {
+	for ; r.memberCount < len(r.members.accounts) && r.hasBudget(); r.memberCount++ {
+		r.publishMember(r.members.accounts[r.memberCount])
+	}
+	if r.copySource != base {
+		r.copySource, r.copyCursor = base, 0
+		r.selector.spacing = base.selector.spacing
+		r.selector.updateBands(0)
+	}
+	for entry := range walkFromCursor(&base.table.routes, r.copyCursor) {
+		if !r.hasBudget() {
 			return false
 		}
-		o.budget -= entryCost
-		id := makeSlotID(0, builder.relinkCursor%builder.relinkCount, side(builder.relinkCursor/builder.relinkCount))
-		switch {
-		case v.getSlot(id).flags&slotConfirmed != 0 && v.measureSlotGap(id) <= v.far.estimateGap(contactsPerSide):
-			continue
-		case v.far.estimateGap(2) > maxScannedRanks:
-			o.scheduleRepair(v, id, slotNeedsLookup)
-		default:
-			o.scheduleRepair(v, id, slotNeedsScan)
+		r.copyEntry(base, entry)
+		r.copyCursor = uint64(entry.Address.Angle) + 1
+	}
+	for ; r.carriedCount < 2*r.memberCount && r.hasBudget(); r.carriedCount++ {
+		r.missingCount += countTrue(!r.carrySlot(base, slotID(r.carriedCount)))
+	}
+	return r.hasBudget()
+}
+
+// walkFromCursor yields the stored entries whose angle is at least cursor, in ascending order.
+func walkFromCursor(table *route.Table, cursor uint64) iter.Seq[route.Entry] {
+	return func(yield func(route.Entry) bool) {
+		for entry := range table.WalkStored(geometry.Angle(cursor), true) {
+			if uint64(entry.Address.Angle) < cursor || !yield(entry) {
+				return
+			}
 		}
-		v.pace.Charge([...]float64{clockwise: 1, counterclockwise: linksPerSecondSide}[id.getSide()])
+	}
+}
+
+// copyEntry carries an entry over, verified or not, so an epoch change needs no new advertisement.
+func (r *relinker) copyEntry(base *slotTable, entry route.Entry) {
+	r.spendBudget(entryCost)
+	if entry.Host == route.Self || base.table.getHost(entry).isForgotten {
+		return
+	}
+	account, exists := r.translateAccount(base.epochRing, entry.Account)
+	if !exists {
+		return
+	}
+	if _, hasEntry := r.table.getStoredEntry(account); !hasEntry {
+		r.table.insertEntry(account, entry.Host, entry.Flags&^route.Nearest)
+	}
+}
+
+// carrySlot settles a slot if no live account can lie between the member and its nearest entry,
+// and that entry's relay has one for the member. It reports whether it did.
+func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
+	own, direction := r.slots.getOwner(id), id.getSide()
+	if own == noAccount {
+		return true
+	}
+	r.spendBudget(3 * entryCost)
+	candidate, gap, exists := r.slots.findCandidate(id)
+	if !exists || gap > maxCarriedGap {
+		return false
+	}
+	for between := 1; between < gap; between++ {
+		r.spendBudget(2 * entryCost)
+		account := r.getAccountAtGap(own, between, direction)
+		if former, existed := base.translateAccount(r.epochRing, account); r.isEnrolled(account) && !(existed && base.isKnownAbsent(former)) {
+			return false
+		}
+	}
+	var formerSlot slot
+	if formerOwn, existed := base.translateAccount(r.epochRing, own); existed && base.members.isMember(formerOwn) {
+		formerSlot = base.slots[base.members.getSlotID(formerOwn, direction)]
+	}
+	formerCandidate, existed := base.translateAccount(r.epochRing, candidate.Account)
+	hasAgreed := existed && formerSlot.account == formerCandidate && formerSlot.host == candidate.Host
+	if !hasAgreed && candidate.Host != route.Self && (!r.isPunctual || candidate.Flags&route.Ring == 0) {
+		return false
+	}
+	r.nearest.settleSilently(id, candidate)
+	if hasAgreed {
+		r.slots.slots[id].searchedLevels = formerSlot.searchedLevels
 	}
 	return true
 }
 
-// continueScan finds the nearest live account without a ring in the task's own epoch. Every relay
-// knows which accounts come next in rank, so it looks them up one by one in a built epoch, up to
-// the nearest known entry at gap. It reports whether it started a lookup.
-func (r *repairTask) continueScan(running *task, gap int) bool {
-	o, v := r.overlay, running.view
-	own, direction, base := v.members[r.id.getMember()], r.id.getSide(), o.findBaseView(v)
-	if r.scannedCount > 0 {
-		if found, exists := running.findContact(v.getAccountAtGap(own, r.scannedCount, direction)); exists && o.isReachable(found.relayAddress) {
-			o.addHint(v, r.id, found)
+// getMissingShare returns the share of the slots that were not carried over.
+func (r *relinker) getMissingShare() float64 {
+	return float64(r.missingCount) / float64(max(r.carriedCount, 1))
+}
+
+// startScans queues the slots that were not carried over, and reports whether all have been queued.
+// Clockwise slots go first: each one that is settled saves its neighbour a scan.
+func (r *relinker) startScans() bool {
+	for ; r.scanCursor < 2*r.memberCount; r.scanCursor++ {
+		r.repairer.startRepairs()
+		if !r.repairer.hasCapacity() {
 			return false
 		}
-	}
-	hasFailed := r.scannedCount > 0 && running.contacts == nil // as further lookups probably would
-	for r.scannedCount+1 < gap {
-		if base == nil || hasFailed || r.scannedCount == maxScannedRanks {
-			v.getSlot(r.id).flags |= slotNeedsLookup
-			return false
-		}
-		r.scannedCount++
-		account := v.getAccountAtGap(own, r.scannedCount, direction)
-		target, exists := base.translateAccount(v, account)
-		if !exists || v.epoch.Snapshot.PublicKey(account).IsZero() {
+		r.spendBudget(1)
+		id := makeSlotID(r.scanCursor%r.memberCount, side(r.scanCursor/r.memberCount))
+		isAgreed := r.slots.slots[id].account != noAccount && r.selector.isSmallGap(r.slots.measureSlotGap(id))
+		if r.slots.getOwner(id) == noAccount || isAgreed {
 			continue
 		}
-		if entry, isKnown := base.getEntry(target); isKnown && entry.Peer != link.NoPeer && o.isLive(entry) {
-			o.addHint(v, r.id, contact{account, o.makeContact(entry).relayAddress})
+		if r.role == roleUpcoming && !r.pollTurn(r.schedule, r.scanCursor, 2*r.memberCount) {
 			return false
 		}
-		if o.startLookup(running, base, forward.Request{Target: target, Unreliable: o.isUpcoming(v)}) {
-			return true
+		if r.selector.estimateGap(2) > maxScannedRanks {
+			r.slots.scheduleRepair(id, slotNeedsLookup)
+		} else {
+			r.slots.scheduleRepair(id, slotNeedsScan)
 		}
 	}
-	return false
+	return true
 }

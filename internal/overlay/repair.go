@@ -3,261 +3,237 @@ package overlay
 import (
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 const (
 	maxRepairSteps = 24 // link requests of one task
-
-	minRetryDelay = 250 * time.Millisecond
-	maxRetryDelay = 30 * time.Second
 	// lateNeighbourDelay is how long a member of an upcoming epoch waits for a neighbour that is
-	// still computing the addresses. That neighbour links to the member when it has them.
+	// still computing the addresses.
 	lateNeighbourDelay = time.Minute
+	// maxScannedRanks finds the nearest live account for 99.9% of slots when 10% of accounts are live.
+	maxScannedRanks = 64
 )
 
-// repairQueue holds the nearest slots of a view that need a task.
-type repairQueue struct {
-	queue        deque.Deque[slotID]
-	pendingCount int                // slots with slotPending
-	hints        map[slotID]contact // the nearest contact of pending slots
-	searches     map[slotID]*task   // the tasks that wait for a lookup of their member
+// repairer finds the slots that failures and returns have unsettled, and runs a task for each queued slot.
+type repairer struct {
+	*epochState
+	selector *ringSelector
+	slots    *slotTable
+	nearest  *nearestLinker
+	// findBase returns the slots of another epoch whose ring is built, or nil.
+	findBase func() *slotTable
 
-	deferred      []slotID // slots whose task gave up; those without slotDeferred have recovered since
-	deferredCount int
-	retryAt       clock.Instant
-	retryDelay    time.Duration
+	group        taskGroup
+	recheckAt    clock.Instant
+	recheckCount int // slots that the running recheck has still to visit
+	cursor       slotID
 }
 
-func (q *repairQueue) retryNow() {
-	if q.retryAt != clock.Never {
-		q.retryAt, q.retryDelay = 0, 0
-	}
+// scheduleRecheck has every slot compared with the table, after hosts have failed or returned.
+func (r *repairer) scheduleRecheck(at clock.Instant) {
+	r.recheckAt = min(r.recheckAt, at)
+	r.wakeAt(at)
 }
 
-// considerContact makes candidate the hint of each member that knows nothing nearer to it,
-// and reports whether there was such a member.
-func (o *Overlay) considerContact(v *view, candidate contact) bool {
-	if _, isMember := v.memberIndexes[candidate.account]; isMember {
-		return false
-	}
-	isNearer := false
-	for direction := range sideCount {
-		id, exists := o.findFacingSlot(v, candidate.account, direction)
-		if exists && v.getSlot(id).account != candidate.account && o.isReachable(candidate.relayAddress) {
-			isNearer = o.addHint(v, id, candidate) || isNearer
-		}
-	}
-	return isNearer
-}
+func (r *repairer) hasCapacity() bool { return r.tasks.hasCapacity(&r.group, r.tasks.getWindow()) }
 
-// findFacingSlot returns the nearest slot that faces account, if its neighbour in direction is an
-// active member.
-func (o *Overlay) findFacingSlot(v *view, account graph.Index, direction side) (slotID, bool) {
-	entry, exists := o.findNeighbour(v, account, direction)
-	if !exists || entry.Peer != link.NoPeer {
-		return 0, false
+// advance holds back a long queue during exchanges, which settle most of its slots.
+func (r *repairer) advance(isExchanging bool) {
+	r.slots.retryDeferredSlots()
+	if r.pollTimer(r.recheckAt) {
+		r.recheckAt, r.recheckCount = clock.Never, len(r.slots.slots)
 	}
-	id := makeSlotID(0, int(v.memberIndexes[entry.Account]), direction.getOpposite())
-	return id, v.getSlot(id).flags&slotPassive == 0
-}
-
-func (o *Overlay) considerContacts(v *view, contacts []contact) bool {
-	isNearer := false
-	for _, candidate := range contacts {
-		isNearer = o.considerContact(v, candidate) || isNearer
+	for ; r.recheckCount > 0 && r.hasBudget(); r.recheckCount-- {
+		r.cursor = (r.cursor + 1) % slotID(len(r.slots.slots))
+		r.recheckSlot(r.cursor)
 	}
-	return isNearer
-}
-
-// addHint reports whether candidate is nearer than the slot's earlier hint, which it then replaces.
-func (o *Overlay) addHint(v *view, id slotID, candidate contact) bool {
-	own, direction := v.members[id.getMember()], id.getSide()
-	gap := v.measureGap(own, candidate.account, direction)
-	if hint, exists := v.repair.hints[id]; exists && gap >= v.measureGap(own, hint.account, direction) {
-		return false
-	}
-	if v.repair.hints == nil {
-		v.repair.hints = map[slotID]contact{}
-	}
-	v.repair.hints[id] = candidate
-	o.scheduleRepair(v, id, 0)
-	if running := v.repair.searches[id]; running != nil && v.isSmallGap(gap) {
-		running.endOperation() // the lookup may be lost, and its timeout takes seconds
-	}
-	return true
-}
-
-// hintFormerNeighbours makes the repairs that follow the end of a link try the same peer first. One
-// that ended the link itself has probably restarted, or timed out while this relay was paused.
-func (o *Overlay) hintFormerNeighbours(v *view, peer *peerState) {
-	for _, account := range v.listPeerAccounts(peer.handle) {
-		for id := range v.listReferrers(account) {
-			if id.getLevel() == 0 {
-				o.addHint(v, id, contact{account, o.getPeerAddress(peer)})
-			}
-		}
+	if !isExchanging || r.slots.queue.Len() < r.tasks.getWindow() {
+		r.startRepairs()
 	}
 }
 
-// isSmallGap reports whether the reply to a link request covers gap, so that it needs no lookup.
-func (v *view) isSmallGap(gap int) bool { return gap <= v.far.estimateGap(contactsPerSide+1) }
-
-// predictNeighbour returns the account that own is linking to in direction, or noAccount.
-func (v *view) predictNeighbour(own graph.Index, direction side) graph.Index {
-	if member, isMember := v.memberIndexes[own]; isMember {
-		if hint, exists := v.repair.hints[makeSlotID(0, int(member), direction)]; exists {
-			return hint.account
-		}
-	}
-	return noAccount
-}
-
-// scheduleRepair makes sure that a task will look at a nearest slot.
-func (o *Overlay) scheduleRepair(v *view, id slotID, flags slotFlags) {
-	current := v.getSlot(id)
-	if current.flags&slotPending == 0 {
-		v.repair.queue.PushBack(id)
-		v.repair.pendingCount++
-		o.wakeAt(o.now)
-	}
-	v.clearDeferral(current)
-	current.flags |= slotPending | flags
-}
-
-func (v *view) clearDeferral(current *slot) {
-	if current.flags&slotDeferred != 0 {
-		if v.repair.deferredCount--; v.repair.deferredCount == 0 {
-			v.repair.deferred, v.repair.retryAt = nil, clock.Never
-		}
-	}
-	current.flags &^= slotDeferred | slotPassive
-}
-
-func (o *Overlay) advanceRepair(v *view) {
-	repair := &v.repair
-	if o.isDue(repair.retryAt) {
-		repair.retryDelay = doubleDelay(repair.retryDelay, 2*minRetryDelay, maxRetryDelay)
-		for _, id := range repair.deferred {
-			if v.getSlot(id).flags&slotDeferred != 0 {
-				o.scheduleRepair(v, id, slotNeedsLookup|slotRetried)
-			}
-		}
-	}
-	for repair.queue.Len() > 0 && o.hasTaskCapacity(!o.isUpcoming(v)) {
-		state := repairTask{overlay: o, id: repair.queue.PopFront()}
-		o.startTask(v, state.runStep)
-	}
-	if repair.pendingCount == 0 {
-		repair.queue, repair.hints = deque.Deque[slotID]{}, nil
+func (r *repairer) startRepairs() {
+	for r.slots.queue.Len() > 0 && r.hasCapacity() {
+		state := repairTask{repairer: r, id: r.slots.queue.PopFront()}
+		r.tasks.startTask(&r.group, state.runStep)
 	}
 }
 
-// repairTask gets one nearest slot confirmed.
+func (r *repairer) recheckSlot(id slotID) {
+	current := r.slots.slots[id]
+	r.spendBudget(1)
+	if r.slots.getOwner(id) == noAccount || current.flags&slotPending != 0 || current.flags&(slotPassive|slotDeferred) == slotPassive {
+		return
+	}
+	former := r.hosts.byID[current.host]
+	isDeparted := current.account != noAccount && former != nil && former.peer == nil
+	if isDeparted && former.redialDeadline > r.now {
+		r.scheduleRecheck(former.redialDeadline)
+		return
+	}
+	candidate, gap, exists := r.slots.findCandidate(id)
+	switch {
+	case exists && r.slots.hasAgreed(id, candidate):
+	case exists && gap == 1 && getEntryKind(candidate) <= entryNearest: // a former neighbour has returned
+		r.nearest.settleSilently(id, candidate)
+	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
+		r.slots.addHint(id, contact{current.account, former.address})
+		r.slots.scheduleRepair(id, r.slots.getSearchFlag())
+	case exists && !r.slots.isPassive(id):
+		r.slots.scheduleRepair(id, r.slots.getSearchFlag())
+	}
+}
+
+// repairTask gets one slot settled.
 type repairTask struct {
-	overlay      *Overlay
+	*repairer
 	id           slotID
-	scannedCount int // ranks next to the member that the scan has looked up
+	scannedCount int // ranks next to the member that the scan has passed
+	isSearching  bool
 }
 
 func (r *repairTask) runStep(running *task) bool {
-	o, v := r.overlay, running.view
-	isLate := running.result == linkUnknownEpoch && o.isUpcoming(v)
-	isRemoved := v.members[r.id.getMember()] == noAccount
+	if r.isSearching {
+		r.isSearching = false
+		delete(r.slots.searches, r.id)
+		r.slots.considerContacts(running.contacts)
+	}
+	if len(running.tried) > 0 && running.result == linkUnanswered {
+		r.challengeCandidate(running.candidate.account)
+	}
+	isLate := running.result == linkUnknownEpoch && r.role == roleUpcoming
+	isRemoved := r.slots.getOwner(r.id) == noAccount
 	if !isRemoved && !isLate && len(running.tried) < maxRepairSteps && r.startOperation(running) {
 		return true
 	}
-	current := v.getSlot(r.id)
-	current.flags &^= slotPending
-	v.repair.pendingCount--
-	delete(v.repair.hints, r.id)
+	r.slots.finishRepair(r.id)
+	current := &r.slots.slots[r.id]
 	switch {
 	case isRemoved:
 	case isLate:
 		current.flags |= slotPassive | slotNeedsScan
-		o.deferRepair(v, r.id, lateNeighbourDelay)
-	case o.isConfirmed(v, r.id):
+		r.slots.deferRepair(r.id, lateNeighbourDelay)
+	case r.slots.isSettled(r.id):
 		current.flags &^= slotRetried
 	case current.flags&slotRetried == 0:
-		v.repair.retryDelay = 0
-		o.deferRepair(v, r.id, minRetryDelay)
+		r.slots.retryDelay = 0
+		r.slots.deferRepair(r.id, minRetryDelay)
 	default:
-		o.deferRepair(v, r.id, max(v.repair.retryDelay, minRetryDelay))
+		r.slots.deferRepair(r.id, max(r.slots.retryDelay, minRetryDelay))
 	}
 	return false
 }
 
-func (o *Overlay) deferRepair(v *view, id slotID, delay time.Duration) {
-	v.getSlot(id).flags |= slotDeferred
-	v.repair.deferred = append(v.repair.deferred, id)
-	v.repair.deferredCount++
-	v.repair.retryAt = min(v.repair.retryAt, o.startTimer(delay))
-}
-
-// isConfirmed reports whether a nearest slot is confirmed by the nearest known account, if any.
-func (o *Overlay) isConfirmed(v *view, id slotID) bool {
-	neighbour, exists := o.findNeighbour(v, v.members[id.getMember()], id.getSide())
-	return !exists || v.getSlot(id).account == neighbour.Account && v.getSlot(id).flags&slotConfirmed != 0
+// challengeCandidate requests the claim of a peer that named an account and does not answer for it.
+func (r *repairTask) challengeCandidate(account graph.Index) {
+	if entry, exists := r.table.getEntry(account); exists && !isVerified(entry) {
+		r.challengeEntry(entry)
+	}
 }
 
 // startOperation tries, in this order, the scan, the hint, a lookup and the nearest table entry.
 func (r *repairTask) startOperation(running *task) bool {
-	o, v := r.overlay, running.view
-	current, own, direction := v.getSlot(r.id), v.members[r.id.getMember()], r.id.getSide()
-	neighbour, exists := o.findNeighbour(v, own, direction)
-	gap := v.epoch.Addresses.Len()
-	if exists {
-		gap = v.measureGap(own, neighbour.Account, direction)
-	}
+	current, own, direction := &r.slots.slots[r.id], r.slots.getOwner(r.id), r.id.getSide()
+	candidate, gap, exists := r.slots.findCandidate(r.id)
 	if current.flags&slotNeedsScan != 0 {
 		if r.continueScan(running, gap) {
 			return true
 		}
 		current.flags &^= slotNeedsScan
 	}
-	if hint, hasHint := v.repair.hints[r.id]; hasHint {
-		if v.measureGap(own, hint.account, direction) < gap && o.startLink(running, own, hint, 0, direction) {
-			return true // the hint stays until the next step, for predictNeighbour
+	if hint, hasHint := r.slots.hints[r.id]; hasHint {
+		if r.measureGap(own, hint.account, direction) < gap && r.requestLink(running, hint) {
+			return true // the hint stays until the next step, for the request of the other side
 		}
-		delete(v.repair.hints, r.id)
+		delete(r.slots.hints, r.id)
 	}
 	if current.flags&slotNeedsLookup != 0 {
 		current.flags &^= slotNeedsLookup
-		if gap > 1 && o.startRepairLookup(running, r.id, gap) {
+		if r.startSearch(running, gap) {
 			return true
 		}
 	}
 	switch {
-	case o.isConfirmed(v, r.id):
+	case !exists || r.slots.hasAgreed(r.id, candidate):
 		return false
-	case neighbour.Peer == link.NoPeer:
-		o.setNearest(v, r.id, neighbour.Account, true)
+	case candidate.Host == route.Self:
+		r.nearest.settleSilently(r.id, candidate)
 		return false
 	}
-	return o.startLink(running, own, o.makeContact(neighbour), 0, direction)
+	return r.requestLink(running, r.makeContact(candidate))
 }
 
-// startRepairLookup searches for accounts inside a slot's gap.
-func (o *Overlay) startRepairLookup(running *task, id slotID, gap int) bool {
-	v, step := running.view, running.step
-	isRetry := v.getSlot(id).flags&slotRetried != 0
-	if !isRetry && v.isSmallGap(gap) {
+func (r *repairTask) requestLink(running *task, candidate contact) bool {
+	proposal := linkProposal{kind: linkNearest, own: r.slots.getOwner(r.id), direction: r.id.getSide(), beyond: noAccount}
+	if hint, exists := r.slots.hints[makeSlotID(r.id.getMember(), r.id.getSide().getOpposite())]; exists {
+		proposal.beyond = hint.account
+	}
+	return r.tasks.startLink(running, candidate, proposal)
+}
+
+// startSearch looks up the member, for the accounts inside the slot's gap, if a lookup is worth it.
+func (r *repairTask) startSearch(running *task, gap int) bool {
+	isRetry := r.slots.slots[r.id].flags&slotRetried != 0
+	if gap == 1 || !isRetry && r.selector.isSmallGap(gap) {
 		return false
 	}
-	if !o.startLookup(running, v, forward.Request{Target: v.members[id.getMember()], Scatter: isRetry}) {
-		return false
+	r.isSearching = r.tasks.startLookup(running, r.epochRing, forward.Request{Target: r.slots.getOwner(r.id), Scatter: isRetry})
+	if r.isSearching {
+		if r.slots.searches == nil {
+			r.slots.searches = map[slotID]*task{}
+		}
+		r.slots.searches[r.id] = running
 	}
-	v.repair.searches[id] = running
-	running.step = func(running *task) bool {
-		delete(v.repair.searches, id)
-		o.considerContacts(v, running.contacts)
-		running.step = step
-		return step(running)
+	return r.isSearching
+}
+
+// continueScan finds the nearest live account without a ring in the task's own epoch. Every relay
+// knows which accounts come next in rank, so it looks them up one by one in a built epoch, up to
+// the nearest known entry at gap. It reports whether it started a lookup.
+func (r *repairTask) continueScan(running *task, gap int) bool {
+	own, direction, base := r.slots.getOwner(r.id), r.id.getSide(), r.findBase()
+	if r.scannedCount > 0 {
+		found, exists := running.findContact(r.getAccountAtGap(own, r.scannedCount, direction))
+		if exists && r.dialer.isReachable(found.relayAddress) {
+			r.slots.addHint(r.id, found)
+			return false
+		}
 	}
-	return true
+	hasFailed := r.scannedCount > 0 && running.contacts == nil // as further lookups probably would
+	for r.scannedCount+1 < gap {
+		if base == nil || hasFailed || r.scannedCount >= maxScannedRanks {
+			r.slots.slots[r.id].flags |= slotNeedsLookup
+			return false
+		}
+		r.scannedCount++
+		account := r.getAccountAtGap(own, r.scannedCount, direction)
+		target, exists := base.translateAccount(r.epochRing, account)
+		if !exists || !r.isEnrolled(account) {
+			continue
+		}
+		if entry, isKnown := base.table.getEntry(target); isKnown && entry.Host != route.Self && base.table.isLive(entry) {
+			r.slots.addHint(r.id, contact{account, base.makeContact(entry).relayAddress})
+			return false
+		}
+		request := forward.Request{Target: target, Unreliable: r.role == roleUpcoming}
+		if !base.isKnownAbsent(target) && r.tasks.startLookup(running, base.epochRing, request) {
+			return true
+		}
+	}
+	return false
+}
+
+// isKnownAbsent reports whether account lies between a member and its agreed neighbour, and so is
+// hosted by no live relay.
+func (t *slotTable) isKnownAbsent(account graph.Index) bool {
+	for id := range t.listFacingSlots(account) {
+		if t.slots[id].flags == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
+			return true
+		}
+	}
+	return false
 }

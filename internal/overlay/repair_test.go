@@ -141,8 +141,8 @@ func TestLargeRelaySettlesWithin5SecondsOfHealing(t *testing.T) {
 	m.RunFor(45 * time.Second)
 	m.batchInterval = 20 * time.Millisecond
 	m.Heal()
-	if elapsed := m.waitForRing(m.active, timeout); !m.RunUntil(timeout-elapsed, large.overlay.active.isSettled) {
-		t.Errorf("%d nearest slots are pending after %v, expected 0", large.overlay.active.repair.pendingCount, timeout)
+	if elapsed := m.waitForRing(m.active, timeout); !m.RunUntil(timeout-elapsed, large.overlay.views.active.isSettled) {
+		t.Errorf("%d nearest slots are pending after %v, expected 0", large.overlay.views.active.slots.pendingCount, timeout)
 	}
 }
 
@@ -152,9 +152,9 @@ func TestEveryPendingSlotKeepsItsContact(t *testing.T) {
 	m := newConvergedMesh(t, meshOptions{relayCount: 2, accountCount: 12_000, chooseHome: func(m *mesh) int { return -m.Random.IntN(2) }})
 	subject, other := m.relays[0].overlay, relayAddress{m.relays[1].ID, m.relays[1].Endpoint}
 	for account := range graph.Index(m.active.Addresses.Len()) {
-		subject.considerContact(subject.active, contact{account, other})
+		subject.views.active.slots.considerContact(contact{account, other})
 	}
-	if repair := &subject.active.repair; len(repair.hints) < max(repair.pendingCount, 5000) {
+	if repair := subject.views.active.slots; len(repair.hints) < max(repair.pendingCount, 5000) {
 		t.Errorf("%d of %d pending slots have a contact, expected all of over 5000", len(repair.hints), repair.pendingCount)
 	}
 }
@@ -271,7 +271,7 @@ func TestMassFailureIsDetectedOnLinksWithoutKeepalives(t *testing.T) {
 	countUndetected := func() (count int) {
 		for _, relay := range m.relays[:72] {
 			for _, other := range killed {
-				if peer := relay.overlay.findPeer(relay.FindPeer(other.Relay)); peer != nil && peer.hold == holdOpen && !peer.isSuspected {
+				if peer := relay.overlay.peers.findPeer(relay.FindPeer(other.Relay)); peer != nil && peer.hold == holdOpen && !peer.isSuspected {
 					count++
 				}
 			}

@@ -1,15 +1,19 @@
 package overlay
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
-	"encoding/json"
+	"mosaiccommons.example/hypermesh/internal/embed"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
@@ -17,8 +21,10 @@ var (
 	relayCountFlag   = flag.Int("relays", 200, "number of relays in BenchmarkLifecycle")
 	accountCountFlag = flag.Int("accounts", 2000, "number of generated accounts")
 	snapshotFlag     = flag.String("snapshot", "", "snapshot with test keys to use instead of generated accounts")
-	placementFlag    = flag.String("placement", "even", "even, sparse (90% hosted nowhere), skewed or quarter (75% of relays host nothing)")
+	placementFlag    = flag.String("placement", "even", "even, sparse (90% hosted nowhere), skewed, zipf or quarter (75% of relays host nothing)")
 	limitsFlag       = flag.String("limits", "{}", "JSON object that overrides DefaultLimits")
+	largestShareFlag = flag.Float64("largest-share", 0.3, "share of the accounts on the largest relay with zipf placement")
+	movedShareFlag   = flag.Float64("moved-share", 0.1, "share of the accounts that get a new angle in an ordinary epoch")
 	latencyFlag      = flag.Duration("latency", 40*time.Millisecond, "one-way latency")
 	phasesFlag       = flag.Int("phases", len(lifecyclePhases), "number of phases to run")
 )
@@ -33,14 +39,27 @@ var lifecyclePhases = []struct {
 		return m.waitForRing(m.active, 3*time.Minute)
 	}},
 	{"warm-up", func(m *mesh) time.Duration {
-		m.RunFor(10 * time.Minute)
+		m.RunFor(3 * time.Minute)
 		return m.waitForRing(m.active, 0)
 	}},
 	{"idle", func(m *mesh) time.Duration {
 		m.RunFor(100 * time.Second)
 		return m.waitForRing(m.active, 0)
 	}},
-	{"epoch change", func(m *mesh) time.Duration {
+	{"ordinary epoch", func(m *mesh) time.Duration {
+		const leadTime = 90 * time.Second
+		next := makeRevisedEpoch(m.tb, m.active, *movedShareFlag)
+		m.leadTime = leadTime
+		m.addEpoch(next)
+		elapsed := m.waitForRing(next, leadTime)
+		m.RunFor(leadTime - elapsed)
+		m.activateEpoch(next)
+		m.RunFor(10 * time.Second)
+		m.removeOldestEpoch()
+		m.leadTime = 0
+		return elapsed
+	}},
+	{"new base", func(m *mesh) time.Duration {
 		next := makeShuffledEpoch(m.tb, m.active, m.active.Snapshot)
 		m.addEpoch(next)
 		elapsed := m.waitForRing(next, 3*time.Minute)
@@ -49,11 +68,31 @@ var lifecyclePhases = []struct {
 		m.removeOldestEpoch()
 		return elapsed
 	}},
-	{"one restart", func(m *mesh) time.Duration {
-		relay := m.relays[len(m.relays)*7/8]
+	{"last relay restarts after 12 s", func(m *mesh) time.Duration {
+		defer m.RunFor(30 * time.Second)
+		relay := m.relays[len(m.relays)-1]
 		relay.remembered = relay.overlay.ListRememberedEndpoints()
+		relay.Kill()
+		m.generateTraffic()
+		m.RunFor(12 * time.Second)
 		relay.Restart()
-		return m.waitForRing(m.active, time.Minute)
+		return m.waitForRing(m.active, 3*time.Minute)
+	}},
+	{"last relay pauses for 30 s", func(m *mesh) time.Duration {
+		defer m.RunFor(30 * time.Second)
+		m.relays[len(m.relays)-1].Pause()
+		m.generateTraffic()
+		m.RunFor(30 * time.Second)
+		m.relays[len(m.relays)-1].Resume()
+		return m.waitForRing(m.active, 3*time.Minute)
+	}},
+	{"last relay is cut off for 30 s", func(m *mesh) time.Duration {
+		defer m.RunFor(30 * time.Second)
+		m.Partition(m.relays[len(m.relays)-1].Host)
+		m.generateTraffic()
+		m.RunFor(30 * time.Second)
+		m.Heal()
+		return m.waitForRing(m.active, 3*time.Minute)
 	}},
 	{"partition", func(m *mesh) time.Duration {
 		first, second := m.partitionInHalves()
@@ -88,10 +127,55 @@ func BenchmarkLifecycle(b *testing.B) {
 			elapsed := phase.run(m)
 			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(start), m.formatCosts())
 			fmt.Printf("    %s\n", m.formatTables())
-			share, hops := m.measureDelivery(m.active, m.listRunning(), 10_000)
-			fmt.Printf("    delivered %.4f in %.2f hops\n", share, hops)
+			share, hops, greedyShare := m.measureRoutes(10_000)
+			last := m.relays[len(m.relays)-1].advances
+			fmt.Printf("    delivered %.4f in %.2f hops, %.4f greedily; the last relay advanced for %v, at most %v at once\n",
+				share, hops, greedyShare, last.total, last.longest)
 		}
 	}
+}
+
+// measureRoutes is measureDelivery in the active epoch, with the share of arrivals in greedy mode.
+func (m *mesh) measureRoutes(requestCount int) (deliveredShare, meanHops, greedyShare float64) {
+	before := m.sumCounters()
+	deliveredShare, meanHops = m.measureDelivery(m.active, m.listRunning(), requestCount)
+	recoveredCount := m.sumCounters()["forward_arrivals.recovery"] - before["forward_arrivals.recovery"]
+	return deliveredShare, meanHops, deliveredShare - float64(recoveredCount)/float64(requestCount)
+}
+
+// makeZipfChooser gives the last relay largestShare of the accounts, and the others sizes in the ratio 1/2, 1/3 and so on.
+func makeZipfChooser(relayCount int, largestShare float64) func(*mesh) int {
+	weightSums := []float64{0}
+	for rank := 2; rank <= relayCount; rank++ {
+		weightSums = append(weightSums, weightSums[len(weightSums)-1]+1/float64(rank))
+	}
+	return func(m *mesh) int {
+		if m.Random.Float64() < largestShare {
+			return relayCount - 1
+		}
+		index, _ := slices.BinarySearch(weightSums, m.Random.Float64()*weightSums[relayCount-1])
+		return relayCount - 1 - index
+	}
+}
+
+// makeRevisedEpoch returns a successor of previous in which movedShare of the accounts have a new random angle.
+func makeRevisedEpoch(tb testing.TB, previous *epoch.Epoch, movedShare float64) *epoch.Epoch {
+	random := rand.New(rand.NewPCG(previous.Number, 1))
+	addresses, isTaken := make([]geometry.Address, previous.Addresses.Len()), map[geometry.Angle]bool{}
+	for account := range addresses {
+		addresses[account] = previous.Addresses.Address(graph.Index(account))
+		isTaken[addresses[account].Angle] = true
+	}
+	for account := range addresses {
+		if angle := geometry.Angle(random.Uint32()); random.Float64() < movedShare && !isTaken[angle] {
+			addresses[account].Angle, isTaken[angle] = angle, true
+		}
+	}
+	table, err := embed.NewTable(previous.Snapshot.Hash(), addresses)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return &epoch.Epoch{Number: previous.Number + 1, Tag: previous.Tag + 1, Snapshot: previous.Snapshot, Addresses: table}
 }
 
 func parseMeshFlags(b *testing.B) meshOptions {
@@ -101,6 +185,7 @@ func parseMeshFlags(b *testing.B) meshOptions {
 	}
 	chooseHome, exists := map[string]func(*mesh) int{
 		"even": nil, "sparse": chooseSparseHome, "skewed": chooseSkewedHome, "quarter": chooseLastQuarter,
+		"zipf": makeZipfChooser(*relayCountFlag, *largestShareFlag),
 	}[*placementFlag]
 	if !exists {
 		b.Fatalf("unknown placement %q", *placementFlag)
@@ -129,8 +214,8 @@ func (m *mesh) formatCosts() string {
 	}
 	text := ""
 	for _, key := range []string{
-		"link_datagrams_sent", "link_opened", "overlay_claims_verified", "overlay_lookups", "overlay_lookups_failed",
-		"forward_transits.lookup", "overlay_link_requests", "overlay_neighbour_changes", "advances", "advance_ms",
+		"link_datagrams_sent", "link_bytes_sent", "link_opened", "overlay_claims_verified", "overlay_lookups", "overlay_lookups_failed",
+		"forward_transits.lookup", "overlay_link_requests", "overlay_exchanges", "overlay_neighbour_changes", "advances", "advance_ms",
 	} {
 		text += fmt.Sprintf("%s=%.1f ", key, totals[key]/float64(len(running)))
 	}
@@ -143,7 +228,7 @@ func (m *mesh) formatTables() string {
 	var entries entryCounts
 	var peerCounts []int
 	for _, relay := range running {
-		for kind, count := range relay.overlay.active.entryCounts {
+		for kind, count := range relay.overlay.views.active.table.counts {
 			entries[kind] += count
 		}
 		peerCounts = append(peerCounts, relay.Transport.PeerCount())

@@ -11,11 +11,12 @@ import (
 )
 
 // SelectFollows returns, in ascending order, the accounts for which a relay keeps follow entries:
-// the far ends of the limit angularly shortest follow edges, in either direction, of hosted.
+// the far ends of the limit angularly shortest follow edges, in either direction, of the first
+// limit accounts of hosted. A relay with more accounts has enough ring entries.
 // The result can include hosted accounts and accounts that are hosted nowhere.
 func SelectFollows(snapshot *graph.Snapshot, addresses *embed.Table, hosted []graph.Index, limit int) []graph.Index {
 	selector := newFollowSelector(snapshot, addresses, limit)
-	for _, account := range hosted {
+	for _, account := range hosted[:min(len(hosted), limit)] {
 		for done := false; !done; {
 			_, done = selector.scanEdges(account, math.MaxInt)
 		}
@@ -61,6 +62,8 @@ type followSelector struct {
 	candidates []followCandidate
 	gapLimit   geometry.Angle // an edge with this gap or more cannot be selected
 	edgeOffset int            // edges of the current account that are already scanned
+
+	follows, followers []graph.Index // of the current account
 }
 
 func newFollowSelector(snapshot *graph.Snapshot, addresses *embed.Table, limit int) *followSelector {
@@ -70,7 +73,10 @@ func newFollowSelector(snapshot *graph.Snapshot, addresses *embed.Table, limit i
 // scanEdges does about budget work units on the edges of hosted and returns their cost. Until
 // done is true, the next call must pass the same account.
 func (s *followSelector) scanEdges(hosted graph.Index, budget int) (cost int, done bool) {
-	follows, followers := s.snapshot.Follows(hosted), s.snapshot.Followers(hosted)
+	if s.edgeOffset == 0 {
+		s.follows, s.followers = s.snapshot.Follows(hosted), s.snapshot.Followers(hosted)
+	}
+	follows, followers := s.follows, s.followers
 	for ; s.limit > 0 && s.edgeOffset < len(follows)+len(followers); s.edgeOffset++ {
 		if cost >= budget {
 			return cost, false

@@ -1,9 +1,6 @@
 package overlay
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // smallPeers sums up the peers that offer fewer advertised entries than an equal share. The other
 // peers divide the rest of the limit equally.
@@ -31,27 +28,4 @@ func (s smallPeers) computeShare(limit, peerCount int) int {
 // rounded up; AdvertisedEntries still bounds the total.
 func (l Limits) ComputeAdvertisedShare(offeredCounts []int) int {
 	return findSmallPeers(l.AdvertisedEntries, offeredCounts).computeShare(l.AdvertisedEntries, len(offeredCounts))
-}
-
-// countSmallPeers assumes that a peer that has used its quota has any number of accounts.
-func (o *Overlay) countSmallPeers() {
-	offeredCounts := make([]int, 0, o.peers.heldCount)
-	for peer := range o.peers.listAll() {
-		switch {
-		case peer.hold == holdNone:
-		case o.active == nil || o.hasUsedQuota(peer):
-			offeredCounts = append(offeredCounts, math.MaxInt)
-		default:
-			offeredCounts = append(offeredCounts, o.active.countPeerEntries(peer.handle, entryAdvertised))
-		}
-	}
-	o.peers.small = findSmallPeers(o.limits.AdvertisedEntries, offeredCounts)
-	o.budget -= len(offeredCounts)
-}
-
-// computeFullShare is the share of a held peer in a view that is not reduced.
-func (o *Overlay) computeFullShare() int {
-	limit, peerCount := o.limits.AdvertisedEntries, o.peers.heldCount
-	// Peers that have linked since countSmallPeers can make a small peer large.
-	return max(o.peers.small.computeShare(limit, peerCount), smallPeers{}.computeShare(limit, peerCount))
 }

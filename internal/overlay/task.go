@@ -4,16 +4,28 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// Limits of the number of concurrent tasks, which grows with the number of hosted accounts.
 const (
-	minTaskWindow = 128
-	maxTaskWindow = 4096
+	lookupTimeout    = time.Second
+	lookupRoundTrips = 16
+	linkTimeout      = 2 * time.Second
+	linkRoundTrips   = 4
+
+	// Each epoch may run one task on nearest slots for every accountsPerTask hosted accounts, within
+	// these limits. Far and follow entries get backgroundWindow tasks.
+	accountsPerTask  = 8
+	minTaskWindow    = 128
+	maxTaskWindow    = 4096
+	backgroundWindow = 32
+	// A queueing delay of n times windowQueueDelay divides a window by n + 1.
+	windowQueueDelay = 25 * time.Millisecond
 )
 
 // operation is what a task waits for.
@@ -26,110 +38,198 @@ const (
 	operationLink
 )
 
+// contact is an unauthenticated statement of where an account is hosted. It never becomes an
+// entry by itself: only that relay's own answer does.
+type contact struct {
+	account graph.Index
+	relayAddress
+}
+
+// taskGroup counts the running tasks of one purpose in one epoch.
+type taskGroup struct {
+	ring         *epochRing
+	runningCount int
+	noRouteUntil clock.Instant
+}
+
 // task is a sequence of lookups and link requests, one at a time.
 type task struct {
-	view *view
+	group *taskGroup
 	// step runs at the start and whenever an operation ends. It returns true if it started another.
 	step func(*task) bool
 
 	operation operation
-	deadline  clock.Instant // the timeout of operation; 0 once it has ended
-	token     uint64        // random, so that only the relays on the path can answer
+	timer     clock.Timer
+	token     uint64 // random, so that only the relays on the path can answer
+	waitIndex int    // in taskRunner.byRelay
 
 	lookup     forward.Request
-	lookupView *view
-	contacts   []contact // the result of the last lookup; nil if it failed
+	lookupRing *epochRing // of the last lookup, or nil
+	contacts   []contact  // the result of the last lookup; nil if it failed
 
 	candidate contact    // of the last link request
 	peer      *peerState // to which it was sent
 	request   linkFields
-	result    linkResult    // of the last link request; linkResultLimit without a valid reply
+	result    linkResult    // of the last link request; linkUnanswered without a valid reply
 	tried     []graph.Index // accounts of all link requests
 }
 
-// hasTaskCapacity reports whether a task may start. Background work gets a fraction of the window,
-// so that a repair never waits for it.
-func (o *Overlay) hasTaskCapacity(isUrgent bool) bool {
-	window := min(max(len(o.accounts.ids)/8, minTaskWindow), maxTaskWindow) >> o.getThrottleLevel()
-	if !isUrgent {
-		window /= 4
+// findContact returns the contact for account in the result of the last lookup, which may have run
+// in another epoch.
+func (t *task) findContact(account graph.Index) (contact, bool) {
+	if t.lookupRing == nil || t.lookupRing.isRemoved {
+		return contact{}, false
 	}
-	return o.budget > 0 && len(o.tasks) < window
-}
-
-// startTask reports whether the task's first step started an operation.
-func (o *Overlay) startTask(v *view, step func(*task) bool) bool {
-	o.budget -= entryCost
-	started := &task{view: v, step: step, result: linkResultLimit}
-	if !step(started) {
-		return false
+	target, exists := t.lookupRing.translateAccount(t.group.ring, account)
+	for _, candidate := range t.contacts {
+		if exists && candidate.account == target {
+			return contact{account, candidate.relayAddress}, true
+		}
 	}
-	o.tasks = append(o.tasks, started)
-	return true
+	return contact{}, false
 }
 
-func (o *Overlay) advanceTasks() {
-	o.tasks = slices.DeleteFunc(o.tasks, func(running *task) bool {
-		if running.deadline > o.now || o.budget <= 0 {
-			return false
-		}
-		o.budget -= entryCost
-		ended := running.operation
-		running.operation = operationNone
-		switch ended {
-		case operationLookup:
-			if o.retryLookup(running) {
-				return false
-			}
-		case operationDial:
-			if o.finishDial(running) {
-				return false
-			}
-		case operationLink:
-			o.handleLinkTimeout(running)
-		case operationNone:
-		}
-		return !running.step(running)
-	})
+// taskRunner runs tasks, and matches replies, handshakes and timeouts to them in constant time.
+type taskRunner struct {
+	*environment
+	sender    forward.Sender
+	accounts  *accountSet
+	peers     *peerSet
+	announcer *announcer
+	dialer    *dialer
+	discovery *discovery
+	holder    *linkHolder
+
+	byToken  map[uint64]*task             // tasks that wait for a reply
+	byRelay  map[identity.RelayID][]*task // tasks that wait for a handshake or a link reply
+	timeouts clock.TimerHeap[*task]
+	ready    deque.Deque[endedOperation]
 }
 
-// beginOperation makes running wait for at most timeout plus a number of typical round trips,
-// queueing included.
-func (o *Overlay) beginOperation(running *task, started operation, timeout time.Duration, roundTrips int) {
-	running.operation = started
-	running.deadline = o.now.Add(o.extendTimeout(timeout) + time.Duration(roundTrips)*(o.peers.roundTrip+o.getQueueDelay()))
+type endedOperation struct {
+	task *task
+	// unanswered is the operation if it ended without a reply, and otherwise operationNone.
+	unanswered operation
 }
 
-func (t *task) endOperation() { t.operation, t.deadline = operationNone, 0 }
+func (r *taskRunner) getWindow() int {
+	return min(max(r.accounts.countAccounts()/accountsPerTask, minTaskWindow), maxTaskWindow)
+}
 
-func (o *Overlay) findTask(awaited operation, token uint64) *task {
-	for _, running := range o.tasks {
-		if running.token == token && running.operation == awaited {
-			return running
+// hasCapacity reports whether group may start a task, if window tasks may run without queueing delay.
+func (r *taskRunner) hasCapacity(group *taskGroup, window int) bool {
+	return r.hasBudget() && group.runningCount <= (window-1)/int(1+r.getQueueDelay()/windowQueueDelay)
+}
+
+// startTask runs the first step of a task.
+func (r *taskRunner) startTask(group *taskGroup, step func(*task) bool) {
+	group.runningCount++
+	r.runStep(&task{group: group, step: step, result: linkUnanswered})
+}
+
+// queueTask starts a task in the next Advance.
+func (r *taskRunner) queueTask(group *taskGroup, step func(*task) bool) {
+	group.runningCount++
+	r.ready.PushBack(endedOperation{task: &task{group: group, step: step, result: linkUnanswered}})
+	r.wakeAt(r.now)
+}
+
+func (r *taskRunner) runStep(running *task) {
+	r.spendBudget(2 * entryCost)
+	if !running.step(running) {
+		running.group.runningCount--
+	}
+}
+
+func (r *taskRunner) advance() {
+	for r.timeouts.Deadline() <= r.now && r.hasBudget() {
+		r.spendBudget(entryCost)
+		r.endOperation(r.timeouts.PopEarliest(), false)
+	}
+	for r.ready.Len() > 0 && r.hasBudget() {
+		ended := r.ready.PopFront()
+		if !ended.task.group.ring.isRemoved && !r.continueOperation(ended) {
+			r.runStep(ended.task)
 		}
+	}
+	if r.timeouts.Len()+r.ready.Len() == 0 && r.byToken != nil { // releases the memory of a burst
+		r.byToken, r.byRelay, r.timeouts, r.ready = nil, nil, clock.TimerHeap[*task]{}, deque.Deque[endedOperation]{}
+	}
+	r.wakeAt(r.timeouts.Deadline())
+}
+
+// continueOperation reports whether it started the sequel of an operation that had no reply.
+func (r *taskRunner) continueOperation(ended endedOperation) bool {
+	running := ended.task
+	switch ended.unanswered {
+	case operationLookup:
+		return r.retryLookup(running)
+	case operationDial:
+		return r.finishDial(running)
+	case operationLink:
+		// If the link has ended, the task may try the account again, but only once.
+		if running.peer.isClosed && !slices.Contains(running.tried, noAccount) {
+			running.tried[len(running.tried)-1] = noAccount
+		}
+	case operationNone:
+	}
+	return false
+}
+
+func (r *taskRunner) beginOperation(running *task, started operation, timeout time.Duration) {
+	if r.byToken == nil {
+		r.byToken, r.byRelay = map[uint64]*task{}, map[identity.RelayID][]*task{}
+	}
+	running.operation, r.byToken[running.token] = started, running
+	if started != operationLookup {
+		waiting := r.byRelay[running.candidate.relay]
+		running.waitIndex, r.byRelay[running.candidate.relay] = len(waiting), append(waiting, running)
+	}
+	r.timeouts.SetTimer(&running.timer, running, r.now.Add(timeout))
+	r.wakeAt(r.timeouts.Deadline())
+}
+
+// endOperation queues the next step of running, unless its operation has already ended.
+func (r *taskRunner) endOperation(running *task, isAnswered bool) {
+	ended := endedOperation{running, running.operation}
+	if ended.unanswered == operationNone {
+		return
+	}
+	if ended.unanswered != operationLookup {
+		r.removeWaitingTask(running)
+	}
+	if isAnswered {
+		ended.unanswered = operationNone
+	}
+	running.operation = operationNone
+	delete(r.byToken, running.token)
+	r.timeouts.StopTimer(&running.timer)
+	r.ready.PushBack(ended)
+	r.wakeAt(r.now)
+}
+
+func (r *taskRunner) removeWaitingTask(running *task) {
+	relay := running.candidate.relay
+	waiting := r.byRelay[relay]
+	last := waiting[len(waiting)-1]
+	waiting[running.waitIndex], last.waitIndex = last, running.waitIndex
+	r.byRelay[relay] = waiting[:len(waiting)-1]
+	if len(waiting) == 1 {
+		delete(r.byRelay, relay)
+	}
+}
+
+// findTask returns the task that waits for the reply with token, or nil.
+func (r *taskRunner) findTask(awaited operation, token uint64) *task {
+	if running := r.byToken[token]; running != nil && running.operation == awaited {
+		return running
 	}
 	return nil
 }
 
 // resumeTasks ends the wait of the tasks that depend on relay, whose link has opened or failed.
-func (o *Overlay) resumeTasks(relay identity.RelayID) {
-	for _, running := range o.tasks {
-		if running.operation >= operationDial && running.candidate.relay == relay {
-			running.deadline = 0
-			o.wakeAt(o.now)
-		}
+func (r *taskRunner) resumeTasks(relay identity.RelayID) {
+	for len(r.byRelay[relay]) > 0 {
+		r.endOperation(r.byRelay[relay][0], false)
 	}
-}
-
-// cancelTasks removes every reference of a task to a view that is no longer held.
-func (o *Overlay) cancelTasks(removed *view) {
-	o.tasks = slices.DeleteFunc(o.tasks, func(running *task) bool {
-		if running.lookupView == removed {
-			running.lookupView, running.contacts = nil, nil
-			if running.operation == operationLookup {
-				running.endOperation()
-			}
-		}
-		return running.view == removed
-	})
 }

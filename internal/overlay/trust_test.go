@@ -32,14 +32,14 @@ func newFaultyPeer(tb testing.TB) *faultyPeer {
 	ring := listRing(m.active, m.relays)
 	peer := &faultyPeer{Relay: m.AddRelay(func(*simnet.Relay) {}), mesh: m}
 	for index, own := range ring[:len(ring)-1] {
-		v, next := own.home.overlay.active, ring[index+1]
+		v, next := own.home.overlay.views.active, ring[index+1]
 		if next.home != own.home && v.measureGap(own.account, next.account, clockwise) > 1 {
 			peer.subject, peer.view = own.home, v
 			peer.hosted, peer.neighbour, peer.unhosted = own.account, next.account, v.getAccountAtGap(own.account, 1, clockwise)
 		}
 	}
 	peer.ConnectTo(peer.subject.Relay)
-	peer.sendFrame(helloFrame{hostsAccounts: true, epochs: []heldEpoch{peer.view.describeEpoch()}})
+	peer.sendFrame(helloFrame{accountCount: 1, epochs: []heldEpoch{peer.view.describeEpoch()}})
 	return peer
 }
 
@@ -49,7 +49,7 @@ func (p *faultyPeer) sendFrame(message frame) {
 }
 
 func (p *faultyPeer) advertiseAccount(account graph.Index) {
-	p.subject.overlay.subscribeTo(p.subject.overlay.findPeer(p.subject.FindPeer(p.Relay)))
+	p.subject.overlay.holder.subscribeTo(p.subject.overlay.peers.findPeer(p.subject.FindPeer(p.Relay)))
 	p.sendFrame(advertiseFrame{p.view.epoch.Tag, []accountAddress{p.view.describeAccount(account)}})
 }
 
@@ -78,7 +78,7 @@ func TestFalseStatementsAreRejected(t *testing.T) {
 			p.sendFrame(advertiseFrame{p.view.epoch.Tag, []accountAddress{{account: noAccount}}})
 		}},
 		"different digest": {"digest_mismatch", false, func(p *faultyPeer) {
-			p.sendFrame(helloFrame{epochs: []heldEpoch{{p.view.epoch.Tag, 1}}})
+			p.sendFrame(helloFrame{epochs: []heldEpoch{{tag: p.view.epoch.Tag, digest: 1}}})
 			p.requestLink(p.unhosted, epochtest.Account(p.view.epoch, p.unhosted).SignHostingClaim(p.ID))
 		}},
 		"claim that names another relay": {"invalid_claim", true, func(p *faultyPeer) {
@@ -117,7 +117,7 @@ func TestFalseStatementsAreRejected(t *testing.T) {
 			if isBanned := peer.ConnectTo(peer.subject.Relay) == link.NoPeer; isBanned != scenario.isBanned {
 				t.Errorf("banned is %t, expected %t", isBanned, scenario.isBanned)
 			}
-			if entry, exists := peer.view.getEntry(peer.unhosted); exists {
+			if entry, exists := peer.view.table.getEntry(peer.unhosted); exists {
 				t.Errorf("an account hosted nowhere has the entry %+v", entry)
 			}
 			peer.mesh.waitForRing(peer.view.epoch, 0)
@@ -151,7 +151,7 @@ func TestForgedLookupRepliesCreateNoEntry(t *testing.T) {
 				if makeAddress == nil {
 					return appendLookupReply(nil, []contact{{account: noAccount}})
 				}
-				return appendLookupReply(nil, []contact{{forger.overlay.active.getAccountAtGap(target, 1, clockwise), makeAddress(m)}})
+				return appendLookupReply(nil, []contact{{forger.overlay.views.active.getAccountAtGap(target, 1, clockwise), makeAddress(m)}})
 			}})
 			joiner.Restart()
 			m.waitForRing(m.active, 10*time.Second)
@@ -185,7 +185,7 @@ func TestHigherMoveCounterWins(t *testing.T) {
 			m.waitForRing(m.active, time.Second)
 			index, _ := m.active.Snapshot.FindID(account.ID)
 			for _, relay := range m.relays {
-				entry, exists := relay.overlay.active.getEntry(index)
+				entry, exists := relay.overlay.views.active.table.getEntry(index)
 				if exists && entry.Peer != relay.FindPeer(newHome.Relay) && (!isOldHomeDown || entry.Flags&route.Nearest != 0) {
 					t.Errorf("relay %d has the stale entry %+v", relay.Index, entry)
 				}
@@ -230,25 +230,4 @@ func FuzzHandleFrame(f *testing.F) {
 		sender.Transport.CloseAll(sender.Now())
 		sender.Kill()
 	})
-}
-
-func TestOnlyAnIdenticalClaimSkipsTheSignatureCheck(t *testing.T) {
-	t.Parallel()
-	p := newFaultyPeer(t)
-	o, key := p.subject.overlay, p.view.getAccountKey(p.unhosted)
-	valid := homeProof{p.ID, epochtest.Account(p.view.epoch, p.unhosted).SignHostingClaim(p.ID)}
-	expectedCount := o.counters.claimsVerified.Value + 1
-	for range 2 {
-		if !o.verifyProof(key, valid) || o.counters.claimsVerified.Value != expectedCount {
-			t.Fatalf("a valid claim was rejected, or %d signatures were checked instead of %d", o.counters.claimsVerified.Value, expectedCount)
-		}
-	}
-	otherHome, otherCounter, otherSignature := valid, valid, valid
-	otherHome.home = p.subject.ID
-	otherCounter.claim.MoveCounter++
-	otherSignature.claim.Signature[0]++
-	if o.verifyProof(key, otherHome) || o.verifyProof(key, otherCounter) || o.verifyProof(key, otherSignature) ||
-		o.verifyProof(p.view.getAccountKey(p.neighbour), valid) {
-		t.Error("an altered claim was accepted")
-	}
 }

@@ -1,181 +1,272 @@
 package overlay
 
 import (
-	"encoding/binary"
-	"iter"
-	"math"
+	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-const noAccount graph.Index = math.MaxUint32
+// viewListener receives the events of a view that concern other views.
+type viewListener interface {
+	// findBase returns the best view other than v whose ring is built, or nil.
+	findBase(v *view) *view
+	handleAnnounced(v *view)
+	handleBuilt(v *view)
+	// handleRoundEnd reports that more members may be advertised.
+	handleRoundEnd()
+	handleProbeSuccess()
+	// shareEntry offers the other views a neighbour that v has just agreed with.
+	shareEntry(v *view, peer *peerState, entry route.Entry)
+}
 
-// side is a direction on the ring.
-type side uint8
-
-const (
-	clockwise side = iota // rising angle
-	counterclockwise
-	sideCount
-)
-
-func (s side) getOpposite() side { return s ^ 1 }
-
-// view is the overlay's state in one epoch.
+// view is the overlay in one epoch. It wires the parts that work on the epoch's state, and runs them
+// in order of urgency.
 type view struct {
-	epoch *epoch.Epoch
-	table route.Table
+	*epochState
+	listener viewListener
 
-	isAnnounced bool // peers are told that this relay holds the epoch
-	isBuilt     bool // the initial members have been linked into the ring
-	isReduced   bool // see Limits.ReducedAdvertisedEntries
-	reduceAt    clock.Instant
+	selector  *ringSelector
+	slots     *slotTable
+	nearest   *nearestLinker
+	repairer  *repairer
+	joiner    *joiner
+	relinker  *relinker
+	exchanger *exchanger
+	sweeper   *sweeper
+	far       *farLinker
+	prober    *prober
+	follows   *followSelection
 
-	// A member is a hosted account that has its key in this epoch. It is published once it has
-	// an entry in table.
-	members       []graph.Index // noAccount after removal
-	memberIndexes map[graph.Index]int32
-	unresolved    []identity.AccountID // hosted accounts that have not been searched in the snapshot
-
-	slots     [maxRingLevels][]slot  // by level, then by 2*member + side
-	referrers map[graph.Index]slotID // head of the list of slots that hold an account
-
-	entryCounts entryCounts
-	peerEntries map[link.Peer]*peerEntries // of the peers that have any
-	peerFlags   []peerFlags                // indexed by link.Peer
-	eviction    evictionCursor
-
-	pace    pacer
-	builder ringBuilder
-	repair  repairQueue
-	far     farPass
-	follows followSelection
-	probes  probeQueue
-	review  reviewQueue
+	followGroup     taskGroup
+	hasListedPeers  bool // for exchanges
+	addedAt         clock.Instant
+	reduceAt        clock.Instant
+	isInDemand      bool // a delivery has met a dead end in it
+	mismatchedCount int  // of hellos with another digest
 }
 
-func newView(held *epoch.Epoch, hosted []identity.AccountID) *view {
-	return &view{
-		epoch: held, unresolved: hosted, reduceAt: clock.Never,
-		memberIndexes: map[graph.Index]int32{}, referrers: map[graph.Index]slotID{},
-		peerEntries: map[link.Peer]*peerEntries{},
-		repair:      repairQueue{retryAt: clock.Never, searches: map[slotID]*task{}}, far: farPass{startAt: clock.Never},
+func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
+	ring := &epochRing{epoch: held}
+	state := &epochState{
+		services: shared, epochRing: ring, table: &entryTable{ring: ring, hosts: shared.hosts},
+		members: &memberSet{ring: ring, indexes: map[graph.Index]int32{}, unresolved: slices.Clip(shared.accounts.ids)},
+	}
+	v := &view{epochState: state, listener: listener, followGroup: taskGroup{ring: ring}, addedAt: shared.now, reduceAt: clock.Never}
+	v.selector = &ringSelector{epochState: state, spacing: spacingUnit}
+	v.selector.updateBands(0)
+	v.slots = &slotTable{epochState: state, selector: v.selector, retryAt: clock.Never}
+	v.nearest = &nearestLinker{epochState: state, slots: v.slots, handleChange: v.handleNewNeighbour}
+	v.repairer = &repairer{
+		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, findBase: v.findBaseSlots,
+		group: taskGroup{ring: ring}, recheckAt: clock.Never,
+	}
+	v.joiner = &joiner{
+		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer,
+		handleRoundEnd: listener.handleRoundEnd, group: taskGroup{ring: ring},
+	}
+	v.relinker = &relinker{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer}
+	outbox := &bulkOutbox{services: shared}
+	v.exchanger = &exchanger{
+		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1,
+		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, outbox: outbox},
+	}
+	v.follows = &followSelection{epochState: state}
+	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, startAt: clock.Never}
+	v.far = &farLinker{
+		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, sweeper: v.sweeper,
+		group: taskGroup{ring: ring}, startAt: clock.Never,
+	}
+	v.prober = &prober{
+		epochState: state, slots: v.slots, handleSuccess: listener.handleProbeSuccess, group: taskGroup{ring: ring},
+		neighbourBudget: ratelimit.NewBucket(1, 4), deadEndBudget: ratelimit.NewBucket(0.1, 8), lastDeadEnd: noAccount,
+	}
+	return v
+}
+
+func (v *view) findBaseSlots() *slotTable {
+	if base := v.listener.findBase(v); base != nil {
+		return base.slots
+	}
+	return nil
+}
+
+func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState) {
+	v.far.schedulePass(farRefreshDelay)
+	v.sweeper.scheduleSweep(trimDelay)
+	if peer == nil {
+		return
+	}
+	v.exchanger.considerPeer(peer)
+	v.listener.shareEntry(v, peer, neighbour)
+	if v.isBuilt {
+		v.prober.probeNewNeighbour(peer)
 	}
 }
 
-// isSettled reports whether both nearest neighbours of every member have confirmed it.
+// isSettled reports whether every member has agreed with both of its nearest neighbours.
 func (v *view) isSettled() bool {
-	return v.isBuilt && v.isIdle() && v.builder.startedCount == len(v.members) &&
-		len(v.unresolved) == 0 && v.repair.deferredCount == 0
+	return v.isBuilt && v.joiner.isIdle() && v.joiner.hasStartedAll() && len(v.members.unresolved) == 0 && v.slots.deferredCount == 0
 }
 
-// isIdle reports whether no work on nearest neighbours is queued or running.
-func (v *view) isIdle() bool { return v.repair.pendingCount == 0 && v.builder.runningCount == 0 }
-
-func (v *view) describeEpoch() heldEpoch {
-	digest := v.epoch.Addresses.Digest()
-	return heldEpoch{v.epoch.Tag, binary.LittleEndian.Uint64(digest[:])}
+// hasUrgentWork reports whether messages may be waiting for work on nearest entries.
+func (v *view) hasUrgentWork() bool {
+	return v.role != roleUpcoming && (!v.isBuilt || !v.joiner.isIdle() || v.repairer.recheckCount > 0 || !v.exchanger.matcher.isIdle())
 }
 
-func (v *view) hasAccount(account graph.Index) bool {
-	return uint64(account) < uint64(v.epoch.Addresses.Len())
+func (v *view) resolveMembers() bool {
+	isResolved := v.members.resolveAccounts(&v.scheduler, v.accounts)
+	v.slots.addMissingSlots()
+	return isResolved
 }
 
-func (v *view) describeAccount(account graph.Index) accountAddress {
-	return accountAddress{account, v.epoch.Addresses.Address(account)}
-}
-
-func (v *view) getAccountKey(account graph.Index) accountKey {
-	return accountKey{v.epoch.Snapshot.ID(account), v.epoch.Snapshot.PublicKey(account)}
-}
-
-func (v *view) getEntry(account graph.Index) (route.Entry, bool) {
-	return v.table.Get(v.epoch.Addresses.Address(account))
-}
-
-// findPublished returns the member index of a published account.
-func (v *view) findPublished(account graph.Index) (int, bool) {
-	member, isMember := v.memberIndexes[account]
-	if !isMember {
-		return 0, false
+// prepareAnnouncement publishes the initial members, and tells peers of the epoch once it has
+// finished. The view relinks if another one is built, and otherwise joins. getLeadTime returns the
+// time until the epoch's activation.
+func (v *view) prepareAnnouncement(getLeadTime func() time.Duration) {
+	if !v.resolveMembers() {
+		return
 	}
-	entry, exists := v.getEntry(account)
-	return int(member), exists && entry.Peer == link.NoPeer
-}
-
-// translateAccount returns the index in v of an account of source, if it has the same key in both.
-func (v *view) translateAccount(source *view, account graph.Index) (graph.Index, bool) {
-	if source == v {
-		return account, true
+	v.selector.updateBands(0)
+	base := v.listener.findBase(v)
+	switch {
+	case base == nil:
+		v.relinker.memberCount = 0
+		v.joiner.publishFirstMember()
+	case !v.relinker.copyBase(base.slots):
+		return
+	default:
+		plan := makeRelinkPlan(v.now, getLeadTime())
+		v.exchanger.schedule, v.relinker.schedule, v.far.schedule = plan.exchanges, plan.nearest, plan.far
+		v.exchanger.missingShare, v.relinker.copySource = v.relinker.getMissingShare(), nil
+		v.joiner.skipMembers(v.relinker.memberCount)
+		v.sweeper.sweepNow()
 	}
-	translated, exists := v.epoch.Snapshot.FindID(source.epoch.Snapshot.ID(account))
-	return translated, exists && v.epoch.Snapshot.PublicKey(translated) == source.epoch.Snapshot.PublicKey(account)
+	v.isAnnounced, v.announcedAt = true, v.now
+	v.listener.handleAnnounced(v)
 }
 
-// measureGap returns the number of ranks from one account to another in direction.
-func (v *view) measureGap(from, to graph.Index, direction side) int {
-	if direction == counterclockwise {
-		from, to = to, from
+// advanceRing does the work on nearest entries, on which delivery depends.
+func (v *view) advanceRing() {
+	if !v.resolveMembers() {
+		return
 	}
-	addresses := v.epoch.Addresses
-	return (addresses.Rank(to) - addresses.Rank(from) + addresses.Len()) % addresses.Len()
-}
-
-// getAccountAtGap is the inverse of measureGap. gap must not exceed the number of accounts.
-func (v *view) getAccountAtGap(from graph.Index, gap int, direction side) graph.Index {
-	addresses := v.epoch.Addresses
-	if direction == counterclockwise {
-		gap = addresses.Len() - gap
+	if !v.hasListedPeers && v.members.areAllPublished() {
+		v.hasListedPeers = true
+		v.exchanger.considerAllPeers()
 	}
-	return addresses.AccountAtRank((addresses.Rank(from) + gap) % addresses.Len())
+	v.exchanger.advance()
+	isExchanging := v.exchanger.pollBusy()
+	v.repairer.advance(isExchanging)
+	if !isExchanging && v.relinker.startScans() && v.joiner.advance() {
+		v.finishBuild()
+	}
+	v.prober.advance()
 }
 
-// walkRing yields the entries after from in direction, nearest first, and from's own entry last.
-func (v *view) walkRing(from graph.Index, direction side) iter.Seq[route.Entry] {
-	return func(yield func(route.Entry) bool) {
-		if angle := v.epoch.Addresses.Address(from).Angle; direction == clockwise {
-			v.table.Clockwise(angle + 1)(yield)
-		} else {
-			v.table.Counterclockwise(angle - 1)(yield)
-		}
+func (v *view) finishBuild() {
+	v.isBuilt = true
+	v.far.schedulePass(0)
+	v.listener.handleBuilt(v)
+}
+
+// advanceBackground does the work that only shortens routes or frees memory.
+func (v *view) advanceBackground() {
+	v.nearest.advance()
+	if v.follows.advance() {
+		v.sweeper.sweepNow()
+	}
+	v.sweeper.advance()
+	if !v.exchanger.pollBusy() {
+		v.far.advance()
 	}
 }
 
-// findNeighbour returns the nearest entry after from in direction that is hosted here or on a live peer.
-func (o *Overlay) findNeighbour(v *view, from graph.Index, direction side) (route.Entry, bool) {
-	for entry := range v.walkRing(from, direction) {
-		if entry.Account != from && o.isLive(entry) {
-			return entry, true
-		}
+func (v *view) setReduced(isReduced bool) {
+	if v.isReduced != isReduced {
+		v.isReduced = isReduced
+		v.follows.selector, v.follows.selectAt = nil, v.startTimer(0) // ends with a sweep
+		v.far.schedulePass(0)
 	}
-	return route.Entry{}, false
 }
 
-func (o *Overlay) isLive(entry route.Entry) bool {
-	return entry.Peer == link.NoPeer || !o.peers.states[entry.Peer].isSuspected
-}
-
-// peerFlags are a view's bits about one peer.
-type peerFlags uint8
-
-const (
-	peerHoldsEpoch peerFlags = 1 << iota // with the same address digest
-	peerQueued                           // in view.review
-	peerNeedsTrim
-	peerNeedsCopy
-	peerLivenessChanged
-)
-
-func (v *view) getPeerFlags(peer link.Peer) *peerFlags {
-	if missing := int(peer) + 1 - len(v.peerFlags); missing > 0 {
-		v.peerFlags = append(v.peerFlags, make([]peerFlags, missing)...)
+// setBound makes the entries of peer usable or dormant, in constant time.
+func (v *view) setBound(peer *peerState, isBound bool) {
+	if isBound == v.table.isBound(peer) {
+		return
 	}
-	return &v.peerFlags[peer]
+	if isBound {
+		v.table.routes.Bind(peer.host.id, peer.handle)
+	} else {
+		v.table.routes.Bind(peer.host.id, route.Unbound)
+		v.exchanger.cancelExchange(peer)
+	}
+	v.handleLivenessChange(peer.host, isBound)
+	if isBound && v.hasListedPeers && !v.far.hasFinished {
+		v.exchanger.considerPeer(peer)
+	}
 }
 
-func (v *view) isHeldBy(peer link.Peer) bool { return *v.getPeerFlags(peer)&peerHoldsEpoch != 0 }
+// handleLivenessChange schedules the work that follows when the entries of a host fail or return.
+func (v *view) handleLivenessChange(changed *host, isLive bool) {
+	counts := v.table.getHostCounts(changed)
+	if counts[entryNearest] > 0 || isLive && counts.sumAll() > 0 {
+		v.repairer.scheduleRecheck(max(v.now, changed.redialDeadline))
+		v.ringRevision++
+	}
+	if !isLive && counts[entryNearest]+counts[entryFar] > 0 {
+		v.far.schedulePass(farRepairDelay)
+	}
+}
+
+// removeEntry deletes an entry, and schedules the repair of the ring where it was.
+func (v *view) removeEntry(entry route.Entry) {
+	v.table.deleteEntry(entry)
+	v.slots.reviewFacingSlots(entry.Account, slotNeedsLookup)
+	if getEntryKind(entry) <= entryFar {
+		v.far.schedulePass(farRepairDelay)
+	}
+}
+
+// removeOwnedEntry removes the entry of account if it leads to peer, and reports whether it did.
+func (v *view) removeOwnedEntry(peer *peerState, account graph.Index) bool {
+	entry, exists := v.table.getStoredEntry(account)
+	if !exists || entry.Host != peer.host.id {
+		return false
+	}
+	v.removeEntry(entry)
+	return true
+}
+
+func (v *view) removeMember(account graph.Index) {
+	if !v.members.isMember(account) {
+		return
+	}
+	v.follows.reviewMember(int(v.members.indexes[account]))
+	for direction := range sideCount {
+		v.slots.activateSlot(v.members.getSlotID(account, direction))
+	}
+	v.members.removeMember(account)
+	if entry, exists := v.table.getEntry(account); exists && entry.Host == route.Self {
+		v.removeEntry(entry)
+		v.reportHosting(v.epoch, account, false)
+		v.sweeper.scheduleSweep(trimDelay)
+	}
+}
+
+// offerEntry handles a bound peer's statement that it hosts account. flags are those that the entry
+// deserves in any case. isAdvertised lets it take room as an advertised entry.
+func (v *view) offerEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) {
+	flags |= v.follows.getFlags(route.Entry{Account: account})
+	_, isAdmitted := v.admitEntry(peer, account, flags, isAdvertised && v.hasRoomFor(peer))
+	if isAdmitted || !peer.host.isDistrusted() {
+		v.slots.considerContact(contact{account, v.dialer.getPeerAddress(peer)})
+	}
+	if int(v.table.counts[entryAdvertised]) > v.getAdvertisedLimit() {
+		v.sweeper.scheduleSweep(time.Second)
+	}
+}

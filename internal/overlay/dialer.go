@@ -1,0 +1,151 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	dialTimeout    = 600 * time.Millisecond // covers one retransmission; the handshake itself goes on
+	dialRoundTrips = 3
+
+	unreachableDuration = 3 * time.Second
+	maxUnreachable      = 4096
+
+	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
+	redialInterval  = 6 * time.Second
+	maxLostRelays   = 32
+	lostRelayExpiry = time.Hour
+	// redialsPerReturn lets the end of a partition reach all former neighbours in a few round trips.
+	redialsPerReturn = 8
+)
+
+// dialer knows where relays are dialled, which endpoints are forbidden, and which relays have failed.
+type dialer struct {
+	*environment
+	peers *peerSet
+
+	bootstrap []netip.AddrPort // shuffled, and rotated on use
+
+	unreachableUntil  map[relayAddress]clock.Instant // contacts that others may still recommend
+	unreachableExpiry clock.Instant                  // of the newest of them
+
+	lost     []lostRelay // a sample, oldest first; redialled, because they may be across a partition
+	redialAt clock.Instant
+	// lostNeighbours are the hosts of nearest entries whose link timed out, oldest first.
+	lostNeighbours deque.Deque[*host]
+}
+
+type lostRelay struct {
+	relayAddress
+	lostAt clock.Instant
+}
+
+// getPeerAddress returns where other relays should dial peer.
+func (d *dialer) getPeerAddress(peer *peerState) relayAddress {
+	info := d.links.Info(peer.handle)
+	if peer.isSibling {
+		return relayAddress{info.Relay, d.links.GetOwnEndpoint()}
+	}
+	return relayAddress{info.Relay, info.Advertised}
+}
+
+func (d *dialer) isAllowed(endpoint netip.AddrPort) bool {
+	return isEndpointAllowed(endpoint, d.links.GetOwnEndpoint(), d.bootstrap)
+}
+
+// isReachable reports whether address is another relay that has not failed recently.
+func (d *dialer) isReachable(address relayAddress) bool {
+	if peer := d.peers.findRelay(address.relay); peer != nil {
+		return !peer.isSuspected
+	}
+	return address.relay != d.self && d.unreachableUntil[address] <= d.now
+}
+
+// dialRelay starts a handshake with a relay that a peer named, unless the endpoint is forbidden.
+func (d *dialer) dialRelay(address relayAddress) bool {
+	if !d.isAllowed(address.endpoint) {
+		d.counters.forbiddenEndpoint.Increment()
+		d.markUnreachable(address)
+		return false
+	}
+	d.spendBudget(handshakeCost)
+	d.links.Connect(d.now, address.endpoint, address.relay)
+	return true
+}
+
+func (d *dialer) markUnreachable(address relayAddress) {
+	if d.unreachableUntil == nil || len(d.unreachableUntil) == maxUnreachable || d.now > d.unreachableExpiry {
+		d.unreachableUntil = map[relayAddress]clock.Instant{}
+	}
+	d.unreachableExpiry = d.now.Add(unreachableDuration)
+	d.unreachableUntil[address] = d.unreachableExpiry
+}
+
+// markReachable forgets the failures of a new peer, and reports whether it was in the list of lost relays.
+func (d *dialer) markReachable(info link.Info) bool {
+	delete(d.unreachableUntil, relayAddress{info.Relay, info.Advertised})
+	lostCount := len(d.lost)
+	d.lost = slices.DeleteFunc(d.lost, func(lost lostRelay) bool { return lost.relay == info.Relay })
+	return len(d.lost) < lostCount
+}
+
+// handleDeparture decides when a greeted peer whose link has ended is dialled again.
+func (d *dialer) handleDeparture(peer *peerState) {
+	switch departed := peer.host; {
+	case peer.isBanned || peer.isSibling:
+	case departed.hasTimedOut:
+		d.recordTimeout(departed)
+	case departed.entryCounts[entryNearest] > 0:
+		d.redialNeighbour(departed)
+	}
+}
+
+func (d *dialer) recordTimeout(lost *host) {
+	d.markUnreachable(lost.address)
+	if len(d.lost) == maxLostRelays {
+		index := d.random.IntN(maxLostRelays) // not the oldest, or churn would erase a partition's other side
+		d.lost = slices.Delete(d.lost, index, index+1)
+	}
+	d.lost = append(d.lost, lostRelay{lost.address, d.now})
+	for d.lostNeighbours.Len() > 0 && (d.lostNeighbours.Front().isForgotten || d.lostNeighbours.Front().peer != nil) {
+		d.lostNeighbours.PopFront()
+	}
+	if lost.entryCounts[entryNearest] > 0 {
+		d.lostNeighbours.PushBack(lost)
+	}
+}
+
+// redialNeighbour dials a host that ended the link itself. It has probably restarted, or timed out
+// while this relay was paused.
+func (d *dialer) redialNeighbour(departed *host) {
+	departed.redialDeadline = d.now.Add(d.computeTimeout(dialTimeout, dialRoundTrips))
+	d.links.Connect(d.now, departed.address.endpoint, departed.address.relay)
+}
+
+// redialLostNeighbours follows the return of one relay, which suggests that others are back too.
+func (d *dialer) redialLostNeighbours() {
+	for count := 0; count < redialsPerReturn && d.lostNeighbours.Len() > 0; {
+		if lost := d.lostNeighbours.PopBack(); !lost.isForgotten && d.peers.findRelay(lost.address.relay) == nil {
+			d.links.Connect(d.now, lost.address.endpoint, lost.address.relay)
+			count++
+		}
+	}
+}
+
+func (d *dialer) advance() {
+	for len(d.lost) > 0 && d.now.Sub(d.lost[0].lostAt) > lostRelayExpiry {
+		d.lost = d.lost[1:]
+	}
+	if len(d.lost) > 0 && d.pollTimer(d.redialAt) {
+		lost := d.lost[d.random.IntN(len(d.lost))]
+		d.links.Connect(d.now, lost.endpoint, lost.relay)
+		d.redialAt = d.startTimer(d.addJitter(redialInterval))
+	}
+}

@@ -1,0 +1,275 @@
+package overlay
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+const (
+	// An exchange is worth it if it saves more datagrams than it takes.
+	datagramsPerLookedUpEntry = 5 // for each end
+	datagramsPerExchange      = 4
+	ranksPerDatagram          = 500
+
+	// maxAwaitedRanks, about 0.2 s of work, bounds the lists that have been requested and not received.
+	maxAwaitedRanks = 1 << 17
+	// minAwaitedRanks is what a short list counts as.
+	minAwaitedRanks    = 64
+	exchangeTimeout    = 2 * time.Second
+	exchangeRoundTrips = 8
+
+	// Other work waits for exchanges while they make progress, for at most maxExchangeWait.
+	progressTimeout    = 100 * time.Millisecond
+	progressRoundTrips = 3
+	maxExchangeWait    = 15 * time.Second
+)
+
+// exchangeStage is the state of the exchange with one peer.
+type exchangeStage uint8
+
+const (
+	stageWanted    exchangeStage = iota // nothing has been sent or received
+	stageInviting                       // this relay is the smaller one, and waits for the request
+	stageInvited                        // this relay is the larger one, and is to send the request
+	stageRequested                      // it waits for the list, and replies to each frame
+	stageListing                        // this relay is to send its list
+	stageListed                         // it waits for the end of the reply
+	stageEnded
+)
+
+type exchange struct {
+	peer  *peerState
+	stage exchangeStage
+
+	awaitedRanks int // counted in exchanger.awaitedRanks
+	deadline     clock.Instant
+
+	nextReceivedRank uint32 // the least rank that the peer's next frame may name
+	nextSentRank     int    // the same for this relay's frames
+	unsentRanks      []uint32
+}
+
+// exchanger finds all ring entries that two relays share in one exchange, instead of a lookup and a
+// request for each. The relay with fewer accounts lists all of them. The other keeps those that are
+// ring entries for it, and replies with its own accounts near the listed ones.
+type exchanger struct {
+	*epochState
+	selector *ringSelector
+	matcher  *listMatcher
+	outbox   *bulkOutbox
+
+	// missingShare is the share of the ring entries that the view lacked when it was announced.
+	missingShare float64
+	schedule     period // of the exchanges that considerAllPeers found
+	startedCount int
+	plannedCount int
+
+	running                   map[*peerState]*exchange
+	exchanged                 []*host // by route.Host, if an exchange with it has ended
+	wanted, invited, listings peerQueue
+	awaited                   deque.Deque[*exchange]
+	awaitedRanks              int
+	progressAt, busySince     clock.Instant
+}
+
+// isWorthwhile compares the expected number of missing entries that lead to peer with the list's size.
+func (x *exchanger) isWorthwhile(peer *peerState) bool {
+	missingShare := x.missingShare
+	if peer.host.addedAt > x.announcedAt {
+		missingShare = 1
+	}
+	ownCount := x.members.countMembers()
+	levelCount := len(x.selector.offsets)
+	if x.isReduced {
+		levelCount = 1
+	}
+	liveCount := float64(x.countRanks()) * spacingUnit / float64(x.selector.spacing)
+	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.accountCount) / liveCount
+	datagramCount := datagramsPerExchange + min(ownCount, peer.accountCount)/ranksPerDatagram
+	return entryCount*datagramsPerLookedUpEntry > float64(datagramCount) || peer.isSibling && entryCount > 0
+}
+
+// considerPeer queues an exchange with a bound peer, unless one has run or it is not worth it.
+func (x *exchanger) considerPeer(peer *peerState) {
+	id := int(peer.host.id)
+	if x.running[peer] == nil && (id >= len(x.exchanged) || x.exchanged[id] != peer.host) && x.isWorthwhile(peer) {
+		x.addExchange(peer)
+		x.wanted.pushPeer(peer)
+		x.wakeAt(x.now)
+	}
+}
+
+func (x *exchanger) considerAllPeers() {
+	for peer := range x.peers.listAll() {
+		if x.table.isBound(peer) {
+			x.considerPeer(peer)
+		}
+	}
+	x.spendBudget(x.peers.count)
+	x.plannedCount = x.wanted.peers.Len()
+}
+
+func (x *exchanger) addExchange(peer *peerState) *exchange {
+	if x.running == nil {
+		x.running = map[*peerState]*exchange{}
+	}
+	x.running[peer] = &exchange{peer: peer}
+	return x.running[peer]
+}
+
+// cancelExchange ends the exchange with a peer that is no longer bound.
+func (x *exchanger) cancelExchange(peer *peerState) {
+	if cancelled := x.running[peer]; cancelled != nil {
+		x.stopWaiting(cancelled)
+		cancelled.stage = stageEnded
+		delete(x.running, peer)
+	}
+	if len(x.running) == 0 {
+		x.running = nil
+	}
+}
+
+func (x *exchanger) finishExchange(finished *exchange) {
+	x.cancelExchange(finished.peer)
+	id := int(finished.peer.host.id)
+	x.exchanged = append(x.exchanged, make([]*host, max(id+1-len(x.exchanged), 0))...)
+	x.exchanged[id] = finished.peer.host
+	x.counters.exchanges.Increment()
+}
+
+func (x *exchanger) startWaiting(current *exchange, rankCount int) {
+	x.stopWaiting(current)
+	current.awaitedRanks, current.deadline = rankCount, x.now.Add(x.computeTimeout(exchangeTimeout, exchangeRoundTrips))
+	x.awaitedRanks += rankCount
+	x.awaited.PushBack(current)
+	x.progressAt = x.now
+}
+
+func (x *exchanger) stopWaiting(current *exchange) {
+	x.awaitedRanks -= current.awaitedRanks
+	current.awaitedRanks, current.deadline = 0, 0
+}
+
+func (x *exchanger) handleRequest(peer *peerState, request exchangeRequest) {
+	if x.outbox.unsent[peer] != nil && x.running[peer] == nil {
+		return // a peer that does not read gets no more lists
+	}
+	current := x.running[peer]
+	if current == nil {
+		current = x.addExchange(peer)
+	}
+	// If both have sent a request, the lower ID lists.
+	yields := current.stage == stageRequested && bytes.Compare(x.self[:], peer.host.address.relay[:]) < 0
+	switch {
+	case request.isInvitation && current.stage <= stageInviting:
+		current.stage = stageInvited
+		x.invited.pushPeer(peer)
+	case !request.isInvitation && (current.stage < stageRequested || yields):
+		*current = exchange{peer: peer, stage: stageListing, awaitedRanks: current.awaitedRanks}
+		x.stopWaiting(current)
+		x.listings.pushPeer(peer)
+	}
+}
+
+func (x *exchanger) handleList(peer *peerState, list accountList) {
+	current := x.running[peer]
+	isExpected := current != nil && (list.isReply && current.stage >= stageListing || !list.isReply && current.stage == stageRequested)
+	if !isExpected {
+		x.counters.unsolicitedReply.Increment()
+		return
+	}
+	if len(list.ranks) > 0 {
+		last := list.ranks[len(list.ranks)-1]
+		if list.ranks[0] < current.nextReceivedRank || uint64(last) >= uint64(x.countRanks()) {
+			x.peers.banPeer(peer, x.counters.malformed)
+			return
+		}
+		current.nextReceivedRank = last + 1
+	}
+	x.progressAt = x.now
+	if !x.matcher.queueList(current, list) {
+		x.cancelExchange(peer) // lookups find those entries instead
+	}
+}
+
+// advance does nothing until every member is published, since a list must be complete.
+func (x *exchanger) advance() {
+	x.outbox.advance()
+	for finished := range x.matcher.processLists() {
+		x.finishExchange(finished)
+	}
+	for x.awaited.Len() > 0 && x.pollTimer(x.awaited.Front().deadline) {
+		x.stopWaiting(x.awaited.PopFront())
+	}
+	if x.members.areAllPublished() {
+		x.sendLists()
+		x.startWantedExchanges()
+		x.sendRequests()
+	}
+}
+
+func (x *exchanger) startWantedExchanges() {
+	for !x.wanted.isEmpty() && x.hasBudget() {
+		if x.startedCount < x.plannedCount && x.role == roleUpcoming && !x.pollTurn(x.schedule, x.startedCount, x.plannedCount) {
+			return
+		}
+		x.startedCount++
+		current := x.running[x.wanted.popPeer()]
+		switch {
+		case current == nil || current.stage != stageWanted:
+		case current.peer.accountCount <= x.members.countMembers():
+			current.stage = stageInvited
+			x.invited.pushPeer(current.peer)
+		default:
+			current.stage = stageInviting
+			x.outbox.sendFrame(current.peer, exchangeRequest{x.epoch.Tag, true})
+			x.startWaiting(current, 0)
+		}
+	}
+}
+
+func (x *exchanger) sendRequests() {
+	for !x.invited.isEmpty() && x.hasBudget() && x.awaitedRanks < maxAwaitedRanks {
+		if current := x.running[x.invited.popPeer()]; current != nil && current.stage == stageInvited {
+			current.stage = stageRequested
+			x.outbox.sendFrame(current.peer, exchangeRequest{tag: x.epoch.Tag})
+			x.startWaiting(current, min(max(current.peer.accountCount, minAwaitedRanks), maxAwaitedRanks/8))
+		}
+	}
+}
+
+func (x *exchanger) sendLists() {
+	for !x.listings.isEmpty() && x.hasBudget() {
+		current := x.running[x.listings.popPeer()]
+		if current == nil || current.stage != stageListing {
+			continue
+		}
+		x.matcher.collectRanks(current, x.countRanks(), maxRanksPerFrame)
+		isLast := len(current.unsentRanks) < maxRanksPerFrame
+		x.matcher.sendRanks(current, accountList{isLast: isLast, reach: uint16(min(x.selector.getReach(), math.MaxUint16))})
+		if isLast {
+			current.stage = stageListed
+			x.startWaiting(current, 0)
+		} else {
+			x.listings.pushPeer(current.peer)
+		}
+	}
+}
+
+// pollBusy reports whether lookups and link requests should wait, because exchanges may make them needless.
+func (x *exchanger) pollBusy() bool {
+	isBusy := x.members.areAllPublished() && (!x.invited.isEmpty() || !x.listings.isEmpty() || !x.matcher.isIdle() ||
+		x.awaited.Len() > 0 && !x.pollTimer(x.progressAt.Add(x.computeTimeout(progressTimeout, progressRoundTrips))))
+	if !isBusy {
+		x.busySince = 0
+		return false
+	}
+	x.busySince = cmp.Or(x.busySince, x.now)
+	return !x.pollTimer(x.busySince.Add(maxExchangeWait))
+}

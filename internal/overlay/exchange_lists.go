@@ -1,0 +1,193 @@
+package overlay
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+const (
+	// The received lists that wait for an Advance hold at most minQueuedRanks ranks, plus
+	// queuedRanksPerMember for each member. That is more than all replies together.
+	minQueuedRanks       = 2 * maxAwaitedRanks
+	queuedRanksPerMember = 64
+	ranksPerQueuedFrame  = 32 // the size of a frame's header
+
+	// maxBulkBacklog keeps lists from delaying the messages on their link.
+	maxBulkBacklog   = 64 << 10
+	bulkPollInterval = 20 * time.Millisecond
+)
+
+// listMatcher turns received account lists into ring entries and replies, a few ranks at a time.
+type listMatcher struct {
+	*epochState
+	selector *ringSelector
+	slots    *slotTable
+	nearest  *nearestLinker
+	outbox   *bulkOutbox
+
+	inbox       deque.Deque[queuedList]
+	queuedRanks int
+}
+
+type queuedList struct {
+	exchange *exchange
+	accountList
+	doneCount int // of ranks
+}
+
+func (m *listMatcher) isIdle() bool { return m.inbox.Len() == 0 }
+
+// queueList reports whether there was room for list.
+func (m *listMatcher) queueList(current *exchange, list accountList) bool {
+	if m.queuedRanks > minQueuedRanks+queuedRanksPerMember*m.members.countMembers() {
+		return false
+	}
+	m.queuedRanks += ranksPerQueuedFrame + len(list.ranks)
+	m.inbox.PushBack(queuedList{exchange: current, accountList: list})
+	return true
+}
+
+// processLists works on the inbox while the budget lasts, and yields each exchange that has finished.
+func (m *listMatcher) processLists() iter.Seq[*exchange] {
+	return func(yield func(*exchange) bool) {
+		for m.inbox.Len() > 0 && m.hasBudget() {
+			queued := m.inbox.PopFront()
+			if queued.exchange.stage != stageEnded && !m.processList(&queued) {
+				m.inbox.PushFront(queued)
+				return
+			}
+			m.queuedRanks -= ranksPerQueuedFrame + len(queued.ranks)
+			if queued.isLast && queued.exchange.stage != stageEnded && !yield(queued.exchange) {
+				return
+			}
+		}
+	}
+}
+
+// processList reports whether it has finished the frame.
+func (m *listMatcher) processList(queued *queuedList) bool {
+	current := queued.exchange
+	for ; queued.doneCount < len(queued.ranks); queued.doneCount++ {
+		rank := int(queued.ranks[queued.doneCount])
+		if !m.hasBudget() || !queued.isReply && !m.replyAround(current, rank, max(int(queued.reach), 1)) {
+			return false
+		}
+		m.offerRank(current.peer, rank)
+	}
+	if !queued.isReply && (queued.isLast || len(current.unsentRanks) > 0) {
+		m.sendRanks(current, accountList{isReply: true, isLast: queued.isLast})
+	}
+	return true
+}
+
+// replyAround adds the members within reach of rank to the reply, and reports whether it finished.
+func (m *listMatcher) replyAround(current *exchange, rank, reach int) bool {
+	current.nextSentRank = max(current.nextSentRank, rank-reach)
+	for m.hasBudget() {
+		m.collectRanks(current, min(rank+reach+1, m.countRanks()), maxRanksPerFrame)
+		if len(current.unsentRanks) < maxRanksPerFrame {
+			return true
+		}
+		m.sendRanks(current, accountList{isReply: true})
+	}
+	return false
+}
+
+// collectRanks appends the ranks of the next members below endRank to current.unsentRanks, up to maxCount in all.
+func (m *listMatcher) collectRanks(current *exchange, endRank, maxCount int) {
+	if current.nextSentRank >= endRank {
+		return
+	}
+	addresses, initialCount := m.epoch.Addresses, len(current.unsentRanks)
+	start := m.getAddress(addresses.AccountAtRank(current.nextSentRank)).Angle
+	current.nextSentRank = m.countRanks()
+	for entry := range walkFromCursor(&m.members.published, uint64(start)) {
+		rank := addresses.Rank(entry.Account)
+		if rank >= endRank || len(current.unsentRanks) == maxCount {
+			current.nextSentRank = rank
+			break
+		}
+		current.unsentRanks = append(current.unsentRanks, uint32(rank))
+	}
+	m.spendBudget(entryCost/2 + (len(current.unsentRanks)-initialCount)/2)
+}
+
+func (m *listMatcher) sendRanks(current *exchange, list accountList) {
+	list.tag, list.ranks, current.unsentRanks = m.epoch.Tag, current.unsentRanks, nil
+	m.outbox.sendFrame(current.peer, list)
+}
+
+// offerRank keeps a listed account if it is a ring entry. A member at the adjacent rank is named to
+// the peer in the same exchange, so that slot is settled at both ends.
+func (m *listMatcher) offerRank(peer *peerState, rank int) {
+	m.spendBudget(2 * entryCost)
+	account := m.epoch.Addresses.AccountAtRank(rank)
+	flags := m.selector.classifyOffer(account, peer.host.id)
+	entry, isAdmitted := m.admitEntry(peer, account, flags, false)
+	if !isAdmitted || flags&route.Nearest == 0 {
+		return
+	}
+	m.spendBudget(4 * entryCost)
+	for id := range m.slots.listFacingSlots(account) {
+		ownRank := m.epoch.Addresses.Rank(m.slots.getOwner(id))
+		switch {
+		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
+		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
+			m.nearest.settleSilently(id, entry)
+		case !m.slots.isPassive(id):
+			m.slots.scheduleRepair(id, 0)
+		}
+	}
+}
+
+// bulkOutbox sends the frames of exchanges in order, as fast as each link drains.
+type bulkOutbox struct {
+	*services
+	unsent  map[*peerState][]frame
+	blocked []*peerState // the keys of unsent
+	pollAt  clock.Instant
+}
+
+func (b *bulkOutbox) sendFrame(peer *peerState, message frame) {
+	if b.unsent[peer] == nil {
+		if b.transmitIfDrained(peer, message) {
+			return
+		}
+		if b.unsent == nil {
+			b.unsent = map[*peerState][]frame{}
+		}
+		b.blocked = append(b.blocked, peer)
+		b.wakeAt(b.now.Add(bulkPollInterval))
+	}
+	b.unsent[peer] = append(b.unsent[peer], message)
+}
+
+func (b *bulkOutbox) transmitIfDrained(peer *peerState, message frame) bool {
+	return peer.isClosed || b.links.Backlog(peer.handle) < maxBulkBacklog && b.announcer.sendFrame(peer, message)
+}
+
+func (b *bulkOutbox) advance() {
+	if len(b.blocked) == 0 || !b.pollTimer(b.pollAt) {
+		return
+	}
+	b.blocked = slices.DeleteFunc(b.blocked, func(peer *peerState) bool {
+		frames := b.unsent[peer]
+		for len(frames) > 0 && b.hasBudget() && b.transmitIfDrained(peer, frames[0]) {
+			frames = frames[1:]
+		}
+		b.unsent[peer] = frames
+		if len(frames) == 0 {
+			delete(b.unsent, peer)
+		}
+		return len(frames) == 0
+	})
+	if len(b.blocked) > 0 && b.hasBudget() {
+		b.pollAt = b.startTimer(bulkPollInterval)
+	}
+}

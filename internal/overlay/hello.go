@@ -1,0 +1,89 @@
+package overlay
+
+import (
+	"math"
+	"slices"
+)
+
+// greeter writes and reads hellos, by which two relays learn which epochs they share.
+type greeter struct {
+	*services
+	views *viewSet
+}
+
+func (g *greeter) makeHello(peer *peerState) helloFrame {
+	relay := g.links.Info(peer.handle).Relay
+	hello := helloFrame{
+		helloIdentity: helloIdentity{g.holder.isJoined, g.accounts.digest, g.hosts.getRememberedDigest(relay)},
+		accountCount:  uint32(g.accounts.countAccounts()),
+	}
+	if g.views.active != nil {
+		hello.activeNumber = g.views.active.epoch.Number
+	}
+	for _, v := range g.views.views {
+		if v.isAnnounced && len(hello.epochs) < maxHelloEpochs {
+			held := v.describeEpoch()
+			held.isShared = v.table.isBound(peer)
+			hello.epochs = append(hello.epochs, held)
+		}
+	}
+	return hello
+}
+
+func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
+	isFirst := !peer.isGreeted()
+	if isFirst {
+		g.attachPeer(peer, hello.helloIdentity)
+	}
+	peer.host.accountsDigest, peer.isJoined = hello.accountsDigest, hello.isJoined
+	peer.accountCount = int(min(hello.accountCount, math.MaxInt32))
+	g.compareEpochs(peer, hello)
+	if !peer.awaitsReferral {
+		g.discovery.considerAnchor(peer)
+	}
+	if isFirst && (peer.wasLost || peer.isSibling) {
+		g.views.probeThrough(peer)
+	}
+}
+
+func (g *greeter) attachPeer(peer *peerState, hello helloIdentity) {
+	if g.hosts.attachPeer(peer, hello) {
+		g.counters.linksResumed.Increment()
+	}
+	if peer.wasLost {
+		g.dialer.redialLostNeighbours()
+	}
+	g.hosts.markChanged(peer.host.id)
+}
+
+// compareEpochs binds peer in the views that its hello lists, and answers if the peer is mistaken
+// about this relay's epochs, or has yet to tell it of one.
+func (g *greeter) compareEpochs(peer *peerState, hello helloFrame) {
+	peer.otherEpochs = nil
+	for _, held := range hello.epochs {
+		v := g.views.findView(held.tag)
+		switch isAnnounced := v != nil && v.isAnnounced; {
+		case !isAnnounced:
+			peer.otherEpochs = append(peer.otherEpochs, held)
+			if held.isShared {
+				g.announcer.repeatHello(peer)
+			}
+		case !held.isShared:
+			g.announcer.updatePeer(peer)
+		}
+	}
+	var newestNumber uint64
+	for _, v := range g.views.views {
+		index := slices.IndexFunc(hello.epochs, func(held heldEpoch) bool { return held.tag == v.epoch.Tag })
+		v.setBound(peer, index >= 0 && g.views.checkDigest(v, hello.epochs[index]))
+		if index < 0 && v.role != roleSuperseded {
+			g.announcer.updatePeer(peer)
+		}
+		if v.isAnnounced {
+			newestNumber = max(newestNumber, v.epoch.Number)
+		}
+	}
+	if newestNumber > 0 && hello.activeNumber > newestNumber {
+		g.announcer.correctAllPeers()
+	}
+}

@@ -1,0 +1,187 @@
+package overlay
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+const (
+	// keepaliveInterval costs a relay with keepalivePeerCount nearest peers 10 packets a second, in and out.
+	// A relay with more extends it in proportion, and so detects mass failures just as soon.
+	keepaliveInterval  = 20 * time.Second
+	keepalivePeerCount = 100
+	maxKeepaliveFactor = 6
+
+	// trimDelay is how long unneeded entries and outdated quotas stay, so that one pass changes many.
+	trimDelay = 20 * time.Second
+
+	// joinQuota caps a subscription while the number of held peers, and so the share, is unknown.
+	joinQuota = 64
+)
+
+// holdLevel is what the overlay asks of the transport for a link.
+type holdLevel uint8
+
+const (
+	holdNone holdLevel = iota
+	holdOpen
+	holdKeepalive
+)
+
+// linkHolder keeps open the links that ring and follow entries use, and subscribes to the
+// advertisements of those peers, each for its share of Limits.AdvertisedEntries.
+type linkHolder struct {
+	*environment
+	peers     *peerSet
+	hosts     *hostSet
+	accounts  *accountSet
+	announcer *announcer
+	// getActiveCounts returns the numbers of a host's entries in the active epoch.
+	getActiveCounts func(*host) entryCounts
+
+	isJoined      bool
+	ringPeerCount int
+	heldCount     int        // peers whose hold is not holdNone
+	small         smallPeers // among the held peers, at the last rebalancing
+	rebalanceAt   clock.Instant
+	unbalanced    peerQueue
+}
+
+// advance reports whether the shares may have changed.
+func (h *linkHolder) advance() (isRebalanced bool) {
+	for peer := range h.hosts.changed.drainPeers(&h.scheduler) {
+		h.updateHold(peer)
+	}
+	if isRebalanced = h.pollTimer(h.rebalanceAt); isRebalanced {
+		h.rebalanceAt = clock.Never
+		h.countSmallPeers()
+	}
+	for peer := range h.unbalanced.drainPeers(&h.scheduler) {
+		h.rebalancePeer(peer)
+	}
+	return isRebalanced
+}
+
+func (h *linkHolder) scheduleRebalancing() {
+	h.rebalanceAt = min(h.rebalanceAt, h.startTimer(trimDelay))
+}
+
+// reviewAllHolds moves the keepalives to the nearest neighbours of a new active epoch.
+func (h *linkHolder) reviewAllHolds() {
+	for peer := range h.peers.listAll() {
+		if peer.isGreeted() {
+			h.hosts.markChanged(peer.host.id)
+		}
+	}
+}
+
+// updateHold derives the peer's role from its entries.
+func (h *linkHolder) updateHold(peer *peerState) {
+	counts := peer.host.entryCounts
+	isRingPeer, hold := peer.isPinned() || counts[entryNearest]+counts[entryFar] > 0, holdNone
+	switch {
+	case peer.isPinned() || h.getActiveCounts(peer.host)[entryNearest] > 0:
+		hold = holdKeepalive
+	case isRingPeer || counts[entryFollow] > 0:
+		hold = holdOpen
+	}
+	previous := peer.hold
+	h.setRole(peer, isRingPeer, hold)
+	switch hold {
+	case previous:
+	case holdNone:
+		h.links.Release(h.now, peer.handle, link.ProtocolOverlay)
+	case holdOpen:
+		h.links.Hold(h.now, peer.handle, link.ProtocolOverlay, 0)
+		h.subscribeTo(peer)
+	case holdKeepalive:
+		h.startKeepalive(peer)
+		h.subscribeTo(peer)
+	}
+}
+
+func (h *linkHolder) setRole(peer *peerState, isRingPeer bool, hold holdLevel) {
+	h.ringPeerCount += countTrue(isRingPeer) - countTrue(peer.isRingPeer)
+	if delta := countTrue(hold != holdNone) - countTrue(peer.hold != holdNone); delta != 0 {
+		h.heldCount += delta
+		h.scheduleRebalancing()
+	}
+	peer.isRingPeer, peer.hold = isRingPeer, hold
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (h *linkHolder) startKeepalive(peer *peerState) {
+	nearestPeerBound := min(2*h.accounts.countAccounts(), h.ringPeerCount, maxKeepaliveFactor*keepalivePeerCount)
+	interval := keepaliveInterval * time.Duration(max(nearestPeerBound, keepalivePeerCount)) / keepalivePeerCount
+	h.links.Hold(h.now, peer.handle, link.ProtocolOverlay, h.addJitter(interval))
+}
+
+func (h *linkHolder) subscribeTo(peer *peerState) {
+	quota := h.computeQuota()
+	if peer.requestedQuota == 0 && h.announcer.sendFrame(peer, subscribeFrame{uint32(quota)}) {
+		peer.requestedQuota = quota
+		h.scheduleRebalancing()
+	}
+}
+
+// computeQuota is at least 1, because an advertisement can reveal a nearer ring neighbour.
+func (h *linkHolder) computeQuota() int32 {
+	if !h.isJoined {
+		return int32(min(max(h.computeShare(), 1), joinQuota))
+	}
+	return int32(min(max(h.computeShare(), 1), maxQuota))
+}
+
+// computeShare returns the most advertised entries of one held peer.
+func (h *linkHolder) computeShare() int {
+	limit := h.limits.AdvertisedEntries
+	// Peers that have linked since countSmallPeers can make a small peer large.
+	return max(h.small.computeShare(limit, h.heldCount), smallPeers{}.computeShare(limit, h.heldCount))
+}
+
+// countOffered returns the number of advertised entries that a peer could have.
+func (h *linkHolder) countOffered(peer *peerState) int {
+	counts := h.getActiveCounts(peer.host)
+	return max(peer.accountCount-int(counts.sumAll()-counts[entryAdvertised]), 0)
+}
+
+// countSmallPeers recomputes the share, and queues every peer for rebalancePeer.
+func (h *linkHolder) countSmallPeers() {
+	offeredCounts := make([]int, 0, h.heldCount)
+	for peer := range h.peers.listAll() {
+		if peer.hold != holdNone {
+			offeredCounts = append(offeredCounts, h.countOffered(peer))
+		}
+		if peer.isGreeted() {
+			h.unbalanced.pushPeer(peer)
+		}
+	}
+	h.small = findSmallPeers(h.limits.AdvertisedEntries, offeredCounts)
+	h.spendBudget(h.peers.count)
+}
+
+// rebalancePeer adjusts the keepalive and the subscription to the current number of peers.
+func (h *linkHolder) rebalancePeer(peer *peerState) {
+	if peer.hold == holdKeepalive {
+		h.startKeepalive(peer)
+	}
+	requested, quota := peer.requestedQuota, h.computeQuota()
+	hasMoreAccounts := peer.accountCount > int(max(requested, h.getActiveCounts(peer.host).sumAll()))
+	switch {
+	case peer.hold == holdNone:
+		peer.requestedQuota = 0
+	case quota > requested+requested/2 && hasMoreAccounts:
+		peer.requestedQuota = 0
+		h.subscribeTo(peer)
+	default:
+		peer.requestedQuota = min(requested, quota)
+	}
+}

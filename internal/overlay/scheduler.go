@@ -1,0 +1,114 @@
+package overlay
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// Queued work is metered in units of about 100 ns, so that one Advance takes about 1 ms.
+const (
+	workPerAdvance = 10_000
+	entryCost      = 4 // one search or update of a table
+	frameCost      = 50
+	signatureCost  = 250
+	handshakeCost  = 400
+)
+
+const (
+	// overloadQueueDelay is the queueing delay from which optional requests stop, and missing replies prove nothing.
+	overloadQueueDelay = 100 * time.Millisecond
+	// batchInterval separates the batches of work that is spread over time. A wake-up costs more than a datagram.
+	batchInterval = 200 * time.Millisecond
+)
+
+// scheduler holds the time and the work budget of the current call, and collects the next deadline.
+// Every running timer is polled in every Advance, so a cancelled one leaves no wake-up behind.
+type scheduler struct {
+	now      clock.Instant
+	deadline clock.Instant
+	budget   int // work units left in this Advance
+
+	random         *rand.Rand
+	roundTrip      time.Duration // smoothed over recent links
+	readQueueDelay func(clock.Instant) time.Duration
+}
+
+// beginInput starts a call that can create work for Advance.
+func (s *scheduler) beginInput(now clock.Instant) {
+	s.now = now
+	s.wakeAt(now)
+}
+
+func (s *scheduler) wakeAt(deadline clock.Instant) { s.deadline = min(s.deadline, deadline) }
+
+// pollTimer reports whether deadline has passed, and otherwise requests an Advance for it.
+func (s *scheduler) pollTimer(deadline clock.Instant) bool {
+	if deadline > s.now {
+		s.wakeAt(deadline)
+	}
+	return deadline <= s.now
+}
+
+// startTimer requests an Advance after delay and returns its instant. Delays of a second or more
+// end on whole seconds, so that slow timers share wake-ups.
+func (s *scheduler) startTimer(delay time.Duration) clock.Instant {
+	deadline := s.now.Add(delay)
+	if delay >= time.Second {
+		deadline = deadline.RoundUp(time.Second)
+	}
+	s.wakeAt(deadline)
+	return deadline
+}
+
+func (s *scheduler) hasBudget() bool { return s.budget > 0 }
+
+func (s *scheduler) spendBudget(cost int) { s.budget -= cost }
+
+// addJitter returns a random duration within 25% of delay.
+func (s *scheduler) addJitter(delay time.Duration) time.Duration {
+	return delay*3/4 + time.Duration(s.random.Int64N(int64(delay/2)+1))
+}
+
+// getQueueDelay returns the transport's mean queueing delay, the overlay's only congestion signal.
+func (s *scheduler) getQueueDelay() time.Duration { return s.readQueueDelay(s.now) }
+
+func (s *scheduler) isOverloaded() bool { return s.getQueueDelay() >= overloadQueueDelay }
+
+// computeTimeout returns base plus roundTripCount typical round trips, queueing included.
+func (s *scheduler) computeTimeout(base time.Duration, roundTripCount int) time.Duration {
+	const queuesPerRoundTrip = 2
+	return base + time.Duration(roundTripCount)*(s.roundTrip+queuesPerRoundTrip*s.getQueueDelay())
+}
+
+// period is a span of time over which work is spread evenly. Every relay gets a new epoch, or loses
+// the same peers, at about the same time. The zero value delays nothing.
+type period struct {
+	start    clock.Instant
+	duration time.Duration
+}
+
+// pollTurn is pollTimer for the item at index among count items that are spread over span.
+func (s *scheduler) pollTurn(span period, index, count int) bool {
+	turn := span.start.Add(span.duration * time.Duration(index) / time.Duration(count))
+	return turn <= s.now || s.pollTimer(turn.Add(1-batchInterval).RoundUp(batchInterval))
+}
+
+// doubleDelay returns the next delay of an exponential back-off.
+func doubleDelay(delay, minDelay, maxDelay time.Duration) time.Duration {
+	return min(max(2*delay, minDelay), maxDelay)
+}
+
+// environment is what every part of the overlay uses.
+type environment struct {
+	scheduler
+	self     identity.RelayID
+	links    link.Links
+	limits   Limits
+	counters counters
+	logger   *slog.Logger
+}

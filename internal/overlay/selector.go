@@ -1,0 +1,240 @@
+package overlay
+
+import (
+	"math"
+
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+const (
+	spacingUnit = 256 // the fixed-point form of 1 rank
+	// An entry suits a band well if its gap is within 1/toleranceDivisor of the ideal one.
+	toleranceDivisor = 5
+
+	// backupOffset is the ring offset of the entry that takes over when the nearest one fails.
+	backupOffset = 2
+	// maxNearEntries bounds the search for a backup on another relay than the nearest entry.
+	maxNearEntries = 4
+	// maxBackupOffset is the number of live accounts from which a known entry is too far to be a backup.
+	maxBackupOffset = 8
+
+	// reducedFarMembers keep their far entries in a reduced view.
+	reducedFarMembers = 8
+)
+
+// IsOffsetKept reports whether a hosted account has a ring entry at offset on a side where the next
+// hosted account is at segmentLength. Larger offsets are nearer to that account, which covers them.
+func IsOffsetKept(offset, segmentLength int) bool { return offset <= segmentLength/2+segmentLength/8 }
+
+// band is the range of gaps that one ring offset stands for.
+type band struct{ minGap, idealGap, maxGap int }
+
+func (b band) measureDeviation(gap int) int { return max(gap-b.idealGap, b.idealGap-gap) }
+
+func (b band) isWithinTolerance(gap int) bool {
+	return b.measureDeviation(gap) <= b.idealGap/toleranceDivisor
+}
+
+// ringSelector decides which entries are ring entries. It is a function of the table alone: on each
+// side of a member it selects the nearest live entry, a backup, and one entry in each band.
+type ringSelector struct {
+	*epochState
+	spacing int64  // mean ranks between live accounts, times spacingUnit
+	offsets []int  // by level; level 0 is the nearest entry
+	bands   []band // by level; zero for the offsets up to backupOffset
+}
+
+// estimateGap returns the expected number of ranks that offset live accounts span.
+func (s *ringSelector) estimateGap(offset int) int {
+	return s.scaleOffset(float64(offset))
+}
+
+func (s *ringSelector) scaleOffset(offset float64) int {
+	return int(min(offset*float64(s.spacing)/spacingUnit+0.5, math.MaxInt32/8))
+}
+
+// isSmallGap reports whether the reply to a link request covers gap, so that it needs no lookup.
+func (s *ringSelector) isSmallGap(gap int) bool { return gap <= s.estimateGap(contactsPerSide+1) }
+
+// updateBands adopts the offsets for the number of members, and a measured spacing unless it is near
+// the present one: a change moves every band, and the failure of a large relay must not cause that.
+func (s *ringSelector) updateBands(measuredSpacing int64) {
+	if measuredSpacing > 0 && max(measuredSpacing, s.spacing)*5 > min(measuredSpacing, s.spacing)*8 {
+		s.spacing = measuredSpacing
+	}
+	s.offsets = s.limits.ListRingOffsets(s.members.countMembers())
+	s.bands = make([]band, len(s.offsets))
+	for level, offset := range s.offsets {
+		if offset <= backupOffset {
+			continue
+		}
+		previous, next := float64(s.offsets[level-1]), 2*float64(offset)
+		if level+1 < len(s.offsets) {
+			next = float64(s.offsets[level+1])
+		}
+		idealGap := s.estimateGap(offset)
+		s.bands[level] = band{
+			minGap: s.scaleOffset(math.Sqrt(previous * float64(offset))), idealGap: idealGap,
+			maxGap: max(s.scaleOffset(math.Sqrt(float64(offset)*next))-1, idealGap),
+		}
+	}
+}
+
+// getReach returns the largest gap of a ring entry, apart from the extended offsets of a small relay.
+func (s *ringSelector) getReach() int {
+	reach := s.getNearReach()
+	if !s.isReduced {
+		reach = max(reach, s.bands[min(len(s.bands), len(s.limits.RingOffsets))-1].maxGap)
+	}
+	return reach
+}
+
+func (s *ringSelector) getNearReach() int { return s.estimateGap(maxNearEntries) }
+
+// countLevels returns the number of levels that a member keeps.
+func (s *ringSelector) countLevels(own graph.Index) int {
+	if s.isReduced && s.members.indexes[own] >= reducedFarMembers {
+		return 1
+	}
+	return len(s.offsets)
+}
+
+// isBandKept reports whether a level has a band within a segment of segmentLength ranks.
+func (s *ringSelector) isBandKept(level, segmentLength int) bool {
+	kept := s.bands[level]
+	return kept.idealGap > 0 && IsOffsetKept(kept.idealGap, segmentLength) && kept.idealGap <= s.countRanks()/2
+}
+
+// appendNearEntries appends the nearest entry and its backups on one side of a member, with the ring
+// flags that they should have. A verified nearest entry stays one until a nearer one is verified too.
+// Without a backup on another relay, a relay could have the only entry for an account, and no retry
+// could avoid that relay.
+func (s *ringSelector) appendNearEntries(selected []route.Entry, own graph.Index, direction side) []route.Entry {
+	var nearest route.Entry
+	count, needsVerified, needsBackup := 0, true, s.countLevels(own) > 1
+	for entry := range s.table.walkLive(own, direction) {
+		if entry.Host == route.Self || count == maxNearEntries || !needsVerified && !needsBackup {
+			break
+		}
+		if count == 0 {
+			nearest = entry
+		}
+		switch {
+		case count == 0, needsVerified && isVerified(entry) && entry.Flags&route.Nearest != 0:
+			selected = append(selected, withFlags(entry, nearestFlags))
+		case needsBackup && (entry.Flags&route.Ring != 0 || s.measureGap(nearest.Account, entry.Account, direction) <= s.estimateGap(maxBackupOffset)):
+			selected = append(selected, withFlags(entry, route.Ring))
+		}
+		count++
+		needsVerified, needsBackup = needsVerified && !isVerified(entry), needsBackup && entry.Host == nearest.Host
+	}
+	return selected
+}
+
+func withFlags(entry route.Entry, flags route.Flags) route.Entry {
+	entry.Flags = flags
+	return entry
+}
+
+// findBandEntry returns the best live entry in a band on one side of a member, and its gap. An entry
+// that is not yet a ring entry counts only within the tolerance, and replaces none that is within it.
+func (s *ringSelector) findBandEntry(own graph.Index, direction side, searched band) (best route.Entry, bestGap int) {
+	s.spendBudget(entryCost)
+	ownRank, bestCost := s.epoch.Addresses.Rank(own), math.MaxInt
+	for entry := range s.table.walkLive(s.getAccountAtGap(own, searched.minGap-1, direction), direction) {
+		gap := s.subtractRanks(ownRank, s.epoch.Addresses.Rank(entry.Account), direction)
+		if gap < searched.minGap || gap > searched.maxGap || entry.Host == route.Self {
+			break
+		}
+		cost, isRing := searched.measureDeviation(gap), entry.Flags&route.Ring != 0
+		switch isClose := searched.isWithinTolerance(gap); {
+		case isClose && isRing:
+		case isClose:
+			cost += searched.maxGap
+		case isRing:
+			cost += 2 * searched.maxGap
+		default:
+			continue
+		}
+		if cost < bestCost {
+			best, bestGap, bestCost = entry, gap, cost
+		}
+	}
+	return best, bestGap
+}
+
+// appendRingEntries appends all ring entries on one side of a published member, with their flags.
+func (s *ringSelector) appendRingEntries(selected []route.Entry, own graph.Index, direction side) []route.Entry {
+	s.spendBudget(2 * entryCost)
+	selected = s.appendNearEntries(selected, own, direction)
+	segmentLength := s.members.measureSegment(own, direction)
+	for level := range s.countLevels(own) {
+		if !s.isBandKept(level, segmentLength) {
+			continue
+		}
+		if entry, gap := s.findBandEntry(own, direction, s.bands[level]); gap > 0 {
+			selected = append(selected, withFlags(entry, route.Ring))
+		}
+	}
+	return selected
+}
+
+// classifyOffer returns the ring flags that an entry for account on id would get, or 0.
+func (s *ringSelector) classifyOffer(account graph.Index, id route.Host) (flags route.Flags) {
+	var owners [sideCount]graph.Index // the members around account
+	var gaps [sideCount]int
+	rank := s.epoch.Addresses.Rank(account)
+	for direction := range sideCount {
+		own, exists := s.members.findNext(account, direction)
+		if !exists || own == account {
+			return 0
+		}
+		owners[direction], gaps[direction] = own, s.subtractRanks(rank, s.epoch.Addresses.Rank(own), direction)
+		if gaps[direction] <= s.getNearReach() {
+			flags |= s.classifyNearOffer(account, id, own, direction)
+		}
+	}
+	nearer := side(countTrue(gaps[counterclockwise] < gaps[clockwise]))
+	if flags == 0 && s.improvesBand(owners[nearer], nearer.getOpposite(), gaps[nearer], gaps[clockwise]+gaps[counterclockwise]) {
+		return route.Ring
+	}
+	return flags
+}
+
+// classifyNearOffer is classifyOffer for the near entries of own, which lies in direction from account.
+func (s *ringSelector) classifyNearOffer(account graph.Index, id route.Host, own graph.Index, direction side) route.Flags {
+	s.spendBudget(entryCost)
+	nearerCount, nearerHost := 0, route.Self
+	for entry := range s.table.walkLive(account, direction) {
+		if entry.Host == route.Self {
+			break
+		}
+		if nearerCount > 0 && (entry.Host != nearerHost || entry.Host == id) {
+			return 0
+		}
+		nearerCount, nearerHost = nearerCount+1, entry.Host
+	}
+	switch {
+	case nearerCount == 0:
+		return nearestFlags
+	case nearerCount < maxNearEntries && s.countLevels(own) > 1:
+		return route.Ring
+	}
+	return 0
+}
+
+// improvesBand reports whether an entry at gap from own would fill a band, or replace a poor entry.
+func (s *ringSelector) improvesBand(own graph.Index, direction side, gap, segmentLength int) bool {
+	for level, offered := range s.bands {
+		if gap < offered.minGap || gap > offered.maxGap {
+			continue
+		}
+		if !s.isBandKept(level, segmentLength) || level >= s.countLevels(own) {
+			return false
+		}
+		_, presentGap := s.findBandEntry(own, direction, offered)
+		return presentGap == 0 || !offered.isWithinTolerance(presentGap) && offered.isWithinTolerance(gap)
+	}
+	return false
+}

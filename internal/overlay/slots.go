@@ -1,0 +1,243 @@
+package overlay
+
+import (
+	"iter"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+const (
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+
+	maxSpacingSamples = 512
+)
+
+// slot is one side of a member. It is settled while the nearest live entry on that side is the
+// neighbour with which the member last agreed.
+type slot struct {
+	account graph.Index // of that neighbour, or noAccount
+	host    route.Host
+	flags   slotFlags
+	// searchedLevels has a bit for each far level that is empty although it has been looked up.
+	searchedLevels uint16
+}
+
+type slotFlags uint8
+
+const (
+	slotPending     slotFlags = 1 << iota // a task is queued or running
+	slotDeferred                          // in slotTable.deferred
+	slotRetried                           // deferred at least once since it was last settled
+	slotPassive                           // ignores contacts, since a better one is expected
+	slotNeedsLookup                       // the task starts with a lookup of the member
+	slotNeedsScan                         // the task starts with a scan of the adjacent ranks
+)
+
+// slotID packs a member index and a side.
+type slotID uint32
+
+func makeSlotID(member int, direction side) slotID { return slotID(member)<<1 | slotID(direction) }
+
+func (id slotID) getMember() int { return int(id >> 1) }
+func (id slotID) getSide() side  { return side(id & 1) }
+
+// slotTable holds the slots of a view, and queues those that need a task.
+type slotTable struct {
+	*epochState
+	selector *ringSelector
+	slots    []slot // by slotID
+
+	queue        deque.Deque[slotID]
+	pendingCount int                // slots with slotPending
+	hints        map[slotID]contact // the nearest contact of pending slots
+	searches     map[slotID]*task   // the tasks that wait for a lookup of their member
+
+	deferred      []slotID // slots whose task gave up; those without slotDeferred have recovered since
+	deferredCount int
+	retryAt       clock.Instant
+	retryDelay    time.Duration
+}
+
+// addMissingSlots gives new members their slots.
+func (t *slotTable) addMissingSlots() {
+	for len(t.slots) < 2*len(t.members.accounts) {
+		t.slots = append(t.slots, slot{account: noAccount, flags: slotPassive})
+	}
+}
+
+// getOwner returns the account of the slot's member, or noAccount if it has been removed.
+func (t *slotTable) getOwner(id slotID) graph.Index { return t.members.accounts[id.getMember()] }
+
+// findCandidate returns the nearest live entry on the slot's side, and its gap. Without one the gap is
+// the whole ring.
+func (t *slotTable) findCandidate(id slotID) (candidate route.Entry, gap int, exists bool) {
+	t.spendBudget(entryCost)
+	if candidate, exists = t.table.findNeighbour(t.getOwner(id), id.getSide()); exists {
+		return candidate, t.measureGap(t.getOwner(id), candidate.Account, id.getSide()), true
+	}
+	return candidate, t.countRanks(), false
+}
+
+func (t *slotTable) hasAgreed(id slotID, neighbour route.Entry) bool {
+	return t.slots[id].account == neighbour.Account && t.slots[id].host == neighbour.Host
+}
+
+// isSettled is also true on a relay that knows no other account.
+func (t *slotTable) isSettled(id slotID) bool {
+	candidate, _, exists := t.findCandidate(id)
+	return !exists || t.hasAgreed(id, candidate)
+}
+
+// measureSlotGap returns the gap to the agreed neighbour, or 0 if there is none.
+func (t *slotTable) measureSlotGap(id slotID) int {
+	if t.slots[id].account == noAccount || t.getOwner(id) == noAccount {
+		return 0
+	}
+	return t.measureGap(t.getOwner(id), t.slots[id].account, id.getSide())
+}
+
+// measureSpacing returns the mean gap of a sample of slots times spacingUnit, or 0 without a sample.
+func (t *slotTable) measureSpacing() int64 {
+	var gapSum, sampleCount int64
+	for id := range slotID(min(len(t.slots), maxSpacingSamples)) {
+		if gap := t.measureSlotGap(id); gap > 0 {
+			gapSum, sampleCount = gapSum+int64(gap), sampleCount+1
+		}
+	}
+	return gapSum * spacingUnit / max(sampleCount, 1)
+}
+
+// listFacingSlots yields the slots that have no live entry between their member and account.
+func (t *slotTable) listFacingSlots(account graph.Index) iter.Seq[slotID] {
+	return func(yield func(slotID) bool) {
+		for direction := side(0); direction < sideCount && t.members.published.Len() > 0; direction++ {
+			entry, exists := t.table.findNeighbour(account, direction)
+			if exists && entry.Host == route.Self && !yield(t.members.getSlotID(entry.Account, direction.getOpposite())) {
+				return
+			}
+		}
+	}
+}
+
+func (t *slotTable) isPassive(id slotID) bool { return t.slots[id].flags&slotPassive != 0 }
+
+// reviewFacingSlots queues the active slots that the arrival or removal of account's entry has unsettled.
+func (t *slotTable) reviewFacingSlots(account graph.Index, flags slotFlags) {
+	for id := range t.listFacingSlots(account) {
+		if !t.isPassive(id) && !t.isSettled(id) {
+			t.scheduleRepair(id, flags)
+		}
+	}
+}
+
+// getSearchFlag returns how a slot finds a neighbour that no contact names. An upcoming epoch has no
+// ring to rely on, and its neighbours may be late rather than absent.
+func (t *slotTable) getSearchFlag() slotFlags {
+	if t.role == roleUpcoming {
+		return slotNeedsScan
+	}
+	return slotNeedsLookup
+}
+
+// considerContact makes candidate the hint of each member that knows nothing nearer to it,
+// and reports whether there was such a member.
+func (t *slotTable) considerContact(candidate contact) (isNearer bool) {
+	t.spendBudget(2 * entryCost)
+	for id := range t.listFacingSlots(candidate.account) {
+		if t.isPassive(id) || t.members.isMember(candidate.account) || !t.dialer.isReachable(candidate.relayAddress) {
+			continue
+		}
+		if entry, exists := t.table.getEntry(candidate.account); !exists || !t.table.isLive(entry) || !t.hasAgreed(id, entry) {
+			isNearer = t.addHint(id, candidate) || isNearer
+		}
+	}
+	return isNearer
+}
+
+func (t *slotTable) considerContacts(contacts []contact) (isNearer bool) {
+	for _, candidate := range contacts {
+		isNearer = t.considerContact(candidate) || isNearer
+	}
+	return isNearer
+}
+
+// addHint reports whether candidate is nearer than the slot's earlier hint, which it then replaces.
+func (t *slotTable) addHint(id slotID, candidate contact) bool {
+	own, direction := t.getOwner(id), id.getSide()
+	gap := t.measureGap(own, candidate.account, direction)
+	if hint, exists := t.hints[id]; exists && gap >= t.measureGap(own, hint.account, direction) {
+		return false
+	}
+	if t.hints == nil {
+		t.hints = map[slotID]contact{}
+	}
+	t.hints[id] = candidate
+	t.scheduleRepair(id, 0)
+	if running := t.searches[id]; running != nil && t.selector.isSmallGap(gap) {
+		t.tasks.endOperation(running, true) // the lookup may be lost, and its timeout takes seconds
+	}
+	return true
+}
+
+// scheduleRepair makes sure that a task will look at a slot.
+func (t *slotTable) scheduleRepair(id slotID, flags slotFlags) {
+	if t.slots[id].flags&slotPending == 0 {
+		t.queue.PushBack(id)
+		t.pendingCount++
+		t.wakeAt(t.now)
+	}
+	t.activateSlot(id)
+	t.slots[id].flags |= slotPending | flags
+}
+
+func (t *slotTable) finishRepair(id slotID) {
+	t.slots[id].flags &^= slotPending
+	delete(t.hints, id)
+	t.pendingCount--
+	if t.pendingCount == 0 {
+		t.queue, t.hints, t.searches = deque.Deque[slotID]{}, nil, nil
+	}
+}
+
+// activateSlot ends the slot's deferral or passive state.
+func (t *slotTable) activateSlot(id slotID) {
+	if t.slots[id].flags&slotDeferred != 0 {
+		t.deferredCount--
+	}
+	if t.deferredCount == 0 {
+		t.deferred, t.retryAt = nil, clock.Never
+	}
+	t.slots[id].flags &^= slotDeferred | slotPassive
+}
+
+func (t *slotTable) deferRepair(id slotID, delay time.Duration) {
+	t.slots[id].flags |= slotDeferred
+	t.deferred = append(t.deferred, id)
+	t.deferredCount++
+	t.retryAt = min(t.retryAt, t.startTimer(delay))
+}
+
+// retryDeferredSlots queues the deferred slots once their delay has passed.
+func (t *slotTable) retryDeferredSlots() {
+	if !t.pollTimer(t.retryAt) {
+		return
+	}
+	t.retryDelay = doubleDelay(t.retryDelay, 2*minRetryDelay, maxRetryDelay)
+	for _, id := range t.deferred {
+		if t.slots[id].flags&slotDeferred != 0 {
+			t.scheduleRepair(id, slotNeedsLookup|slotRetried)
+		}
+	}
+}
+
+func (t *slotTable) endRetryDelay() {
+	if t.retryAt != clock.Never {
+		t.retryAt, t.retryDelay = 0, 0
+	}
+}

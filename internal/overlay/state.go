@@ -1,0 +1,168 @@
+package overlay
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/route"
+)
+
+// services are the parts of the overlay that know no epoch.
+type services struct {
+	*environment
+	accounts  *accountSet
+	peers     *peerSet
+	hosts     *hostSet
+	announcer *announcer
+	dialer    *dialer
+	discovery *discovery
+	detector  *failureDetector
+	holder    *linkHolder
+	tasks     *taskRunner
+	claims    *claimChecker
+
+	reportHosting func(held *epoch.Epoch, account graph.Index, isHosted bool)
+	ringRevision  uint64 // see forward.Topology
+}
+
+// epochRole is the position of an epoch relative to the active one.
+type epochRole uint8
+
+const (
+	roleUpcoming epochRole = iota
+	roleActive
+	roleSuperseded
+)
+
+// epochState is the data of one epoch on which the parts of a view work.
+type epochState struct {
+	*services
+	*epochRing
+	table   *entryTable
+	members *memberSet
+
+	role        epochRole
+	isReduced   bool // see Limits.ReducedAdvertisedEntries
+	isAnnounced bool // peers are told that this relay holds the epoch
+	isBuilt     bool // the initial members have been linked into the ring
+	announcedAt clock.Instant
+}
+
+func (e *epochState) makeClaimKey(peer *peerState, account graph.Index) claimKey {
+	return claimKey{peer, e.epochRing, account}
+}
+
+func (e *epochState) findHosted(account graph.Index) *hostedAccount {
+	return e.accounts.findAccount(e.getAccountKey(account))
+}
+
+// publishMember gives a member its entry, unless it has one or has been removed.
+func (e *epochState) publishMember(account graph.Index) {
+	if account == noAccount {
+		return
+	}
+	e.spendBudget(4 * entryCost)
+	if entry, exists := e.table.getStoredEntry(account); exists {
+		if entry.Host == route.Self {
+			return
+		}
+		e.challengeEntry(entry) // decides which home is stale
+		e.table.deleteEntry(entry)
+	}
+	e.members.published.Put(e.table.insertEntry(account, route.Self, 0))
+	e.reportHosting(e.epoch, account, true)
+}
+
+// challengeEntry requests the claim behind a remote entry, unless it is dormant.
+func (e *epochState) challengeEntry(entry route.Entry) {
+	if entry.Host != route.Self && entry.Peer != route.Unbound {
+		e.claims.requestClaim(e.makeClaimKey(e.table.getHost(entry).peer, entry.Account))
+	}
+}
+
+// admitEntry handles the statement of a bound peer that it hosts account, and returns the account's
+// entry if that now leads to peer. An existing entry gains flags. A new one is made only if
+// flags is not 0 or isAdvertised is true. The statement displaces only a dormant entry: any other
+// conflict is decided by the hosting claims.
+func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) (route.Entry, bool) {
+	existing, exists := e.table.getStoredEntry(account)
+	isAdmissible := !peer.host.isDistrusted() || flags&route.Verified != 0
+	switch {
+	case exists && existing.Host == peer.host.id:
+		return e.table.addFlags(existing, flags), true
+	case !isAdmissible:
+		return route.Entry{}, false
+	case exists && existing.Peer != route.Unbound, !e.members.areAllPublished() && e.members.isMember(account):
+		e.claims.requestClaim(e.makeClaimKey(peer, account))
+		return route.Entry{}, false
+	case flags&^route.Verified == 0 && !isAdvertised:
+		return route.Entry{}, false
+	}
+	if exists {
+		if e.table.getHost(existing).address.relay == peer.host.address.relay { // which has restarted
+			flags |= existing.Flags & route.Verified
+		}
+		e.table.deleteEntry(existing)
+	}
+	return e.table.insertEntry(account, peer.host.id, flags), true
+}
+
+// getAdvertisedLimit returns the most advertised entries that a sweep leaves.
+func (e *epochState) getAdvertisedLimit() int {
+	if e.isReduced {
+		return min(e.limits.AdvertisedEntries, e.limits.ReducedAdvertisedEntries)
+	}
+	return e.limits.AdvertisedEntries
+}
+
+// getAdvertisedShare returns the most advertised entries of one peer.
+func (e *epochState) getAdvertisedShare(peer *peerState) int {
+	if peer.requestedQuota == 0 {
+		return 0
+	}
+	return e.holder.computeShare()
+}
+
+// hasRoomFor reports whether peer may get another advertised entry. Until the next sweep, new peers
+// may take the table a quarter over its limit. A pinned peer gets one entry whatever the limits, or
+// a relay without accounts could not route.
+func (e *epochState) hasRoomFor(peer *peerState) bool {
+	counts, limit := e.table.getHostCounts(peer.host), e.getAdvertisedLimit()
+	return int(counts[entryAdvertised]) < e.getAdvertisedShare(peer) && int(e.table.counts[entryAdvertised])-limit < limit/4 ||
+		peer.isPinned() && counts.sumAll() == 0
+}
+
+// hasOutsideEntry reports whether any entry leads out of this process.
+func (e *epochState) hasOutsideEntry() bool {
+	count := e.table.counts.sumAll() - e.table.counts[entryHosted]
+	for _, sibling := range e.peers.siblings {
+		count -= e.table.getHostCounts(sibling.host).sumAll()
+	}
+	return count > 0
+}
+
+// makeContact describes an entry that is not dormant.
+func (e *epochState) makeContact(entry route.Entry) contact {
+	if entry.Host == route.Self {
+		return contact{entry.Account, relayAddress{e.self, e.links.GetOwnEndpoint()}}
+	}
+	return contact{entry.Account, e.dialer.getPeerAddress(e.table.getHost(entry).peer)}
+}
+
+// listContacts returns the live entry of target, if there is one, and the nearest on each side.
+func (e *epochState) listContacts(target graph.Index) []contact {
+	contacts := make([]contact, 0, maxContacts)
+	if entry, exists := e.table.getEntry(target); exists && e.table.isLive(entry) {
+		contacts = append(contacts, e.makeContact(entry))
+	}
+	for direction := range sideCount {
+		limit := len(contacts) + contactsPerSide
+		for entry := range e.table.walkLive(target, direction) {
+			contacts = append(contacts, e.makeContact(entry))
+			if len(contacts) == limit {
+				break
+			}
+		}
+	}
+	return contacts
+}

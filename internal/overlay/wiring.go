@@ -1,0 +1,105 @@
+package overlay
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+// New returns an Overlay that starts to join at its first Advance.
+func New(config Config) *Overlay {
+	env := &environment{
+		scheduler: scheduler{random: rand.New(config.Random), readQueueDelay: config.GetQueueDelay},
+		self:      config.Self, links: config.Links, limits: config.Limits, counters: registerCounters(config.Counters), logger: config.Logger,
+	}
+	if config.GetQueueDelay == nil {
+		env.readQueueDelay = func(clock.Instant) time.Duration { return 0 }
+	}
+	config.setDefaultCallbacks(env)
+	shared := newServices(env, config)
+	views := &viewSet{
+		services: shared, getActivationTime: config.GetActivationTime,
+		audits: auditTimer{environment: env, auditAt: clock.Never}, follows: followFiller{services: shared},
+	}
+	o := &Overlay{
+		services: shared, views: views,
+		greeter:    &greeter{services: shared, views: views},
+		advertiser: &advertiser{services: shared, views: views},
+		responder:  &linkResponder{services: shared, views: views},
+		arbiter:    &claimArbiter{services: shared, views: views},
+	}
+	o.connectCallbacks(config)
+	return o
+}
+
+func (c *Config) setDefaultCallbacks(env *environment) {
+	if c.Offload == nil {
+		c.Offload = func(work func(), done func(clock.Instant)) {
+			work()
+			done(env.now)
+		}
+	}
+	if c.GetActivationTime == nil {
+		c.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now }
+	}
+	if c.HandleAccountMoved == nil {
+		c.HandleAccountMoved = func(clock.Instant, identity.AccountID, uint32) {}
+	}
+	if c.ReportHosting == nil {
+		c.ReportHosting = func(*epoch.Epoch, graph.Index, bool) {}
+	}
+}
+
+func newServices(env *environment, config Config) *services {
+	s := &services{environment: env, accounts: newAccountSet(config.Accounts), peers: &peerSet{environment: env}, reportHosting: config.ReportHosting}
+	s.hosts = newHostSet(env, s.accounts)
+	s.announcer = &announcer{environment: env, peers: s.peers, helloVersion: 1}
+	s.dialer = &dialer{environment: env, peers: s.peers}
+	s.discovery = &discovery{
+		environment: env, peers: s.peers, hosts: s.hosts, announcer: s.announcer, dialer: s.dialer,
+		advertise: config.Advertise, fallbacks: config.Remembered,
+	}
+	s.discovery.remembered = s.discovery.shuffleEndpoints(config.Remembered)
+	s.discovery.setBootstrap(config.Bootstrap)
+	s.detector = &failureDetector{environment: env, peers: s.peers, accounts: s.accounts, announcer: s.announcer}
+	s.holder = &linkHolder{environment: env, peers: s.peers, hosts: s.hosts, accounts: s.accounts, announcer: s.announcer, rebalanceAt: clock.Never}
+	s.tasks = &taskRunner{
+		environment: env, sender: config.Sender, accounts: s.accounts, peers: s.peers,
+		announcer: s.announcer, dialer: s.dialer, discovery: s.discovery, holder: s.holder,
+	}
+	s.claims = &claimChecker{
+		environment: env, peers: s.peers, announcer: s.announcer, offload: config.Offload,
+		routineBudget: ratelimit.NewBucket(claimsPerSecond, claimsPerSecond),
+		requested:     map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
+	}
+	return s
+}
+
+// connectCallbacks sets every function by which a part calls a higher layer.
+func (o *Overlay) connectCallbacks(config Config) {
+	o.announcer.makeHello = o.greeter.makeHello
+	o.discovery.holdsActiveEpoch, o.discovery.probeThrough = o.views.holdsActiveEpoch, o.views.probeThrough
+	o.holder.getActiveCounts = o.views.getActiveCounts
+	o.views.handleNewMembers = o.advertiser.queueAllPeers
+	o.claims.handleValidClaim = o.arbiter.acceptClaim
+	o.claims.handleDistrust = func() {
+		for _, v := range o.views.views {
+			v.sweeper.sweepNow()
+			v.far.schedulePass(farRepairDelay)
+		}
+	}
+	o.detector.handleSuspicion = func(peer *peerState) {
+		o.discovery.removeAnchor(peer)
+		o.views.handleLivenessChange(peer)
+		o.tasks.resumeTasks(o.links.Info(peer.handle).Relay)
+	}
+	o.arbiter.surrenderAccount = func(id identity.AccountID, moveCounter uint32) {
+		o.RemoveAccount(o.now, id)
+		config.HandleAccountMoved(o.now, id, moveCounter)
+	}
+}
