@@ -18,8 +18,9 @@ import (
 type Topology interface {
 	// Table returns the route table of a held epoch, hosted accounts included.
 	Table(held *epoch.Epoch) *route.Table
-	// VerifyEntry reports the use of an entry whose hosting claim has not been checked.
-	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry)
+	// VerifyEntry reports the use of an entry whose hosting claim has not been checked. isRetry is
+	// true if earlier attempts of the request were lost.
+	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool)
 	// ReportDeadEnd reports that a delivery to target found no next hop.
 	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
 	// GetRingRevision returns a number that changes whenever a hosted account gets a new neighbour.

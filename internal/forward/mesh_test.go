@@ -41,7 +41,7 @@ type testRelay struct {
 
 func (r *testRelay) Table(*epoch.Epoch) *route.Table                      { return &r.table }
 func (r *testRelay) GetRingRevision() uint64                              { return uint64(r.table.Len()) }
-func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry) {}
+func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry, bool) {}
 
 func (r *testRelay) ReportDeadEnd(clock.Instant, *epoch.Epoch, graph.Index) { r.deadEndCount++ }
 

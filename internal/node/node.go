@@ -143,6 +143,7 @@ func (n *Node) buildMesh(config Config) {
 		},
 		FindSibling: n.siblings.findHost,
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) {
+			n.Overlay.ReportEpochMismatch(now, peer)
 			if !n.Transport.Info(peer).Sibling {
 				n.Epochs.ReportMismatch(now, peer)
 			}
@@ -160,6 +161,7 @@ func (n *Node) buildMesh(config Config) {
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
 		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
+		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Transport.GetQueueDelay,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -19,12 +18,21 @@ const (
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 
-	// claimsPerSecond bounds the routine checks to about 3% of a core. A typical relay never reaches
-	// it. A large one checks a sample of the entries that it uses, and one false claim bans the peer.
-	claimsPerSecond = 500
-	// signatureBatchDelay collects signatures for one job, since starting one costs about as much as a check.
-	signatureBatchDelay = 50 * time.Millisecond
-	maxSignatureBatch   = 4096
+	// A peer's first probationClaimCount claims are all checked. After that, first uses and retries
+	// each get claimsPerSecond checks, about 0.3% of a core, which a typical relay never uses up. A busy
+	// one checks a sample, and one false claim bans the peer.
+	probationClaimCount = 8
+	claimsPerSecond     = 25
+	claimBurst          = 256
+)
+
+// checkReason is why a claim would be checked although no conflict calls for it.
+type checkReason uint8
+
+const (
+	checkProbation checkReason = iota // a new nearest neighbour, whose claim must be requested
+	checkRoutine                      // the first use by a message, or a claim that is at hand
+	checkRetry                        // a use by a message whose earlier attempts were lost
 )
 
 // homeProof is a hosting claim with the relay that it names.
@@ -48,33 +56,22 @@ type claimTimer struct {
 	requestCount     int
 }
 
-// signatureCheck holds copies of its inputs, because a worker reads them while epochs come and go.
-type signatureCheck struct {
-	key     accountKey
-	proof   homeProof
-	isValid bool
-	finish  func(isValid bool)
-}
-
 // claimChecker requests hosting claims, and has their signatures checked on another thread.
 type claimChecker struct {
 	*environment
 	peers     *peerSet
 	announcer *announcer
-	offload   func(work func(), done func(now clock.Instant))
+	worker    *signatureWorker
 	// handleValidClaim receives the claims whose signature is valid.
 	handleValidClaim func(claimKey, homeProof)
 	// handleDistrust reports that the unverified entries of a peer must go.
 	handleDistrust func()
 
-	routineBudget ratelimit.Bucket
-	requested     map[claimKey]struct{}
-	timeouts      deque.Deque[claimTimer]
+	routineBudget, retryBudget ratelimit.Bucket
+	requested                  map[claimKey]struct{}
+	timeouts                   deque.Deque[claimTimer]
 
-	checking   map[claimKey]struct{}
-	batch      []signatureCheck
-	batchAt    clock.Instant
-	isChecking bool // a job is running
+	checking map[claimKey]struct{}
 }
 
 func (c *claimChecker) isPending(key claimKey) bool {
@@ -83,10 +80,10 @@ func (c *claimChecker) isPending(key claimKey) bool {
 	return isRequested || isChecking
 }
 
-// admitRoutineCheck reports whether there is budget for a check that no conflict calls for. The
-// budget must not fall below reserve, which gives the callers with less priority.
-func (c *claimChecker) admitRoutineCheck(reserve float64) bool {
-	return c.routineBudget.Available(c.now) >= reserve+1 && c.routineBudget.Take(c.now, 1)
+// admitCheck reports whether a claim of peer may be checked for reason, and takes that check from its budget.
+func (c *claimChecker) admitCheck(peer *peerState, reason checkReason) bool {
+	return int(peer.host.verifiedCount)+int(peer.pendingClaimCount) < probationClaimCount ||
+		reason == checkRetry && c.retryBudget.Take(c.now, 1) || reason != checkProbation && c.routineBudget.Take(c.now, 1)
 }
 
 // requestClaim asks for the claim behind key, and reports whether a request or check is now pending.
@@ -133,7 +130,6 @@ func (c *claimChecker) finishRequest(key claimKey) bool {
 }
 
 func (c *claimChecker) advance() {
-	c.startBatch()
 	for ; c.timeouts.Len() > 0 && c.hasBudget(); c.timeouts.PopFront() {
 		timer := c.timeouts.Front()
 		if _, isRequested := c.requested[timer.claimKey]; !isRequested {
@@ -168,49 +164,18 @@ func (c *claimChecker) addStrikes(peer *peerState, count uint8) {
 
 // checkClaim queues the check of a claim that a peer sent for itself. An invalid one bans the peer.
 func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
-	if _, isChecking := c.checking[key]; isChecking || len(c.batch) == maxSignatureBatch {
+	if _, isChecking := c.checking[key]; isChecking || c.worker.isFull() {
 		return
 	}
 	c.checking[key] = struct{}{}
+	key.peer.host.verifiedCount = min(key.peer.host.verifiedCount+1, probationClaimCount)
 	proof := homeProof{key.peer.host.address.relay, claim}
-	c.checkSignature(key.ring.getAccountKey(key.account), proof, func(isValid bool) {
+	c.worker.checkProof(key.ring.getAccountKey(key.account), proof, func(isValid bool) {
 		delete(c.checking, key)
 		if !isValid {
 			c.peers.banPeer(key.peer, c.counters.invalidClaim)
 		} else if !key.isObsolete() {
 			c.handleValidClaim(key, proof)
-		}
-	})
-}
-
-// checkSignature calls finish from a later input, unless the queue is full.
-func (c *claimChecker) checkSignature(key accountKey, proof homeProof, finish func(isValid bool)) {
-	if len(c.batch) == 0 {
-		c.batchAt = c.startTimer(signatureBatchDelay)
-	}
-	if len(c.batch) < maxSignatureBatch {
-		c.batch = append(c.batch, signatureCheck{key: key, proof: proof, finish: finish})
-	}
-}
-
-// startBatch runs one job at a time, of a size whose results one call can apply.
-func (c *claimChecker) startBatch() {
-	const maxJobSize = 256
-	if len(c.batch) == 0 || c.isChecking || !c.pollTimer(c.batchAt) {
-		return
-	}
-	job := slices.Clone(c.batch[:min(len(c.batch), maxJobSize)])
-	c.batch, c.isChecking = append([]signatureCheck(nil), c.batch[len(job):]...), true
-	c.offload(func() {
-		for index, check := range job {
-			job[index].isValid = check.proof.claim.Verify(check.key.id, check.key.key, check.proof.home)
-		}
-	}, func(now clock.Instant) {
-		c.beginInput(now)
-		c.isChecking = false
-		for _, check := range job {
-			c.counters.claimsVerified.Increment()
-			check.finish(check.isValid)
 		}
 	})
 }

@@ -30,12 +30,13 @@ type viewSet struct {
 	// handleNewMembers reports that more accounts may be advertised.
 	handleNewMembers func()
 
-	views     []*view // in order of priority: active, upcoming, superseded
-	active    *view
-	audits    auditTimer
-	follows   followFiller
-	turn      int           // counts calls of advanceRings
-	startedAt clock.Instant // when a view was last announced
+	views          []*view // in order of priority: active, upcoming, superseded
+	active         *view
+	audits         auditTimer
+	follows        followFiller
+	reportedNumber uint64        // of the active epoch of the last peer that was ahead of this relay
+	turn           int           // counts calls of advanceRings
+	startedAt      clock.Instant // when a view was last announced
 }
 
 func (s *viewSet) findView(tag epoch.Tag) *view {
@@ -91,7 +92,7 @@ func (s *viewSet) getActiveCounts(counted *host) entryCounts {
 // addView binds the peers that have named the epoch, and those that hold its predecessor.
 func (s *viewSet) addView(added *epoch.Epoch) {
 	v := newView(s.services, s, added)
-	v.relinker.isPunctual = s.active != nil && s.active.isBuilt && added.Number > s.active.epoch.Number
+	v.relinker.isPunctual = s.active != nil && s.active.isBuilt && added.Number > max(s.active.epoch.Number, s.reportedNumber)
 	predecessor := s.findPredecessor(v)
 	s.views = append(s.views, v)
 	s.rankViews()

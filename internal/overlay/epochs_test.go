@@ -151,3 +151,58 @@ func TestSupersededEpochsShrinkAndStayRoutable(t *testing.T) {
 	}
 	m.waitForRing(m.active, 2*time.Second)
 }
+
+// measureRelinking returns the datagrams that the relays send for next, beyond their idle traffic.
+func (m *mesh) measureRelinking(next *epoch.Epoch) int {
+	const duration = 40 * time.Second
+	countDatagrams := func() int {
+		totals := m.sumCounters()
+		return int(totals["link_datagrams_sent"] - 2*totals["link_keepalives_sent"])
+	}
+	before := countDatagrams()
+	m.leadTime = duration / 2
+	m.addEpoch(next)
+	m.RunFor(m.leadTime)
+	m.waitForRing(next, 0)
+	m.activateEpoch(next)
+	m.RunFor(duration - m.leadTime)
+	sentCount := countDatagrams() - before
+	m.requireDelivery(next, m.relays)
+	m.removeOldestEpoch()
+	m.RunFor(3 * time.Minute) // until the unused links have closed
+	return sentCount
+}
+
+func TestEpochCostsWhatChanged(t *testing.T) {
+	t.Parallel()
+	limits := getSmallLimits()
+	limits.FollowEntries = 0
+	m := newConvergedMesh(t, meshOptions{relayCount: 100, accountCount: 500, limits: limits})
+	m.RunFor(3 * time.Minute)
+	unchangedCount := m.measureRelinking(makeRevisedEpoch(t, m.active, 0))
+	revisedCount := m.measureRelinking(makeRevisedEpoch(t, m.active, 0.02))
+	shuffledCount := m.measureRelinking(makeShuffledEpoch(t, m.active, m.active.Snapshot))
+	if unchangedCount > shuffledCount/6 || revisedCount > shuffledCount/4 {
+		t.Errorf("moving 0%%, 2%% and 100%% of the accounts took %d, %d and %d datagrams, expected at most a sixth and a quarter of the last",
+			unchangedCount, revisedCount, shuffledCount)
+	}
+}
+
+func TestLateRelayCorrectsThePresumptionOfItsPeers(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, topologies["small limits"])
+	next, late, punctual := makeRevisedEpoch(t, m.active, 0), m.relays[:4], m.relays[4:]
+	for _, relay := range punctual {
+		relay.addEpoch(next)
+	}
+	m.RunFor(5 * time.Second)
+	for _, relay := range punctual {
+		relay.overlay.ActivateEpoch(m.Now(), next)
+	}
+	m.waitForGroupRing(next, punctual, 3*time.Second)
+	m.requireDelivery(next, punctual)
+	for _, relay := range late {
+		relay.addEpoch(next)
+	}
+	m.waitForRing(next, 3*time.Second)
+}

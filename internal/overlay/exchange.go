@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// An exchange is worth it if it saves more datagrams than it takes.
-	datagramsPerLookedUpEntry = 5 // for each end
-	datagramsPerExchange      = 4
-	ranksPerDatagram          = 500
+	// An exchange is worth it if it finds at least one entry for each of its datagrams.
+	datagramsPerExchange = 4
+	ranksPerDatagram     = 500
 
 	// maxAwaitedRanks, about 0.2 s of work, bounds the lists that have been requested and not received.
 	maxAwaitedRanks = 1 << 17
@@ -92,7 +91,7 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 	liveCount := float64(x.countRanks()) * spacingUnit / float64(x.selector.spacing)
 	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.accountCount) / liveCount
 	datagramCount := datagramsPerExchange + min(ownCount, peer.accountCount)/ranksPerDatagram
-	return entryCount*datagramsPerLookedUpEntry > float64(datagramCount) || peer.isSibling && entryCount > 0
+	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0
 }
 
 // considerPeer queues an exchange with a bound peer, unless one has run or it is not worth it.

@@ -18,6 +18,9 @@ const (
 	queuedRanksPerMember = 64
 	ranksPerQueuedFrame  = 32 // the size of a frame's header
 
+	// joinerGracePeriod is the time in which a relay that joins links its accounts.
+	joinerGracePeriod = 10 * time.Second
+
 	// maxBulkBacklog keeps lists from delaying the messages on their link.
 	maxBulkBacklog   = 64 << 10
 	bulkPollInterval = 20 * time.Millisecond
@@ -29,6 +32,7 @@ type listMatcher struct {
 	selector *ringSelector
 	slots    *slotTable
 	nearest  *nearestLinker
+	repairer *repairer
 	outbox   *bulkOutbox
 
 	inbox       deque.Deque[queuedList]
@@ -104,11 +108,9 @@ func (m *listMatcher) collectRanks(current *exchange, endRank, maxCount int) {
 	if current.nextSentRank >= endRank {
 		return
 	}
-	addresses, initialCount := m.epoch.Addresses, len(current.unsentRanks)
-	start := m.getAddress(addresses.AccountAtRank(current.nextSentRank)).Angle
+	startRank, initialCount := current.nextSentRank, len(current.unsentRanks)
 	current.nextSentRank = m.countRanks()
-	for entry := range walkFromCursor(&m.members.published, uint64(start)) {
-		rank := addresses.Rank(entry.Account)
+	for rank := range m.members.listRanks(startRank) {
 		if rank >= endRank || len(current.unsentRanks) == maxCount {
 			current.nextSentRank = rank
 			break
@@ -123,14 +125,31 @@ func (m *listMatcher) sendRanks(current *exchange, list accountList) {
 	m.outbox.sendFrame(current.peer, list)
 }
 
+// getMaxDeviation keeps the first large peer from filling every band, which would make it the next
+// hop of all routes. A relay with many members cannot look up each band whose ideal account is absent.
+func (m *listMatcher) getMaxDeviation() int {
+	if !m.members.isBulk() {
+		return 0
+	}
+	return m.selector.estimateGap(1)
+}
+
 // offerRank keeps a listed account if it is a ring entry. A member at the adjacent rank is named to
 // the peer in the same exchange, so that slot is settled at both ends.
 func (m *listMatcher) offerRank(peer *peerState, rank int) {
+	m.spendBudget(entryCost / 2)
+	flags := m.selector.classifyOffer(rank, peer.host, m.getMaxDeviation())
+	if flags == 0 {
+		return
+	}
 	m.spendBudget(2 * entryCost)
 	account := m.epoch.Addresses.AccountAtRank(rank)
-	flags := m.selector.classifyOffer(account, peer.host.id)
 	entry, isAdmitted := m.admitEntry(peer, account, flags, false)
-	if !isAdmitted || flags&route.Nearest == 0 {
+	if flags&route.Nearest == 0 {
+		return
+	}
+	if !isAdmitted { // its claim decides
+		m.slots.considerContact(contact{account, peer.host.address})
 		return
 	}
 	m.spendBudget(4 * entryCost)
@@ -140,8 +159,11 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 		case !m.table.isLive(entry) || m.slots.hasAgreed(id, entry):
 		case ownRank+1 == rank && id.getSide() == clockwise, ownRank-1 == rank && id.getSide() == counterclockwise:
 			m.nearest.settleSilently(id, entry)
-		case !m.slots.isPassive(id):
+		case m.slots.isPassive(id):
+		case peer.isJoined:
 			m.slots.scheduleRepair(id, 0)
+		default: // a joining relay sends the request itself
+			m.repairer.scheduleRecheck(m.now.Add(joinerGracePeriod))
 		}
 	}
 }

@@ -12,9 +12,14 @@ import (
 )
 
 const (
-	farRepairDelay    = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
-	farRefreshDelay   = 10 * time.Second // after a change of nearest neighbour, or a failed task
-	farRepairDuration = 10 * time.Second // over which a later pass is spread
+	farRepairDelay  = 2 * time.Second  // after the loss of a far entry; nearest neighbours are repaired first
+	farRefreshDelay = 10 * time.Second // after a change of nearest neighbour, or a failed task
+	// farRepairsPerSecond bounds the tasks of later passes. Many relays lose the same peers at once.
+	farRepairsPerSecond = 8
+	// On a bulk relay, each lookup in a row that finds nothing doubles the number of empty levels that are skipped
+	// before the next. Where exchanges have filled the table, the accounts that are left are absent.
+	toleratedMissCount = 4
+	maxSkipExponent    = 10
 	// passIntervalPerMember keeps the passes of a large relay to about 1% of a core.
 	passIntervalPerMember = 500 * time.Microsecond
 	// overloadedFarInterval separates the tasks while links are overloaded, which may be for good.
@@ -51,8 +56,10 @@ type farLinker struct {
 	hasFinished bool          // at least one pass
 	startAt     clock.Instant // of the next pass
 	startedAt   clock.Instant
-	schedule    period
-	lastTaskAt  clock.Instant
+	schedule    period // of the first pass
+	nextTaskAt  clock.Instant
+	missCount   int // lookups in a row that found nothing
+	skipCount   int // empty levels skipped since the last task
 
 	level     int
 	direction side
@@ -93,9 +100,6 @@ func (f *farLinker) beginPass() {
 	if !slices.Equal(formerBands, f.selector.bands) {
 		f.sweeper.scheduleSweep(trimDelay)
 	}
-	if f.hasFinished {
-		f.schedule = period{f.now, farRepairDuration}
-	}
 	f.stage, f.level, f.direction, f.member = farFilling, 1, clockwise, 0
 }
 
@@ -122,26 +126,34 @@ func (f *farLinker) fillLevels() bool {
 // fillSlot starts a task if the slot needs one at the current level. It returns false if that must wait.
 func (f *farLinker) fillSlot(id slotID, memberCount int) bool {
 	searchedLevels, levelBit := &f.slots.slots[id].searchedLevels, uint16(1)<<f.level
-	if !f.claimKnownEntry(id, f.level) {
-		if *searchedLevels&levelBit != 0 {
-			return true
-		}
-		turn := (2*(f.level-1)+int(f.direction))*memberCount + f.member
-		if !f.pollTurn(f.schedule, turn, 2*(len(f.selector.offsets)-1)*memberCount) || !f.pollCapacity() {
-			return false
-		}
-		state := farTask{farLinker: f, id: id, level: f.level}
-		f.lastTaskAt = f.now
-		f.tasks.startTask(&f.group, state.runStep)
-		return true
+	switch turn := (2*(f.level-1)+int(f.direction))*memberCount + f.member; {
+	case f.claimKnownEntry(id, f.level):
+		*searchedLevels &^= levelBit
+	case *searchedLevels&levelBit != 0:
+	case f.skipCount+1 < 1<<min(max(f.missCount-toleratedMissCount, 0), maxSkipExponent):
+		f.skipCount++
+	case !f.pollTurn(f.schedule, turn, 2*(len(f.selector.offsets)-1)*memberCount) || !f.pollCapacity():
+		return false
+	default:
+		f.startTask(id)
 	}
-	*searchedLevels &^= levelBit
 	return true
 }
 
 func (f *farLinker) pollCapacity() bool {
-	return f.slots.queue.Len() == 0 && f.tasks.hasCapacity(&f.group, backgroundWindow) &&
-		(!f.isOverloaded() || f.pollTimer(f.lastTaskAt.Add(overloadedFarInterval)))
+	return f.slots.queue.Len() == 0 && f.tasks.hasCapacity(&f.group, backgroundWindow) && f.pollBatch(f.nextTaskAt)
+}
+
+func (f *farLinker) startTask(id slotID) {
+	f.skipCount = 0
+	switch {
+	case f.isOverloaded():
+		f.nextTaskAt = f.now.Add(overloadedFarInterval + batchInterval)
+	case f.hasFinished:
+		f.nextTaskAt = max(f.nextTaskAt, f.now).Add(time.Second / farRepairsPerSecond)
+	}
+	state := farTask{farLinker: f, id: id, level: f.level}
+	f.tasks.startTask(&f.group, state.runStep)
 }
 
 // claimKnownEntry makes a suitable table entry a ring entry for one level of a slot. It reports
@@ -153,7 +165,7 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 		return true
 	}
 	if f.selector.offsets[level] == backupOffset {
-		return f.claimBackup(own, direction)
+		return f.claimBackup(id)
 	}
 	if !f.selector.isBandKept(level, f.members.measureSegment(own, direction)) {
 		return true
@@ -165,18 +177,30 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 	return gap > 0
 }
 
-// claimBackup accepts the second live entry, or a member, unless several accounts could precede it.
-func (f *farLinker) claimBackup(own graph.Index, direction side) bool {
-	nearest, exists := f.table.findNeighbour(own, direction)
+// claimBackup accepts the second live entry, or a member, if it directly follows the nearest one.
+// If ranks lie between, only the nearest entry's relay can tell. A bulk relay does without that
+// lookup for a short gap, which its exchanges have covered.
+func (f *farLinker) claimBackup(id slotID) bool {
+	nearest, _, exists := f.slots.findCandidate(id)
 	if !exists || nearest.Host == route.Self {
 		return true
 	}
-	second, exists := f.table.findNeighbour(nearest.Account, direction)
-	if !exists || f.measureGap(nearest.Account, second.Account, direction) > f.selector.estimateGap(backupOffset) {
-		return false
+	maxGap := 1
+	if f.members.isBulk() {
+		maxGap = f.selector.getNearReach()
 	}
-	if second.Host != route.Self {
-		f.table.addFlags(second, route.Ring)
+	for second := range f.walkTable(&f.table.routes, nearest.Account, id.getSide()) {
+		if !f.table.isLive(second) {
+			if second.Flags&route.Ring != 0 { // the backup that an earlier search found has failed
+				f.slots.slots[id].searchedLevels &^= backupLevelBit
+			}
+			continue
+		}
+		isAccepted := f.measureGap(nearest.Account, second.Account, id.getSide()) <= maxGap
+		if isAccepted && second.Host != route.Self {
+			f.table.addFlags(second, route.Ring)
+		}
+		return isAccepted
 	}
 	return true
 }
@@ -201,8 +225,8 @@ func (f *farTask) runStep(running *task) bool {
 	}
 	for _, candidate := range f.candidates {
 		if entry, exists := f.table.getEntry(candidate.account); exists && entry.Host != route.Self && f.table.isLive(entry) {
+			f.recordSearch(entry.Flags&route.Ring == 0 || len(running.tried) > 0)
 			f.table.addFlags(entry, route.Ring)
-			f.recordSearch()
 			return false
 		}
 		if f.tasks.startLink(running, candidate, linkProposal{linkFar, own, f.id.getSide(), noAccount}) {
@@ -212,15 +236,20 @@ func (f *farTask) runStep(running *task) bool {
 	if len(running.tried) > 0 || running.contacts == nil {
 		f.schedulePass(farRefreshDelay) // after a timeout or a refusal
 	} else {
-		f.recordSearch()
+		f.recordSearch(false)
 	}
 	return false
 }
 
-// recordSearch keeps later passes from repeating a lookup that left the level unfilled. The first
+// recordSearch keeps later passes from repeating a lookup, until the level has been filled. The first
 // pass of a join does not count, because the informants' own entries may have been incomplete.
-func (f *farTask) recordSearch() {
-	if (f.hasFinished || f.schedule != period{}) && !f.claimKnownEntry(f.id, f.level) {
+func (f *farTask) recordSearch(hasGainedEntry bool) {
+	if hasGainedEntry {
+		f.missCount = 0
+	} else if f.members.isBulk() {
+		f.missCount++
+	}
+	if isBackup := f.selector.offsets[f.level] == backupOffset; isBackup || !hasGainedEntry && (f.hasFinished || f.schedule != period{}) {
 		f.slots.slots[f.id].searchedLevels |= 1 << f.level
 	}
 }

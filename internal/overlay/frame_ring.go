@@ -29,8 +29,10 @@ type linkFields struct {
 	receiver graph.Index
 	beyond   graph.Index // the neighbour that sender links to on its other side, or noAccount
 	sender   accountAddress
-	claim    identity.HostingClaim // for sender; only with linkNearest
+	claim    identity.HostingClaim // for sender; zero if it is left out
 }
+
+func (f linkFields) hasClaim() bool { return f.claim != identity.HostingClaim{} }
 
 // makeReply returns the fields of a reply without its address and claim.
 func (f linkFields) makeReply() linkFields {
@@ -44,10 +46,10 @@ func (f linkFields) appendFields(buffer []byte, kind frameKind) []byte {
 	buffer = binary.LittleEndian.AppendUint64(appendEpochHeader(buffer, kind, f.tag), f.token)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(f.kind), byte(f.side)), uint32(f.receiver))
 	buffer = appendAccountAddress(binary.LittleEndian.AppendUint32(buffer, uint32(f.beyond)), f.sender)
-	if f.kind == linkNearest {
-		return appendClaim(buffer, f.claim)
+	if f.hasClaim() {
+		return appendClaim(wire.AppendBool(buffer, true), f.claim)
 	}
-	return buffer
+	return wire.AppendBool(buffer, false)
 }
 
 func readLinkFields(reader *wire.Reader) linkFields {
@@ -55,9 +57,10 @@ func readLinkFields(reader *wire.Reader) linkFields {
 		tag: epoch.Tag(reader.Uint64()), token: reader.Uint64(), kind: linkKind(reader.Uint8()), side: readSide(reader),
 		receiver: graph.Index(reader.Uint32()), beyond: graph.Index(reader.Uint32()), sender: readAccountAddress(reader),
 	}
-	if fields.kind == linkNearest {
+	if reader.Bool() {
 		fields.claim = readClaim(reader)
-	} else if fields.kind >= linkKindLimit {
+	}
+	if fields.kind >= linkKindLimit {
 		reader.Fail()
 	}
 	return fields

@@ -214,12 +214,23 @@ func checkRing(held *epoch.Epoch, ring []placedAccount) error {
 	for index, own := range ring {
 		for direction, expected := range [...]placedAccount{ring[(index+1)%len(ring)], ring[(index+len(ring)-1)%len(ring)]} {
 			if !hasNeighbour(held, own, side(direction), expected) {
-				return fmt.Errorf("epoch %d: account %d on relay %d lacks its neighbour %d on relay %d",
-					held.Number, own.account, own.home.Index, expected.account, expected.home.Index)
+				return fmt.Errorf("epoch %d: account %d on relay %d lacks its neighbour %d on relay %d: %s; %s",
+					held.Number, own.account, own.home.Index, expected.account, expected.home.Index,
+					describeSlot(held, own, side(direction)), describeSlot(held, expected, side(direction).getOpposite()))
 			}
 		}
 	}
 	return nil
+}
+
+func describeSlot(held *epoch.Epoch, own placedAccount, direction side) string {
+	v := own.home.overlay.views.findView(held.Tag)
+	if !v.members.isPublished(own.account) {
+		return "not published"
+	}
+	id := v.members.getSlotID(own.account, direction)
+	candidate, _ := v.table.findNeighbour(own.account, direction)
+	return fmt.Sprintf("slot %+v with candidate %d at gap %d", v.slots.slots[id], candidate.Account, v.measureGap(own.account, candidate.Account, direction))
 }
 
 func hasNeighbour(held *epoch.Epoch, own placedAccount, direction side, expected placedAccount) bool {

@@ -50,6 +50,7 @@ func (g *greeter) attachPeer(peer *peerState, hello helloIdentity) {
 	if g.hosts.attachPeer(peer, hello) {
 		g.counters.linksResumed.Increment()
 	}
+	peer.host.address = g.dialer.getPeerAddress(peer)
 	if peer.wasLost {
 		g.dialer.redialLostNeighbours()
 	}
@@ -84,6 +85,7 @@ func (g *greeter) compareEpochs(peer *peerState, hello helloFrame) {
 		}
 	}
 	if newestNumber > 0 && hello.activeNumber > newestNumber {
+		g.views.reportedNumber = hello.activeNumber
 		g.announcer.correctAllPeers()
 	}
 }

@@ -22,12 +22,13 @@ const (
 type host struct {
 	id      route.Host
 	peer    *peerState   // nil after the link has ended
-	address relayAddress // the endpoint is set when the link ends
+	address relayAddress // as of the start or the end of its last link
 
 	accountsDigest uint64      // from its last hello
 	entryCounts    entryCounts // in all views
 	requestedQuota int32       // of the link that has ended
 	strikeCount    uint8
+	verifiedCount  uint8 // of its claims, up to probationClaimCount
 
 	addedAt        clock.Instant
 	hasTimedOut    bool // its link ended in silence
@@ -37,6 +38,11 @@ type host struct {
 }
 
 func (h *host) isLive() bool { return h.peer != nil && !h.peer.isSuspected }
+
+// failsWith reports whether two hosts are nodes of one process, or the same host.
+func (h *host) failsWith(other *host) bool {
+	return h == other || h.address.endpoint == other.address.endpoint
+}
 
 // isDistrusted reports whether the host gets entries only with a verified claim.
 func (h *host) isDistrusted() bool { return h.strikeCount >= distrustStrikeCount }
@@ -83,6 +89,9 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 		peer.host, peer.requestedQuota = remembered, max(peer.requestedQuota, remembered.requestedQuota)
 	} else {
 		peer.host = s.addHost(relay)
+	}
+	if remembered != nil {
+		peer.host.verifiedCount = remembered.verifiedCount
 	}
 	peer.host.peer, peer.host.redialDeadline = peer, 0
 	return isResumed

@@ -145,15 +145,15 @@ func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
 	return &route.Table{}
 }
 
-// VerifyEntry implements forward.Topology. Beyond claimsPerSecond uses, it checks a sample.
-func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry) {
+// VerifyEntry implements forward.Topology.
+func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool) {
 	o.now = now
-	v, peer := o.views.findView(held.Tag), o.peers.findPeer(entry.Peer)
-	if v == nil || peer == nil || isVerified(entry) || !v.table.isBound(peer) {
-		return
+	v, reason := o.views.findView(held.Tag), checkRoutine
+	if isRetry {
+		reason = checkRetry
 	}
-	if key := v.makeClaimKey(peer, entry.Account); !o.claims.isPending(key) && o.claims.admitRoutineCheck(0) {
-		o.claims.requestClaim(key)
+	if v != nil && v.table.routes.GetPeer(entry.Host) == entry.Peer {
+		v.verifyEntry(entry, reason)
 	}
 }
 

@@ -19,9 +19,6 @@ const (
 	// From maxGradualMemberCount members on, a relay has enough peers to route lookups in a few
 	// hops, and the next round takes all others (journal/overlay-joining.md).
 	maxGradualMemberCount = 32
-	// A relay with minBulkMemberCount members publishes them before their lookups, so that
-	// exchanges can settle most of them.
-	minBulkMemberCount = 256
 )
 
 // joiner links members into a view's own ring: each is looked up, and then published.
@@ -65,7 +62,8 @@ func (j *joiner) isIdle() bool { return j.slots.pendingCount == 0 && j.group.run
 
 func (j *joiner) hasStartedAll() bool { return j.startedCount == len(j.members.accounts) }
 
-// beginRound reports whether members can be started.
+// beginRound reports whether members can be started. A large round is published before its lookups,
+// so that exchanges can settle most of it.
 func (j *joiner) beginRound() bool {
 	memberCount := len(j.members.accounts)
 	canStart := j.holder.isJoined || j.startedCount > 0 || j.hasOutsideEntry() || j.discovery.isAlone(j.startedAt)
@@ -75,7 +73,7 @@ func (j *joiner) beginRound() bool {
 	if j.isBuilt || j.discovery.areAnchorsJoined() || !j.hasOutsideEntry() {
 		j.roundLimit = memberCount
 	}
-	isBulk := j.roundLimit-j.startedCount >= minBulkMemberCount || j.publishedCount > j.startedCount
+	isBulk := j.roundLimit-j.startedCount >= minBulkAccountCount || j.publishedCount > j.startedCount
 	if !isBulk || j.publishedCount == memberCount {
 		return true
 	}
@@ -172,7 +170,7 @@ func (j *joinTask) needsLookup() bool {
 	}
 	for direction := range sideCount {
 		candidate, gap, exists := j.slots.findCandidate(makeSlotID(j.member, direction))
-		if !exists || gap > 1 && (candidate.Host == route.Self || !j.selector.isSmallGap(gap)) {
+		if !exists || gap > 1 && (candidate.Host == route.Self || !j.selector.isGapWalkable(gap)) {
 			return true
 		}
 	}

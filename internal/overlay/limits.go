@@ -37,7 +37,7 @@ func DefaultLimits() Limits {
 		FollowEntries:            8192,
 		AdvertisedEntries:        49152,
 		ReducedAdvertisedEntries: 4096,
-		FollowLookupsPerSecond:   1,
+		FollowLookupsPerSecond:   0.25,
 	}
 }
 

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"math"
+
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -38,7 +40,7 @@ func (r *linkResponder) handleRequest(peer *peerState, request linkFields) {
 		v.nearest.handleRequest(peer, request)
 		return
 	case request.kind == linkFar: // one link serves both ends
-		v.offerEntry(peer, remote, v.selector.classifyOffer(remote, peer.host.id), false)
+		v.offerEntry(peer, remote, v.selector.classifyOffer(v.epoch.Addresses.Rank(remote), peer.host, math.MaxInt), false)
 	default:
 		v.offerEntry(peer, remote, 0, false)
 	}

@@ -1,10 +1,18 @@
 package overlay
 
 import (
+	"cmp"
+	"iter"
+
+	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
+
+// A relay with minBulkAccountCount accounts is a bulk relay. It settles most slots by exchanges, and
+// leaves signatures and contacts out of its requests and replies.
+const minBulkAccountCount = 256
 
 // memberSet holds the members of one epoch: the hosted accounts that have their key in it. A member
 // is published once it has an entry in the route table, from which moment requests for it arrive here.
@@ -13,7 +21,7 @@ type memberSet struct {
 	accounts   []graph.Index // by member index; noAccount after removal
 	indexes    map[graph.Index]int32
 	unresolved []identity.AccountID // hosted accounts that have not been searched in the snapshot
-	published  route.Table          // the published members alone, in ring order
+	published  route.Table          // the published members alone, each with its rank in place of its angle
 }
 
 // resolveAccounts turns hosted accounts into members, and reports whether none is left.
@@ -44,7 +52,7 @@ func (s *memberSet) isPublished(account graph.Index) bool {
 	if account == noAccount {
 		return false
 	}
-	_, isPublished := s.published.Get(s.ring.getAddress(account))
+	_, isPublished := s.published.Get(s.getKey(account))
 	return isPublished
 }
 
@@ -57,24 +65,53 @@ func (s *memberSet) getSlotID(account graph.Index, direction side) slotID {
 	return makeSlotID(int(s.indexes[account]), direction)
 }
 
-// findNext returns the first published member after from in direction, which may be from itself.
-func (s *memberSet) findNext(from graph.Index, direction side) (graph.Index, bool) {
-	for entry := range s.ring.walkTable(&s.published, from, direction) {
-		return entry.Account, true
+func (s *memberSet) getKey(account graph.Index) geometry.Address {
+	return geometry.Address{Angle: geometry.Angle(s.ring.epoch.Addresses.Rank(account))}
+}
+
+func (s *memberSet) markPublished(account graph.Index) {
+	s.published.Put(route.Entry{Account: account, Address: s.getKey(account)})
+}
+
+// listRanks yields the ranks of the published members from startRank on, in ascending order.
+func (s *memberSet) listRanks(startRank int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for entry := range walkFromCursor(&s.published, uint64(startRank)) {
+			if !yield(int(entry.Address.Angle)) {
+				return
+			}
+		}
 	}
-	return noAccount, false
+}
+
+// adjacentMember is the first published member on one side of a rank.
+type adjacentMember struct {
+	account graph.Index
+	gap     int
+}
+
+// findAround returns the members around rank, by side. For the rank of the only published member,
+// both are that member, a whole turn away.
+func (s *memberSet) findAround(rank int) (around [sideCount]adjacentMember, exists bool) {
+	before, after, exists := s.published.FindAround(geometry.Angle(rank))
+	for direction, entry := range [...]route.Entry{clockwise: after, counterclockwise: before} {
+		gap := s.ring.subtractRanks(rank, int(entry.Address.Angle), side(direction))
+		around[direction] = adjacentMember{entry.Account, cmp.Or(gap, s.ring.countRanks())}
+	}
+	return around, exists
 }
 
 // measureSegment returns the gap from a published member to the next one in direction.
 func (s *memberSet) measureSegment(own graph.Index, direction side) int {
-	if next, _ := s.findNext(own, direction); next != own {
-		return s.ring.measureGap(own, next, direction)
-	}
-	return s.ring.countRanks()
+	around, _ := s.findAround(s.ring.epoch.Addresses.Rank(own))
+	return around[direction].gap
 }
+
+// isBulk reports whether the relay is so large that anything it does for each member must be cheap.
+func (s *memberSet) isBulk() bool { return s.countMembers() >= minBulkAccountCount }
 
 func (s *memberSet) removeMember(account graph.Index) {
 	s.accounts[s.indexes[account]] = noAccount
 	delete(s.indexes, account)
-	s.published.Delete(s.ring.getAddress(account))
+	s.published.Delete(s.getKey(account))
 }

@@ -37,21 +37,23 @@ func (a *claimArbiter) recordMove(key accountKey, proof homeProof) {
 
 // handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
 func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest) {
-	reply := claimReply{tag: request.tag, account: request.account}
 	v := a.views.findView(request.tag)
-	if v == nil {
-		a.announcer.repeatHello(peer) // the peer presumed the epoch, and a denial would count against this relay
+	if v == nil { // the peer presumed the epoch, and after the hello the denial does not count against this relay
+		a.announcer.repeatHello(peer)
+		a.announcer.sendFrame(peer, claimReply{tag: request.tag, account: request.account})
 		return
 	}
-	if v.hasAccount(request.account) {
-		if hosted := v.findHosted(request.account); hosted != nil {
-			reply.isHosted, reply.claim = true, hosted.signClaim(a.environment)
+	sendReply := func(isHosted bool, claim identity.HostingClaim) {
+		if reply := (claimReply{request.tag, request.account, isHosted, claim}); request.isRetry {
+			a.announcer.transmitFrame(peer, reply)
+		} else {
+			a.announcer.transmitUnreliably(peer, reply)
 		}
 	}
-	if request.isRetry {
-		a.announcer.transmitFrame(peer, reply)
+	if v.hasAccount(request.account) && v.findHosted(request.account) != nil {
+		a.worker.fetchClaim(v.findHosted(request.account), func(claim identity.HostingClaim) { sendReply(true, claim) })
 	} else {
-		a.announcer.transmitUnreliably(peer, reply)
+		sendReply(false, identity.HostingClaim{})
 	}
 }
 
@@ -61,7 +63,7 @@ func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
 		a.counters.unsolicitedReply.Increment()
 	case reply.isHosted:
 		a.claims.checkClaim(v.makeClaimKey(peer, reply.account), reply.claim)
-	default:
+	case v.table.isBound(peer):
 		v.handleDenial(peer, reply.account, false)
 	}
 }
@@ -85,7 +87,7 @@ func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {
 		}
 		// Other missing entries are not made, since the peer may have withdrawn them during the check.
 		if (exists || v == source && needsEntry) && v.table.isBound(peer) {
-			v.offerEntry(peer, account, route.Verified|route.Ring|v.selector.classifyOffer(account, peer.host.id), true)
+			v.offerEntry(peer, account, route.Verified|route.Ring|v.selector.classifyOffer(v.epoch.Addresses.Rank(account), peer.host, 0), true)
 			v.sweeper.scheduleSweep(trimDelay)
 		}
 	}
@@ -142,7 +144,7 @@ func (a *claimArbiter) handleMoved(message movedFrame) {
 			a.counters.invalidMove.Increment()
 			continue
 		}
-		a.claims.checkSignature(key, proof, func(isValid bool) {
+		a.worker.checkProof(key, proof, func(isValid bool) {
 			switch current := a.accounts.findAccount(key); {
 			case !isValid:
 				a.counters.invalidMove.Increment()

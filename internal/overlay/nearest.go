@@ -30,9 +30,8 @@ type nearestLinker struct {
 	// handleChange reports a new neighbour. peer is set if it was agreed by a request.
 	handleChange func(neighbour route.Entry, peer *peerState)
 
-	changedAt  clock.Instant
-	releases   deque.Deque[release]
-	unverified deque.Deque[graph.Index] // neighbours whose claim is still to be checked
+	changedAt clock.Instant
+	releases  deque.Deque[release]
 }
 
 // release is a pending notice to the former neighbour of a slot.
@@ -54,9 +53,8 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	current := &n.slots.slots[id]
 	former := current.account
 	current.account, current.host = neighbour.Account, neighbour.Host
-	if neighbour.Host != route.Self && !isVerified(neighbour) {
-		n.unverified.PushBack(neighbour.Account)
-	}
+	current.searchedLevels &^= backupLevelBit
+	n.verifyEntry(neighbour, checkProbation)
 	n.counters.neighbourChanges.Increment()
 	n.ringRevision++
 	n.changedAt = n.now
@@ -69,7 +67,11 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 
 // settleSilently settles a slot with a neighbour that is hosted here, or does the same at its end.
 func (n *nearestLinker) settleSilently(id slotID, neighbour route.Entry) {
-	if former := n.assignNeighbour(id, neighbour, nil); n.findLivePeer(former) != nil {
+	n.queueRelease(id, n.assignNeighbour(id, neighbour, nil))
+}
+
+func (n *nearestLinker) queueRelease(id slotID, former graph.Index) {
+	if n.findLivePeer(former) != nil {
 		n.releases.PushBack(release{id, former, n.startTimer(releaseDelay)})
 	}
 }
@@ -93,21 +95,29 @@ func (n *nearestLinker) adoptSender(peer *peerState, id slotID, fields linkField
 		n.slots.considerContact(contact{remote, n.dialer.getPeerAddress(peer)}) // for other members
 		return route.Entry{}, false
 	}
-	key := n.makeClaimKey(peer, remote)
 	existing, exists := n.table.getEntry(remote)
 	isKnown := exists && existing.Host == peer.host.id
 	isContested := exists && !isKnown || peer.host.isDistrusted() || n.members.isMember(remote)
-	if !(isKnown && isVerified(existing)) && (isContested || n.claims.admitRoutineCheck(0)) {
+	switch key := n.makeClaimKey(peer, remote); {
+	case isKnown && isVerified(existing):
+	case fields.hasClaim() && (isContested || n.claims.admitCheck(peer, checkRoutine)):
 		n.claims.checkClaim(key, fields.claim)
+	case peer.host.isDistrusted():
+		n.claims.requestClaim(key)
 	}
 	return n.admitEntry(peer, remote, nearestFlags, false)
 }
 
 // agreeWith settles a slot after a request or a reply, and redirects the neighbour that it replaces.
-// That one needs no redirect if the new neighbour links to it, as the account beyond.
+// That one needs no redirect if the new neighbour links to it, as the account beyond. A
+// bulk relay that joins is about to.
 func (n *nearestLinker) agreeWith(peer *peerState, id slotID, neighbour route.Entry, beyond graph.Index) {
 	former := n.assignNeighbour(id, neighbour, peer)
-	if formerPeer := n.findLivePeer(former); formerPeer != nil && former != beyond {
+	switch formerPeer := n.findLivePeer(former); {
+	case formerPeer == nil || former == beyond:
+	case peer.accountCount >= minBulkAccountCount && !peer.isJoined:
+		n.queueRelease(id, former)
+	default:
 		n.sendRedirect(formerPeer, id, former)
 	}
 	n.slots.reviewFacingSlots(neighbour.Account, 0) // the member on its other side
@@ -130,11 +140,11 @@ func (n *nearestLinker) handleRequest(peer *peerState, request linkFields) {
 // sendReply completes fields with the address and claim of the sender's account, and sends them.
 func (n *nearestLinker) sendReply(peer *peerState, fields linkFields, result linkResult) {
 	fields.sender = n.describeAccount(fields.sender.account)
-	fields.claim = n.findHosted(fields.sender.account).signClaim(n.environment)
+	if !n.members.isBulk() {
+		fields.claim = n.findHosted(fields.sender.account).signClaim(n.environment)
+	}
 	reply := linkReply{linkFields: fields, result: result}
-	// A requester that has accepted neighbours on both sides gains nothing from contacts, but only a
-	// relay with many accounts gets enough requests for their size to matter.
-	if result == linkRedirected || n.members.countMembers() < minBulkMemberCount {
+	if result == linkRedirected || !n.members.isBulk() {
 		reply.contacts = n.listContacts(fields.receiver)
 	}
 	n.announcer.sendFrame(peer, reply)
@@ -188,24 +198,7 @@ func (n *nearestLinker) advance() {
 			n.announcer.sendFrame(peer, releaseFrame{n.epoch.Tag, due.id.getSide().getOpposite(), due.former, own})
 		}
 	}
-	n.verifyNeighbours()
-	if n.releases.Len()+n.unverified.Len() == 0 {
-		n.releases, n.unverified = deque.Deque[release]{}, deque.Deque[graph.Index]{}
-	}
-}
-
-// verifyNeighbours requests the claims of new neighbours with the budget that first uses leave.
-func (n *nearestLinker) verifyNeighbours() {
-	for ; n.unverified.Len() > 0 && n.hasBudget(); n.unverified.PopFront() {
-		n.spendBudget(entryCost)
-		entry, exists := n.table.getEntry(n.unverified.Front())
-		if !exists || getEntryKind(entry) != entryNearest || isVerified(entry) {
-			continue
-		}
-		key := n.makeClaimKey(n.table.getHost(entry).peer, entry.Account)
-		if !n.claims.isPending(key) && !(n.claims.admitRoutineCheck(claimsPerSecond/2) && n.claims.requestClaim(key)) {
-			n.wakeAt((n.now + 1).RoundUp(batchInterval))
-			return
-		}
+	if n.releases.Len() == 0 {
+		n.releases = deque.Deque[release]{}
 	}
 }

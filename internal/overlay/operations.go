@@ -113,7 +113,7 @@ func (r *taskRunner) sendLinkRequest(running *task, peer *peerState) bool {
 		return false
 	}
 	running.peer = peer
-	if running.request.kind == linkNearest {
+	if running.request.kind == linkNearest && r.accounts.countAccounts() < minBulkAccountCount {
 		running.request.claim = hosted.signClaim(r.environment)
 	}
 	if !r.announcer.sendFrame(peer, linkRequest{running.request}) {

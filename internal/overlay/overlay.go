@@ -12,7 +12,7 @@
 //	view, one for each epoch     joiner, relinker, exchanger, repairer, nearestLinker, farLinker, prober
 //	                             and sweeper, on the epochState with its entryTable and memberSet
 //	services                     peerSet, hostSet, announcer, dialer, discovery, failureDetector,
-//	                             linkHolder, taskRunner and claimChecker
+//	                             linkHolder, taskRunner, claimChecker and signatureWorker
 package overlay
 
 import (
@@ -99,6 +99,7 @@ func (o *Overlay) Advance(now clock.Instant) {
 	o.detector.advance()
 	o.dialer.advance()
 	o.claims.advance()
+	o.worker.advance()
 	o.discovery.advance()
 	o.announcer.advance()
 	o.tasks.advance()

@@ -10,6 +10,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -72,6 +73,11 @@ type peerState struct {
 }
 
 func (p *peerState) isGreeted() bool { return p.host != nil }
+
+// hasNamedEpoch reports whether the peer has announced an epoch that this relay has not.
+func (p *peerState) hasNamedEpoch(tag epoch.Tag) bool {
+	return slices.ContainsFunc(p.otherEpochs, func(held heldEpoch) bool { return held.tag == tag })
+}
 
 // isPinned reports whether the peer is held, and keeps one entry, whatever accounts it hosts.
 func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }

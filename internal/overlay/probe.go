@@ -42,7 +42,7 @@ type prober struct {
 }
 
 func (p *prober) addProbes(via *peerState, count int) {
-	p.count, p.via = min(p.count+count, len(p.members.accounts)), via
+	p.count, p.via = min(p.count+count, len(p.members.accounts), minBulkAccountCount), via
 	p.wakeAt(p.now)
 }
 
@@ -52,8 +52,16 @@ func (p *prober) probeNewNeighbour(peer *peerState) {
 	}
 }
 
+// getWindow is small on a bulk relay, which merges by an exchange with each relay that a probe finds.
+func (p *prober) getWindow() int {
+	if p.members.isBulk() {
+		return probesPerNewLink
+	}
+	return minTaskWindow
+}
+
 func (p *prober) advance() {
-	for ; p.count > 0 && p.slots.queue.Len() == 0 && p.tasks.hasCapacity(&p.group, p.tasks.getWindow()); p.count-- {
+	for ; p.count > 0 && p.slots.queue.Len() == 0 && p.tasks.hasCapacity(&p.group, p.getWindow()); p.count-- {
 		p.spendBudget(maxProbeSearch)
 		target, exists := p.findTarget()
 		if !exists {

@@ -37,8 +37,7 @@ type relinker struct {
 	nearest  *nearestLinker
 	repairer *repairer
 
-	// isPunctual is true if the base was built when the epoch arrived, before its activation. A
-	// neighbour that lacks an entry for this relay then finds it by its own scan.
+	// isPunctual is true if the base was built when the epoch arrived, before its activation.
 	isPunctual   bool
 	memberCount  int // that are relinked; later ones join
 	copySource   *slotTable
@@ -117,13 +116,22 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 			return false
 		}
 	}
-	var formerSlot slot
-	if formerOwn, existed := base.translateAccount(r.epochRing, own); existed && base.members.isMember(formerOwn) {
-		formerSlot = base.slots[base.members.getSlotID(formerOwn, direction)]
+	if candidate.Host == route.Self {
+		r.nearest.settleSilently(id, candidate)
+		return true
 	}
-	formerCandidate, existed := base.translateAccount(r.epochRing, candidate.Account)
-	hasAgreed := existed && formerSlot.account == formerCandidate && formerSlot.host == candidate.Host
-	if !hasAgreed && candidate.Host != route.Self && (!r.isPunctual || candidate.Flags&route.Ring == 0) {
+	if !r.isPunctual || r.table.getHost(candidate).peer.hasNamedEpoch(r.epoch.Tag) {
+		return false // the peer may have copied its entries before it had one for this relay
+	}
+	formerOwn, ownExisted := base.translateAccount(r.epochRing, own)
+	formerCandidate, candidateExisted := base.translateAccount(r.epochRing, candidate.Account)
+	if !ownExisted || !candidateExisted || !base.members.isMember(formerOwn) {
+		return false
+	}
+	formerSlot := base.slots[base.members.getSlotID(formerOwn, direction)]
+	hasAgreed := formerSlot.account == formerCandidate && formerSlot.host == candidate.Host
+	wasBackup := candidate.Flags&route.Ring != 0 && base.measureGap(formerOwn, formerCandidate, direction) <= base.selector.getNearReach()
+	if !hasAgreed && !wasBackup {
 		return false
 	}
 	r.nearest.settleSilently(id, candidate)

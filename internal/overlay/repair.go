@@ -78,7 +78,7 @@ func (r *repairer) recheckSlot(id slotID) {
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
-	case exists && gap == 1 && getEntryKind(candidate) <= entryNearest: // a former neighbour has returned
+	case exists && gap == 1 && getEntryKind(candidate) <= entryNearest && current.flags&slotDeferred == 0: // a former neighbour has returned
 		r.nearest.settleSilently(id, candidate)
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
 		r.slots.addHint(id, contact{current.account, former.address})
@@ -178,7 +178,7 @@ func (r *repairTask) requestLink(running *task, candidate contact) bool {
 // startSearch looks up the member, for the accounts inside the slot's gap, if a lookup is worth it.
 func (r *repairTask) startSearch(running *task, gap int) bool {
 	isRetry := r.slots.slots[r.id].flags&slotRetried != 0
-	if gap == 1 || !isRetry && r.selector.isSmallGap(gap) {
+	if gap == 1 || !isRetry && r.selector.isGapWalkable(gap) {
 		return false
 	}
 	r.isSearching = r.tasks.startLookup(running, r.epochRing, forward.Request{Target: r.slots.getOwner(r.id), Scatter: isRetry})

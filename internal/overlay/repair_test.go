@@ -11,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-var seedCountFlag = flag.Int("seeds", 4, "number of seeds of TestRingConvergesAfterRandomFaults")
+var seedCountFlag = flag.Int("seeds", 8, "number of seeds of TestRingConvergesAfterRandomFaults and FuzzStateMachines")
 
 // generateTraffic sends a few requests per relay, from which silence is detected before any keepalive.
 func (m *mesh) generateTraffic() { m.sendRequests(m.active, m.listRunning(), 4*len(m.relays)) }
@@ -196,10 +196,14 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 	for seed := range uint64(*seedCountFlag) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			m := newMesh(t, meshOptions{
+			options := meshOptions{
 				seed: seed, relayCount: 12 + 12*int(seed%2), accountCount: 600, chooseHome: chooseSparseHome,
 				limits: getSmallLimits(), latency: 10 * time.Millisecond,
-			})
+			}
+			if chooseZipfHome := makeZipfChooser(options.relayCount, 0.6); seed/4%2 == 1 { // with exchanges
+				options.chooseHome = func(m *mesh) int { return max(chooseZipfHome(m)-m.Random.IntN(5)/4*options.relayCount, -1) }
+			}
+			m := newMesh(t, options)
 			m.Conditions.LossRate, m.Conditions.ReorderRate = 0.02, [...]float64{0.1, 0}[seed/2%2]
 			for range 60 {
 				m.applyRandomFault()
@@ -246,7 +250,7 @@ func (m *mesh) applyRandomFault() {
 		m.Heal()
 	case choice == 5:
 		m.activateNewestEpoch()
-		m.addEpoch(makeShuffledEpoch(m.tb, m.active, m.active.Snapshot))
+		m.addEpoch(makeRevisedEpoch(m.tb, m.active, [...]float64{0, 0.1, 1}[m.Random.IntN(3)]))
 	case choice == 6 && m.epochs[0] != m.active:
 		m.removeOldestEpoch()
 	case choice == 7 && len(relay.accounts) > 0:

@@ -94,8 +94,12 @@ type period struct {
 
 // pollTurn is pollTimer for the item at index among count items that are spread over span.
 func (s *scheduler) pollTurn(span period, index, count int) bool {
-	turn := span.start.Add(span.duration * time.Duration(index) / time.Duration(count))
-	return turn <= s.now || s.pollTimer(turn.Add(1-batchInterval).RoundUp(batchInterval))
+	return s.pollBatch(span.start.Add(span.duration * time.Duration(index) / time.Duration(count)))
+}
+
+// pollBatch is pollTimer for the start of the batch in which deadline falls.
+func (s *scheduler) pollBatch(deadline clock.Instant) bool {
+	return deadline <= s.now || s.pollTimer(deadline.Add(1-batchInterval).RoundUp(batchInterval))
 }
 
 // doubleDelay returns the next delay of an exponential back-off.

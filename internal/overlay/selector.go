@@ -57,6 +57,13 @@ func (s *ringSelector) scaleOffset(offset float64) int {
 // isSmallGap reports whether the reply to a link request covers gap, so that it needs no lookup.
 func (s *ringSelector) isSmallGap(gap int) bool { return gap <= s.estimateGap(contactsPerSide+1) }
 
+// isGapWalkable reports whether link requests and their redirects cross gap more cheaply than a lookup.
+// A bulk relay has a link to most relays that they name.
+func (s *ringSelector) isGapWalkable(gap int) bool {
+	const maxBulkWalk = 16 // live accounts
+	return s.isSmallGap(gap) || s.members.isBulk() && gap <= s.estimateGap(maxBulkWalk)
+}
+
 // updateBands adopts the offsets for the number of members, and a measured spacing unless it is near
 // the present one: a change moves every band, and the failure of a large relay must not cause that.
 func (s *ringSelector) updateBands(measuredSpacing int64) {
@@ -127,7 +134,7 @@ func (s *ringSelector) appendNearEntries(selected []route.Entry, own graph.Index
 			selected = append(selected, withFlags(entry, route.Ring))
 		}
 		count++
-		needsVerified, needsBackup = needsVerified && !isVerified(entry), needsBackup && entry.Host == nearest.Host
+		needsVerified, needsBackup = needsVerified && !isVerified(entry), needsBackup && s.table.getHost(entry).failsWith(s.table.getHost(nearest))
 	}
 	return selected
 }
@@ -180,40 +187,39 @@ func (s *ringSelector) appendRingEntries(selected []route.Entry, own graph.Index
 	return selected
 }
 
-// classifyOffer returns the ring flags that an entry for account on id would get, or 0.
-func (s *ringSelector) classifyOffer(account graph.Index, id route.Host) (flags route.Flags) {
-	var owners [sideCount]graph.Index // the members around account
-	var gaps [sideCount]int
-	rank := s.epoch.Addresses.Rank(account)
-	for direction := range sideCount {
-		own, exists := s.members.findNext(account, direction)
-		if !exists || own == account {
-			return 0
-		}
-		owners[direction], gaps[direction] = own, s.subtractRanks(rank, s.epoch.Addresses.Rank(own), direction)
-		if gaps[direction] <= s.getNearReach() {
-			flags |= s.classifyNearOffer(account, id, own, direction)
+// classifyOffer returns the ring flags that an entry for the account at rank would get, or 0. It fills
+// a band only within maxDeviation ranks of the ideal gap.
+func (s *ringSelector) classifyOffer(rank int, offered *host, maxDeviation int) (flags route.Flags) {
+	around, exists := s.members.findAround(rank)
+	if !exists {
+		return 0
+	}
+	for direction, member := range around {
+		if member.gap <= s.getNearReach() {
+			flags |= s.classifyNearOffer(s.epoch.Addresses.AccountAtRank(rank), offered, member.account, side(direction))
 		}
 	}
-	nearer := side(countTrue(gaps[counterclockwise] < gaps[clockwise]))
-	if flags == 0 && s.improvesBand(owners[nearer], nearer.getOpposite(), gaps[nearer], gaps[clockwise]+gaps[counterclockwise]) {
+	nearer := side(countTrue(around[counterclockwise].gap < around[clockwise].gap))
+	segmentLength := around[clockwise].gap + around[counterclockwise].gap
+	if flags == 0 && s.improvesBand(around[nearer].account, nearer.getOpposite(), around[nearer].gap, segmentLength, maxDeviation) {
 		return route.Ring
 	}
 	return flags
 }
 
 // classifyNearOffer is classifyOffer for the near entries of own, which lies in direction from account.
-func (s *ringSelector) classifyNearOffer(account graph.Index, id route.Host, own graph.Index, direction side) route.Flags {
+func (s *ringSelector) classifyNearOffer(account graph.Index, offered *host, own graph.Index, direction side) route.Flags {
 	s.spendBudget(entryCost)
-	nearerCount, nearerHost := 0, route.Self
+	var nearerCount int
+	var nearerHost *host
 	for entry := range s.table.walkLive(account, direction) {
 		if entry.Host == route.Self {
 			break
 		}
-		if nearerCount > 0 && (entry.Host != nearerHost || entry.Host == id) {
+		if nearerCount > 0 && (!s.table.getHost(entry).failsWith(nearerHost) || offered.failsWith(nearerHost)) {
 			return 0
 		}
-		nearerCount, nearerHost = nearerCount+1, entry.Host
+		nearerCount, nearerHost = nearerCount+1, s.table.getHost(entry)
 	}
 	switch {
 	case nearerCount == 0:
@@ -225,12 +231,12 @@ func (s *ringSelector) classifyNearOffer(account graph.Index, id route.Host, own
 }
 
 // improvesBand reports whether an entry at gap from own would fill a band, or replace a poor entry.
-func (s *ringSelector) improvesBand(own graph.Index, direction side, gap, segmentLength int) bool {
+func (s *ringSelector) improvesBand(own graph.Index, direction side, gap, segmentLength, maxDeviation int) bool {
 	for level, offered := range s.bands {
 		if gap < offered.minGap || gap > offered.maxGap {
 			continue
 		}
-		if !s.isBandKept(level, segmentLength) || level >= s.countLevels(own) {
+		if offered.measureDeviation(gap) > maxDeviation || !s.isBandKept(level, segmentLength) || level >= s.countLevels(own) {
 			return false
 		}
 		_, presentGap := s.findBandEntry(own, direction, offered)

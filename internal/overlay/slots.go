@@ -28,6 +28,9 @@ type slot struct {
 	searchedLevels uint16
 }
 
+// backupLevelBit is the bit of slot.searchedLevels for the first level above the nearest entry.
+const backupLevelBit = 1 << 1
+
 type slotFlags uint8
 
 const (
@@ -230,7 +233,11 @@ func (t *slotTable) retryDeferredSlots() {
 	}
 	t.retryDelay = doubleDelay(t.retryDelay, 2*minRetryDelay, maxRetryDelay)
 	for _, id := range t.deferred {
-		if t.slots[id].flags&slotDeferred != 0 {
+		switch flags := t.slots[id].flags; {
+		case flags&slotDeferred == 0:
+		case flags&slotRetried == 0 && t.members.isBulk(): // usually the neighbour had yet to notice a failure
+			t.scheduleRepair(id, slotRetried)
+		default:
 			t.scheduleRepair(id, slotNeedsLookup|slotRetried)
 		}
 	}

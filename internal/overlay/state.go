@@ -20,6 +20,7 @@ type services struct {
 	holder    *linkHolder
 	tasks     *taskRunner
 	claims    *claimChecker
+	worker    *signatureWorker
 
 	reportHosting func(held *epoch.Epoch, account graph.Index, isHosted bool)
 	ringRevision  uint64 // see forward.Topology
@@ -69,7 +70,8 @@ func (e *epochState) publishMember(account graph.Index) {
 		e.challengeEntry(entry) // decides which home is stale
 		e.table.deleteEntry(entry)
 	}
-	e.members.published.Put(e.table.insertEntry(account, route.Self, 0))
+	e.table.insertEntry(account, route.Self, 0)
+	e.members.markPublished(account)
 	e.reportHosting(e.epoch, account, true)
 }
 
@@ -77,6 +79,17 @@ func (e *epochState) publishMember(account graph.Index) {
 func (e *epochState) challengeEntry(entry route.Entry) {
 	if entry.Host != route.Self && entry.Peer != route.Unbound {
 		e.claims.requestClaim(e.makeClaimKey(e.table.getHost(entry).peer, entry.Account))
+	}
+}
+
+// verifyEntry is challengeEntry for an entry that is not verified, if reason admits the check.
+func (e *epochState) verifyEntry(entry route.Entry, reason checkReason) {
+	if entry.Host == route.Self || entry.Peer == route.Unbound || isVerified(entry) {
+		return
+	}
+	key := e.makeClaimKey(e.table.getHost(entry).peer, entry.Account)
+	if !e.claims.isPending(key) && e.claims.admitCheck(key.peer, reason) {
+		e.claims.requestClaim(key)
 	}
 }
 

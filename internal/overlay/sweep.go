@@ -106,9 +106,9 @@ func (s *sweeper) sweepEntries() {
 
 // selectSegment appends the ring entries between the two members around account.
 func (s *sweeper) selectSegment(selected []route.Entry, account graph.Index) []route.Entry {
-	for direction := range sideCount {
-		if own, exists := s.members.findNext(account, direction); exists {
-			selected = s.selector.appendRingEntries(selected, own, direction.getOpposite())
+	if around, exists := s.members.findAround(s.epoch.Addresses.Rank(account)); exists {
+		for direction, member := range around {
+			selected = s.selector.appendRingEntries(selected, member.account, side(direction).getOpposite())
 		}
 	}
 	return selected

@@ -73,7 +73,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 	outbox := &bulkOutbox{services: shared}
 	v.exchanger = &exchanger{
 		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1,
-		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, outbox: outbox},
+		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer, outbox: outbox},
 	}
 	v.follows = &followSelection{epochState: state}
 	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, startAt: clock.Never}

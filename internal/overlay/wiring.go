@@ -72,10 +72,11 @@ func newServices(env *environment, config Config) *services {
 		environment: env, sender: config.Sender, accounts: s.accounts, peers: s.peers,
 		announcer: s.announcer, dialer: s.dialer, discovery: s.discovery, holder: s.holder,
 	}
+	s.worker = &signatureWorker{environment: env, offload: config.Offload}
 	s.claims = &claimChecker{
-		environment: env, peers: s.peers, announcer: s.announcer, offload: config.Offload,
-		routineBudget: ratelimit.NewBucket(claimsPerSecond, claimsPerSecond),
-		requested:     map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
+		environment: env, peers: s.peers, announcer: s.announcer, worker: s.worker,
+		routineBudget: ratelimit.NewBucket(claimsPerSecond, claimBurst), retryBudget: ratelimit.NewBucket(claimsPerSecond, claimBurst),
+		requested: map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
 	}
 	return s
 }

@@ -41,14 +41,17 @@ func newChunk(entries []packedEntry) chunk {
 	return chunk{entries, minRadius}
 }
 
-// locate returns the offset of the first entry at or after angle.
-func (c *chunk) locate(angle geometry.Angle) (offset int, found bool) {
-	for offset := range c.entries {
-		if current := c.entries[offset].address.Angle; current >= angle {
-			return offset, current == angle
-		}
+// locate returns the offset of the first entry at or after angle. It starts at the offset guess,
+// since angles are about evenly spaced and each cache line that it reads may be a miss.
+func (c *chunk) locate(angle geometry.Angle, guess int) (offset int, found bool) {
+	offset = guess
+	for offset > 0 && c.entries[offset-1].address.Angle >= angle {
+		offset--
 	}
-	return len(c.entries), false
+	for offset < len(c.entries) && c.entries[offset].address.Angle < angle {
+		offset++
+	}
+	return offset, offset < len(c.entries) && c.entries[offset].address.Angle == angle
 }
 
 func (c *chunk) insert(offset int, entry packedEntry) {

@@ -92,7 +92,7 @@ func (t *Table) findHostedGap(angle geometry.Angle, bound uint64) uint64 {
 		at := start.enter(step)
 		for range t.entryCount {
 			at = t.wrap(at)
-			entry := t.chunks[at.chunk].entries[at.offset]
+			entry := t.getChunk(at.chunk).entries[at.offset]
 			gap := measureArc(angle, entry.address.Angle, step)
 			if gap >= min(bound, halfTurn+1) {
 				break
@@ -149,7 +149,7 @@ func (t *Table) findClosest(
 		state.unusableCount = 0
 		for range len(t.chunks) + 1 { // the first chunk can be entered again from its other end
 			at = t.wrap(at)
-			current := &t.chunks[at.chunk]
+			current := t.getChunk(at.chunk)
 			if state.unusableCount >= maxUnusable || !state.canImprove(current.entries[at.offset].address.Angle, step, t.minRadius) {
 				break
 			}

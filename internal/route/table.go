@@ -50,7 +50,9 @@ const Unbound link.Peer = math.MaxUint32
 // Entries are kept in short sorted chunks. An update moves at most one chunk, and a search
 // skips every chunk whose innermost radius cannot make up for its angular gap.
 type Table struct {
-	chunks      []chunk          // none is empty
+	pool        []chunk          // in any order, so that adding or removing a chunk moves no pointers
+	freeChunks  []int32          // indexes into pool
+	chunks      []int32          // indexes into pool, in ring order; no chunk is empty
 	firstAngles []geometry.Angle // of each chunk; separate, so that a search touches few cache lines
 	minRadius   geometry.Radius  // at most the radius of every entry
 	entryCount  int
@@ -93,7 +95,12 @@ func (t *Table) locate(angle geometry.Angle) (position, bool) {
 	if found || index == 0 {
 		return position{index, 0}, found
 	}
-	offset, found := t.chunks[index-1].locate(angle)
+	first, end := uint64(t.firstAngles[index-1]), uint64(1<<32)
+	if index < len(t.firstAngles) {
+		end = uint64(t.firstAngles[index])
+	}
+	current := t.getChunk(index - 1)
+	offset, found := current.locate(angle, int((uint64(angle)-first)*uint64(len(current.entries))/(end-first)))
 	return position{index - 1, offset}, found
 }
 
@@ -108,7 +115,7 @@ func (t *Table) Get(address geometry.Address) (Entry, bool) {
 // GetStored returns the entry with that address, even if it is dormant.
 func (t *Table) GetStored(address geometry.Address) (Entry, bool) {
 	if at, found := t.locate(address.Angle); found {
-		return t.unpack(t.chunks[at.chunk].entries[at.offset]), true
+		return t.unpack(t.getChunk(at.chunk).entries[at.offset]), true
 	}
 	return Entry{}, false
 }
@@ -124,7 +131,8 @@ func (t *Table) Put(entry Entry) {
 	if t.entryCount == 0 {
 		*t = Table{
 			peers:       t.peers,
-			chunks:      []chunk{newChunk([]packedEntry{packEntry(entry)})},
+			chunks:      []int32{0},
+			pool:        []chunk{newChunk([]packedEntry{packEntry(entry)})},
 			firstAngles: []geometry.Angle{entry.Address.Angle},
 			minRadius:   entry.Address.Radius,
 			entryCount:  1,
@@ -132,7 +140,7 @@ func (t *Table) Put(entry Entry) {
 		return
 	}
 	at, found := t.locate(entry.Address.Angle)
-	current := &t.chunks[at.chunk]
+	current := t.getChunk(at.chunk)
 	current.minRadius = min(current.minRadius, entry.Address.Radius)
 	t.minRadius = min(t.minRadius, entry.Address.Radius)
 	switch {
@@ -148,12 +156,36 @@ func (t *Table) Put(entry Entry) {
 	}
 }
 
+func (t *Table) getChunk(index int) *chunk { return &t.pool[t.chunks[index]] }
+
 func (t *Table) splitChunk(index int) {
-	entries := t.chunks[index].entries
+	entries := t.getChunk(index).entries
 	lower, upper := slices.Clone(entries[:len(entries)/2]), slices.Clone(entries[len(entries)/2:])
-	t.chunks[index] = newChunk(lower)
-	t.chunks = slices.Insert(t.chunks, index+1, newChunk(upper))
+	*t.getChunk(index) = newChunk(lower)
+	added := int32(len(t.pool))
+	if last := len(t.freeChunks) - 1; last >= 0 {
+		added, t.freeChunks = t.freeChunks[last], t.freeChunks[:last]
+	} else {
+		t.pool = append(t.pool, chunk{})
+	}
+	t.pool[added] = newChunk(upper)
+	t.chunks = slices.Insert(t.chunks, index+1, added)
 	t.firstAngles = slices.Insert(t.firstAngles, index+1, upper[0].address.Angle)
+}
+
+// FindAround returns the stored entries before and after angle, unless the table is empty. An entry
+// at angle is one of them only if it is the table's only entry.
+func (t *Table) FindAround(angle geometry.Angle) (before, after Entry, found bool) {
+	if t.entryCount == 0 {
+		return Entry{}, Entry{}, false
+	}
+	at, isOccupied := t.locate(angle)
+	previous := t.wrap(position{at.chunk, at.offset - 1})
+	if isOccupied {
+		at.offset++
+	}
+	at = t.wrap(at)
+	return t.unpack(t.getChunk(previous.chunk).entries[previous.offset]), t.unpack(t.getChunk(at.chunk).entries[at.offset]), true
 }
 
 // Delete removes the entry with that address, if there is one.
@@ -163,8 +195,9 @@ func (t *Table) Delete(address geometry.Address) {
 		return
 	}
 	t.entryCount--
-	remaining := slices.Delete(t.chunks[at.chunk].entries, at.offset, at.offset+1)
+	remaining := slices.Delete(t.getChunk(at.chunk).entries, at.offset, at.offset+1)
 	if len(remaining) == 0 {
+		*t.getChunk(at.chunk), t.freeChunks = chunk{}, append(t.freeChunks, t.chunks[at.chunk])
 		t.chunks = slices.Delete(t.chunks, at.chunk, at.chunk+1)
 		t.firstAngles = slices.Delete(t.firstAngles, at.chunk, at.chunk+1)
 		return
@@ -172,28 +205,28 @@ func (t *Table) Delete(address geometry.Address) {
 	if len(remaining) <= cap(remaining)/2-chunkGrowth/2 {
 		remaining = slices.Clone(remaining)
 	}
-	t.chunks[at.chunk], t.firstAngles[at.chunk] = newChunk(remaining), remaining[0].address.Angle
+	*t.getChunk(at.chunk), t.firstAngles[at.chunk] = newChunk(remaining), remaining[0].address.Angle
 }
 
 // DeleteFunc removes every entry for which shouldDelete returns true, and merges sparse chunks
 // to release their memory. shouldDelete must not use the table.
 func (t *Table) DeleteFunc(shouldDelete func(Entry) bool) {
-	chunks := t.chunks
-	*t = Table{chunks: chunks[:0], firstAngles: t.firstAngles[:0], minRadius: t.minRadius, peers: t.peers}
-	for _, current := range chunks {
+	former := *t
+	*t = Table{minRadius: t.minRadius, peers: t.peers}
+	for _, index := range former.chunks {
+		current := former.pool[index]
 		remaining := slices.DeleteFunc(current.entries, func(entry packedEntry) bool { return shouldDelete(t.unpack(entry)) })
 		if len(remaining) == 0 {
 			continue
 		}
 		t.entryCount += len(remaining)
-		if last := len(t.chunks) - 1; last >= 0 && len(t.chunks[last].entries)+len(remaining) <= maxChunkSize*3/4 {
-			t.chunks[last] = newChunk(slices.Concat(t.chunks[last].entries, remaining))
+		if last := len(t.pool) - 1; last >= 0 && len(t.pool[last].entries)+len(remaining) <= maxChunkSize*3/4 {
+			t.pool[last] = newChunk(slices.Concat(t.pool[last].entries, remaining))
 			continue
 		}
-		t.chunks = append(t.chunks, chunk{remaining, current.minRadius})
+		t.chunks, t.pool = append(t.chunks, int32(len(t.pool))), append(t.pool, chunk{remaining, current.minRadius})
 		t.firstAngles = append(t.firstAngles, remaining[0].address.Angle)
 	}
-	clear(chunks[len(t.chunks):])
 }
 
 // All yields the entries in ascending order of angle.
@@ -237,7 +270,7 @@ func (t *Table) walk(start geometry.Angle, step direction, includesDormant bool)
 		}
 		for range t.entryCount {
 			at = t.wrap(at)
-			entry := t.unpack(t.chunks[at.chunk].entries[at.offset])
+			entry := t.unpack(t.getChunk(at.chunk).entries[at.offset])
 			if (includesDormant || entry.Peer != Unbound) && !yield(entry) {
 				return
 			}
@@ -250,9 +283,9 @@ func (t *Table) walk(start geometry.Angle, step direction, includesDormant bool)
 func (t *Table) wrap(at position) position {
 	if at.offset < 0 {
 		previous := (at.chunk + len(t.chunks) - 1) % len(t.chunks)
-		return position{previous, len(t.chunks[previous].entries) - 1}
+		return position{previous, len(t.getChunk(previous).entries) - 1}
 	}
-	if at.offset >= len(t.chunks[at.chunk].entries) {
+	if at.offset >= len(t.getChunk(at.chunk).entries) {
 		return position{(at.chunk + 1) % len(t.chunks), 0}
 	}
 	return at

@@ -1,0 +1,140 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// newZipfMesh returns a converged mesh at 80 ms whose last relay hosts 3,000 accounts. Its peers
+// advertise so few accounts that routes depend on the ring.
+func newZipfMesh(t *testing.T) (*mesh, *testRelay) {
+	const relayCount = 24
+	m := newConvergedMesh(t, meshOptions{
+		relayCount: relayCount, accountCount: 10_000, chooseHome: makeZipfChooser(relayCount, 0.3),
+		limits: getSmallLimits(), latency: 40 * time.Millisecond,
+	})
+	return m, m.relays[relayCount-1]
+}
+
+func (r *testRelay) countRequests() int {
+	return int(r.overlay.counters.lookups.Value + r.overlay.counters.linkRequests.Value)
+}
+
+func TestGreedyRoutesSucceedWithZipfPlacement(t *testing.T) {
+	t.Parallel()
+	m, _ := newZipfMesh(t)
+	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
+	}
+}
+
+func TestRestartedLargeRelayJoinsByExchanges(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	large.remembered = large.overlay.ListRememberedEndpoints()
+	large.Kill()
+	m.generateTraffic()
+	m.RunFor(15 * time.Second)
+	large.Restart()
+	m.waitForRing(m.active, 3*time.Second)
+	if !m.RunUntil(time.Second, large.overlay.IsJoined) {
+		t.Error("the relay has not joined")
+	}
+	m.RunFor(2 * releaseDelay)
+	if count, limit := large.countRequests(), len(large.accounts)/2; count > limit {
+		t.Errorf("the relay made %d lookups and link requests, expected at most %d", count, limit)
+	}
+	m.requireDelivery(m.active, m.relays)
+}
+
+func TestLargeRelayResumesWithItsEntries(t *testing.T) {
+	for name, fault := range map[string]struct{ begin, end func(*mesh, *testRelay) }{
+		"pause":     {func(_ *mesh, r *testRelay) { r.Pause() }, func(_ *mesh, r *testRelay) { r.Resume() }},
+		"partition": {func(m *mesh, r *testRelay) { m.Partition(r.Host) }, func(m *mesh, _ *testRelay) { m.Heal() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m, large := newZipfMesh(t)
+			fault.begin(m, large)
+			m.generateTraffic()
+			m.RunFor(90 * time.Second) // every link times out
+			requestCount := large.countRequests()
+			fault.end(m, large)
+			m.waitForRing(m.active, 4*time.Second)
+			m.requireDelivery(m.active, m.relays)
+			if count := int(large.overlay.counters.linksResumed.Value); count != len(m.relays)-1 {
+				t.Errorf("%d links resumed, expected %d", count, len(m.relays)-1)
+			}
+			if count, limit := large.countRequests()-requestCount, len(large.accounts); count > limit {
+				t.Errorf("the relay made %d lookups and link requests, expected at most %d", count, limit)
+			}
+		})
+	}
+}
+
+func TestDormantEntriesDoNotReturnAfterAChangeOfAccounts(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 6, accountCount: 120})
+	changed := m.relays[5]
+	m.Partition(changed.Host)
+	m.generateTraffic()
+	m.RunFor(90 * time.Second)
+	removed, _ := m.active.Snapshot.FindID(changed.accounts[0].ID)
+	changed.removeAccount(changed.accounts[0].ID)
+	m.Heal()
+	m.waitForRing(m.active, 8*time.Second)
+	for _, relay := range m.relays {
+		if entry, exists := relay.overlay.views.active.table.getEntry(removed); exists {
+			t.Errorf("relay %d has the entry %+v of a removed account", relay.Index, entry)
+		}
+	}
+}
+
+func TestDormantEntriesExpire(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 6, accountCount: 120})
+	m.relays[5].Kill()
+	m.RunFor(2 * dormantLifetime)
+	for _, relay := range m.listRunning() {
+		routes := relay.overlay.Table(m.active)
+		if count := routes.Len() - len(slices.Collect(routes.All())); count > 0 || len(relay.overlay.hosts.freeIDs) == 0 {
+			t.Errorf("relay %d keeps %d dormant entries, or their host's number", relay.Index, count)
+		}
+	}
+}
+
+func TestSupersededEpochIsRebuiltWhileTheActiveOneHasWork(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	superseded := m.active
+	m.activateEpoch(m.addShuffledEpoch(0))
+	m.waitForRing(m.active, 5*time.Second)
+	large.Restart()
+	m.RunUntil(5*time.Second, large.overlay.IsJoined)
+	active, ring := large.overlay.views.active, listRing(superseded, m.relays)
+	for deadline := m.Now().Add(3 * time.Second); checkRing(superseded, ring) != nil; m.RunFor(50 * time.Millisecond) {
+		if m.Now() > deadline {
+			t.Fatal(checkRing(superseded, ring))
+		}
+		for id := range slotID(len(active.slots.slots)) {
+			active.nearest.endAgreement(id, active.slots.slots[id].account)
+		}
+	}
+}
+
+func TestSignatureChecksOfALargeRelayAreBounded(t *testing.T) {
+	t.Parallel()
+	const duration = 2 * time.Second
+	m, large := newZipfMesh(t)
+	before := large.overlay.counters.claimsVerified.Value
+	for range duration / (100 * time.Millisecond) {
+		for entry := range large.overlay.Table(m.active).All() {
+			large.overlay.VerifyEntry(m.Now(), m.active, entry, false)
+		}
+		m.RunFor(100 * time.Millisecond)
+	}
+	if count, limit := large.overlay.counters.claimsVerified.Value-before, uint64(claimBurst+claimsPerSecond*int(duration/time.Second)+probationClaimCount*len(m.relays)); count < limit/16 || count > limit {
+		t.Errorf("%d signatures were checked, expected %d to %d", count, limit/16, limit)
+	}
+}
