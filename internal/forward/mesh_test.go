@@ -39,8 +39,8 @@ type testRelay struct {
 	deadEndCount int
 }
 
-func (r *testRelay) Table(*epoch.Epoch) *route.Table                      { return &r.table }
-func (r *testRelay) GetRingRevision() uint64                              { return uint64(r.table.Len()) }
+func (r *testRelay) Table(*epoch.Epoch) *route.Table                            { return &r.table }
+func (r *testRelay) GetRingRevision() uint64                                    { return uint64(r.table.Len()) }
 func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry, bool) {}
 
 func (r *testRelay) ReportDeadEnd(clock.Instant, *epoch.Epoch, graph.Index) { r.deadEndCount++ }

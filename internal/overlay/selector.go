@@ -107,6 +107,10 @@ func (s *ringSelector) countLevels(own graph.Index) int {
 	return len(s.offsets)
 }
 
+// seeksBackups reports whether the offsets include backupOffset. Otherwise only a ring entry that
+// exists anyway, such as a former nearest one, serves as a backup.
+func (s *ringSelector) seeksBackups() bool { return len(s.offsets) > 1 && s.offsets[1] == backupOffset }
+
 // isBandKept reports whether a level has a band within a segment of segmentLength ranks.
 func (s *ringSelector) isBandKept(level, segmentLength int) bool {
 	kept := s.bands[level]
@@ -130,7 +134,7 @@ func (s *ringSelector) appendNearEntries(selected []route.Entry, own graph.Index
 		switch {
 		case count == 0, needsVerified && isVerified(entry) && entry.Flags&route.Nearest != 0:
 			selected = append(selected, withFlags(entry, nearestFlags))
-		case needsBackup && (entry.Flags&route.Ring != 0 || s.measureGap(nearest.Account, entry.Account, direction) <= s.estimateGap(maxBackupOffset)):
+		case needsBackup && (entry.Flags&route.Ring != 0 || s.seeksBackups() && s.measureGap(nearest.Account, entry.Account, direction) <= s.estimateGap(maxBackupOffset)):
 			selected = append(selected, withFlags(entry, route.Ring))
 		}
 		count++
@@ -224,7 +228,7 @@ func (s *ringSelector) classifyNearOffer(account graph.Index, offered *host, own
 	switch {
 	case nearerCount == 0:
 		return nearestFlags
-	case nearerCount < maxNearEntries && s.countLevels(own) > 1:
+	case nearerCount < maxNearEntries && s.seeksBackups() && s.countLevels(own) > 1:
 		return route.Ring
 	}
 	return 0
