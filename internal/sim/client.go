@@ -29,6 +29,8 @@ type client struct {
 	retries   []message.ID        // failed messages whose retry is not confirmed yet
 	retryable map[message.ID]bool // known to be saved, and not retried yet
 
+	isMoving bool // from the export of its account to the import
+
 	connection connection
 }
 
@@ -56,6 +58,18 @@ func (w *world) addClient(account workload.Account) {
 	}
 }
 
+// scheduleInput runs action after delay, in the process of the relay that is then the account's home.
+func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instant)) {
+	home := c.relay
+	home.scheduleInput(delay, func(now clock.Instant) {
+		if c.relay == home {
+			action(now)
+		} else {
+			c.scheduleInput(0, action)
+		}
+	})
+}
+
 func (c *client) openSession(now clock.Instant) {
 	service, handle := c.relay.node.Delivery, c.relay.world.plan.Workload.Handles[c.account]
 	session, err := service.Authenticate(handle, message.HashToken(handle))
@@ -63,7 +77,7 @@ func (c *client) openSession(now clock.Instant) {
 		_, err = service.Watch(session, c.scheduleRead)
 	}
 	if err != nil { // the account may be in no epoch that the relay holds yet
-		c.relay.scheduleInput(pollInterval, c.openSession)
+		c.scheduleInput(pollInterval, c.openSession)
 		return
 	}
 	c.connection = connection{session: session, isOpen: true}
@@ -91,7 +105,7 @@ func (c *client) enqueueSend(number history.Number) {
 		return
 	}
 	c.sends = append(c.sends, s)
-	c.relay.scheduleInput(0, c.submitSends)
+	c.scheduleInput(0, c.submitSends)
 }
 
 // submitSends pipelines first attempts. A repeated send blocks the later ones, since it can be
@@ -135,7 +149,7 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 		c.removeSend(s)
 		c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, s.number, saved) })
 	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
-		c.relay.scheduleInput(repeatInterval, func(now clock.Instant) {
+		c.scheduleInput(repeatInterval, func(now clock.Instant) {
 			s.isWaiting = false
 			c.submitSends(now)
 		})
@@ -144,7 +158,7 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 		c.abandonSend(s, string(code), code != message.CodeUnavailable && s.attemptCount == 1)
 	}
 	if s.attemptCount > 1 {
-		c.relay.scheduleInput(0, c.submitSends)
+		c.scheduleInput(0, c.submitSends)
 	}
 }
 
@@ -166,7 +180,7 @@ func (c *client) scheduleRead() {
 	if w := c.relay.world; w.plan.QuietAt > 0 { // the liveness checks time the relays, not the clients
 		delay = min(delay, max(w.plan.QuietAt-w.getOffset(c.relay.Now()), 0))
 	}
-	c.relay.scheduleInput(delay, c.readEvents)
+	c.scheduleInput(delay, c.readEvents)
 }
 
 // readEvents continues from the client's cursor, which must stay valid through every fault.
@@ -200,7 +214,7 @@ func (c *client) handleEvent(event *message.Event) {
 	}
 	if !c.connection.isAcknowledgeScheduled {
 		c.connection.isAcknowledgeScheduled = true
-		c.relay.scheduleInput(acknowledgeDelay, c.acknowledgeEvents)
+		c.scheduleInput(acknowledgeDelay, c.acknowledgeEvents)
 	}
 }
 
@@ -213,7 +227,7 @@ func (c *client) acknowledgeEvents(now clock.Instant) {
 
 // scheduleRetry waits up to 13 s, so that retries race with the settlement of unknown outcomes.
 func (c *client) scheduleRetry(id message.ID) {
-	c.relay.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
+	c.scheduleInput(time.Duration(id[0])*50*time.Millisecond, func(now clock.Instant) {
 		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isRetrySubmitted = true })
 		c.relay.node.Delivery.Retry(now, c.connection.session, id, func(_ message.Saved, err error) {
 			c.relay.logger.Debug("retry", "id", id, "error", err)
@@ -227,8 +241,8 @@ func (c *client) scheduleRetry(id message.ID) {
 
 // repeatOrReport handles the result of a request that a relay may refuse only temporarily.
 func (c *client) repeatOrReport(request string, err error, repeat func(clock.Instant)) {
-	if getCode(err).IsTemporary() {
-		c.relay.scheduleInput(repeatInterval, repeat)
+	if code := getCode(err); code.IsTemporary() || code == message.CodeForbidden && c.isMoving {
+		c.scheduleInput(repeatInterval, repeat)
 	} else if err != nil {
 		c.relay.reportViolation("P7: %s of account %d on relay %d: %v", request, c.account, c.relay.Index, err)
 	}

@@ -29,6 +29,7 @@ const (
 	RestartReplicas workload.Action = "restart_replicas"
 
 	ShutDown      workload.Action = "shut_down"   // stops the process cleanly, which takes a write to the keys directory
+	Suspend       workload.Action = "suspend"     // workload.Pause for the whole machine, which then receives nothing
 	TakeBackup    workload.Action = "take_backup" // of the keys and data directories
 	FillDisk      workload.Action = "fill_disk"
 	FailWrites    workload.Action = "fail_writes"
@@ -107,7 +108,11 @@ func (w *world) replacePartition(fault workload.Fault) {
 
 func (r *relay) injectFault(action workload.Action) {
 	switch action {
+	case Suspend:
+		r.injectFault(workload.Pause)
+		r.DropsWhilePaused = true
 	case workload.Pause, workload.Outage:
+		r.DropsWhilePaused = false
 		if r.IsRunning() {
 			r.pausedAt = r.Now()
 		}

@@ -45,6 +45,10 @@ type Plan struct {
 	RelaysPerMachine int
 	DegradedCapacity simnet.Capacity
 
+	Moves        []Move
+	Replacements []Replacement
+	ClockSteps   []ClockStep
+
 	// QuietAt, if positive, is the offset by which every fault has ended and every relay has had
 	// time to embed the last epoch. It enables the liveness checks.
 	QuietAt time.Duration

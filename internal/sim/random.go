@@ -27,6 +27,7 @@ type generator struct {
 	pairs  [][2]workload.Account // the conversations that carry most messages
 
 	hasDiskLoss bool
+	quietAfter  time.Duration // the end of the changes that are not in load.Faults
 }
 
 // NewRandomPlan returns the scenario of seed: a small mesh whose limits force multi-hop routes, a
@@ -35,10 +36,30 @@ type generator struct {
 func NewRandomPlan(seed uint64) *Plan {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 1)), load: new(workload.Workload)}
 	g.load.RelayCount = choose(g, 3, 4, 6, 10, 16, 24, 32)
+	if seed >= FirstAccountSeed { // a relay then still has two peers with right clocks
+		g.load.RelayCount = max(g.load.RelayCount, 6)
+	}
 	g.plan = NewPlan(seed, g.load, epochtest.New(8+g.load.RelayCount*choose(g, 1, 1, 3), seed))
 	g.placeAccounts()
 	g.drawEnvironment()
 	g.scaleLimits()
+	if seed >= FirstAccountSeed {
+		g.addAccountFaults()
+	} else {
+		g.addRelayFaults()
+	}
+	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
+	g.orphanEpochs()
+	g.plan.QuietAt = g.computeQuietOffset()
+	g.addSends(0, faultPeriod, 150)
+	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
+	g.addSends(g.plan.QuietAt+recoveryTimeout, 2*time.Second, 30)
+	g.removeSendsNearReplacements()
+	slices.SortStableFunc(g.load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
+	return g.plan
+}
+
+func (g *generator) addRelayFaults() {
 	for _, addFaults := range []func(){
 		g.addProcessFaults, g.addPartitions, g.addDegradation, g.addDiskLoss, g.addDiskErrors, g.addEpochs,
 	} {
@@ -53,14 +74,6 @@ func NewRandomPlan(seed uint64) *Plan {
 	if !g.hasDiskLoss && g.IntN(2) == 0 {
 		g.addRollback()
 	}
-	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })
-	g.orphanEpochs()
-	g.plan.QuietAt = g.computeQuietOffset()
-	g.addSends(0, faultPeriod, 150)
-	g.addSends(0, g.plan.QuietAt+recoveryTimeout, 50)
-	g.addSends(g.plan.QuietAt+recoveryTimeout, 2*time.Second, 30)
-	slices.SortStableFunc(g.load.Trace, func(a, b workload.Send) int { return cmp.Compare(a.OffsetMS, b.OffsetMS) })
-	return g.plan
 }
 
 func choose[T any](g *generator, options ...T) T { return options[g.IntN(len(options))] }
@@ -170,14 +183,14 @@ func (g *generator) addEpochs() {
 // own random stream, so that the rest of a seed's scenario does not depend on it.
 func (g *generator) orphanEpochs() {
 	random := rand.New(rand.NewPCG(g.plan.Seed, 2))
-	if len(g.plan.Epochs) > 1 && random.IntN(6) == 0 {
+	if len(g.plan.Epochs) > 1 && len(g.plan.Replacements) == 0 && random.IntN(6) == 0 {
 		g.plan.UploadDelay = 20 * time.Minute >> (2 * random.IntN(4))
 	}
 }
 
 // computeQuietOffset allows the slowest relay to embed every epoch after the last fault.
 func (g *generator) computeQuietOffset() time.Duration {
-	offset := faultPeriod
+	offset := max(faultPeriod, g.quietAfter)
 	for _, fault := range g.load.Faults {
 		offset = max(offset, fault.Offset)
 	}

@@ -37,16 +37,18 @@ type SeedFailure struct {
 	Error string `json:"error"`
 }
 
-// RunSweep runs the random scenarios of seedCount seeds from firstSeed on. It uses only the
+// RunSweep runs the random scenarios of seedCount seeds from firstSeed on, and a quarter as many that
+// change accounts and clocks. It uses only the
 // Workers and Progress of options.
 func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Options) (*Sweep, error) {
 	sweep := &Sweep{Failures: []SeedFailure{}, Counters: map[string]uint64{}}
 	var mutex sync.Mutex
-	parallel.ForEachChunk(options.Workers, seedCount, 1, func(_, index, _ int) {
+	seeds := listSeeds(firstSeed, seedCount)
+	parallel.ForEachChunk(options.Workers, len(seeds), 1, func(_, index, _ int) {
 		if ctx.Err() != nil {
 			return
 		}
-		seed := firstSeed + uint64(index)
+		seed := seeds[index]
 		result, err := CheckSeed(ctx, seed)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -55,12 +57,23 @@ func RunSweep(ctx context.Context, firstSeed uint64, seedCount int, options Opti
 			fmt.Fprintf(options.Progress, "seed %d failed\n", seed)
 		}
 		if options.Progress != nil && sweep.Seeds%500 == 0 {
-			fmt.Fprintf(options.Progress, "%d of %d seeds, %d failed\n", sweep.Seeds, seedCount, len(sweep.Failures))
+			fmt.Fprintf(options.Progress, "%d of %d seeds, %d failed\n", sweep.Seeds, len(seeds), len(sweep.Failures))
 		}
 	})
 	slices.SortFunc(sweep.Failures, func(a, b SeedFailure) int { return cmp.Compare(a.Seed, b.Seed) })
 	sweep.MeanHops = float64(sweep.hopCount) / float64(max(sweep.Delivered, 1))
 	return sweep, ctx.Err()
+}
+
+// listSeeds returns count seeds from first on, and one from FirstAccountSeed on for every fourth of them.
+func listSeeds(first uint64, count int) (seeds []uint64) {
+	for seed := first; seed < first+uint64(count); seed++ {
+		seeds = append(seeds, seed)
+		if seed%4 == 0 && seed < FirstAccountSeed {
+			seeds = append(seeds, FirstAccountSeed+seed/4)
+		}
+	}
+	return seeds
 }
 
 // CheckSeed runs the random scenario of seed. Its error covers broken promises and panics.

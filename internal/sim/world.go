@@ -102,6 +102,7 @@ func newWorld(plan *Plan, options Options) (*world, error) {
 	}
 	groups := load.GroupByRelay()
 	parallel.ForEachChunk(options.Workers, len(groups), 1, func(_, index, _ int) { w.relays[index].deriveAccounts(groups[index]) })
+	w.assignReplacedKeys()
 	for _, row := range load.Trace {
 		w.addClient(row.Sender)
 		w.addClient(row.Recipient)
@@ -147,6 +148,7 @@ func (w *world) runTrace(ctx context.Context) {
 	for _, fault := range w.plan.Workload.ListFaultsWithRecovery() {
 		w.network.After(fault.Offset, func() { w.injectFault(fault) })
 	}
+	w.scheduleAccountChanges()
 	end := w.plan.Workload.Duration()
 	if w.plan.QuietAt > 0 {
 		end = max(end, w.plan.QuietAt+recoveryTimeout)

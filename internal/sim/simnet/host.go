@@ -39,6 +39,8 @@ type Host struct {
 	Endpoint  netip.AddrPort // changed by ChangeEndpoint only
 	ClockSkew time.Duration  // added to Wall
 	Uplink    Uplink
+	// DropsWhilePaused makes Pause a suspend of the machine, whose socket buffers nothing.
+	DropsWhilePaused bool
 
 	network         *Network
 	timeline        *timeline   // the network's, unless that is parallel
@@ -230,7 +232,7 @@ func (h *Host) scheduleArrival(target *Host, delay time.Duration, datagram []byt
 }
 
 func (h *Host) receiveDatagram(from netip.AddrPort, datagram []byte) {
-	if h.process != nil && len(h.deferred) < socketBufferSize {
+	if h.process != nil && len(h.deferred) < socketBufferSize && (!h.isPaused || !h.DropsWhilePaused) {
 		h.runOrDefer(func() { h.process.HandleDatagram(h.Now(), from, datagram) })
 	}
 }
