@@ -29,9 +29,10 @@ func (d *dispatcher) handleReply(now clock.Instant, token uint64, payload []byte
 		d.counters.lateReplies.Increment()
 	case len(payload) == 0:
 		d.counters.reportedQueued.Increment()
-		d.scheduler.flow.RecordQueueReport(&c.flow)
+		d.scheduler.applyQueueReport(c)
 	default:
 		c.reason = record.ReasonRecipientBusy
+		d.scheduler.applyQueueReport(c)
 	}
 }
 

@@ -103,7 +103,7 @@ func DefaultLimits() Limits {
 		TotalMailboxBytes:     16 << 30,
 		Pairs:                 1 << 23,
 		EarlyBytes:            32 << 20,
-		UnopenedBytes:         8 << 20,
+		UnopenedBytes:         32 << 20,
 		PairKeys:              1 << 20,
 		AgreementWorkers:      4,
 		TokensPerAccount:      64,

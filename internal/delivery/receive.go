@@ -14,8 +14,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// The queue of unopened requests is long from Limits.UnopenedBytes/longQueueDivisor on.
-const longQueueDivisor = 16
+// longQueueBytes of unopened requests are about a thousand key agreements, or 50 ms of one core. A relay that
+// keeps up has far fewer, and one that does not may need ten times as long.
+const longQueueBytes = 1 << 20
 
 // inbox is the receiving half of the relay.
 type inbox struct {
@@ -83,6 +84,13 @@ func (e *Engine) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 		recipient: recipient, sender: snapshot.ID(senderIndex), senderHandle: snapshot.Handle(senderIndex),
 		epochNumber: arrival.Epoch.Number, hops: arrival.Hops, route: replyRoute{binding: binding, key: key, path: arrival.Return},
 	}
+	if !ready && exceedsShare(recipient.getState().unopenedBytes, e.inbox.unopenedBytes, e.limits.UnopenedBytes) {
+		e.replyBusy(now, arrival.Return, e.counters.unopenedFull)
+		return
+	}
+	if !ready && e.inbox.unopenedBytes > longQueueBytes || e.log.IsBacklogged(now) {
+		e.network.Reply(now, arrival.Return, nil) // see flow.Controller.RecordQueueReport
+	}
 	if ready {
 		e.openRequest(now, &from, sealed)
 	} else {
@@ -93,13 +101,6 @@ func (e *Engine) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 // queueUnopened keeps a request until a worker has derived its key.
 func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair, sealed sealing.Sealed) {
 	state, charge := from.recipient.getState(), computeCharge(len(sealed))
-	if exceedsShare(state.unopenedBytes, e.inbox.unopenedBytes, e.limits.UnopenedBytes) {
-		e.replyBusy(now, from.route.path, e.counters.unopenedFull)
-		return
-	}
-	if e.inbox.unopenedBytes > e.limits.UnopenedBytes/longQueueDivisor {
-		e.network.Reply(now, from.route.path, nil) // see applyQueueReport
-	}
 	state.unopenedBytes += charge
 	e.inbox.unopenedBytes += charge
 	copied := slices.Clone(sealed)

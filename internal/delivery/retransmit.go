@@ -64,6 +64,12 @@ func (s *scheduler) applyFailureReport(now clock.Instant, c *conversation, failu
 	}
 }
 
+func (s *scheduler) applyQueueReport(c *conversation) {
+	if subject, _ := c.findOldestRequest(); subject != nil {
+		s.flow.RecordQueueReport(&c.flow, subject.getCharge())
+	}
+}
+
 // detectLosses runs at c.retryAt, and sets it again. As in QUIC (RFC 9002), a timeout repeats only the
 // oldest request, whose answer then shows which others are missing.
 func (s *scheduler) detectLosses(now clock.Instant, c *conversation) {

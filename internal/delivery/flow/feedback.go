@@ -40,11 +40,11 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 
 // adjustRelayWindow handles the end of requests. Without congestion, a full window grows by half in each
 // round trip, and by whatever urgent requests have shown the network to carry. With congestion it shrinks by
-// a quarter. That may have other causes, so it keeps a quarter of what urgent requests have in flight.
+// a quarter.
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
 	switch {
 	case c.config.GetCongestion(now).IsPresent():
-		minSize := max(minWindowBytes, c.urgentBytes/4)
+		minSize := c.getMinWindowBytes()
 		c.window.shrink(scheduledBytes/4, minSize)
 		c.window.grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
 	case !c.ready.isEmpty() || c.window.size < initialWindowBytes:
@@ -82,9 +82,18 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 	return firstReportDelay << (2 * f.failureCount)
 }
 
-// RecordQueueReport records a relay's report that a request of f waits in or before the recipient's relay,
-// where a copy would only join it. The report takes the place of the first timeout and its retry.
-func (c *Controller) RecordQueueReport(f *Flow) { f.failureCount = max(f.failureCount, 1) }
+// RecordQueueReport records a relay's report that a request of f, of about byteCount bytes, has met a long
+// queue in or before the recipient's relay. A copy would only join it, so the report takes the place of the
+// first timeout and its retry. That relay may host many destinations, so the report also counts as congestion
+// for this one request: together with the growth at its end, the relay's window loses a quarter of it.
+func (c *Controller) RecordQueueReport(f *Flow, byteCount int64) {
+	f.failureCount = max(f.failureCount, 1)
+	c.window.shrink(min(byteCount, f.scheduledBytes)*3/4, c.getMinWindowBytes())
+}
+
+// getMinWindowBytes is a quarter of what urgent requests have in flight, since congestion may have other
+// causes than the scheduled ones.
+func (c *Controller) getMinWindowBytes() int64 { return max(minWindowBytes, c.urgentBytes/4) }
 
 func (c *Controller) endRequests(now clock.Instant, f *Flow) {
 	c.adjustRelayWindow(now, 0, f.scheduledBytes)
