@@ -17,7 +17,9 @@ const (
 	maxAcknowledgements = 2048 // in one request, which stays below a proxy's limit of 1 MiB
 	// maxCursorMemberSize is the size of the longest cursor in a request line, with its name.
 	maxCursorMemberSize = 104
-	eventBufferSize     = 256
+	// earlyFlushCount events are acknowledged at once, so that a busy stranger stays below its quota.
+	earlyFlushCount = 1024
+	eventBufferSize = 256
 )
 
 // FollowOptions selects the events of a Follower.
@@ -46,15 +48,17 @@ type Follower struct {
 	stop         context.CancelCauseFunc
 	background   sync.WaitGroup
 
-	mutex     sync.Mutex
-	processed map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
+	mutex          sync.Mutex
+	processed      map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
+	processedCount int               // of events since the last flush
+	flushDue       chan struct{}
 }
 
 // Follow starts to stream events in the background, until the Follower is closed.
 func (a *Account) Follow(options FollowOptions) *Follower {
 	f := &Follower{
 		opener: a, types: slices.Clone(options.Types), onRetry: options.OnRetry, events: make(chan Event, eventBufferSize),
-		tokens: map[string]string{}, processed: map[string]string{},
+		tokens: map[string]string{}, processed: map[string]string{}, flushDue: make(chan struct{}, 1),
 	}
 	if len(options.Accounts) == 0 {
 		options.Accounts = []AccountCursor{{Account: a.credential.Account}}
@@ -121,12 +125,20 @@ func (f *Follower) Next(ctx context.Context) (Event, error) {
 }
 
 // Acknowledge records that event and the earlier events of its account are processed, so that the
-// relay can free them. It does not block: acknowledgements are sent once a second and by Close.
+// relay can free them. It does not block: acknowledgements are sent each second or 1,024 events, and by Close.
 func (f *Follower) Acknowledge(event Event) {
-	if event.Cursor != "" {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.processed[event.Account] = event.Cursor
+	if event.Cursor == "" {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.processed[event.Account] = event.Cursor
+	f.processedCount++
+	if f.processedCount-len(f.processed) >= earlyFlushCount { // one event each of many accounts can wait
+		select {
+		case f.flushDue <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -206,14 +218,15 @@ func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor)
 }
 
 func (f *Follower) runMaintenance() {
-	for {
+	for ticks := time.Tick(maintenanceInterval); ; {
 		select {
 		case <-f.running.Done():
 			return
-		case <-time.After(maintenanceInterval):
-		}
-		if f.deadlines != nil {
-			f.reportOverdue()
+		case <-f.flushDue:
+		case <-ticks:
+			if f.deadlines != nil {
+				f.reportOverdue()
+			}
 		}
 		_ = f.flushAcknowledgements(f.running) // what may succeed later stays in f.processed
 	}
@@ -221,6 +234,7 @@ func (f *Follower) runMaintenance() {
 
 func (f *Follower) flushAcknowledgements(ctx context.Context) (err error) {
 	f.mutex.Lock()
+	f.processedCount = 0
 	cursors := make([]AccountCursor, 0, len(f.processed))
 	for account, cursor := range f.processed {
 		cursors = append(cursors, AccountCursor{account, f.tokens[account], cursor})

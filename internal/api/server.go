@@ -60,7 +60,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	_ = server.Shutdown(shutdown) // on timeout, the deferred Close aborts the remaining connections
-	for handler.socketCount.Load() > 0 && clock.Sleep(shutdown, shutdownPollInterval) {
+	for handler.socketCount.Load() > 0 && shutdown.Err() == nil {
+		clock.Sleep(shutdown, shutdownPollInterval)
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ func TestSocketAcceptsABrowsersTokenAndAnswersEachBadLine(t *testing.T) {
 		Subprotocols: []string{client.SocketSubprotocol, "bearer." + apitest.DeriveToken("alice")},
 	})
 	apitest.RequireNoError(t, err)
-	defer connection.CloseNow()
+	defer func() { _ = connection.CloseNow() }()
 	for _, testCase := range []struct{ line, expectedText string }{
 		{`{"to":"bob","body":"a"}`, `field \"op\"`},
 		{strings.Repeat("[", 100000), "nested"},

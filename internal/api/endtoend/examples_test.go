@@ -42,6 +42,23 @@ func TestEchoBotRepliesOnceAcrossItsCrash(t *testing.T) {
 	}
 }
 
+func TestBrowserUsesTheWebSocket(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	page := startBrowser(t, home.APIURL)
+	page.evaluateExpression(`{
+		window.types = [];
+		const socket = new WebSocket("ws://" + location.host + "/v1/accounts/alice/socket", ["hypermesh.v1", "bearer.%s"]);
+		socket.onopen = () => socket.send(JSON.stringify({ op: "send", to: "bob", body: "hello" }));
+		socket.onmessage = ({ data }) => data.split("\n").filter(Boolean).map((line) => JSON.parse(line)).forEach(({ type, cursor }) => {
+			types.push(type);
+			if (cursor) socket.send(JSON.stringify({ op: "ack", cursor }));
+		});
+	}`, home.Accounts["alice"])
+	page.waitForExpression(`types.toSorted().join() === "delivered,result,sent"`)
+	apitest.WaitUntil(t, "the events are acknowledged", func() bool { return len(waitForEvents(t, c.openAccount("alice"), client.EventDelivered, 0)) == 0 })
+}
+
 func TestBrowserExampleNeedsAnAllowedOrigin(t *testing.T) {
 	c := startCluster(t, 3)
 	home := c.findHome("alice")

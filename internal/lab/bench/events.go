@@ -16,13 +16,18 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-const reconnectDelay = 100 * time.Millisecond
+const (
+	reconnectDelay = 100 * time.Millisecond
+	// An account acknowledges at once after earlyAcknowledgementCount events, as a client.Follower does.
+	earlyAcknowledgementCount = 1024
+)
 
 // subscription is the read position of one account.
 type subscription struct {
-	account workload.Account
-	cursor  string
-	isDirty bool // cursor is not acknowledged
+	account    workload.Account
+	cursor     string
+	isDirty    bool // cursor is not acknowledged
+	eventCount int
 }
 
 // eventReader follows the events of all the accounts of one relay, across its restarts.
@@ -74,7 +79,10 @@ func (e *eventReader) followStream(ctx context.Context) {
 		for e.relay.isReadingSuspended.Load() && ctx.Err() == nil {
 			clock.Sleep(ctx, reconnectDelay)
 		}
-		e.handleEvent(&event, &converted)
+		isAcknowledgementDue := e.handleEvent(&event, &converted)
+		if isAcknowledgementDue {
+			_ = stream.Acknowledge(client.AccountCursor{Account: event.Account, Cursor: event.Cursor}) // Receive reports a failure
+		}
 	}
 	cancel()
 	stream.Close()
@@ -109,11 +117,11 @@ func (e *eventReader) takeCursors(list *[]*subscription) []client.AccountCursor 
 }
 
 // handleEvent records event. converted is scratch space.
-func (e *eventReader) handleEvent(event *client.Event, converted *message.Event) {
+func (e *eventReader) handleEvent(event *client.Event, converted *message.Event) (isAcknowledgementDue bool) {
 	s := e.byHandle[event.Account]
 	if s == nil || event.Type == client.EventError {
 		e.handleError(event, s)
-		return
+		return false
 	}
 	e.relay.recordEvent(s.account, event, converted)
 	e.mutex.Lock()
@@ -121,6 +129,8 @@ func (e *eventReader) handleEvent(event *client.Event, converted *message.Event)
 	if s.cursor = event.Cursor; !s.isDirty {
 		s.isDirty, e.dirty = true, append(e.dirty, s)
 	}
+	s.eventCount++
+	return s.eventCount%earlyAcknowledgementCount == 0
 }
 
 // recordEvent adds an event of account to the history. converted is scratch space.
