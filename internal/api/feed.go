@@ -142,14 +142,21 @@ func (f *feed) endLocked(source *subscription) {
 func (f *feed) readBatch(batch *eventBatch, limit int) {
 	batch.page.Reset()
 	batch.page.OmitsSentDetails = !f.filter.acceptsType(message.EventSent)
+	batch.page.StopsAtDisk = true
 	batch.runs = batch.runs[:0]
 	f.batch, f.limit = batch, min(limit, maxBatchSize)
 	f.shard.Query(f.fillBatch)
 	f.batch = nil
+	if batch.page.Load != nil {
+		batch.page.Load() // for the next batch, which fillBatchLocked has announced
+	}
 }
 
 // countFreeEvents returns the number of events that the batch can take even if each has the largest body.
 func (f *feed) countFreeEvents() int {
+	if f.batch.page.Load != nil {
+		return 0
+	}
 	freeBytes := maxPageBytes - len(f.batch.page.Buffer)
 	return min(f.limit-len(f.batch.page.Events), (freeBytes+message.MaxBodySize-1)/message.MaxBodySize)
 }
@@ -189,7 +196,7 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 			f.enqueueLocked(source)
 			break
 		}
-		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit
+		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit || page.Load != nil
 	}
 	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
 	if source.failure != nil {

@@ -226,3 +226,26 @@ func TestOpeningAStreamNeedsATokenAndIsLimitedPerAccount(t *testing.T) {
 	_, err = server.OpenAccount("bob").OpenSendStream(t.Context())
 	apitest.RequireNoError(t, err)
 }
+
+func TestEventsOnDiskAreLoadedOutsideTheMutexAndAllArrive(t *testing.T) {
+	const messageCount = 50
+	server, loadCount := apitest.StartServer(t, api.Config{}), 0
+	server.Update(func() { server.LoadEvent = func() { server.Update(func() { loadCount++ }) } })
+	stream := openEventStream(t, server, []string{"streamed"})
+	server.AddMessages("streamed", messageCount, "text")
+	server.AddMessages("paged", messageCount, "text")
+	page, err := server.OpenAccount("paged").ReadEvents(t.Context(), client.EventQuery{})
+	if err != nil || len(page.Events) != messageCount {
+		t.Fatalf("the page has %d events and error %v, expected %d events", len(page.Events), err, messageCount)
+	}
+	for index := range messageCount {
+		if event := receiveEvent(t, stream); event.Cursor != strconv.Itoa(index+1) || page.Events[index].Cursor != event.Cursor {
+			t.Fatalf("event %d has cursor %s on the stream and %s in the page", index+1, event.Cursor, page.Events[index].Cursor)
+		}
+	}
+	server.Update(func() {
+		if loadCount != 2*messageCount {
+			t.Errorf("%d loads ran, expected %d", loadCount, 2*messageCount)
+		}
+	})
+}

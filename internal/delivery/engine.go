@@ -29,6 +29,9 @@ type Log interface {
 	ScheduleCommit(deadline clock.Instant)
 	// Read appends the record at position to buffer[:0].
 	Read(position store.Position, buffer []byte) (record []byte, next store.Position, err error)
+	// FindLoad returns nil if Read(position) would not wait for the disk, and otherwise a function that
+	// waits in its place, on any goroutine.
+	FindLoad(position store.Position) (load func())
 	// Trim discards the records that precede before.
 	Trim(now clock.Instant, before store.Position)
 	// Start returns the position of the first record.

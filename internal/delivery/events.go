@@ -88,6 +88,12 @@ func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit
 		if len(page.Events)-firstIndex >= limit {
 			break
 		}
+		if page.StopsAtDisk && !isOmitted(page, &item) {
+			page.Load = e.log.FindLoad(item.Position)
+		}
+		if page.Load != nil {
+			break
+		}
 		after = e.formatCursor(owner, item.Cursor)
 		if err := e.appendToPage(page, &item, after); err != nil {
 			page.Events = page.Events[:firstIndex]
@@ -101,7 +107,7 @@ func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit
 }
 
 func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
-	if page.OmitsSentDetails && item.Class == mailbox.ClassSent {
+	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
 	}
@@ -205,4 +211,8 @@ func (e *Engine) freeAcknowledged(owner *account) {
 		}
 	}
 	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { e.events.chargeEntry(owner, entry, -1) })
+}
+
+func isOmitted(page *message.Page, item *mailbox.Item) bool {
+	return page.OmitsSentDetails && item.Class == mailbox.ClassSent
 }

@@ -76,6 +76,8 @@ func (l *fakeLog) resumeReplica() {
 	l.scheduleFlush(time.Millisecond)
 }
 
+func (l *fakeLog) FindLoad(store.Position) func() { return nil }
+
 func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {
 	index, found := slices.BinarySearch(l.positions, position)
 	if !found {

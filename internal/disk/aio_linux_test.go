@@ -35,3 +35,22 @@ func TestEachWriteCompletesOnce(t *testing.T) {
 		t.Errorf("100 writes had %d completions, or a further event", completionCount)
 	}
 }
+
+func TestLoadBringsWrittenBlocksIntoThePageCache(t *testing.T) {
+	d := newOSDriver(t, t.TempDir())
+	file, err := d.createFile("a", aioMinFileSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.writeFile(file, fillBuffer(2*BlockSize, 1), 0)
+	load := file.FindLoad(0, 2*BlockSize)
+	if load == nil {
+		t.Skip("this file system caches direct writes, or does not say so")
+	}
+	load()
+	if file.FindLoad(0, 2*BlockSize) != nil {
+		t.Error("FindLoad returned a function after the load, expected nil")
+	}
+	file.Close()
+	load()
+}

@@ -51,6 +51,9 @@ type Directory interface {
 // File is an open file. At most one Write may be in progress.
 type File interface {
 	io.ReaderAt
+	// FindLoad returns nil if reading size bytes at offset would not wait for the device. Otherwise it
+	// returns a function that does that waiting, and that may run on any goroutine, even after Close.
+	FindLoad(offset int64, size int) (load func())
 	// Write durably writes the concatenation of at most MaxWriteParts parts at offset. Each consists of
 	// whole blocks of a result of NewBuffer, whose bytes the caller must not modify until done runs.
 	Write(parts [][]byte, offset int64, done Completion)

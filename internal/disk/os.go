@@ -128,6 +128,13 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.file.ReadAt(buffer, offset)
 }
 
+func (f *osFile) FindLoad(offset int64, size int) (load func()) {
+	if isInPageCache(f.file, offset) && isInPageCache(f.file, offset+int64(size)-1) {
+		return nil
+	}
+	return func() { _, _ = f.file.ReadAt(make([]byte, size), offset) } // the real read reports an error
+}
+
 func (f *osFile) Write(parts [][]byte, offset int64, done Completion) {
 	write := pendingWrite{f, newVector(parts), offset, done}
 	if !f.directory.queue.submit(write) {

@@ -28,3 +28,6 @@ type writeQueue struct{}
 func (writeQueue) submit(pendingWrite) bool { return false }
 
 func (writeQueue) close() {}
+
+// isInPageCache returns true, because macOS cannot tell.
+func isInPageCache(*os.File, int64) bool { return true }

@@ -71,3 +71,10 @@ func readBootID() (string, error) {
 	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(text), err
 }
+
+// isInPageCache also returns true if the file system cannot tell.
+func isInPageCache(file *os.File, offset int64) bool {
+	var probe [1]byte
+	_, err := unix.Preadv2(int(file.Fd()), [][]byte{probe[:]}, offset, unix.RWF_NOWAIT)
+	return !errors.Is(err, unix.EAGAIN)
+}

@@ -44,7 +44,11 @@ type Page struct {
 	Buffer []byte // backs the bodies of Events
 	// OmitsSentDetails lets ReadEvents fill only Cursor and Type of an EventSent, which saves reading it.
 	OmitsSentDetails bool
+	// StopsAtDisk lets ReadEvents stop before an event that it would have to wait for, and set Load.
+	// The caller runs that outside the relay's mutex, and then reads on.
+	StopsAtDisk bool
+	Load        func()
 }
 
 // Reset empties the page and invalidates the bodies of its events.
-func (p *Page) Reset() { p.Events, p.Buffer = p.Events[:0], p.Buffer[:0] }
+func (p *Page) Reset() { p.Events, p.Buffer, p.Load = p.Events[:0], p.Buffer[:0], nil }

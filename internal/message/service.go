@@ -40,7 +40,7 @@ type Service interface {
 	GetStatus(session Session, id ID) (Status, error)
 
 	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
-	// to continue from. It appends fewer than limit only if no more events are visible.
+	// to continue from. It appends fewer than limit only if no more events are visible, or it sets page.Load.
 	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)
 	// Watch calls notify whenever the account has new visible events or the session ends.
 	Watch(session Session, notify func()) (cancel func(), err error)

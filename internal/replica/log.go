@@ -90,6 +90,15 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 	return nil, 0, err
 }
 
+// FindLoad is disk.File.FindLoad for Read(position).
+func (l *Log) FindLoad(position store.Position) (load func()) {
+	recent := &l.bundles.recent
+	if position >= l.log.End() || recent.Len() > 0 && position >= recent.Front().start || l.bundles.loaded.containsPosition(position) {
+		return nil
+	}
+	return l.log.FindLoad(l.log.findEntryStart(position))
+}
+
 // Trim declares the records before position before dead. It must be a record's position or End,
 // and the records that replace the dead ones must be committed.
 func (l *Log) Trim(_ clock.Instant, before store.Position) {

@@ -45,8 +45,9 @@ type Log struct {
 	err     error
 
 	start, synced, end Position
-	tail               ring   // ends at end; starts at or before synced
-	cache              window // the last range that was read from the disk
+	tail               ring     // ends at end; starts at or before synced
+	cache              window   // the last range that was read from the disk
+	lastLoad           Position // see FindLoad
 
 	writer    writer
 	allocator allocator

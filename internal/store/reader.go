@@ -48,6 +48,24 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	return record, nil
 }
 
+// FindLoad is disk.File.FindLoad for Read(position). It returns nil if it is asked the same again, so
+// that a caller makes progress even if the load fails.
+func (l *Log) FindLoad(position Position) (load func()) {
+	if position >= l.tail.start || position == l.lastLoad || len(l.cache.getBytesFrom(position)) >= disk.BlockSize {
+		return nil
+	}
+	segment := l.findSegment(position)
+	if segment == nil || segment.file == nil {
+		return nil
+	}
+	size := min(readAheadSize, min(l.tail.start, segment.getEnd())-position)
+	load = segment.file.FindLoad(int64(position-segment.start), int(size))
+	if load != nil {
+		l.lastLoad = position
+	}
+	return load
+}
+
 // ReadBatch appends to buffer at most MaxEntrySize bytes of whole entries in [from, to), and at
 // least one entry. Both positions must be record boundaries. The errors are those of Read.
 func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next Position, err error) {

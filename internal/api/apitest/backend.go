@@ -23,6 +23,7 @@ type account struct {
 	handle       string
 	events       []message.Event // the cursor of events[i] is i+1
 	acknowledged int
+	loadedCount  int // see Backend.LoadEvent
 	isRevoked    bool
 	watchers     map[*func()]bool
 	savedByKey   map[string]message.Saved
@@ -37,6 +38,7 @@ type Backend struct {
 	HoldsCommits    bool                            // results wait until an Update clears this field
 	HoldsDelivery   bool                            // messages are saved and never delivered
 	MessageTimeout  time.Duration
+	LoadEvent       func() // if set, each event is on disk until a reader has called it for that event
 
 	mutex        sync.Mutex
 	accounts     map[identity.AccountID]*account
@@ -211,6 +213,10 @@ func (s service) ReadEvents(session message.Session, after message.Cursor, limit
 		return "", err
 	}
 	end := min(start+limit, len(owner.events))
+	if s.backend.LoadEvent != nil && page.StopsAtDisk && end > owner.loadedCount {
+		end, page.Load = max(start, owner.loadedCount), s.backend.LoadEvent
+		owner.loadedCount++
+	}
 	for _, event := range owner.events[start:end] {
 		page.Events, page.Buffer = append(page.Events, event), append(page.Buffer, event.Body...)
 	}
