@@ -138,3 +138,20 @@ func TestTCPKeepsItsShareOfTheUplink(t *testing.T) {
 		}
 	}
 }
+
+// The peer is descheduled twice while the window is still small, which looks like a growing queue.
+func TestWindowRecoversFromAStallOfThePeer(t *testing.T) {
+	for _, lossRate := range []float64{0, 0.01} {
+		network, a, b := newLinkedPair(t, 1, 80*time.Millisecond)
+		network.Conditions.LossRate = lossRate
+		for _, offset := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
+			network.After(offset, func() { network.Conditions.Latency = 80 * time.Millisecond })
+			network.After(offset+300*time.Millisecond, func() { network.Conditions.Latency = 40 * time.Millisecond })
+		}
+		goodput := measureGoodput(network, a, b)
+		t.Logf("loss %v: %d bytes/s after %d reductions", lossRate, goodput, a.getCount("congestion_events"))
+		if goodput < 5e6 || a.getCount("congestion_events") == 0 {
+			t.Error("expected at least 5 MB/s over 10 s, and a reduction")
+		}
+	}
+}

@@ -22,6 +22,12 @@ const (
 	minWindow     = 4 * SegmentSize
 	maxWindow     = 4 << 20
 
+	// While the path shows no queue, the window grows by 1/refillDivisor a round, as in the conservative
+	// slow start of RFC 9406. After a loss only a window above lowWindow does, so that TCP keeps its
+	// share of a slow line with a short buffer; RFC 3649 draws the same line.
+	refillDivisor = 4
+	lowWindow     = 128 * SegmentSize
+
 	// The constants of RFC 9438.
 	cubicBeta  = 0.7
 	cubicScale = 0.4 * SegmentSize // bytes per cubed second
@@ -45,6 +51,7 @@ type Controller struct {
 	window, slowStartLimit float32 // in bytes
 	renoWindow             float32 // what Reno would have reached since the last reduction
 	plateau                float32 // the window that CUBIC returns to; W_max in RFC 9438
+	mayRefill              bool
 	plateauAt              clock.Instant
 	lastAckAt              clock.Instant
 	recoveryNumber         uint64 // packets up to this one were sent before the last reduction
@@ -75,12 +82,15 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 	isWindowUsed := c.Window() < 2*feedback.PeakFlightBytes
 	switch {
 	case isWindowUsed && c.detector.hasQueueGrown(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum()):
+		c.mayRefill = feedback.LostBytes == 0 || c.window > lowWindow
 		c.reduceWindow(now, feedback.SentNumber)
 		return true
 	case !isWindowUsed:
 		c.plateauAt = c.plateauAt.Add(sinceLastAck) // the curve stands still while the application limits the rate
 	case c.isInSlowStart():
 		c.window = min(c.window+float32(feedback.AckedBytes), maxWindow)
+	case c.mayRefill && c.detector.isPathEmpty(roundTrip.Minimum()): // the delay was a stall of either relay
+		c.window = min(c.window+float32(feedback.AckedBytes)/refillDivisor, maxWindow)
 	default:
 		c.growWindow(now, float64(feedback.AckedBytes), roundTrip.Smoothed())
 	}

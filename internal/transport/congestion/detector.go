@@ -48,8 +48,10 @@ type detector struct {
 }
 
 // resetBaseline starts a round with the packets after sentNumber, which a smaller window paces.
+// One burst of losses is no reason for a second reduction.
 func (d *detector) resetBaseline(sentNumber uint64) {
 	d.roundEndNumber, d.roundDelay, d.delay, d.baseline = sentNumber, 0, 0, 0
+	d.lostBytes = min(d.lostBytes, int32(maxQueuedLoss*float64(d.sampledBytes)))
 }
 
 func (d *detector) addFeedback(now clock.Instant, feedback Feedback, window float32) {
@@ -84,6 +86,11 @@ func (d *detector) getQueueDelay(baseline time.Duration) time.Duration {
 // round trip, so its peak p = 1.25 × 0.7p + 20 ms is 160 ms, or 1.25r + 20 ms on a longer path r.
 func (d *detector) hasQueueGrown() bool {
 	return d.getQueueDelay(d.baseline) > d.baseline/4+queueAllowance
+}
+
+// isPathEmpty reports whether a whole round since the last reduction has shown no queue.
+func (d *detector) isPathEmpty(minRoundTrip time.Duration) bool {
+	return d.delay != 0 && d.getQueueDelay(minRoundTrip) <= minQueueDelay
 }
 
 // isLossCongestion reports whether a queue or the rate of loss shows that a buffer has overflowed.
