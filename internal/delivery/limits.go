@@ -89,7 +89,7 @@ func DefaultLimits() Limits {
 		MessageTimeout:        clock.Duration{Duration: 270 * time.Second},
 		CommitTimeout:         clock.Duration{Duration: 10 * time.Second},
 		ProbeInterval:         clock.Duration{Duration: 4 * time.Second},
-		MaxProbeInterval:      clock.Duration{Duration: 32 * time.Second},
+		MaxProbeInterval:      clock.Duration{Duration: 25 * time.Second},
 		Retention:             clock.Duration{Duration: time.Hour},
 		ActiveMessages:        1 << 14,
 		PendingMessages:       1 << 20,

@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -19,9 +18,8 @@ const (
 	// maxSentHints limits the hints of one hintTimeout. Each releases a backlog for the same few
 	// accounts, whose relay cannot slow this one down.
 	maxSentHints = 5000
-	// The pacer would take ten round trips to reach a thousand origins of one popular account. So
-	// up to maxInitialHints of them get their hints at once.
-	maxInitialHints = 1024
+	// The window of unanswered hints grows by half in each round trip, or shrinks by a quarter with congestion.
+	initialHintWindow = 32
 )
 
 // hint tells the relay that hosts sender that target may have a route again. It is routed by
@@ -34,25 +32,39 @@ type hint struct {
 	attemptCount   uint8
 }
 
-// hintSender is the Handler of ServiceHint. It paces hints, and repeats each until it is acknowledged.
+// hintSender is the Handler of ServiceHint. It sends hints as its window allows, and repeats each until it is acknowledged.
 type hintSender struct {
 	forwarder    *Forwarder
-	pacer        ratelimit.Pacer
+	window       float64
+	flightCount  int // of the hints in sent that have no answer
 	unsent, sent deque.Deque[hint]
 	firstNumber  uint32 // of the front of sent; a hint's number is the low half of its token
 }
 
 func (s *hintSender) getCount() int { return s.unsent.Len() + s.sent.Len() }
 
-func (s *hintSender) getPacer(now clock.Instant) *ratelimit.Pacer {
-	return s.pacer.Update(now, s.forwarder.config.GetCongestion(now))
+func (s *hintSender) addHint(added hint) {
+	if s.getCount() == 0 {
+		s.window = initialHintWindow
+	}
+	s.unsent.PushBack(added)
 }
 
 func (s *hintSender) getSendDeadline() clock.Instant {
-	if s.unsent.Len() == 0 || s.sent.Len() == maxSentHints {
+	if s.unsent.Len() == 0 || s.sent.Len() == maxSentHints || float64(s.flightCount) >= s.window {
 		return clock.Never
 	}
-	return s.pacer.Deadline()
+	return 0
+}
+
+// endFlight records the answer or timeout of an attempt.
+func (s *hintSender) endFlight(now clock.Instant, isAcknowledged bool) {
+	s.flightCount--
+	if s.forwarder.config.GetCongestion(now).IsPresent() {
+		s.window = max(s.window-0.25, 1)
+	} else if isAcknowledged {
+		s.window += 0.5
+	}
 }
 
 func (s *hintSender) getTimeoutDeadline() clock.Instant {
@@ -64,11 +76,15 @@ func (s *hintSender) getTimeoutDeadline() clock.Instant {
 
 func (s *hintSender) sendDueHints(now clock.Instant) {
 	for ; s.getTimeoutDeadline() <= now; s.firstNumber++ {
-		if expired := s.sent.PopFront(); expired.attemptCount < maxHintAttempts {
+		expired := s.sent.PopFront()
+		if expired.token != 0 {
+			s.endFlight(now, false)
+		}
+		if expired.attemptCount < maxHintAttempts {
 			s.unsent.PushBack(expired)
 		}
 	}
-	for s.getSendDeadline() <= now && s.getPacer(now).Take(0) {
+	for s.getSendDeadline() <= now {
 		s.sendHint(now, s.unsent.PopFront())
 	}
 }
@@ -78,6 +94,7 @@ func (s *hintSender) sendHint(now clock.Instant, next hint) {
 	next.token = (f.config.Random.Uint64()|1)<<32 | uint64(s.firstNumber+uint32(s.sent.Len()))
 	next.sentAt, next.attemptCount = now, next.attemptCount+1
 	s.sent.PushBack(next)
+	s.flightCount++
 	if held := f.findEpoch(next.epochTag); held == nil || !f.Send(now, Request{
 		Service: ServiceHint, Epoch: held, Target: next.sender, Token: next.token,
 		Unreliable: !isRepeat, VaryPath: isRepeat, Variation: uint16(next.attemptCount),
@@ -93,10 +110,10 @@ func (s *hintSender) finishAttempt(now clock.Instant, token uint64, isAcknowledg
 		return
 	}
 	answered := s.sent.At(int(index))
-	s.getPacer(now).Refund()
-	if answered.token = 0; isAcknowledged {
+	s.endFlight(now, isAcknowledged)
+	answered.token = 0
+	if isAcknowledged {
 		answered.attemptCount = maxHintAttempts
-		s.pacer.RecordSuccess()
 	}
 	s.sent.Set(int(index), answered)
 }

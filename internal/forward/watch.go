@@ -234,9 +234,8 @@ func (f *Forwarder) checkTarget(now clock.Instant, watched *watchedTarget) {
 		return
 	}
 	for _, origin := range slices.Sorted(maps.Keys(watched.watches)) {
-		f.hints.unsent.PushBack(hint{epochTag: watched.epochTag, target: watched.target, sender: watched.watches[origin].sender})
+		f.hints.addHint(hint{epochTag: watched.epochTag, target: watched.target, sender: watched.watches[origin].sender})
 	}
-	f.hints.getPacer(now).AllowBurst(min(len(watched.watches), maxInitialHints))
 	list.removeTarget(watched)
 	if peer := f.links.FindByTag(watched.backup); peer != link.NoPeer {
 		release := watchPacket{watchKey: watchKey{watched.epochTag, watched.target, list.id}}

@@ -53,18 +53,22 @@ func TestOriginGetsOneHintDespiteAnySingleFault(t *testing.T) {
 	}
 }
 
-func TestPacedHintIsSentWhenCongestionEnds(t *testing.T) {
-	mesh, restoreTarget := newWatchedMesh(t)
+func TestCongestionLimitsHintsToOneInEachRoundTrip(t *testing.T) {
+	mesh, _ := newWatchedMesh(t)
 	watcher, congestion := mesh.relays[4].forwarder, ratelimit.Congestion(40)
 	watcher.config.GetCongestion = func(clock.Instant) ratelimit.Congestion { return congestion }
-	const pacerBurst = 8
-	watcher.hints.getPacer(mesh.Now()).Charge(pacerBurst)
-	restoreTarget()
+	const hintCount = 2000
+	for range hintCount {
+		watcher.hints.addHint(hint{epochTag: mesh.epoch.Tag, target: 5, sender: 0})
+	}
 	mesh.RunFor(5 * time.Second)
-	assertEqual(t, "hints during the congestion", mesh.relays[0].hints)
+	assertEqual(t, "window during the congestion", []float64{watcher.hints.window}, 1)
+	if count := len(mesh.relays[0].hints); count == 0 || count > hintCount/4 {
+		t.Errorf("%d hints arrived during the congestion, expected 1 to %d", count, hintCount/4)
+	}
 	congestion = 0
-	mesh.RunFor(time.Second)
-	assertEqual(t, "hints 1 s after the congestion", mesh.relays[0].hints, 5)
+	mesh.RunFor(5 * time.Second)
+	assertEqual(t, "hints 5 s after the congestion", []int{len(mesh.relays[0].hints)}, hintCount)
 }
 
 func TestExpiredWatchSendsNoHint(t *testing.T) {

@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+func newQueues() Queues { return Queues{new(Queue), new(Queue), new(Queue)} }
+
+func TestEachLimitHasItsOwnCause(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	roomy := Limits{Pending: 1 << 20, PerDestination: 1 << 20, Active: 1 << 20}
+	for name, test := range map[string]struct {
+		limits            Limits
+		isStalled         bool
+		hasNewDestination bool // for each message
+		congestion        ratelimit.Congestion
+		expected          Cause
+		expectedCount     int // of admitted messages, at 100 a second
+	}{
+		"destination":      {limits: Limits{1000, 40, 1000}, expected: CauseDestinationFull, expectedCount: 20},
+		"waiting":          {limits: Limits{800, 1000, 1}, isStalled: true, expected: CauseWaitingFull, expectedCount: 300},
+		"pending":          {limits: Limits{50, 1000, 1000}, expected: CausePendingFull, expectedCount: 50},
+		"active":           {limits: Limits{1000, 1000, 40}, hasNewDestination: true, expected: CauseActiveFull, expectedCount: 30},
+		"slow destination": {limits: roomy, expected: CauseSlowDestination, expectedCount: maxQueueSeconds * minWorkCount},
+		"overload":         {limits: roomy, hasNewDestination: true, expected: CauseOverload, expectedCount: maxQueueSeconds * minWorkCount},
+		"congestion":       {limits: roomy, congestion: 20, expected: CauseCongestion},
+	} {
+		c, queues, count, cause := New(test.limits), newQueues(), 0, CauseNone
+		for now := start; count < 1000; now = now.Add(10 * time.Millisecond) {
+			if test.hasNewDestination {
+				queues.Destination, queues.Pair = new(Queue), new(Queue)
+			}
+			cause = c.Check(now, queues, test.isStalled, test.congestion)
+			if cause != CauseNone {
+				break
+			}
+			c.Add(now, queues, test.isStalled)
+			count++
+		}
+		if cause != test.expected || count != test.expectedCount {
+			t.Errorf("%s: cause %d after %d messages, expected cause %d after %d", name, cause, count, test.expected, test.expectedCount)
+		}
+	}
+}
+
+func TestQuickReceiptShowsThatTheQueueIsNotStanding(t *testing.T) {
+	c, now, sender := New(Limits{1 << 20, 1 << 20, 1 << 20}), clock.Instant(time.Hour), new(Queue)
+	for range 1000 {
+		c.Add(now, Queues{sender, new(Queue), new(Queue)}, false)
+	}
+	now = now.Add(2 * time.Second)
+	for _, step := range []struct {
+		sojourn  time.Duration
+		expected Cause
+	}{{2 * time.Second, CauseOverload}, {200 * time.Millisecond, CauseNone}} {
+		c.RecordSojourn(now, step.sojourn)
+		if cause := c.Check(now, Queues{sender, new(Queue), new(Queue)}, false, 0); cause != step.expected {
+			t.Errorf("after a receipt in %v the cause is %d, expected %d", step.sojourn, cause, step.expected)
+		}
+	}
+}
+
+func TestThroughputIsNotInflatedByBurstsOfReceipts(t *testing.T) {
+	var meter throughputMeter
+	for second := range 60 {
+		for range 300 * max(0, second%3-1) {
+			meter.addDelivery(clock.Instant(time.Duration(second) * time.Second))
+		}
+	}
+	if rate := meter.getRate(); rate < 80 || rate > 120 {
+		t.Errorf("rate is %d, expected about 100", rate)
+	}
+}
