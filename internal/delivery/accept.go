@@ -24,119 +24,112 @@ const (
 )
 
 // openPair returns the pair of an authenticated request, or nil if the table is full.
-func (e *Engine) openPair(now clock.Instant, from *source) *dedup.Pair {
-	e.recordFirstRequest(now, from)
+func (r *receiver) openPair(now clock.Instant, from *source) *dedup.Pair {
+	r.recordFirstRequest(now, from)
 	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.index}
-	if pair := e.inbox.pairs.FindPair(now, key); pair != nil {
+	if pair := r.inbox.pairs.FindPair(now, key); pair != nil {
 		return pair
 	}
-	if e.sweepPairs(now); e.inbox.pairs.Len() >= e.limits.Pairs {
-		e.counters.pairsFull.Increment()
+	if r.sweepPairs(now); r.inbox.pairs.Len() >= r.limits.Pairs {
+		r.counters.pairsFull.Increment()
 		return nil
 	}
-	return e.inbox.pairs.CreatePair(now, key, e.log.End())
+	return r.inbox.pairs.CreatePair(now, key, r.log.End())
 }
 
 // recordFirstRequest notes from which epoch on a created account has been here. Before that, it may have
 // had another key and home.
-func (e *Engine) recordFirstRequest(now clock.Instant, from *source) {
+func (r *receiver) recordFirstRequest(now clock.Instant, from *source) {
 	state := from.recipient.getState()
 	if from.recipient.home.Lineage != 0 && state.gaps.CompleteFrom == 0 {
 		state.gaps.CompleteFrom = from.epochNumber
-		e.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
+		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
 	}
-}
-
-// getGaps returns the gaps in what the relay remembers of the messages to recipient.
-func (e *Engine) getGaps(recipient *account) dedup.Gaps {
-	gaps := recipient.state.gaps
-	gaps.Merge(e.inbox.pairs.Gaps)
-	return gaps
 }
 
 // sweepPairs drops some idle pairs. Normally their epochs must be gone, so that the horizon cannot
 // affect a message that can still arrive. But an epoch lasts for as long as the publishers are
 // absent, so a larger table also drops pairs by calendar time, and a nearly full one does so sooner.
-func (e *Engine) sweepPairs(now clock.Instant) {
-	retention := e.limits.Retention.Duration
-	if e.inbox.pairs.Len() < e.limits.Pairs/8*7 || e.epochs.active == nil {
-		cutoff := protocol.Timestamp{Epoch: e.epochs.getOldestNumber(), UnixMicro: math.MinInt64}
-		if e.inbox.pairs.Len() > smallTableSize {
-			cutoff.UnixMicro = e.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
+func (r *receiver) sweepPairs(now clock.Instant) {
+	retention := r.limits.Retention.Duration
+	if r.inbox.pairs.Len() < r.limits.Pairs/8*7 || r.epochs.active == nil {
+		cutoff := protocol.Timestamp{Epoch: r.epochs.getOldestNumber(), UnixMicro: math.MinInt64}
+		if r.inbox.pairs.Len() > smallTableSize {
+			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
-		e.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), cutoff)
+		r.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), cutoff)
 		return
 	}
-	retention = max(retention/4, 2*e.limits.MessageTimeout.Duration)
-	cutoff := protocol.Timestamp{Epoch: e.epochs.active.Number, UnixMicro: e.wall(now).Add(-retention).UnixMicro()}
-	e.inbox.pairs.Sweep(sweepSlotsWhenFull, now.Add(-retention), cutoff)
+	retention = max(retention/4, 2*r.limits.MessageTimeout.Duration)
+	cutoff := protocol.Timestamp{Epoch: r.epochs.active.Number, UnixMicro: r.wall(now).Add(-retention).UnixMicro()}
+	r.inbox.pairs.Sweep(sweepSlotsWhenFull, now.Add(-retention), cutoff)
 }
 
 // receiveMessage decides on one authenticated attempt.
-func (e *Engine) receiveMessage(now clock.Instant, from *source, attempt *protocol.Message) {
-	pair := e.openPair(now, from)
+func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *protocol.Message) {
+	pair := r.openPair(now, from)
 	if pair == nil {
-		e.queueAnswer(from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
+		r.replier.queueAnswer(from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
-	e.answerMessage(now, from, pair, attempt)
-	e.drainEarly(now, pair)
+	r.answerMessage(now, from, pair, attempt)
+	r.drainEarly(now, pair)
 }
 
-func (e *Engine) answerMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) {
-	verdict := e.decideMessage(now, from, pair, attempt)
-	e.sendVerdict(from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
+func (r *receiver) answerMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) {
+	verdict := r.decideMessage(now, from, pair, attempt)
+	r.sendVerdict(from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
 }
 
 // sendVerdict queues the answer, after it has qualified verdict by the gaps in the relay's memory.
-func (e *Engine) sendVerdict(from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
+func (r *receiver) sendVerdict(from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	switch {
-	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < e.getGaps(from.recipient).CompleteFrom:
+	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom:
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
-		answer.Horizon = e.getGaps(from.recipient).Horizon
+		answer.Horizon = r.inbox.getGaps(from.recipient).Horizon
 	}
-	e.queueAnswer(from, pair.Watermark, answer)
+	r.replier.queueAnswer(from, pair.Watermark, answer)
 }
 
-func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
-	verdict := e.classifyMessage(now, pair, &attempt.Descriptor)
-	isBlocked := e.refusesSender(from.recipient, from.sender)
+func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
+	verdict := r.classifyMessage(now, pair, &attempt.Descriptor)
+	isBlocked := r.refusesSender(from.recipient, from.sender)
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
-		e.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
+		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
 	case verdict == protocol.VerdictForgotten:
-		e.counters.forgotten.Increment()
+		r.counters.forgotten.Increment()
 	case verdict == protocol.VerdictBarred && isBlocked:
-		e.counters.blocked.Increment()
+		r.counters.blocked.Increment()
 		return protocol.VerdictBlocked
 	case verdict == protocol.VerdictBarred:
-		e.counters.barred.Increment()
+		r.counters.barred.Increment()
 	case !pair.Watermark.Less(attempt.Sequence):
-		e.counters.duplicate.Increment()
+		r.counters.duplicate.Increment()
 	case pair.Watermark.Less(attempt.Previous):
-		return e.holdEarly(now, from, pair, attempt)
-	case !e.hasRoomForPair(now, pair, attempt.Floor):
+		return r.holdEarly(now, from, pair, attempt)
+	case !r.hasRoomForPair(now, pair, attempt.Floor):
 		return protocol.VerdictBusy
 	case verdict == protocol.VerdictDelivered:
 		// The ID arrived under another sequence. Its successors name this one, so it must count.
-		e.counters.duplicate.Increment()
-		e.changePair(now, pair, &attempt.Descriptor, dedup.State{
+		r.counters.duplicate.Increment()
+		r.changePair(now, pair, &attempt.Descriptor, dedup.State{
 			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{{Sequence: attempt.Sequence, ID: attempt.ID}},
 		})
 	case isBlocked:
-		e.counters.blocked.Increment()
-		e.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
+		r.counters.blocked.Increment()
+		r.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
 		return protocol.VerdictBlocked
-	case e.exceedsStrangerQuota(from.recipient, pair):
-		e.counters.strangerQuota.Increment()
+	case r.exceedsStrangerQuota(from.recipient, pair):
+		r.counters.strangerQuota.Increment()
 		return protocol.VerdictFull
-	case e.isMailboxFull(from.recipient, pair):
-		e.counters.mailboxIsFull.Increment()
+	case r.storage.isMailboxFull(from.recipient, pair):
+		r.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull
 	default:
-		e.acceptMessage(now, from.recipient, pair, &record.Event{
+		r.acceptMessage(now, from.recipient, pair, &record.Event{
 			Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: []byte(from.senderHandle),
 			Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
 		})
@@ -146,43 +139,43 @@ func (e *Engine) decideMessage(now clock.Instant, from *source, pair *dedup.Pair
 }
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
-func (e *Engine) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
-	horizon := e.getGaps(e.accounts.all[pair.Recipient]).Horizon
+func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
+	horizon := r.inbox.getGaps(r.accounts.all[pair.Recipient]).Horizon
 	if pair.IsReplacedBy(descriptor) {
-		e.inbox.dropEarly(pair.Key)
-		e.changePair(now, pair, descriptor, dedup.State{})
+		r.early.dropQueue(pair.Key)
+		r.changePair(now, pair, descriptor, dedup.State{})
 	}
 	verdict := pair.Classify(descriptor, horizon)
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
 		// The horizon must go on barring the message after the pair is dropped.
-		e.changePair(now, pair, descriptor, dedup.State{})
+		r.changePair(now, pair, descriptor, dedup.State{})
 	}
 	return verdict
 }
 
-func (e *Engine) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor protocol.Sequence) bool {
-	if !e.log.HasRoom() {
-		e.counters.noRoom.Increment()
-		e.checkCompaction(now)
+func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor protocol.Sequence) bool {
+	if !r.log.HasRoom() {
+		r.counters.noRoom.Increment()
+		r.storage.reclaimSpace(now)
 		return false
 	}
 	// The floor releases only the IDs of its own incarnation.
 	releasedCount := pair.CountAcceptedFrom(protocol.Sequence{Incarnation: floor.Incarnation}) - pair.CountAcceptedFrom(floor)
 	ownCount := len(pair.Accepted) - releasedCount
 	if pair.CountAcceptedFrom(floor) >= maxAcceptedPerPair || ownCount >= 4*maxAcceptedPerPair ||
-		exceedsShare(ownCount, e.inbox.pairs.AcceptedCount()-releasedCount, 2*e.limits.Pairs) {
-		e.counters.pairsFull.Increment()
+		exceedsShare(ownCount, r.inbox.pairs.AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
+		r.counters.pairsFull.Increment()
 		return false
 	}
 	return true
 }
 
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
-func (e *Engine) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
-	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, e.events.allocateSequence(recipient)
-	e.events.appendEvent(now, recipient, event, pair.Slot, nil)
-	e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
-	e.counters.received.Increment()
+func (r *receiver) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
+	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, r.events.allocateSequence(recipient)
+	r.events.appendEvent(now, recipient, event, pair.Slot, nil)
+	r.inbox.pairs.Merge(now, pair, describeAcceptance(event))
+	r.counters.received.Increment()
 }
 
 // describeAcceptance returns the change that a received message makes to its pair.
@@ -194,31 +187,31 @@ func describeAcceptance(event *record.Event) *dedup.State {
 }
 
 // changePair durably applies a change that the request about cause has made.
-func (e *Engine) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
+func (r *receiver) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
 	change.Lineage, change.Newest = cause.Lineage, cause.SavedAt
-	recipient := e.accounts.all[pair.Recipient]
-	e.events.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
-	e.inbox.pairs.Merge(now, pair, &change)
+	recipient := r.accounts.all[pair.Recipient]
+	r.events.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
+	r.inbox.pairs.Merge(now, pair, &change)
 }
 
 // receiveCancels reports the outcome of each message, and first bars those that could still arrive.
-func (e *Engine) receiveCancels(now clock.Instant, from *source, cancels []protocol.Descriptor) {
-	pair := e.openPair(now, from)
+func (r *receiver) receiveCancels(now clock.Instant, from *source, cancels []protocol.Descriptor) {
+	pair := r.openPair(now, from)
 	if pair == nil {
 		return
 	}
 	for index := range cancels {
 		cancelled := &cancels[index]
-		verdict := e.classifyMessage(now, pair, cancelled)
-		if verdict == 0 && !e.log.HasRoom() {
-			e.counters.noRoom.Increment()
+		verdict := r.classifyMessage(now, pair, cancelled)
+		if verdict == 0 && !r.log.HasRoom() {
+			r.counters.noRoom.Increment()
 			break
 		}
 		if verdict == 0 {
-			e.changePair(now, pair, cancelled, dedup.State{Watermark: cancelled.Sequence})
+			r.changePair(now, pair, cancelled, dedup.State{Watermark: cancelled.Sequence})
 			verdict = protocol.VerdictBarred
 		}
-		e.sendVerdict(from, pair, cancelled, 0, verdict)
+		r.sendVerdict(from, pair, cancelled, 0, verdict)
 	}
-	e.drainEarly(now, pair)
+	r.drainEarly(now, pair)
 }

@@ -61,9 +61,7 @@ type accountTable struct {
 	byID        map[identity.AccountID]*account
 	all         []*account
 	hostedCount int
-	listings    []listing            // until Recover
-	outdated    []identity.AccountID // see TakeOutdatedAccounts
-	keyless     []*account           // as of Recover; see lacksKeys
+	listings    []listing // until Recover
 	// tokenOwners maps a token's prefix to the last account that it was given to. It only selects
 	// the error code for a token that is presented for the wrong account.
 	tokenOwners map[[8]byte]uint32
@@ -118,18 +116,6 @@ var (
 	errNoEpoch      = refuseTemporarily(message.CodeNotReady, "the relay has no active epoch")
 	errUnauthorized = message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
 )
-
-// findServedAccount returns an account for an operator's request.
-func (e *Engine) findServedAccount(id identity.AccountID) (*account, error) {
-	found := e.accounts.byID[id]
-	switch {
-	case !e.isRecovered():
-		return nil, errRecovering
-	case !found.isServed():
-		return nil, message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id)
-	}
-	return found, nil
-}
 
 // location is a hosted account's index and key in one epoch.
 type location struct {

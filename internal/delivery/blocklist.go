@@ -20,47 +20,51 @@ func (s *accountState) isBlocked(id identity.AccountID) bool {
 	return found
 }
 
-func (e *Engine) setBlocked(owner *account, id identity.AccountID, blocked bool) {
+func (s *settings) setBlocked(owner *account, id identity.AccountID, blocked bool) {
 	state := owner.state
 	switch index, found := state.searchBlocked(id); {
 	case blocked && !found:
 		state.blocked = slices.Insert(state.blocked, index, id)
-		e.chargeBlockList(owner, 1)
+		s.chargeBlockList(owner, 1)
 	case found && !blocked:
 		state.blocked = slices.Delete(state.blocked, index, index+1)
-		e.chargeBlockList(owner, -1)
+		s.chargeBlockList(owner, -1)
 	}
 }
 
+func (s *settings) chargeBlockList(owner *account, addedCount int) {
+	s.inbox.ledger.Charge(owner.id, &owner.state.usage, quota.ClassRetained, int64(addedCount)*settingSize)
+}
+
 // SetBlocked implements message.Service. A blocked sender's messages fail with reason "blocked".
-func (e *Engine) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
-	owner, err := e.checkSession(session)
-	peer, found := e.epochs.resolveName(handle)
+func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
+	owner, err := s.sessions.checkSession(session)
+	peer, found := s.epochs.resolveName(handle)
 	switch {
 	case err != nil:
 		done(err)
 	case !found:
 		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
-	case blocked && owner.state.usage[quota.ClassRetained] >= e.getAllowance():
+	case blocked && owner.state.usage[quota.ClassRetained] >= s.storage.getAllowance():
 		done(errOwnShare)
-	case blocked && len(owner.state.blocked) >= e.limits.BlockedPerAccount && !owner.state.isBlocked(peer):
-		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", e.limits.BlockedPerAccount))
+	case blocked && len(owner.state.blocked) >= s.limits.BlockedPerAccount && !owner.state.isBlocked(peer):
+		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", s.limits.BlockedPerAccount))
 	default:
-		e.setBlocked(owner, peer, blocked)
-		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
-		e.events.awaitCommit(now, completion{done: done})
+		s.setBlocked(owner, peer, blocked)
+		s.events.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
+		s.events.awaitCommit(now, completion{done: done})
 	}
 }
 
 // ListBlocked implements message.Service. The result is sorted.
-func (e *Engine) ListBlocked(session message.Session) ([]string, error) {
-	owner, err := e.checkSession(session)
+func (s *settings) ListBlocked(session message.Session) ([]string, error) {
+	owner, err := s.sessions.checkSession(session)
 	if err != nil {
 		return nil, err
 	}
 	handles := make([]string, len(owner.state.blocked))
 	for index, id := range owner.state.blocked {
-		handles[index] = e.epochs.getName(id)
+		handles[index] = s.epochs.getName(id)
 	}
 	slices.Sort(handles)
 	return handles, nil

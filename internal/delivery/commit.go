@@ -112,8 +112,8 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		waiter.finish(nil)
 	}
 	queues.notifyAccounts()
-	e.replies.committed = committed
-	e.checkCompaction(now)
+	e.replier.committed = committed
+	e.compactor.checkCompaction(now)
 }
 
 // expireCommitWaits handles a log that has stopped committing. A provisional notice does not wait

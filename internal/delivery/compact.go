@@ -33,6 +33,13 @@ const (
 // appends a fresh record for everything that depends on a record before the mark, and trims to the
 // mark once those are committed. Dead records are never read.
 type compactor struct {
+	*environment
+	accounts  *accountTable
+	events    *eventLog
+	inbox     *inbox
+	outbox    *outbox
+	snapshots *snapshotter
+
 	phase    compactionPhase
 	stepAt   clock.Instant
 	mark     store.Position
@@ -64,39 +71,38 @@ const (
 	phaseCommit
 )
 
-func (e *Engine) estimateLiveBytes() int64 {
-	return e.inbox.getEventBytes() + int64(e.inbox.eventCount)*(recordOverhead-chargeOverhead) +
-		e.outbox.recordBytes + int64(len(e.outbox.messages))*recordOverhead + e.estimateIndexBytes()
+func (c *compactor) estimateLiveBytes() int64 {
+	return c.inbox.getEventBytes() + int64(c.inbox.eventCount)*(recordOverhead-chargeOverhead) +
+		c.outbox.recordBytes + int64(len(c.outbox.messages))*recordOverhead + c.estimateIndexBytes()
 }
 
 // estimateIndexBytes returns the size in the log of the live data that is no message or event.
-func (e *Engine) estimateIndexBytes() int64 {
-	pairs := e.inbox.pairs
+func (c *compactor) estimateIndexBytes() int64 {
+	pairs := c.inbox.pairs
 	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize +
-		int64(e.outbox.history.Len())*historyEntrySize + e.compactor.settingsBytes
+		int64(c.outbox.history.Len())*historyEntrySize + c.settingsBytes
 }
 
-func (e *Engine) getCompactionSlack() int64 {
-	return min(e.limits.CompactionSlackBytes, e.log.GetCapacity()/8)
+func (c *compactor) getCompactionSlack() int64 {
+	return min(c.limits.CompactionSlackBytes, c.log.GetCapacity()/8)
 }
 
 // checkCompaction ends a pass whose copies are committed, and starts one if more than half of the
 // log is dead. When the log is nearly full, a smaller gain is worth a pass.
-func (e *Engine) checkCompaction(now clock.Instant) {
-	c := &e.compactor
-	if c.phase == phaseCommit && e.log.Committed() >= c.end {
-		e.log.Trim(now, c.mark)
+func (c *compactor) checkCompaction(now clock.Instant) {
+	if c.phase == phaseCommit && c.log.Committed() >= c.end {
+		c.log.Trim(now, c.mark)
 		c.phase, c.trimmed = phaseIdle, c.mark
 	}
-	start, end := max(e.log.Start(), c.trimmed), e.log.End()
-	size, slack := int64(end-start), e.getCompactionSlack()
-	span := e.offerMark(start, end)
+	start, end := max(c.log.Start(), c.trimmed), c.log.End()
+	size, slack := int64(end-start), c.getCompactionSlack()
+	span := c.offerMark(start, end)
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
-	if live := e.estimateLiveBytes(); size < 2*live+slack {
-		hasRoom := e.log.HasRoom()
-		if hasRoom && size < e.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
+	if live := c.estimateLiveBytes(); size < 2*live+slack {
+		hasRoom := c.log.HasRoom()
+		if hasRoom && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
 		}
 		if !hasRoom {
@@ -112,61 +118,59 @@ func (e *Engine) checkCompaction(now clock.Instant) {
 
 // offerMark adds a record boundary to the candidate marks if it is at least span after the last.
 // A pass covers about an eighth of the log, which bounds the extra disk space that it needs.
-func (e *Engine) offerMark(start, boundary store.Position) (span store.Position) {
-	c, last := &e.compactor, start
+func (c *compactor) offerMark(start, boundary store.Position) (span store.Position) {
+	last := start
 	if len(c.marks) > 0 {
 		last = c.marks[len(c.marks)-1]
 	}
-	span = max(store.Position(e.getCompactionSlack()/2+1), (boundary-start)/8)
+	span = max(store.Position(c.getCompactionSlack()/2+1), (boundary-start)/8)
 	if boundary-last >= span {
 		c.marks = append(c.marks, boundary)
 	}
 	return span
 }
 
-func (e *Engine) stepCompaction(now clock.Instant) {
-	c := &e.compactor
-	if e.log.IsBacklogged(now) {
+func (c *compactor) stepCompaction(now clock.Instant) {
+	if c.log.IsBacklogged(now) {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
 	emit := func(copied *record.Record) {
-		c.lastPosition = e.events.appendRecord(now, copied, false)
-		c.budget -= len(e.buffers.write)
-		e.counters.compactedBytes.Add(len(e.buffers.write))
+		c.lastPosition = c.events.appendRecord(now, copied, false)
+		c.budget -= len(c.buffers.write)
+		c.counters.compactedBytes.Add(len(c.buffers.write))
 	}
 	c.stepAt = now.Add(compactionStepInterval)
 	for c.budget = compactionStepCost; c.budget > 0 && c.phase != phaseCommit; c.budget -= examineCost {
-		if err := e.compactNextItem(now, emit); err != nil {
-			e.logger.Error("log compaction failed", "error", err)
+		if err := c.compactNextItem(now, emit); err != nil {
+			c.logger.Error("log compaction failed", "error", err)
 			c.phase, c.stepAt, c.resumeAt, c.messages = phaseIdle, clock.Never, now.Add(compactionErrorPause), nil
 			return
 		}
 	}
 	if c.phase == phaseCommit {
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
-		c.end, c.stepAt = e.events.appendRecord(now, e.newGapsRecord(), true)+1, clock.Never
+		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(), true)+1, clock.Never
 	}
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.
-func (e *Engine) compactNextItem(now clock.Instant, emit emitRecord) error {
-	c := &e.compactor
-	firstChunk, endChunk := e.outbox.history.GetChunkRange()
+func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
+	firstChunk, endChunk := c.outbox.history.GetChunkRange()
 	switch {
-	case c.phase == phaseAccounts && c.index < uint64(len(e.accounts.all)):
-		return e.compactAccount(e.accounts.all[c.index], emit)
-	case c.phase == phasePairs && c.index+1 < uint64(e.inbox.pairs.SlotLimit()):
-		if pair := e.inbox.pairs.At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
-			pair.Position = e.log.End()
-			e.emitPair(pair, func(copied *record.Record) {
-				copied.Kind, copied.PairAge = record.KindAgedPair, e.inbox.pairs.MeasureAge(now, pair)
+	case c.phase == phaseAccounts && c.index < uint64(len(c.accounts.all)):
+		return c.compactAccount(c.accounts.all[c.index], emit)
+	case c.phase == phasePairs && c.index+1 < uint64(c.inbox.pairs.SlotLimit()):
+		if pair := c.inbox.pairs.At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
+			pair.Position = c.log.End()
+			c.snapshots.emitPair(pair, func(copied *record.Record) {
+				copied.Kind, copied.PairAge = record.KindAgedPair, c.inbox.pairs.MeasureAge(now, pair)
 				emit(copied)
 			})
 		}
 	case c.phase == phaseMessages && c.index < uint64(len(c.messages)):
 		if retained := c.messages[c.index]; retained.isRetained {
-			if err := e.emitMessage(retained, emit); err != nil {
+			if err := c.snapshots.emitMessage(retained, emit); err != nil {
 				return err
 			}
 			retained.position = c.lastPosition
@@ -174,13 +178,13 @@ func (e *Engine) compactNextItem(now clock.Instant, emit emitRecord) error {
 		}
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
-		if chunk := e.outbox.history.GetChunk(c.index); chunk.Position < c.mark {
-			chunk.Position = e.log.End()
-			e.emitHistory(chunk.Entries, emit)
+		if chunk := c.outbox.history.GetChunk(c.index); chunk.Position < c.mark {
+			chunk.Position = c.log.End()
+			c.snapshots.emitHistory(chunk.Entries, emit)
 		}
 	default:
 		if c.phase, c.index, c.messages = c.phase+1, 0, nil; c.phase == phaseMessages {
-			c.messages = e.outbox.listMessages(func(retained *outgoing) bool { return retained.position < c.mark })
+			c.messages = c.outbox.listMessages(func(retained *outgoing) bool { return retained.position < c.mark })
 		}
 		return nil
 	}
@@ -189,8 +193,8 @@ func (e *Engine) compactNextItem(now clock.Instant, emit emitRecord) error {
 }
 
 // compactAccount copies an account's events as far as the budget allows, and then its settings.
-func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
-	c, state := &e.compactor, owner.state
+func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
+	state := owner.state
 	if state == nil {
 		c.index++
 		return nil
@@ -202,7 +206,7 @@ func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
 		}
 		entry := &entries[index]
 		if entry.Position < c.mark {
-			if err := e.emitEvent(entry, emit); err != nil {
+			if err := c.snapshots.emitEvent(entry, emit); err != nil {
 				return err
 			}
 			entry.Position = c.lastPosition
@@ -211,7 +215,7 @@ func (e *Engine) compactAccount(owner *account, emit emitRecord) error {
 		c.stamp = entry.Stamp
 	}
 	if state.settingsPosition < c.mark {
-		state.settingsPosition = e.log.End()
+		state.settingsPosition = c.log.End()
 		emitSettings(owner, emit)
 	}
 	if state.settingsPosition != noPosition {

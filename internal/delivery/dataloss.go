@@ -10,29 +10,40 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
+// lossHandler reports a loss of committed records, and absorbs those that turn up later.
+type lossHandler struct {
+	*environment
+	accounts  *accountTable
+	events    *eventLog
+	inbox     *inbox
+	outbox    *outbox
+	scheduler *scheduler
+	receiver  *receiver
+}
+
 // reportDataLoss tells every account, once, that the relay started without records that it may have
 // committed. The lost records may have held a message of any epoch so far, so from then on none of
 // those is said not to have arrived. They are still accepted, because most of them never did.
-func (e *Engine) reportDataLoss(now clock.Instant) {
-	if !e.isRecovered() || e.epochs.active == nil || e.log.DataLossGeneration() <= e.notifiedGeneration {
+func (l *lossHandler) reportDataLoss(now clock.Instant) {
+	if !l.isRecovered() || l.epochs.active == nil || l.log.DataLossGeneration() <= l.inbox.notifiedGeneration {
 		return
 	}
-	for _, owner := range e.accounts.all {
+	for _, owner := range l.accounts.all {
 		if owner.isServed() {
-			e.markSurvivors(now, owner)
-			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: e.events.allocateSequence(owner)}
-			e.events.appendEvent(now, owner, &event, 0, nil)
+			l.markSurvivors(now, owner)
+			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
+			l.events.appendEvent(now, owner, &event, 0, nil)
 		}
 	}
-	e.notifiedGeneration = e.log.DataLossGeneration()
-	e.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: e.epochs.active.Number + 1})
-	e.events.appendRecord(now, e.newGapsRecord(), true)
-	e.logger.Warn("notified the hosted accounts of a data loss", "generation", e.notifiedGeneration)
+	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
+	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1})
+	l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
+	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
 }
 
 // markSurvivors keeps a late tail from adding the messages that are still in the mailbox: the tail
 // can hold copies of them, and turn up after they were acknowledged.
-func (e *Engine) markSurvivors(now clock.Instant, owner *account) {
+func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	var stamps []protocol.Sequence
 	for _, entry := range owner.getState().mailbox.Entries() {
 		if entry.Pair != 0 && owner.state.markAbsorbed(entry.Stamp) {
@@ -40,19 +51,19 @@ func (e *Engine) markSurvivors(now clock.Instant, owner *account) {
 		}
 	}
 	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
-		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
+		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
 	}
 }
 
 // PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
 // acknowledgement follows it. An acknowledgement counts only within its incarnation: an earlier
 // one may belong to the tail of another loss, which the client never saw.
-func (e *Engine) PreviewLateRecord(data []byte) {
+func (l *lossHandler) PreviewLateRecord(data []byte) {
 	var late record.Record
 	if late.Decode(data) != nil || late.Freed.IsZero() {
 		return // HandleLateRecord reports the error
 	}
-	state := e.accounts.getOrCreate(late.Account).getState()
+	state := l.accounts.getOrCreate(late.Account).getState()
 	if state.lateFreed == nil {
 		state.lateFreed = map[protocol.Incarnation]uint64{}
 	}
@@ -68,33 +79,33 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
-	e.reportDataLoss(now)
+	e.lossHandler.reportDataLoss(now)
 	switch token := late.Token; {
 	case late.Kind == record.KindEvent:
-		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
+		e.lossHandler.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
 	case late.Kind == record.KindToken && (token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}):
-		e.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
+		e.settings.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
 	}
 }
 
-func (e *Engine) absorbEvent(now clock.Instant, owner *account, event *record.Event) {
+func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event) {
 	state, stamp := owner.getState(), event.Stamp
 	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
 	switch {
 	case event.Type == record.TypeDelivered:
-		if failed := e.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
-			e.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
+		if failed := l.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
+			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
 		}
 	case event.Type != record.TypeMessage && !isPendingSend:
 	case owner.home.Phase != record.PhaseActive:
-		e.logger.Error("a late log tail holds a message of an account that has moved away", "account", owner.id, "message", event.ID)
+		l.logger.Error("a late log tail holds a message of an account that has moved away", "account", owner.id, "message", event.ID)
 	case !state.holdsEvent(stamp) && state.markAbsorbed(stamp):
 		if isPendingSend {
-			e.absorbSent(now, owner, event)
+			l.absorbSent(now, owner, event)
 		} else {
-			e.absorbReceived(now, owner, event)
+			l.absorbReceived(now, owner, event)
 		}
-		e.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
+		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 	}
 }
 
@@ -114,26 +125,26 @@ func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
 	return !found
 }
 
-func (e *Engine) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {
-	pair := e.restorePair(now, recipient, event.Peer, e.log.End())
+func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {
+	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
 	switch {
 	case pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
 	case event.Stamp.Counter <= recipient.state.lateFreed[event.Stamp.Incarnation]:
-		e.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
+		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
-		e.acceptMessage(now, recipient, pair, event)
-		e.counters.lateRecords.Increment()
+		l.receiver.acceptMessage(now, recipient, pair, event)
+		l.counters.lateRecords.Increment()
 	}
 }
 
-func (e *Engine) absorbSent(now clock.Instant, sender *account, event *record.Event) {
-	if _, found := e.outbox.findSaved(sender, event.ID); found {
+func (l *lossHandler) absorbSent(now clock.Instant, sender *account, event *record.Event) {
+	if _, found := l.outbox.findSaved(sender, event.ID); found {
 		return
 	}
 	event.Roles, event.Outcome, event.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
-	failed := e.outbox.createMessage(sender, event, e.events.appendEvent(now, sender, event, 0, nil))
-	e.outbox.retainMessage(failed)
-	e.outbox.reportFailure(now, e.scheduler.openConversation(sender, event.Peer), failed)
-	e.counters.lateRecords.Increment()
+	failed := l.outbox.createMessage(sender, event, l.events.appendEvent(now, sender, event, 0, nil))
+	l.outbox.retainMessage(failed)
+	l.outbox.reportFailure(now, l.scheduler.openConversation(sender, event.Peer), failed)
+	l.counters.lateRecords.Increment()
 }

@@ -11,11 +11,11 @@ import (
 // and that clock's offset from the peers'. This file converts between them at a restart and a move.
 
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
-func (e *Engine) HasStoredDeadlines() bool { return len(e.outbox.messages) > e.outbox.failedCount }
+func (r *replayer) HasStoredDeadlines() bool { return len(r.outbox.messages) > r.outbox.failedCount }
 
 // restoreExpiry sets the expiry of a stored message. If the calendar clock is now before the time of
 // saving, the age of the message is unknown, and only failing it at once certainly meets the deadline.
-func (e *Engine) restoreExpiry(now clock.Instant, stored *outgoing) {
+func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	offset := e.measureClockOffset(now)
 	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(stored.clockOffset).Microseconds(), offset
 	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
@@ -28,7 +28,7 @@ func (e *Engine) restoreExpiry(now clock.Instant, stored *outgoing) {
 
 // restateDeadline returns the deadline of an exported message on the calendar clock as it is now, which
 // may have stepped since the message was saved.
-func (e *Engine) restateDeadline(now clock.Instant, exported *outgoing) (deadline int64, offset clock.Offset) {
+func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (deadline int64, offset clock.Offset) {
 	const tolerance = time.Second
 	if !exported.isPending() || exported.expiresAt == 0 {
 		return exported.deadline, exported.clockOffset
@@ -42,7 +42,7 @@ func (e *Engine) restateDeadline(now clock.Instant, exported *outgoing) (deadlin
 
 // adoptDeadline converts the deadline of an imported message from a clock that read writtenAt during the
 // export. Without both offsets, it still leaves the message no more time than it had then.
-func (e *Engine) adoptDeadline(now clock.Instant, imported *record.Event, writtenAt int64) {
+func (e *environment) adoptDeadline(now clock.Instant, imported *record.Event, writtenAt int64) {
 	offset, wall := e.measureClockOffset(now), e.wall(now).UnixMicro()
 	shift := offset.Sub(imported.ClockOffset).Microseconds()
 	if writtenAt != 0 {

@@ -87,37 +87,9 @@ func (e *environment) isDormant(owner *account, hash message.TokenHash) bool {
 	return found != nil && int64(found.MissedDayCount) > int64(e.limits.DormantTokenDays)
 }
 
-// IdentifyToken implements message.OwnerService.
-func (e *Engine) IdentifyToken(token message.TokenHash) (session message.Session, handle string, err error) {
-	index, found := e.accounts.tokenOwners[[8]byte(token[:])]
-	switch {
-	case !e.isRecovered():
-		return session, "", errRecovering
-	case e.epochs.active == nil:
-		return session, "", errNoEpoch
-	case !found:
-		return session, "", errUnauthorized
-	}
-	session = message.Session{Account: e.accounts.all[index].id, Token: token}
-	_, err = e.checkSession(session)
-	return session, e.epochs.getName(session.Account), err
-}
-
-// CheckUnrestricted implements message.OwnerService.
-func (e *Engine) CheckUnrestricted(session message.Session) error {
-	owner, err := e.checkSession(session)
-	switch {
-	case err != nil && (owner == nil || owner.home.Phase != record.PhaseExported):
-		return err
-	case owner.state.getDevice(session.Token).IsRestricted:
-		return errRestricted
-	}
-	return nil
-}
-
 // ListDevices implements message.OwnerService.
-func (e *Engine) ListDevices(session message.Session) (devices []message.Device, err error) {
-	owner, err := e.checkSession(session)
+func (s *settings) ListDevices(session message.Session) (devices []message.Device, err error) {
+	owner, err := s.sessions.checkSession(session)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +97,7 @@ func (e *Engine) ListDevices(session message.Session) (devices []message.Device,
 	for token := range owner.getValidTokens {
 		if stored := owner.state.getDevice(token.Hash); !isRestricted || token.Hash == session.Token {
 			devices = append(devices, message.Device{
-				Token: token.Hash, Name: stored.Name, IsRestricted: stored.IsRestricted, IsDormant: e.isDormant(owner, token.Hash), Push: stored.Push,
+				Token: token.Hash, Name: stored.Name, IsRestricted: stored.IsRestricted, IsDormant: s.isDormant(owner, token.Hash), Push: stored.Push,
 			})
 		}
 	}
@@ -140,48 +112,48 @@ func checkDeviceName(name string) error {
 }
 
 // AddDevice implements message.OwnerService.
-func (e *Engine) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
-	devices, err := e.ListDevices(session)
-	if err == nil && len(devices) >= e.limits.TokensPerAccount {
-		err = newTokenLimitError(session.Account, e.limits.TokensPerAccount)
+func (s *settings) AddDevice(now clock.Instant, session message.Session, added message.Device, done func(error)) {
+	devices, err := s.ListDevices(session)
+	if err == nil && len(devices) >= s.limits.TokensPerAccount {
+		err = newTokenLimitError(session.Account, s.limits.TokensPerAccount)
 	}
-	if err = cmp.Or(err, e.CheckUnrestricted(session), checkDeviceName(added.Name)); err != nil {
+	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err != nil {
 		done(err)
 		return
 	}
 	// The restriction precedes the token in the log, so that no crash leaves the token without it.
-	e.events.appendDevice(now, e.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name), IsRestricted: added.IsRestricted}, true)
-	e.AddToken(now, session.Account, added.Token, done)
+	s.events.appendDevice(now, s.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name), IsRestricted: added.IsRestricted}, true)
+	s.AddToken(now, session.Account, added.Token, done)
 }
 
 // findOwnDevice returns the token with that ID among those that session may manage, and all of those.
-func (e *Engine) findOwnDevice(session message.Session, tokenID string) (found message.Device, devices []message.Device, err error) {
-	if devices, err = e.ListDevices(session); err != nil {
+func (s *settings) findOwnDevice(session message.Session, tokenID string) (found message.Device, devices []message.Device, err error) {
+	if devices, err = s.ListDevices(session); err != nil {
 		return found, nil, err
 	}
 	if index := slices.IndexFunc(devices, func(candidate message.Device) bool { return candidate.Token.FormatID() == tokenID }); index >= 0 {
 		return devices[index], devices, nil
 	}
-	return found, nil, cmp.Or[error](e.CheckUnrestricted(session), message.Refuse(message.CodeNotFound, "the account has no token with ID %.40q", tokenID))
+	return found, nil, cmp.Or[error](s.sessions.CheckUnrestricted(session), message.Refuse(message.CodeNotFound, "the account has no token with ID %.40q", tokenID))
 }
 
 // RenameDevice implements message.OwnerService.
-func (e *Engine) RenameDevice(now clock.Instant, session message.Session, tokenID, name string, done func(error)) {
-	found, _, err := e.findOwnDevice(session, tokenID)
+func (s *settings) RenameDevice(now clock.Instant, session message.Session, tokenID, name string, done func(error)) {
+	found, _, err := s.findOwnDevice(session, tokenID)
 	if err = cmp.Or(err, checkDeviceName(name)); err != nil {
 		done(err)
 		return
 	}
-	owner := e.accounts.byID[session.Account]
+	owner := s.accounts.byID[session.Account]
 	stored := owner.state.getDevice(found.Token)
 	stored.Name = strings.Clone(name)
-	e.events.appendDevice(now, owner, stored, true)
-	e.events.awaitCommit(now, completion{done: done})
+	s.events.appendDevice(now, owner, stored, true)
+	s.events.awaitCommit(now, completion{done: done})
 }
 
 // RemoveDevice implements message.OwnerService.
-func (e *Engine) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
-	found, devices, err := e.findOwnDevice(session, tokenID)
+func (s *settings) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
+	found, devices, err := s.findOwnDevice(session, tokenID)
 	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && !other.IsRestricted }
 	switch {
 	case err != nil:
@@ -189,6 +161,6 @@ func (e *Engine) RemoveDevice(now clock.Instant, session message.Session, tokenI
 	case !found.IsRestricted && !slices.ContainsFunc(devices, isOtherUnrestricted):
 		done(message.Refuse(message.CodeConflict, "token %s is the account's last unrestricted one; create another first", tokenID))
 	default:
-		e.RevokeToken(now, session.Account, found.Token, done)
+		s.RevokeToken(now, session.Account, found.Token, done)
 	}
 }

@@ -18,6 +18,20 @@
 //	scheduler    owns the conversations, and detects loss         scheduler.go, conversation.go, retransmit.go
 //
 // The scheduler leaves the decision to send to package flow, and the decision to refuse to package admission.
-// At the recipient a message passes through receive.go, accept.go, commit.go and reply.go. Both sides
-// write through eventLog.
+//
+// The storage side builds on it, in the same way:
+//
+//	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go
+//	mover        exports and imports accounts                       export.go, import.go
+//	replayer     rebuilds state from records                        recover.go, deadline.go
+//	hosting      adds and deletes accounts                          hosting.go
+//	eventReader  serves reads and acknowledgements                  events.go
+//	settings     changes tokens, devices, block lists and policy    token.go, device.go, blocklist.go, policy.go
+//	sessions     authenticates requests                             sessions.go
+//	receiver     opens requests and decides on their messages       receive.go, accept.go, early.go
+//	replier      sends answers once they are committed              reply.go
+//	storage      divides the log among the accounts                 storage.go
+//	compactor    reclaims the start of the log                      compact.go, snapshot.go
+//
+// Both sides write through eventLog.
 package delivery

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -12,7 +14,14 @@ import (
 // earlyTimeout is how long a pair's early messages are kept. The sender repeats what is dropped.
 const earlyTimeout = 30 * time.Second
 
-// earlyQueue holds the messages of one pair that arrived before their predecessors. It is not durable.
+// earlyBuffer holds the messages that arrived before their predecessors. It is not durable.
+type earlyBuffer struct {
+	queues map[dedup.Key]*earlyQueue
+	order  deque.Deque[*earlyQueue] // by creation; some have been drained
+	bytes  int64
+}
+
+// earlyQueue holds those of one pair.
 type earlyQueue struct {
 	pair      dedup.Key
 	messages  []*earlyMessage // in order of sequence
@@ -26,9 +35,9 @@ type earlyMessage struct {
 }
 
 // holdEarly keeps a copy of attempt, or replaces the copy of an earlier attempt.
-func (e *Engine) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
-	box := &e.inbox
-	queue := box.early[pair.Key]
+func (r *receiver) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
+	box := &r.early
+	queue := box.queues[pair.Key]
 	if queue == nil {
 		queue = &earlyQueue{pair: pair.Key, expiresAt: now.Add(earlyTimeout)}
 	}
@@ -40,55 +49,55 @@ func (e *Engine) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, at
 		held.from, held.attempt.Previous, held.attempt.Attempt = *from, attempt.Previous, attempt.Attempt
 		return protocol.VerdictHeld
 	}
-	if exceedsShare(queue.bytes, box.earlyBytes, e.limits.EarlyBytes) {
-		e.counters.earlyFull.Increment()
+	if exceedsShare(queue.bytes, box.bytes, r.limits.EarlyBytes) {
+		r.counters.earlyFull.Increment()
 		return protocol.VerdictBusy
 	}
 	if len(queue.messages) == 0 {
-		box.early[pair.Key] = queue
-		box.earlyOrder.PushBack(queue)
+		box.queues[pair.Key] = queue
+		box.order.PushBack(queue)
 	}
 	held := &earlyMessage{*from, *attempt}
 	held.attempt.Content = slices.Clone(attempt.Content)
 	queue.messages = slices.Insert(queue.messages, index, held)
 	queue.bytes += computeCharge(len(attempt.Content))
-	box.earlyBytes += computeCharge(len(attempt.Content))
-	e.counters.held.Increment()
+	box.bytes += computeCharge(len(attempt.Content))
+	r.counters.held.Increment()
 	return protocol.VerdictHeld
 }
 
-func (b *inbox) popEarly(queue *earlyQueue) *earlyMessage {
+func (b *earlyBuffer) popMessage(queue *earlyQueue) *earlyMessage {
 	first := queue.messages[0]
 	queue.messages[0], queue.messages = nil, queue.messages[1:]
 	queue.bytes -= computeCharge(len(first.attempt.Content))
-	b.earlyBytes -= computeCharge(len(first.attempt.Content))
+	b.bytes -= computeCharge(len(first.attempt.Content))
 	if len(queue.messages) == 0 {
 		queue.messages = nil
-		delete(b.early, queue.pair)
+		delete(b.queues, queue.pair)
 	}
 	return first
 }
 
-func (b *inbox) dropEarly(pair dedup.Key) {
-	for queue := b.early[pair]; queue != nil && len(queue.messages) > 0; {
-		b.popEarly(queue)
+func (b *earlyBuffer) dropQueue(pair dedup.Key) {
+	for queue := b.queues[pair]; queue != nil && len(queue.messages) > 0; {
+		b.popMessage(queue)
 	}
 }
 
 // drainEarly decides on the pair's early messages whose predecessors the watermark has passed, and
 // drops the expired queues of all pairs.
-func (e *Engine) drainEarly(now clock.Instant, pair *dedup.Pair) {
-	box := &e.inbox
-	if box.earlyOrder.Len() == 0 {
+func (r *receiver) drainEarly(now clock.Instant, pair *dedup.Pair) {
+	box := &r.early
+	if box.order.Len() == 0 {
 		return
 	}
-	for queue := box.early[pair.Key]; queue != nil && len(queue.messages) > 0 && !pair.Watermark.Less(queue.messages[0].attempt.Previous); {
-		next := box.popEarly(queue)
-		e.answerMessage(now, &next.from, pair, &next.attempt)
+	for queue := box.queues[pair.Key]; queue != nil && len(queue.messages) > 0 && !pair.Watermark.Less(queue.messages[0].attempt.Previous); {
+		next := box.popMessage(queue)
+		r.answerMessage(now, &next.from, pair, &next.attempt)
 	}
-	for box.earlyOrder.Len() > 0 && (len(box.earlyOrder.Front().messages) == 0 || box.earlyOrder.Front().expiresAt <= now) {
-		for expired := box.earlyOrder.PopFront(); len(expired.messages) > 0; box.popEarly(expired) {
-			e.counters.earlyExpired.Increment()
+	for box.order.Len() > 0 && (len(box.order.Front().messages) == 0 || box.order.Front().expiresAt <= now) {
+		for expired := box.order.PopFront(); len(expired.messages) > 0; box.popMessage(expired) {
+			r.counters.earlyExpired.Increment()
 		}
 	}
 }

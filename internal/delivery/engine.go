@@ -7,6 +7,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -86,6 +87,8 @@ type environment struct {
 	random             *rand.Rand
 	wall               clock.Wall
 	measureClockOffset func(clock.Instant) clock.Offset
+	logger             *slog.Logger
+	recoveredAt        clock.Instant // 0 until Recover has succeeded
 	limits             Limits
 	counters           counters
 	epochs             epochSet
@@ -96,18 +99,11 @@ type environment struct {
 // It connects the parts that doc.go lists.
 type Engine struct {
 	*environment
-	network forward.Sender
-	logger  *slog.Logger
 	sealer  *sealing.Sealer
 	keyring *sealing.Keyring
 
-	isOnOtherShard func(identity.AccountID) bool
-
-	recoveredAt clock.Instant // 0 until Recover has succeeded
-	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
-	notifiedGeneration uint64
-
 	accounts accountTable
+	inbox    inbox
 	events   *eventLog
 
 	submitter  *submitter
@@ -115,10 +111,19 @@ type Engine struct {
 	outbox     *outbox
 	scheduler  *scheduler
 
-	inbox     inbox
-	replies   replyQueues
-	compactor compactor
-	replay    replayProgress
+	compactor *compactor
+	replier   *replier
+
+	// These parts contribute exported methods.
+	*storage
+	*receiver
+	*sessions
+	*settings
+	*eventReader
+	*hosting
+	*replayer
+	*mover
+	*lossHandler
 }
 
 // buffers is scratch space. No content is valid across calls of the Engine.
@@ -143,30 +148,27 @@ func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
-		limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
+		logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	limits := &shared.limits
 	e := &Engine{
-		environment:    shared,
-		isOnOtherShard: dependencies.IsOnOtherShard,
-		network:        dependencies.Sender,
-		logger:         dependencies.Logger,
-		sealer:         sealing.NewSealer(dependencies.Random),
-		keyring:        sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
-		accounts:       newAccountTable(),
-		inbox:          newInbox(limits),
-		compactor:      compactor{stepAt: clock.Never},
+		environment: shared,
+		sealer:      sealing.NewSealer(dependencies.Random),
+		keyring:     sealing.NewKeyring(limits.PairKeys, limits.AgreementWorkers, dependencies.Offload, shared.counters.agreements),
+		accounts:    newAccountTable(),
+		inbox:       inbox{pairs: dedup.NewTable(limits.Retention.Duration + tickInterval)},
 	}
 	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
 	e.buildSendingSide(dependencies)
+	e.buildStorageSide(dependencies)
 	return e
 }
 
-func (e *Engine) isRecovered() bool { return e.recoveredAt != 0 }
+func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
-	e.flushAnswers(now)
+	e.replier.flushAnswers(now)
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
@@ -174,13 +176,13 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
 	if now >= e.compactor.stepAt {
-		e.stepCompaction(now)
+		e.compactor.stepCompaction(now)
 	}
 }
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+	if e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() {
 		return 0
 	}
 	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.events.wakeUps.getDeadline(), e.compactor.stepAt)
@@ -221,8 +223,8 @@ func (e *Engine) Status() Status {
 		MailboxBytes:      e.inbox.getEventBytes(),
 		Pairs:             e.inbox.pairs.Len(),
 		PairKeys:          e.keyring.Len(),
-		EarlyBytes:        e.inbox.earlyBytes,
-		LiveLogBytes:      e.estimateLiveBytes(),
+		EarlyBytes:        e.receiver.early.bytes,
+		LiveLogBytes:      e.compactor.estimateLiveBytes(),
 		Status:            e.scheduler.flow.Status(),
 	}
 }
@@ -230,6 +232,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.inbox.unopenedBytes > 0 || e.replies.final.Len() > 0 ||
+	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
 		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

@@ -98,3 +98,8 @@ func (l *eventLog) allocateSequence(owner *account) protocol.Sequence {
 	state.counter++
 	return protocol.Sequence{Incarnation: l.getIncarnation(owner), Counter: state.counter}
 }
+
+// revealStoredEvents makes the events of earlier incarnations visible.
+func (l *eventLog) revealStoredEvents(owner *account) {
+	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: l.getIncarnation(owner)}
+}

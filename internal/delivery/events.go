@@ -14,6 +14,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
+// eventReader serves the clients' reads and acknowledgements.
+type eventReader struct {
+	*environment
+	events   *eventLog
+	sessions *sessions
+	settings *settings
+}
+
 type watcher struct{ notify func() }
 
 func (a *account) notifyWatchers() {
@@ -25,8 +33,8 @@ func (a *account) notifyWatchers() {
 }
 
 // Watch implements message.Service.
-func (e *Engine) Watch(session message.Session, notify func()) (cancel func(), err error) {
-	owner, err := e.checkSession(session)
+func (r *eventReader) Watch(session message.Session, notify func()) (cancel func(), err error) {
+	owner, err := r.sessions.checkSession(session)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +59,7 @@ func newMailboxEntry(event *record.Event, position store.Position, size int, pai
 }
 
 // parseCursor returns the cursor for text, which must not be ahead of the visible events.
-func (e *Engine) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
+func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text message.Cursor) (mailbox.Cursor, error) {
 	if text == "" {
 		cursor := owner.getToken(token).Acknowledged
 		cursor.Events.RaiseTo(owner.state.mailbox.Freed)
@@ -61,7 +69,7 @@ func (e *Engine) parseCursor(owner *account, token message.TokenHash, text messa
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
 	}
-	incarnationStart := protocol.Sequence{Incarnation: e.events.getIncarnation(owner)}
+	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
 	limit.RaiseTo(owner.state.mailbox.Visible)
 	if limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices) {
@@ -71,12 +79,12 @@ func (e *Engine) parseCursor(owner *account, token message.TokenHash, text messa
 }
 
 // ReadEvents implements message.Service.
-func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit int, page *message.Page) (message.Cursor, error) {
-	owner, err := e.checkSession(session)
+func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, limit int, page *message.Page) (message.Cursor, error) {
+	owner, err := r.sessions.checkSession(session)
 	if err != nil {
 		return "", err
 	}
-	cursor, err := e.parseCursor(owner, session.Token, after)
+	cursor, err := r.parseCursor(owner, session.Token, after)
 	if err != nil {
 		return "", err
 	}
@@ -89,29 +97,29 @@ func (e *Engine) ReadEvents(session message.Session, after message.Cursor, limit
 			break
 		}
 		if page.StopsAtDisk && !isOmitted(page, &item) {
-			page.Load = e.log.FindLoad(item.Position)
+			page.Load = r.log.FindLoad(item.Position)
 		}
 		if page.Load != nil {
 			break
 		}
-		after = e.formatCursor(owner, item.Cursor)
-		if err := e.appendToPage(page, &item, after); err != nil {
+		after = r.formatCursor(owner, item.Cursor)
+		if err := r.appendToPage(page, &item, after); err != nil {
 			page.Events = page.Events[:firstIndex]
 			return "", refuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
 	if after == "" {
-		after = e.formatCursor(owner, cursor)
+		after = r.formatCursor(owner, cursor)
 	}
 	return after, nil
 }
 
-func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
+func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
 	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
 		return nil
 	}
-	stored, err := e.events.readEvent(item.Position)
+	stored, err := r.events.readEvent(item.Position)
 	if err != nil {
 		return err
 	}
@@ -130,7 +138,7 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 		stored.Type, stored.Reason = record.TypeSettled, record.ReasonNone
 	}
 	page.Events = append(page.Events, message.Event{
-		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: e.getPeerName(stored), PeerID: stored.Peer,
+		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 	})
 	if stored.HasContent() {
@@ -142,18 +150,18 @@ func (e *Engine) appendToPage(page *message.Page, item *mailbox.Item, cursor mes
 	return err
 }
 
-func (e *Engine) getPeerName(stored *record.Event) string {
-	switch active := e.epochs.active; {
+func (r *eventReader) getPeerName(stored *record.Event) string {
+	switch active := r.epochs.active; {
 	case stored.Type == record.TypeDataLoss:
 		return ""
 	case active != nil && active.Number == stored.Epoch && len(stored.PeerHandle) > 0:
-		return e.buffers.strings.copyString(stored.PeerHandle)
+		return r.buffers.strings.copyString(stored.PeerHandle)
 	}
-	return e.epochs.getName(stored.Peer)
+	return r.epochs.getName(stored.Peer)
 }
 
-func (e *Engine) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
-	return message.Cursor(e.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id)))
+func (r *eventReader) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
+	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id)))
 }
 
 // stringArena makes many short immutable strings with one allocation.
@@ -171,46 +179,46 @@ func (a *stringArena) copyString(text []byte) string {
 }
 
 // Acknowledge implements message.Service. Acknowledging an earlier cursor changes nothing.
-func (e *Engine) Acknowledge(now clock.Instant, session message.Session, text message.Cursor, done func(error)) {
-	if err := e.AcknowledgeLazily(now, session, text); err != nil {
+func (r *eventReader) Acknowledge(now clock.Instant, session message.Session, text message.Cursor, done func(error)) {
+	if err := r.AcknowledgeLazily(now, session, text); err != nil {
 		done(err)
 		return
 	}
-	e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, e.events.commits.acknowledgedEnd)
-	e.log.ScheduleCommit(now)
-	e.events.awaitCommit(now, completion{done: done})
+	r.events.commits.urgentEnd = max(r.events.commits.urgentEnd, r.events.commits.acknowledgedEnd)
+	r.log.ScheduleCommit(now)
+	r.events.awaitCommit(now, completion{done: done})
 }
 
 // AcknowledgeLazily implements message.Service.
-func (e *Engine) AcknowledgeLazily(now clock.Instant, session message.Session, text message.Cursor) error {
-	owner, err := e.checkSession(session)
+func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Session, text message.Cursor) error {
+	owner, err := r.sessions.checkSession(session)
 	if err != nil {
 		return err
 	}
-	cursor, err := e.parseCursor(owner, session.Token, text)
+	cursor, err := r.parseCursor(owner, session.Token, text)
 	if err != nil {
 		return err
 	}
 	token := owner.getToken(session.Token)
 	if cursor.RaiseTo(token.Acknowledged); cursor != token.Acknowledged {
 		token.Acknowledged = cursor
-		e.events.countMissedDays(now, owner, token)
-		e.events.commits.acknowledgedEnd = e.appendToken(now, owner, token, false) + 1
+		r.events.countMissedDays(now, owner, token)
+		r.events.commits.acknowledgedEnd = r.settings.appendToken(now, owner, token, false) + 1
 	}
 	return nil
 }
 
 // freeAcknowledged deletes the events that every token has acknowledged, except the dormant ones.
 // An account without other tokens keeps its events.
-func (e *Engine) freeAcknowledged(owner *account) {
+func (s *settings) freeAcknowledged(owner *account) {
 	var lowest protocol.Sequence
 	isFirst := true
 	for token := range owner.getValidTokens {
-		if (isFirst || token.Acknowledged.Events.Less(lowest)) && !e.isDormant(owner, token.Hash) {
+		if (isFirst || token.Acknowledged.Events.Less(lowest)) && !s.isDormant(owner, token.Hash) {
 			lowest, isFirst = token.Acknowledged.Events, false
 		}
 	}
-	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { e.events.chargeEntry(owner, entry, -1) })
+	owner.state.mailbox.FreeThrough(lowest, func(entry mailbox.Entry) { s.events.chargeEntry(owner, entry, -1) })
 }
 
 func isOmitted(page *message.Page, item *mailbox.Item) bool {

@@ -26,6 +26,19 @@ const (
 	exportItemLimit = 4096
 )
 
+// mover implements message.Mover. The state of a move is in its account.
+type mover struct {
+	*environment
+	accounts  *accountTable
+	events    *eventLog
+	inbox     *inbox
+	outbox    *outbox
+	snapshots *snapshotter
+	sessions  *sessions
+	hosting   *hosting
+	replayer  *replayer
+}
+
 // moveProgress is the volatile state of an export or import.
 type moveProgress struct {
 	// records holds the encoded settings and the pairs that need more than one record.
@@ -37,36 +50,36 @@ type moveProgress struct {
 }
 
 // BeginExport implements message.Mover.
-func (e *Engine) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
-	owner, err := e.retireAccount(now, id, move)
+func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move message.Move, done func(message.Export, error)) {
+	owner, err := m.retireAccount(now, id, move)
 	if err != nil {
 		done(message.Export{}, err)
 		return
 	}
-	progress := &moveProgress{history: e.outbox.history.ListEntries(owner.index), messages: e.suspendMessages(owner)}
+	progress := &moveProgress{history: m.outbox.history.ListEntries(owner.index), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
 	emitOwnerSettings(owner, !move.IsLocal, encode)
 	emitClientSettings(owner, listExportedTokens(owner), encode)
-	for _, slot := range e.inbox.pairs.ListSlots(owner.index) {
-		if pair := e.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted {
-			e.emitPair(pair, encode)
+	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
+		if pair := m.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted {
+			m.snapshots.emitPair(pair, encode)
 		} else {
 			progress.pairs = append(progress.pairs, slot)
 		}
 	}
 	owner.state.move = progress
 	export := message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
-	e.events.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
+	m.events.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
 }
 
 // retireAccount binds the account's next move counter to one destination, so that no two relays
 // can become its home with the same counter.
-func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
-	owner := e.accounts.byID[id]
+func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
+	owner := m.accounts.byID[id]
 	switch {
 	case owner == nil || owner.home.Phase != record.PhaseExported:
-		if _, err := e.findServedAccount(id); err != nil {
+		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
 		}
 	case owner.home.Destination == move.Destination:
@@ -78,23 +91,23 @@ func (e *Engine) retireAccount(now clock.Instant, id identity.AccountID, move me
 			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.home.Destination)
 	}
 	owner.home.Destination = move.Destination
-	e.setPhase(now, owner, record.PhaseExported)
+	m.hosting.setPhase(now, owner, record.PhaseExported)
 	owner.notifyWatchers()
 	return owner, nil
 }
 
-func (e *Engine) setPhase(now clock.Instant, owner *account, phase record.Phase) {
+func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase) {
 	owner.home.Phase = phase
 	owner.hasLoggedCredentials = true
-	e.events.appendSetting(now, owner, newHomeRecord(owner), true)
+	h.events.appendSetting(now, owner, newHomeRecord(owner), true)
 	owner.state.move = nil
 }
 
 // suspendMessages stops the attempts of all of sender's messages, and returns them.
-func (e *Engine) suspendMessages(sender *account) []*outgoing {
-	messages := e.outbox.listOwnMessages(sender)
+func (h *hosting) suspendMessages(sender *account) []*outgoing {
+	messages := h.outbox.listOwnMessages(sender)
 	for _, retained := range messages {
-		e.outbox.suspendMessage(retained)
+		h.outbox.suspendMessage(retained)
 	}
 	return messages
 }
@@ -109,20 +122,20 @@ func listExportedTokens(owner *account) (tokens []record.Token) {
 }
 
 // ReadExport implements message.Mover.
-func (e *Engine) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
-	owner := e.accounts.byID[id]
+func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
+	owner := m.accounts.byID[id]
 	if owner == nil || owner.home.Phase != record.PhaseExported || owner.state.move == nil {
 		return nil, 0, message.Refuse(message.CodeConflict, "no export of account %s has begun", id)
 	}
 	if offset >= sectionEnd {
 		return nil, offset, nil
 	}
-	piece := record.Piece{Account: id, MoveCounter: owner.home.MoveCounter + 1, Offset: offset, Next: offset, WrittenAt: e.wall(now).UnixMicro()}
+	piece := record.Piece{Account: id, MoveCounter: owner.home.MoveCounter + 1, Offset: offset, Next: offset, WrittenAt: m.wall(now).UnixMicro()}
 	for range exportItemLimit {
 		if piece.Next >= sectionEnd || len(piece.Records) > message.MaxExportPieceSize-2*record.MaxSize {
 			break
 		}
-		if piece.Next, err = e.exportItem(now, owner, &piece); err != nil {
+		if piece.Next, err = m.exportItem(now, owner, &piece); err != nil {
 			return nil, 0, refuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
@@ -130,10 +143,10 @@ func (e *Engine) ReadExport(now clock.Instant, id identity.AccountID, offset uin
 }
 
 // exportItem adds the item at piece.Next to piece, and returns the offset of the following item.
-func (e *Engine) exportItem(now clock.Instant, owner *account, piece *record.Piece) (next uint64, err error) {
+func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piece) (next uint64, err error) {
 	emit := func(exported *record.Record) {
-		e.buffers.write = exported.Append(e.buffers.write[:0])
-		piece.AddRecord(e.buffers.write)
+		m.buffers.write = exported.Append(m.buffers.write[:0])
+		piece.AddRecord(m.buffers.write)
 	}
 	index := piece.Next % (1 << sectionShift)
 	progress, entries := owner.state.move, owner.state.mailbox.Entries()
@@ -141,22 +154,22 @@ func (e *Engine) exportItem(now clock.Instant, owner *account, piece *record.Pie
 	case section == sectionSettings && index < uint64(len(progress.records)):
 		piece.AddRecord(progress.records[index])
 	case section == sectionPairs && index < uint64(len(progress.pairs)):
-		if pair := e.inbox.pairs.At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.index {
-			e.emitPair(pair, emit)
+		if pair := m.inbox.pairs.At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.index {
+			m.snapshots.emitPair(pair, emit)
 		}
 	case section == sectionHistory && index*history.ChunkSize < uint64(len(progress.history)):
 		remaining := progress.history[index*history.ChunkSize:]
-		e.emitHistory(slices.Values(remaining[:min(len(remaining), history.ChunkSize)]), emit)
+		m.snapshots.emitHistory(slices.Values(remaining[:min(len(remaining), history.ChunkSize)]), emit)
 	case section == sectionMessages && index < uint64(len(progress.messages)):
 		retained := progress.messages[index]
-		err = e.emitMessage(retained, func(exported *record.Record) {
-			exported.Event.Deadline, exported.Event.ClockOffset = e.restateDeadline(now, retained)
+		err = m.snapshots.emitMessage(retained, func(exported *record.Record) {
+			exported.Event.Deadline, exported.Event.ClockOffset = m.restateDeadline(now, retained)
 			emit(exported)
 		})
 	case section == sectionEvents && index < uint64(len(entries)):
-		err = e.emitEvent(&entries[index], emit)
+		err = m.snapshots.emitEvent(&entries[index], emit)
 	case section == sectionGaps && index == 0:
-		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: e.getGaps(owner)})
+		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: m.inbox.getGaps(owner)})
 	default:
 		return section + 1<<sectionShift, nil
 	}
@@ -164,10 +177,10 @@ func (e *Engine) exportItem(now clock.Instant, owner *account, piece *record.Pie
 }
 
 // DiscardExport implements message.Mover.
-func (e *Engine) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := e.accounts.byID[id]; e.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
+func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
+	if owner := m.accounts.byID[id]; m.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
-	e.DeleteAccount(now, id, done)
+	m.hosting.DeleteAccount(now, id, done)
 }

@@ -28,24 +28,36 @@ type Hosting struct {
 	Tokens      []message.TokenHash
 }
 
+// hosting adds and deletes accounts.
+type hosting struct {
+	*environment
+	accounts *accountTable
+	events   *eventLog
+	outbox   *outbox
+	settings *settings
+
+	outdated []identity.AccountID // see TakeOutdatedAccounts
+	keyless  []*account           // as of Recover; see lacksKeys
+}
+
 // AddAccount hosts an account that tokens open, as the keys directory lists it. For an account that is
 // already hosted, it adds the key, which takes effect in the epochs that list it. Before Recover, the
 // call takes effect in Recover.
-func (e *Engine) AddAccount(now clock.Instant, added identity.Account, tokens []message.TokenHash) {
-	if !e.isRecovered() {
-		e.accounts.listings = append(e.accounts.listings, listing{added, tokens})
+func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens []message.TokenHash) {
+	if !h.isRecovered() {
+		h.accounts.listings = append(h.accounts.listings, listing{added, tokens})
 		return
 	}
-	owner := e.accounts.getOrCreate(added.ID)
-	if e.accounts.mergeListing(owner, listing{added, tokens}) {
-		e.logCredentials(now, owner)
+	owner := h.accounts.getOrCreate(added.ID)
+	if h.accounts.mergeListing(owner, listing{added, tokens}) {
+		h.logCredentials(now, owner)
 	}
 }
 
 // applyListings reconciles the keys directory with the replayed log, and finds the accounts whose
 // entries in it are out of date.
-func (e *Engine) applyListings(now clock.Instant) {
-	table := &e.accounts
+func (h *hosting) applyListings(now clock.Instant) {
+	table := h.accounts
 	for _, listed := range table.listings {
 		table.getOrCreate(listed.ID)
 	}
@@ -66,13 +78,13 @@ func (e *Engine) applyListings(now clock.Instant) {
 	for index, compared := range comparisons {
 		owner := table.all[index]
 		if compared.isChanged {
-			e.logCredentials(now, owner)
+			h.logCredentials(now, owner)
 		}
 		if compared.isBehind || compared.keyCount != len(owner.keys) {
-			table.outdated = append(table.outdated, owner.id)
+			h.outdated = append(h.outdated, owner.id)
 		}
 		if owner.lacksKeys() {
-			table.keyless = append(table.keyless, owner)
+			h.keyless = append(h.keyless, owner)
 		}
 	}
 }
@@ -128,10 +140,10 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 
 // logCredentials copies the account's keys to the log. It skips an account that is as a test cluster
 // or version 0.1 created it, so that a first start need not write a record for every account.
-func (e *Engine) logCredentials(now clock.Instant, owner *account) {
+func (h *hosting) logCredentials(now clock.Instant, owner *account) {
 	if owner.hasLoggedCredentials || owner.home.Lineage != 0 || owner.home.MoveCounter > 0 || len(owner.keys) > 1 {
 		owner.hasLoggedCredentials = true
-		e.events.appendSetting(now, owner, newHomeRecord(owner), true)
+		h.events.appendSetting(now, owner, newHomeRecord(owner), true)
 	}
 }
 
@@ -157,8 +169,8 @@ func (a *account) lacksKeys() bool {
 }
 
 // ListKeylessAccounts returns the accounts that the relay cannot serve because it has lost their keys.
-func (e *Engine) ListKeylessAccounts() (ids []identity.AccountID) {
-	for _, owner := range e.accounts.keyless {
+func (h *hosting) ListKeylessAccounts() (ids []identity.AccountID) {
+	for _, owner := range h.keyless {
 		if owner.lacksKeys() {
 			ids = append(ids, owner.id)
 		}
@@ -168,15 +180,15 @@ func (e *Engine) ListKeylessAccounts() (ids []identity.AccountID) {
 
 // TakeOutdatedAccounts returns, once, the accounts for which Recover found that the keys directory
 // differs from GetHosting.
-func (e *Engine) TakeOutdatedAccounts() []identity.AccountID {
-	outdated := e.accounts.outdated
-	e.accounts.outdated = nil
+func (h *hosting) TakeOutdatedAccounts() []identity.AccountID {
+	outdated := h.outdated
+	h.outdated = nil
 	return outdated
 }
 
 // GetHosting describes an account after Recover.
-func (e *Engine) GetHosting(id identity.AccountID) Hosting {
-	owner := e.accounts.byID[id]
+func (h *hosting) GetHosting(id identity.AccountID) Hosting {
+	owner := h.accounts.byID[id]
 	if owner == nil {
 		return Hosting{}
 	}
@@ -184,19 +196,19 @@ func (e *Engine) GetHosting(id identity.AccountID) Hosting {
 }
 
 // HasAccount reports whether the relay hosts an account, or its log says anything about it.
-func (e *Engine) HasAccount(id identity.AccountID) bool { return e.accounts.byID[id] != nil }
+func (h *hosting) HasAccount(id identity.AccountID) bool { return h.accounts.byID[id] != nil }
 
 // IsRetired reports whether an account was exported or deleted from this relay, or its import is
 // unfinished. The relay must not claim to host it. The result is false before Recover.
-func (e *Engine) IsRetired(id identity.AccountID) bool {
-	found := e.accounts.byID[id]
-	return e.isRecovered() && found != nil && found.home.Phase != record.PhaseActive
+func (h *hosting) IsRetired(id identity.AccountID) bool {
+	found := h.accounts.byID[id]
+	return h.isRecovered() && found != nil && found.home.Phase != record.PhaseActive
 }
 
 // ListExports returns the relay that each exported account is for, until it is discarded.
-func (e *Engine) ListExports() map[identity.AccountID]identity.RelayTag {
+func (h *hosting) ListExports() map[identity.AccountID]identity.RelayTag {
 	destinations := map[identity.AccountID]identity.RelayTag{}
-	for _, owner := range e.accounts.all {
+	for _, owner := range h.accounts.all {
 		if owner.home.Phase == record.PhaseExported {
 			destinations[owner.id] = owner.home.Destination
 		}
@@ -210,48 +222,48 @@ func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
 }
 
 // DeleteAccount implements message.Mover.
-func (e *Engine) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
-	switch owner := e.accounts.byID[id]; {
-	case !e.isRecovered():
+func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
+	switch owner := h.accounts.byID[id]; {
+	case !h.isRecovered():
 		done(errRecovering)
 	case owner == nil:
 		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
 	default:
-		e.discardAccount(now, owner)
-		e.events.awaitCommit(now, completion{done: done})
+		h.discardAccount(now, owner)
+		h.events.awaitCommit(now, completion{done: done})
 	}
 }
 
 // discardAccount durably deletes an account's keys and data, and ends its sessions.
-func (e *Engine) discardAccount(now clock.Instant, owner *account) {
+func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	destination := owner.findDestination()
-	e.suspendMessages(owner)
-	e.accounts.setKeys(owner, nil)
+	h.suspendMessages(owner)
+	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
-	e.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
-	e.deleteAccountData(now, owner)
+	h.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
+	h.deleteAccountData(now, owner)
 	if destination != 0 {
-		e.events.appendPolicy(now, owner, record.Policy{MovedTo: destination})
+		h.events.appendPolicy(now, owner, record.Policy{MovedTo: destination})
 	}
 	owner.notifyWatchers()
 }
 
 // deleteAccountData durably purges an account that is not active.
-func (e *Engine) deleteAccountData(now clock.Instant, owner *account) {
+func (h *hosting) deleteAccountData(now clock.Instant, owner *account) {
 	for _, entry := range owner.state.mailbox.Entries() {
-		e.events.chargeEntry(owner, entry, -1)
+		h.events.chargeEntry(owner, entry, -1)
 	}
-	e.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
-	e.purgeAccount(owner)
+	h.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
+	h.purgeAccount(owner)
 }
 
 // purgeAccount deletes an account's data, except its pairs and history, which stay true and expire.
-func (e *Engine) purgeAccount(owner *account) {
-	for _, retained := range e.outbox.listOwnMessages(owner) {
-		e.outbox.forgetMessage(retained)
+func (h *hosting) purgeAccount(owner *account) {
+	for _, retained := range h.outbox.listOwnMessages(owner) {
+		h.outbox.forgetMessage(retained)
 	}
 	state := owner.getState()
-	e.chargeBlockList(owner, -len(state.blocked))
+	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
 	state.settings, state.gaps.CompleteFrom = nil, 0
 }

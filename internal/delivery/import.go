@@ -9,28 +9,28 @@ import (
 )
 
 // BeginImport implements message.Mover.
-func (e *Engine) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	switch {
-	case !e.isRecovered():
+	case !m.isRecovered():
 		return errRecovering
 	case export.MoveCounter == 0 || export.MoveCounter >= protocol.MaxMoveCounter:
 		return message.Refuse(message.CodeInvalid, "move counter is %d, expected 1 to %d", export.MoveCounter, protocol.MaxMoveCounter-1)
 	}
-	owner := e.accounts.getOrCreate(id)
+	owner := m.accounts.getOrCreate(id)
 	if err := owner.checkImport(export); err != nil {
 		return err
 	}
 	// An interrupted import must stay repeatable, so it is purged without a change of phase.
 	if owner.home.Phase == record.PhaseImporting {
-		e.deleteAccountData(now, owner)
+		m.hosting.deleteAccountData(now, owner)
 	} else {
-		e.discardAccount(now, owner) // the export lists every valid token
+		m.hosting.discardAccount(now, owner) // the export lists every valid token
 	}
 	if export.Lineage != owner.home.Lineage {
 		owner.beginLineage(export.Lineage, export.MoveCounter)
 	}
 	owner.home.MoveCounter = export.MoveCounter
-	e.setPhase(now, owner, record.PhaseImporting)
+	m.hosting.setPhase(now, owner, record.PhaseImporting)
 	owner.state.move = &moveProgress{}
 	return nil
 }
@@ -49,8 +49,8 @@ func (a *account) checkImport(export message.Export) error {
 	return nil
 }
 
-func (e *Engine) findImport(id identity.AccountID) (*account, error) {
-	owner := e.accounts.byID[id]
+func (m *mover) findImport(id identity.AccountID) (*account, error) {
+	owner := m.accounts.byID[id]
 	if owner == nil || owner.home.Phase != record.PhaseImporting || owner.state.move == nil {
 		return nil, message.Refuse(message.CodeInvalid, "no import of account %s has begun", id)
 	}
@@ -58,8 +58,8 @@ func (e *Engine) findImport(id identity.AccountID) (*account, error) {
 }
 
 // ImportPiece implements message.Mover.
-func (e *Engine) ImportPiece(now clock.Instant, id identity.AccountID, encoded []byte, done func(error)) {
-	owner, err := e.findImport(id)
+func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []byte, done func(error)) {
+	owner, err := m.findImport(id)
 	if err != nil {
 		done(err)
 		return
@@ -71,20 +71,20 @@ func (e *Engine) ImportPiece(now clock.Instant, id identity.AccountID, encoded [
 	case piece.Account != id || piece.MoveCounter != owner.home.MoveCounter || piece.Offset != owner.state.move.nextOffset:
 		done(message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.home.MoveCounter, owner.state.move.nextOffset))
-	case !e.log.HasRoom():
+	case !m.log.HasRoom():
 		done(errStorageFull)
 	default:
 		for index := range records {
-			e.adaptRecord(now, owner, &records[index], piece.WrittenAt)
-			e.importRecord(now, owner, &records[index], index == len(records)-1)
+			m.adaptRecord(now, owner, &records[index], piece.WrittenAt)
+			m.importRecord(now, owner, &records[index], index == len(records)-1)
 		}
 		owner.state.move.nextOffset = piece.Next
-		e.events.awaitCommit(now, completion{done: done})
+		m.events.awaitCommit(now, completion{done: done})
 	}
 }
 
 // adaptRecord makes a record of the old home, whose clock read writtenAt, a record of this one.
-func (e *Engine) adaptRecord(now clock.Instant, owner *account, imported *record.Record, writtenAt int64) {
+func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.Record, writtenAt int64) {
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
 		freed := imported.Freed
@@ -93,22 +93,22 @@ func (e *Engine) adaptRecord(now clock.Instant, owner *account, imported *record
 	case imported.Kind == record.KindGaps:
 		imported.Account, imported.NotifiedGeneration = owner.id, 0
 	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:
-		e.adoptDeadline(now, event, writtenAt)
+		m.adoptDeadline(now, event, writtenAt)
 	}
 }
 
-func (e *Engine) importRecord(now clock.Instant, owner *account, imported *record.Record, urgent bool) {
-	position := e.events.appendRecord(now, imported, urgent)
+func (m *mover) importRecord(now clock.Instant, owner *account, imported *record.Record, urgent bool) {
+	position := m.events.appendRecord(now, imported, urgent)
 	eventCount := len(owner.state.mailbox.Entries())
-	e.applyRecord(now, imported, position, len(e.buffers.write))
+	m.replayer.applyRecord(now, imported, position, len(m.buffers.write))
 	for _, entry := range owner.state.mailbox.Entries()[eventCount:] {
-		e.events.chargeEntry(owner, entry, 1)
+		m.events.chargeEntry(owner, entry, 1)
 	}
 }
 
 // FinishImport implements message.Mover. The account is served once AddAccount has supplied its key.
-func (e *Engine) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
-	owner, err := e.findImport(id)
+func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func(error)) {
+	owner, err := m.findImport(id)
 	if err == nil && owner.state.move.nextOffset != sectionEnd {
 		err = message.Refuse(message.CodeInvalid, "the export of account %s is truncated at offset %#x", id, owner.state.move.nextOffset)
 	}
@@ -116,9 +116,9 @@ func (e *Engine) FinishImport(now clock.Instant, id identity.AccountID, done fun
 		done(err)
 		return
 	}
-	e.setPhase(now, owner, record.PhaseActive)
-	e.revealStoredEvents(owner)
-	e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
-	e.resumeMessages(now, e.outbox.listOwnMessages(owner))
-	e.events.awaitCommit(now, completion{done: done})
+	m.hosting.setPhase(now, owner, record.PhaseActive)
+	m.events.revealStoredEvents(owner)
+	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
+	m.replayer.resumeMessages(now, m.outbox.listOwnMessages(owner))
+	m.events.awaitCommit(now, completion{done: done})
 }

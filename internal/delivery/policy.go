@@ -81,8 +81,8 @@ func measureOwnerSettings(state *accountState) (size int64) {
 }
 
 // GetPreferences implements message.OwnerService.
-func (e *Engine) GetPreferences(session message.Session) (message.Preferences, error) {
-	owner, err := e.checkSession(session)
+func (s *settings) GetPreferences(session message.Session) (message.Preferences, error) {
+	owner, err := s.sessions.checkSession(session)
 	if err != nil {
 		return message.Preferences{}, err
 	}
@@ -90,21 +90,21 @@ func (e *Engine) GetPreferences(session message.Session) (message.Preferences, e
 }
 
 // SetPreferences implements message.OwnerService.
-func (e *Engine) SetPreferences(now clock.Instant, session message.Session, preferences message.Preferences, done func(error)) {
-	owner, err := e.checkSession(session)
+func (s *settings) SetPreferences(now clock.Instant, session message.Session, preferences message.Preferences, done func(error)) {
+	owner, err := s.sessions.checkSession(session)
 	if err != nil {
 		done(err)
 		return
 	}
 	policy := owner.state.getPolicy()
 	policy.Preferences = preferences
-	e.events.appendPolicy(now, owner, policy)
-	e.events.awaitCommit(now, completion{done: done})
+	s.events.appendPolicy(now, owner, policy)
+	s.events.awaitCommit(now, completion{done: done})
 }
 
 // GetRestriction implements message.OwnerService.
-func (e *Engine) GetRestriction(id identity.AccountID) (message.Restriction, error) {
-	owner, err := e.findServedAccount(id)
+func (s *settings) GetRestriction(id identity.AccountID) (message.Restriction, error) {
+	owner, err := s.sessions.findServedAccount(id)
 	if err != nil {
 		return message.Restriction{}, err
 	}
@@ -112,16 +112,16 @@ func (e *Engine) GetRestriction(id identity.AccountID) (message.Restriction, err
 }
 
 // SetRestriction implements message.OwnerService. Messages that are already saved are still delivered.
-func (e *Engine) SetRestriction(now clock.Instant, id identity.AccountID, restriction message.Restriction, done func(error)) {
-	owner, err := e.findServedAccount(id)
+func (s *settings) SetRestriction(now clock.Instant, id identity.AccountID, restriction message.Restriction, done func(error)) {
+	owner, err := s.sessions.findServedAccount(id)
 	if err != nil {
 		done(err)
 		return
 	}
 	policy := owner.getState().getPolicy()
 	policy.Restriction = restriction
-	e.events.appendPolicy(now, owner, policy)
-	e.events.awaitCommit(now, completion{done: done})
+	s.events.appendPolicy(now, owner, policy)
+	s.events.awaitCommit(now, completion{done: done})
 }
 
 var errSuspended = message.Refuse(message.CodeForbidden, "the relay's operator has suspended this account: it can read and export, but not send")

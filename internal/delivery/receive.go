@@ -3,11 +3,7 @@ package delivery
 import (
 	"slices"
 
-	"github.com/gammazero/deque"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -18,24 +14,19 @@ import (
 // keeps up has far fewer, and one that does not may need ten times as long.
 const longQueueBytes = 1 << 20
 
-// inbox is the receiving half of the relay.
-type inbox struct {
-	pairs         *dedup.Table
-	eventCount    int
-	ledger        quota.Ledger
+// receiver opens requests, and decides on their messages.
+type receiver struct {
+	*environment
+	accounts *accountTable
+	events   *eventLog
+	inbox    *inbox
+	storage  *storage
+	replier  *replier
+	sealer   *sealing.Sealer
+	keyring  *sealing.Keyring
+
+	early         earlyBuffer
 	unopenedBytes int64
-	early         map[dedup.Key]*earlyQueue
-	earlyOrder    deque.Deque[*earlyQueue] // by creation; some have been drained
-	earlyBytes    int64
-}
-
-func newInbox(limits *Limits) inbox {
-	return inbox{pairs: dedup.NewTable(limits.Retention.Duration + tickInterval), early: map[dedup.Key]*earlyQueue{}}
-}
-
-// getEventBytes returns the charges of the events in all mailboxes.
-func (b *inbox) getEventBytes() int64 {
-	return b.ledger.Total()[quota.ClassReceived] + b.ledger.Total()[quota.ClassOwn]
 }
 
 // source says who sent a request, and how to answer it.
@@ -55,79 +46,79 @@ func ParseSender(payload []byte) (graph.Index, error) {
 }
 
 // HandleRequest implements forward.Handler.
-func (e *Engine) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+func (r *receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 	snapshot := arrival.Epoch.Snapshot
 	senderIndex, sealed, err := sealing.ParseRequest(arrival.Payload)
 	if err != nil || uint64(senderIndex) >= uint64(snapshot.AccountCount()) {
-		e.counters.malformed.Increment()
+		r.counters.malformed.Increment()
 		return
 	}
-	recipient := e.accounts.byID[snapshot.ID(arrival.Target)]
+	recipient := r.accounts.byID[snapshot.ID(arrival.Target)]
 	pair := sealing.Pair{Remote: snapshot.PublicKey(senderIndex)}
 	if recipient.isServed() {
 		pair.Local = recipient.locate(arrival.Epoch).key
 	}
 	switch {
-	case !e.isRecovered():
-		e.replyBusy(now, arrival.Return, e.counters.notReady)
+	case !r.isRecovered():
+		r.replier.replyBusy(now, arrival.Return, r.counters.notReady)
 		return
 	case pair.Local == nil:
-		e.replyBusy(now, arrival.Return, e.counters.notHosted)
+		r.replier.replyBusy(now, arrival.Return, r.counters.notHosted)
 		return
 	case pair.Remote.IsZero():
-		e.counters.unauthentic.Increment()
+		r.counters.unauthentic.Increment()
 		return
 	}
-	key, ready := e.keyring.GetKey(now, pair)
+	key, ready := r.keyring.GetKey(now, pair)
 	binding := sealing.Binding{Epoch: arrival.Epoch.Tag, Sender: senderIndex, Recipient: arrival.Target}
 	from := source{
 		recipient: recipient, sender: snapshot.ID(senderIndex), senderHandle: snapshot.Handle(senderIndex),
 		epochNumber: arrival.Epoch.Number, hops: arrival.Hops, route: replyRoute{binding: binding, key: key, path: arrival.Return},
 	}
-	if !ready && exceedsShare(recipient.getState().unopenedBytes, e.inbox.unopenedBytes, e.limits.UnopenedBytes) {
-		e.replyBusy(now, arrival.Return, e.counters.unopenedFull)
+	if !ready && exceedsShare(recipient.getState().unopenedBytes, r.unopenedBytes, r.limits.UnopenedBytes) {
+		r.replier.replyBusy(now, arrival.Return, r.counters.unopenedFull)
 		return
 	}
-	if !ready && e.inbox.unopenedBytes > longQueueBytes || e.log.IsBacklogged(now) {
-		e.network.Reply(now, arrival.Return, nil) // see flow.Controller.RecordQueueReport
+	if !ready && r.unopenedBytes > longQueueBytes || r.log.IsBacklogged(now) {
+		r.replier.reportQueued(now, arrival.Return) // see flow.Controller.RecordQueueReport
 	}
 	if ready {
-		e.openRequest(now, &from, sealed)
+		r.openRequest(now, &from, sealed)
 	} else {
-		e.queueUnopened(now, from, pair, sealed)
+		r.queueUnopened(now, from, pair, sealed)
 	}
 }
 
 // queueUnopened keeps a request until a worker has derived its key.
-func (e *Engine) queueUnopened(now clock.Instant, from source, pair sealing.Pair, sealed sealing.Sealed) {
+func (r *receiver) queueUnopened(now clock.Instant, from source, pair sealing.Pair, sealed sealing.Sealed) {
 	state, charge := from.recipient.getState(), computeCharge(len(sealed))
 	state.unopenedBytes += charge
-	e.inbox.unopenedBytes += charge
+	r.unopenedBytes += charge
 	copied := slices.Clone(sealed)
-	e.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
+	r.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		state.unopenedBytes -= charge
-		e.inbox.unopenedBytes -= charge
+		r.unopenedBytes -= charge
 		if from.route.key = key; from.recipient.isServed() {
-			e.openRequest(now, &from, copied)
+			r.openRequest(now, &from, copied)
 		}
 	})
 }
 
-func (e *Engine) openRequest(now clock.Instant, from *source, sealed sealing.Sealed) {
+func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.Sealed) {
 	if from.route.key.IsZero() {
-		e.counters.unauthentic.Increment()
+		r.counters.unauthentic.Increment()
 		return
 	}
-	plaintext, err := e.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
-	switch request := &e.buffers.request; {
+	plaintext, err := r.sealer.OpenRequest(from.route.key, from.route.binding, sealed)
+	switch request := &r.buffers.request; {
 	case err != nil:
-		e.counters.unauthentic.Increment()
+		r.counters.unauthentic.Increment()
 	case request.Decode(plaintext, from.epochNumber) != nil:
-		e.counters.malformed.Increment()
+		r.counters.malformed.Increment()
 	case len(request.Cancels) > 0:
-		e.receiveCancels(now, from, request.Cancels)
+		r.receiveCancels(now, from, request.Cancels)
 	default:
-		e.learnSenderHome(now, from, &request.Message)
-		e.receiveMessage(now, from, &request.Message)
+		r.learnSenderHome(now, from, &request.Message)
+		r.receiveMessage(now, from, &request.Message)
 	}
 }

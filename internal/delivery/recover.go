@@ -24,7 +24,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation = e.log.Generation(); e.events.generation == 0 || e.events.generation > protocol.MaxGeneration {
 		return fmt.Errorf("log generation is %d, expected 1 to %d", e.events.generation, uint64(protocol.MaxGeneration))
 	}
-	if _, err := e.ReplayRecords(now, math.MaxInt); err != nil {
+	if _, err := e.replayer.ReplayRecords(now, math.MaxInt); err != nil {
 		return err
 	}
 	for _, owner := range e.accounts.all {
@@ -35,120 +35,115 @@ func (e *Engine) Recover(now clock.Instant) error {
 			}
 		}
 	}
-	e.recoveredAt, e.events.tickedAt, e.replies.committed = now, now, e.log.Committed()
-	e.applyListings(now)
+	e.recoveredAt, e.events.tickedAt, e.replier.committed = now, now, e.log.Committed()
+	e.hosting.applyListings(now)
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
-			e.revealStoredEvents(owner)
+			e.events.revealStoredEvents(owner)
 			e.events.wakeUps.noteStoredEvents(now, owner)
 		}
 	}
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
-	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
-	e.reportDataLoss(now)
-	e.checkCompaction(now)
+	e.replayer.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
+	e.lossHandler.reportDataLoss(now)
+	e.compactor.checkCompaction(now)
 	return nil
 }
 
-// replayProgress is the state of a replay between calls of ReplayRecords.
-type replayProgress struct {
+// replayer rebuilds state from stored or imported records.
+type replayer struct {
+	*environment
+	accounts  *accountTable
+	inbox     *inbox
+	outbox    *outbox
+	scheduler *scheduler
+	compactor *compactor
+	settings  *settings
+	hosting   *hosting
+
 	next       store.Position
-	replayedAt clock.Instant // 0 before the first call
+	replayedAt clock.Instant // 0 before the first call of ReplayRecords
 }
 
 // ReplayRecords does the work of Recover for at most maxCount records, so that a large log need not
 // block the driver. It reports whether the whole log has been replayed.
-func (e *Engine) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool, err error) {
-	if e.isRecovered() {
+func (r *replayer) ReplayRecords(now clock.Instant, maxCount int) (isComplete bool, err error) {
+	if r.isRecovered() {
 		return true, nil
 	}
 	var replayed record.Record
-	start, end := e.log.Start(), e.log.End()
-	if e.replay.replayedAt == 0 {
-		e.replay = replayProgress{start, now.Add(tickInterval)} // the first tick after a record proves no age
+	start, end := r.log.Start(), r.log.End()
+	if r.replayedAt == 0 {
+		r.next, r.replayedAt = start, now.Add(tickInterval) // the first tick after a record proves no age
 	}
-	for ; e.replay.next < end && maxCount > 0; maxCount-- {
-		position := e.replay.next
-		e.offerMark(start, position)
-		data, next, err := e.log.Read(position, e.buffers.read)
+	for ; r.next < end && maxCount > 0; maxCount-- {
+		position := r.next
+		r.compactor.offerMark(start, position)
+		data, next, err := r.log.Read(position, r.buffers.read)
 		if err == nil {
 			err = replayed.Decode(data)
 		}
 		if err != nil {
 			return false, fmt.Errorf("replay log position %d: %w", position, err)
 		}
-		e.applyRecord(e.replay.replayedAt, &replayed, position, len(data))
-		e.buffers.read, e.replay.next = data, next
+		r.applyRecord(r.replayedAt, &replayed, position, len(data))
+		r.buffers.read, r.next = data, next
 	}
-	return e.replay.next >= end, nil
-}
-
-// revealStoredEvents makes the events of earlier incarnations visible.
-func (e *Engine) revealStoredEvents(owner *account) {
-	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: e.events.getIncarnation(owner)}
+	return r.next >= end, nil
 }
 
 // applyRecord applies a record that is being replayed or imported. It leaves outgoing messages
 // outside conversations, for resumeMessages, and does not charge events to the quotas.
-func (e *Engine) applyRecord(now clock.Instant, applied *record.Record, position store.Position, size int) {
+func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, position store.Position, size int) {
 	switch applied.Kind {
 	case record.KindGaps:
 		if applied.Account != (identity.AccountID{}) {
-			e.applySetting(e.accounts.getOrCreate(applied.Account), applied, position)
+			r.applySetting(r.accounts.getOrCreate(applied.Account), applied, position)
 			return
 		}
-		e.inbox.pairs.Gaps.Merge(applied.Gaps)
-		e.notifiedGeneration = max(e.notifiedGeneration, applied.NotifiedGeneration)
+		r.inbox.pairs.Gaps.Merge(applied.Gaps)
+		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
 	case record.KindTick:
-		e.applyTick(now)
+		r.applyTick(now)
 	case record.KindHistory:
 		for _, entry := range applied.History {
-			entry.Account = e.accounts.getOrCreate(entry.Sender).index
-			e.outbox.history.Add(now, entry.Entry, position)
+			entry.Account = r.accounts.getOrCreate(entry.Sender).index
+			r.outbox.history.Add(now, entry.Entry, position)
 		}
 	case record.KindPair, record.KindAgedPair:
-		pair := e.restorePair(now, e.accounts.getOrCreate(applied.Account), applied.Peer, position)
-		if e.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {
-			e.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
+		pair := r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position)
+		if r.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {
+			r.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
 		}
 	case record.KindEvent:
-		e.applyEvent(now, e.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
+		r.applyEvent(now, r.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
 	case record.KindPurge:
-		e.purgeAccount(e.accounts.getOrCreate(applied.Account))
+		r.hosting.purgeAccount(r.accounts.getOrCreate(applied.Account))
 	default:
-		e.applySetting(e.accounts.getOrCreate(applied.Account), applied, position)
+		r.applySetting(r.accounts.getOrCreate(applied.Account), applied, position)
 	}
 }
 
-// restorePair returns a pair regardless of Limits.Pairs, because stored data is never dropped.
-func (e *Engine) restorePair(now clock.Instant, recipient *account, sender identity.AccountID, position store.Position) *dedup.Pair {
-	key := dedup.Key{Sender: sender, Recipient: recipient.index}
-	if pair := e.inbox.pairs.FindPair(now, key); pair != nil {
-		return pair
-	}
-	return e.inbox.pairs.CreatePair(now, key, position)
-}
-
-func (e *Engine) applySetting(owner *account, setting *record.Record, position store.Position) {
+func (r *replayer) applySetting(owner *account, setting *record.Record, position store.Position) {
 	state := owner.getState()
 	state.settingsPosition = min(state.settingsPosition, position)
 	switch setting.Kind {
 	case record.KindToken:
-		e.setToken(owner, setting.Token)
+		r.settings.setToken(owner, setting.Token)
 		state.mailbox.Freed.RaiseTo(setting.Freed)
 	case record.KindDevice:
 		state.setDevice(*setting.Device)
 	case record.KindPolicy:
 		state.setPolicy(setting.Policy)
 	case record.KindBlock:
-		e.setBlocked(owner, setting.Peer, setting.Blocked)
+		r.settings.setBlocked(owner, setting.Peer, setting.Blocked)
 	case record.KindHome:
-		e.accounts.restoreHome(owner, setting)
+		r.accounts.restoreHome(owner, setting)
 		state.mailbox.Freed.RaiseTo(setting.Freed)
 		if setting.Home.Phase == record.PhaseDiscarded { // a crash may have cut off the record of KindPurge
-			e.purgeAccount(owner)
+			r.hosting.purgeAccount(owner)
 		}
 	case record.KindGaps:
 		state.gaps.Merge(setting.Gaps)
@@ -159,11 +154,11 @@ func (e *Engine) applySetting(owner *account, setting *record.Record, position s
 	}
 }
 
-func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Event, position store.Position, size int) {
+func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.Event, position store.Position, size int) {
 	state, entry := owner.getState(), newMailboxEntry(event, position, size, 0)
 	var pair *dedup.Pair
 	if event.Type == record.TypeMessage {
-		pair = e.restorePair(now, owner, event.Peer, position)
+		pair = r.inbox.restorePair(now, owner, event.Peer, position)
 		entry.Pair = pair.Slot
 	}
 	if event.Roles&record.RoleMailbox != 0 {
@@ -172,36 +167,36 @@ func (e *Engine) applyEvent(now clock.Instant, owner *account, event *record.Eve
 	switch {
 	case event.Roles&record.RoleState == 0:
 	case event.Type == record.TypeMessage:
-		e.inbox.pairs.Merge(now, pair, describeAcceptance(event))
+		r.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	case event.Type == record.TypeSent:
-		e.outbox.retainMessage(e.outbox.createMessage(owner, event, entry))
+		r.outbox.retainMessage(r.outbox.createMessage(owner, event, entry))
 	default:
-		e.applyOutcome(now, owner, event, position)
+		r.applyOutcome(now, owner, event, position)
 	}
 }
 
 // applyOutcome replays the outcome of a message. If the message's record was trimmed, then it was
 // delivered or forgotten, or a later copy of the record includes this outcome.
-func (e *Engine) applyOutcome(now clock.Instant, sender *account, event *record.Event, position store.Position) {
-	resolved := e.outbox.findMessage(sender, event.ID)
+func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *record.Event, position store.Position) {
+	resolved := r.outbox.findMessage(sender, event.ID)
 	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
 		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.Deadline, Account: sender.index, Attempts: event.Attempts}
-		if e.outbox.history.Add(now, entry, position); resolved != nil {
-			e.outbox.forgetMessage(resolved)
+		if r.outbox.history.Add(now, entry, position); resolved != nil {
+			r.outbox.forgetMessage(resolved)
 		}
 	} else if resolved != nil && resolved.Sequence == event.Sequence && event.Outcome != record.OutcomePending {
-		e.outbox.setOutcome(resolved, event.Outcome)
+		r.outbox.setOutcome(resolved, event.Outcome)
 		resolved.reason = cmp.Or(event.Reason, resolved.reason)
 	}
 }
 
 // resumeMessages hands stored messages, which are ordered by sender and sequence, to their conversations.
-func (e *Engine) resumeMessages(now clock.Instant, messages []*outgoing) {
+func (r *replayer) resumeMessages(now clock.Instant, messages []*outgoing) {
 	// A sender's messages must expire in order, whatever its clock did between them.
 	var later *outgoing
 	for _, stored := range slices.Backward(messages) {
 		if stored.isPending() {
-			e.restoreExpiry(now, stored)
+			r.restoreExpiry(now, stored)
 			if later != nil && later.sender == stored.sender {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
@@ -210,9 +205,9 @@ func (e *Engine) resumeMessages(now clock.Instant, messages []*outgoing) {
 	}
 	for _, stored := range messages {
 		if stored.isPending() {
-			e.scheduler.enqueueMessage(now, e.scheduler.openConversation(stored.sender, stored.recipient), stored, arrivalRestored)
+			r.scheduler.enqueueMessage(now, r.scheduler.openConversation(stored.sender, stored.recipient), stored, arrivalRestored)
 		} else {
-			e.outbox.trackFailure(now, stored)
+			r.outbox.trackFailure(now, stored)
 		}
 	}
 }

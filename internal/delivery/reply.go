@@ -38,7 +38,14 @@ type queuedAnswer struct {
 	end       store.Position // the answer may be sent once Log.Committed reaches it
 }
 
-type replyQueues struct {
+// replier sends the answers to requests, once what they say is committed.
+type replier struct {
+	*environment
+	events     *eventLog
+	dispatcher *dispatcher
+	network    forward.Sender
+	sealer     *sealing.Sealer
+
 	final     deque.Deque[queuedAnswer]
 	interim   deque.Deque[queuedAnswer]
 	committed store.Position
@@ -51,72 +58,76 @@ type openReply struct {
 }
 
 // replyBusy tells the sender of a request that was not opened to try again later.
-func (e *Engine) replyBusy(now clock.Instant, path forward.ReturnPath, cause *counter.Counter) {
+func (r *replier) replyBusy(now clock.Instant, path forward.ReturnPath, cause *counter.Counter) {
 	cause.Increment()
-	e.network.Reply(now, path, sealing.NewBusyReply())
+	r.network.Reply(now, path, sealing.NewBusyReply())
+}
+
+// reportQueued tells the sender of a request that it waits here, and need not be repeated.
+func (r *replier) reportQueued(now clock.Instant, path forward.ReturnPath) {
+	r.network.Reply(now, path, nil)
 }
 
 // queueAnswer sends a verdict in a later Advance. A final one waits until the pair's state is
 // committed, even if this request did not change it: the first copy may have just arrived.
-func (e *Engine) queueAnswer(from *source, watermark protocol.Sequence, answer protocol.Answer) {
-	queue := &e.replies.interim
+func (r *replier) queueAnswer(from *source, watermark protocol.Sequence, answer protocol.Answer) {
+	queue := &r.interim
 	if answer.Verdict.IsFinal() {
-		queue = &e.replies.final
+		queue = &r.final
 	}
 	if queue.Len() >= maxQueuedAnswers {
-		e.counters.answersFull.Increment()
+		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{from.route, answer, watermark, e.events.commits.urgentEnd})
+	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.events.commits.urgentEnd})
 }
 
-func (q *replyQueues) hasCommittedAnswer() bool {
-	return q.final.Len() > 0 && q.final.Front().end <= q.committed
+func (r *replier) hasCommittedAnswer() bool {
+	return r.final.Len() > 0 && r.final.Front().end <= r.committed
 }
 
-func (e *Engine) hasAnswersToFlush() bool {
-	return e.replies.interim.Len() > 0 || e.replies.hasCommittedAnswer()
+func (r *replier) hasAnswersToFlush() bool {
+	return r.interim.Len() > 0 || r.hasCommittedAnswer()
 }
 
 // flushAnswers sends every answer that is due, and combines those of one pair.
-func (e *Engine) flushAnswers(now clock.Instant) {
-	if !e.hasAnswersToFlush() {
+func (r *replier) flushAnswers(now clock.Instant) {
+	if !r.hasAnswersToFlush() {
 		return
 	}
-	queues := &e.replies
-	retainCapacity(&queues.final)
-	for queues.hasCommittedAnswer() {
-		queued := queues.final.PopFront()
-		e.addToReply(now, &queued)
+	retainCapacity(&r.final)
+	for r.hasCommittedAnswer() {
+		queued := r.final.PopFront()
+		r.addToReply(now, &queued)
 	}
-	for queues.interim.Len() > 0 {
-		queued := queues.interim.PopFront()
-		e.addToReply(now, &queued)
+	for r.interim.Len() > 0 {
+		queued := r.interim.PopFront()
+		r.addToReply(now, &queued)
 	}
-	for index := range queues.open {
-		e.sendReply(now, &queues.open[index])
+	for index := range r.open {
+		r.sendReply(now, &r.open[index])
 	}
 }
 
-func (e *Engine) addToReply(now clock.Instant, queued *queuedAnswer) {
+func (r *replier) addToReply(now clock.Instant, queued *queuedAnswer) {
 	route := &queued.route
 	if route.local != nil {
-		e.dispatcher.applyAnswer(now, route.local, queued.watermark, &queued.answer)
+		r.dispatcher.applyAnswer(now, route.local, queued.watermark, &queued.answer)
 		return
 	}
-	reply := &e.replies.open[(route.binding.Sender*7+route.binding.Recipient)%openReplyCount]
+	reply := &r.open[(route.binding.Sender*7+route.binding.Recipient)%openReplyCount]
 	if reply.route.binding != route.binding || reply.route.path != route.path || len(reply.plaintext) >= replySizeThreshold {
-		e.sendReply(now, reply)
+		r.sendReply(now, reply)
 	}
 	if len(reply.plaintext) == 0 {
-		reply.route, reply.plaintext = *route, queued.watermark.Append(e.shortcuts.DescribeHome(route.isOfferingLink).Append(reply.plaintext))
+		reply.route, reply.plaintext = *route, queued.watermark.Append(r.shortcuts.DescribeHome(route.isOfferingLink).Append(reply.plaintext))
 	}
 	reply.plaintext = queued.answer.Append(reply.plaintext)
 }
 
-func (e *Engine) sendReply(now clock.Instant, reply *openReply) {
+func (r *replier) sendReply(now clock.Instant, reply *openReply) {
 	if len(reply.plaintext) > 0 {
-		e.network.Reply(now, reply.route.path, e.sealer.SealReply(reply.route.key, reply.route.binding, reply.plaintext))
+		r.network.Reply(now, reply.route.path, r.sealer.SealReply(reply.route.key, reply.route.binding, reply.plaintext))
 		reply.plaintext = reply.plaintext[:0]
 	}
 }

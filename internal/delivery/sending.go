@@ -15,25 +15,25 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	shared := e.environment
 	e.scheduler = newScheduler(shared, &e.accounts, dependencies.GetLinkCongestion)
 	e.outbox = &outbox{
-		environment: shared, events: e.events, scheduler: e.scheduler, ledger: &e.inbox.ledger, getHistoryPolicy: e.getHistoryPolicy,
+		environment: shared, events: e.events, scheduler: e.scheduler, ledger: &e.inbox.ledger,
 		messages: map[history.Key]*outgoing{}, history: history.New(dependencies.Random.Uint64()),
 	}
 	e.dispatcher = &dispatcher{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
 		transmitter: &transmitter{
 			environment: shared, events: e.events, scheduler: e.scheduler, accounts: &e.accounts,
-			network: e.network, sealer: e.sealer, keyring: e.keyring, local: e,
+			network: dependencies.Sender, sealer: e.sealer, keyring: e.keyring,
 		},
 	}
 	e.submitter = &submitter{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
-		checkAdmission: dependencies.CheckAdmission, checkStorage: e.checkStorage,
+		checkAdmission: dependencies.CheckAdmission,
 	}
 }
 
 // Submit implements message.Service. Every temporary refusal except CodeUnavailable happens during the call.
 func (e *Engine) Submit(now clock.Instant, session message.Session, request *message.Submission, done func(message.Saved, error)) {
-	sender, err := e.checkSession(session)
+	sender, err := e.sessions.checkSession(session)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
@@ -43,7 +43,7 @@ func (e *Engine) Submit(now clock.Instant, session message.Session, request *mes
 
 // Retry implements message.Service. A message that is pending or delivered is only confirmed.
 func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID, done func(message.Saved, error)) {
-	sender, err := e.checkSession(session)
+	sender, err := e.sessions.checkSession(session)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
@@ -53,7 +53,7 @@ func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID
 
 // GetStatus implements message.Service.
 func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Status, error) {
-	sender, err := e.checkSession(session)
+	sender, err := e.sessions.checkSession(session)
 	if err != nil {
 		return message.Status{}, err
 	}

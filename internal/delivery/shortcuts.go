@@ -42,8 +42,8 @@ func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *ou
 }
 
 // learnSenderHome takes an authenticated message. A retry would count as a later message of its conversation.
-func (e *Engine) learnSenderHome(now clock.Instant, from *source, received *protocol.Message) {
+func (r *receiver) learnSenderHome(now clock.Instant, from *source, received *protocol.Message) {
 	if received.Attempt == 1 {
-		from.route.isOfferingLink = e.shortcuts.RecordMessage(now, from.sender, received.Home, from.hops)
+		from.route.isOfferingLink = r.shortcuts.RecordMessage(now, from.sender, received.Home, from.hops)
 	}
 }

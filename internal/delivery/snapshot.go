@@ -11,8 +11,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
-// The functions in this file restate live state as self-contained records. Compaction appends
-// those to the log, and an export sends them to another relay.
+// snapshotter restates live state as self-contained records. Compaction appends those to the log, and an
+// export sends them to another relay.
+type snapshotter struct {
+	*environment
+	accounts *accountTable
+	events   *eventLog
+	inbox    *inbox
+}
 
 // emitRecord consumes a record that is valid only during the call.
 type emitRecord func(*record.Record)
@@ -50,13 +56,9 @@ func newHomeRecord(owner *account) *record.Record {
 	return home
 }
 
-func (e *Engine) newGapsRecord() *record.Record {
-	return &record.Record{Kind: record.KindGaps, Gaps: e.inbox.pairs.Gaps, NotifiedGeneration: e.notifiedGeneration}
-}
-
-func (e *Engine) emitPair(pair *dedup.Pair, emit emitRecord) {
-	part := &e.buffers.emitted
-	part.Kind, part.Account, part.Peer, part.Pair = record.KindPair, e.accounts.all[pair.Recipient].id, pair.Sender, pair.State
+func (s *snapshotter) emitPair(pair *dedup.Pair, emit emitRecord) {
+	part := &s.buffers.emitted
+	part.Kind, part.Account, part.Peer, part.Pair = record.KindPair, s.accounts.all[pair.Recipient].id, pair.Sender, pair.State
 	for remaining, more := pair.Accepted, true; more; more = len(remaining) > 0 {
 		count := min(len(remaining), record.MaxAccepted)
 		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
@@ -65,31 +67,31 @@ func (e *Engine) emitPair(pair *dedup.Pair, emit emitRecord) {
 }
 
 // emitHistory emits up to history.ChunkSize entries.
-func (e *Engine) emitHistory(entries iter.Seq[history.Entry], emit emitRecord) {
-	emitted := &e.buffers.emitted
+func (s *snapshotter) emitHistory(entries iter.Seq[history.Entry], emit emitRecord) {
+	emitted := &s.buffers.emitted
 	emitted.Kind, emitted.Account, emitted.History = record.KindHistory, identity.AccountID{}, emitted.History[:0]
 	for entry := range entries {
-		emitted.History = append(emitted.History, record.HistoryEntry{Sender: e.accounts.all[entry.Account].id, Entry: entry})
+		emitted.History = append(emitted.History, record.HistoryEntry{Sender: s.accounts.all[entry.Account].id, Entry: entry})
 	}
 	if len(emitted.History) > 0 {
 		emit(emitted)
 	}
 }
 
-func (e *Engine) emitMessage(retained *outgoing, emit emitRecord) error {
-	event, err := e.events.readEvent(retained.position)
+func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {
+	event, err := s.events.readEvent(retained.position)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
-		emit(&e.buffers.record)
+		emit(&s.buffers.record)
 	}
 	return err
 }
 
-func (e *Engine) emitEvent(entry *mailbox.Entry, emit emitRecord) error {
-	event, err := e.events.readEvent(entry.Position)
+func (s *snapshotter) emitEvent(entry *mailbox.Entry, emit emitRecord) error {
+	event, err := s.events.readEvent(entry.Position)
 	if err == nil {
 		event.Roles &^= record.RoleState
-		emit(&e.buffers.record)
+		emit(&s.buffers.record)
 	}
 	return err
 }

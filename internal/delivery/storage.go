@@ -20,39 +20,53 @@ var (
 	errOwnShare    = refuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
 
+// storage decides how much of the log each account may use.
+type storage struct {
+	*environment
+	accounts  *accountTable
+	inbox     *inbox
+	outbox    *outbox
+	compactor *compactor
+}
+
 // getAllowance returns how much an account may store of received messages, and separately of all else.
 // Live data gets half of the log's capacity, so that compaction has room and copies a byte about once.
-func (e *Engine) getAllowance() int64 {
-	limit := min(e.limits.TotalMailboxBytes, e.log.GetCapacity()/2-e.estimateIndexBytes())
-	return e.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: e.accounts.hostedCount})
+func (s *storage) getAllowance() int64 {
+	limit := min(s.limits.TotalMailboxBytes, s.log.GetCapacity()/2-s.compactor.estimateIndexBytes())
+	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: s.accounts.hostedCount})
 }
 
 // checkStorage returns why owner cannot store one more message or setting, or nil.
-func (e *Engine) checkStorage(now clock.Instant, owner *account) error {
+func (s *storage) checkStorage(now clock.Instant, owner *account) error {
 	usage := &owner.state.usage
 	eventBytes := usage[quota.ClassOwn]
-	excessCount := max(0, e.outbox.history.CountEntries(owner.index)-e.getHistoryPolicy().ShareCount)
+	excessCount := max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryPolicy().ShareCount)
 	otherBytes := usage[quota.ClassRetained] + int64(excessCount)*historyEntrySize
-	refusal, cause := errOwnShare, e.counters.refusedStorage
+	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !e.log.HasRoom() || e.outbox.history.Len() >= e.limits.MaxHistoryMessages:
+	case !s.log.HasRoom() || s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
-	case eventBytes < e.limits.MailboxBytes && eventBytes+otherBytes < e.getAllowance():
+	case eventBytes < s.limits.MailboxBytes && eventBytes+otherBytes < s.getAllowance():
 		return nil
-	case eventBytes >= min(otherBytes, e.limits.MailboxBytes):
-		refusal, cause = errOwnEvents, e.counters.refusedMailbox
+	case eventBytes >= min(otherBytes, s.limits.MailboxBytes):
+		refusal, cause = errOwnEvents, s.counters.refusedMailbox
 	}
 	cause.Increment()
-	e.outbox.expireOutbox(now)
-	e.checkCompaction(now)
+	s.reclaimSpace(now)
 	return refusal
 }
 
-func (e *Engine) getMailboxLimit() int64 { return min(e.limits.MailboxBytes, e.getAllowance()) }
+// reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.
+func (s *storage) reclaimSpace(now clock.Instant) {
+	s.outbox.expireOutbox(now)
+	s.compactor.checkCompaction(now)
+}
+
+func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.getAllowance()) }
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
-func (e *Engine) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
-	return exceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], e.getMailboxLimit())
+func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
+	return exceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.
@@ -68,16 +82,12 @@ func (l *eventLog) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
 	l.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
 }
 
-func (e *Engine) chargeBlockList(owner *account, addedCount int) {
-	e.inbox.ledger.Charge(owner.id, &owner.state.usage, quota.ClassRetained, int64(addedCount)*settingSize)
-}
-
 // getHistoryPolicy gives statuses and idempotency keys an eighth of the log's capacity.
-func (e *Engine) getHistoryPolicy() history.Policy {
-	maxCount := int(min(int64(e.limits.HistoryMessages), e.log.GetCapacity()/8/historyEntrySize))
+func (s *storage) getHistoryPolicy() history.Policy {
+	maxCount := int(min(int64(s.limits.HistoryMessages), s.log.GetCapacity()/8/historyEntrySize))
 	return history.Policy{
-		Retention: e.limits.Retention.Duration, MinRetention: e.limits.MessageTimeout.Duration,
-		MaxCount: maxCount, ShareCount: max(minHistoryShare, maxCount/max(1, e.accounts.countHosted())),
+		Retention: s.limits.Retention.Duration, MinRetention: s.limits.MessageTimeout.Duration,
+		MaxCount: maxCount, ShareCount: max(minHistoryShare, maxCount/max(1, s.accounts.countHosted())),
 	}
 }
 
@@ -91,21 +101,21 @@ type StorageUse struct {
 }
 
 // ListLargestAccounts returns up to count of the accounts that store the most, largest first.
-func (e *Engine) ListLargestAccounts(count int) (uses []StorageUse) {
-	if !e.isRecovered() {
+func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
+	if !s.isRecovered() {
 		return nil
 	}
-	for _, holder := range e.inbox.ledger.ListLargest(count) {
+	for _, holder := range s.inbox.ledger.ListLargest(count) {
 		received := holder.Usage[quota.ClassReceived]
 		other := holder.Usage.Sum() - received
-		uses = append(uses, StorageUse{e.epochs.getName(holder.Account), received, other, max(2*received, other) >= e.getMailboxLimit()})
+		uses = append(uses, StorageUse{s.epochs.getName(holder.Account), received, other, max(2*received, other) >= s.getMailboxLimit()})
 	}
 	return uses
 }
 
 // GetStoredBytes returns what an account stores.
-func (e *Engine) GetStoredBytes(id identity.AccountID) int64 {
-	if found := e.accounts.byID[id]; found != nil && found.state != nil {
+func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
+	if found := s.accounts.byID[id]; found != nil && found.state != nil {
 		return found.state.usage.Sum()
 	}
 	return 0

@@ -21,10 +21,10 @@ func (l *eventLog) appendTickIfDue(now clock.Instant) {
 }
 
 // applyTick ages what a replay has restored so far. replayedAt is as in replayLog.
-func (e *Engine) applyTick(replayedAt clock.Instant) {
-	e.inbox.pairs.AddAge(tickInterval)
-	e.outbox.history.AddAge(tickInterval)
+func (r *replayer) applyTick(replayedAt clock.Instant) {
+	r.inbox.pairs.AddAge(tickInterval)
+	r.outbox.history.AddAge(tickInterval)
 	for hasExpired := true; hasExpired; {
-		hasExpired = e.outbox.expireHistoryChunk(replayedAt.Add(-tickInterval))
+		hasExpired = r.outbox.expireHistoryChunk(replayedAt.Add(-tickInterval))
 	}
 }

@@ -111,8 +111,8 @@ func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isCompl
 }
 
 // SetPushSubscription implements message.OwnerService.
-func (e *Engine) SetPushSubscription(now clock.Instant, session message.Session, push message.PushSubscription, done func(error)) {
-	owner, err := e.checkSession(session)
+func (s *settings) SetPushSubscription(now clock.Instant, session message.Session, push message.PushSubscription, done func(error)) {
+	owner, err := s.sessions.checkSession(session)
 	if err == nil && len(push.Endpoint) > message.MaxPushEndpointSize {
 		err = message.Refuse(message.CodeInvalid, "endpoint has %d bytes, the limit is %d", len(push.Endpoint), message.MaxPushEndpointSize)
 	}
@@ -122,13 +122,13 @@ func (e *Engine) SetPushSubscription(now clock.Instant, session message.Session,
 	}
 	stored := owner.state.getDevice(session.Token)
 	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
-	e.events.appendDevice(now, owner, stored, true)
-	e.events.awaitCommit(now, completion{done: done})
+	s.events.appendDevice(now, owner, stored, true)
+	s.events.awaitCommit(now, completion{done: done})
 }
 
 // DropPushSubscription removes a subscription that its push service has ended, unless the device has replaced it.
-func (e *Engine) DropPushSubscription(now clock.Instant, ended message.WakeUp) {
-	if owner, err := e.checkSession(ended.Session); err == nil && owner.state.getDevice(ended.Token).Push == ended.Push {
-		e.SetPushSubscription(now, ended.Session, message.PushSubscription{}, func(error) {})
+func (s *settings) DropPushSubscription(now clock.Instant, ended message.WakeUp) {
+	if owner, err := s.sessions.checkSession(ended.Session); err == nil && owner.state.getDevice(ended.Token).Push == ended.Push {
+		s.SetPushSubscription(now, ended.Session, message.PushSubscription{}, func(error) {})
 	}
 }

@@ -1,0 +1,110 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// sessions finds the account of a client's or an operator's request, or the reason to refuse it.
+type sessions struct {
+	*environment
+	accounts *accountTable
+
+	isOnOtherShard func(identity.AccountID) bool
+}
+
+// Authenticate implements message.Service.
+func (s *sessions) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
+	switch {
+	case !s.isRecovered():
+		return message.Session{}, errRecovering
+	case s.epochs.active == nil:
+		return message.Session{}, errNoEpoch
+	}
+	id, found := s.epochs.resolveName(handle)
+	if owner := s.accounts.byID[id]; found && owner != nil && owner.acceptsToken(token) {
+		return message.Session{Account: id, Token: token}, s.checkServed(owner)
+	}
+	if index, found := s.accounts.tokenOwners[[8]byte(token[:])]; found && s.accounts.all[index].acceptsToken(token) {
+		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
+	}
+	return message.Session{}, s.refuseAccount(id, errUnauthorized)
+}
+
+// checkSession returns the session's account, whose state is then allocated.
+func (s *sessions) checkSession(session message.Session) (*account, error) {
+	owner := s.accounts.byID[session.Account]
+	switch {
+	case !s.isRecovered():
+		return nil, errRecovering
+	case owner == nil || session.Token == message.TokenHash{}:
+		return nil, s.refuseAccount(session.Account, errUnauthorized)
+	case owner.getState().checkedToken != session.Token:
+		if !owner.acceptsToken(session.Token) {
+			return nil, s.refuseAccount(session.Account, errUnauthorized)
+		}
+		owner.state.checkedToken = session.Token
+	}
+	return owner, s.checkServed(owner)
+}
+
+func (s *sessions) checkServed(owner *account) error {
+	if !owner.isServed() {
+		return s.refuseAccount(owner.id, message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id))
+	}
+	return nil
+}
+
+var errOtherShard = refuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
+
+// refuseAccount returns refusal, unless another attempt may reach the account, or it has moved to another relay.
+func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal) error {
+	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
+		return errOtherShard
+	}
+	if destination := s.accounts.byID[id].findDestination(); destination != 0 {
+		return newMovedError(destination)
+	}
+	return refusal
+}
+
+// findServedAccount returns an account for an operator's request.
+func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
+	found := s.accounts.byID[id]
+	switch {
+	case !s.isRecovered():
+		return nil, errRecovering
+	case !found.isServed():
+		return nil, message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id)
+	}
+	return found, nil
+}
+
+// IdentifyToken implements message.OwnerService.
+func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Session, handle string, err error) {
+	index, found := s.accounts.tokenOwners[[8]byte(token[:])]
+	switch {
+	case !s.isRecovered():
+		return session, "", errRecovering
+	case s.epochs.active == nil:
+		return session, "", errNoEpoch
+	case !found:
+		return session, "", errUnauthorized
+	}
+	session = message.Session{Account: s.accounts.all[index].id, Token: token}
+	_, err = s.checkSession(session)
+	return session, s.epochs.getName(session.Account), err
+}
+
+// CheckUnrestricted implements message.OwnerService.
+func (s *sessions) CheckUnrestricted(session message.Session) error {
+	owner, err := s.checkSession(session)
+	switch {
+	case err != nil && (owner == nil || owner.home.Phase != record.PhaseExported):
+		return err
+	case owner.state.getDevice(session.Token).IsRestricted:
+		return errRestricted
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+)
+
+// buildStorageSide connects the parts that receive and store messages, and that manage accounts. Each
+// uses only the sending side and parts that are built before it.
+func (e *Engine) buildStorageSide(dependencies Dependencies) {
+	shared, accounts, events, inbox, outbox := e.environment, &e.accounts, e.events, &e.inbox, e.outbox
+	snapshots := &snapshotter{environment: shared, accounts: accounts, events: events, inbox: inbox}
+	e.compactor = &compactor{environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, snapshots: snapshots, stepAt: clock.Never}
+	e.storage = &storage{environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, compactor: e.compactor}
+	e.replier = &replier{environment: shared, events: events, dispatcher: e.dispatcher, network: dependencies.Sender, sealer: e.sealer}
+	e.receiver = &receiver{
+		environment: shared, accounts: accounts, events: events, inbox: inbox, storage: e.storage, replier: e.replier,
+		sealer: e.sealer, keyring: e.keyring, early: earlyBuffer{queues: map[dedup.Key]*earlyQueue{}},
+	}
+	e.sessions = &sessions{environment: shared, accounts: accounts, isOnOtherShard: dependencies.IsOnOtherShard}
+	e.settings = &settings{environment: shared, accounts: accounts, events: events, inbox: inbox, sessions: e.sessions, storage: e.storage}
+	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
+	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings}
+	e.replayer = &replayer{
+		environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, scheduler: e.scheduler,
+		compactor: e.compactor, settings: e.settings, hosting: e.hosting,
+	}
+	e.mover = &mover{
+		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox,
+		snapshots: snapshots, sessions: e.sessions, hosting: e.hosting, replayer: e.replayer,
+	}
+	e.lossHandler = &lossHandler{
+		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
+	}
+
+	// The sending side calls back into two of them.
+	outbox.getHistoryPolicy, e.submitter.checkStorage = e.storage.getHistoryPolicy, e.storage.checkStorage
+	e.dispatcher.transmitter.local = e.receiver
+}
