@@ -27,6 +27,7 @@ type subscription struct {
 	account    workload.Account
 	cursor     string
 	isDirty    bool // cursor is not acknowledged
+	hasEnded   bool // by an error; an acknowledgement would be refused, and a second subscription would repeat events
 	eventCount int
 }
 
@@ -93,26 +94,34 @@ func (e *eventReader) followStream(ctx context.Context) {
 func (e *eventReader) writeCommands(ctx context.Context, stream *client.EventStream) {
 	interval := e.relay.run.options.AcknowledgeInterval
 	for delay := rand.N(interval); ; delay = interval { // the relays must not all acknowledge at once
-		if stream.Subscribe(e.takeCursors(&e.unsubscribed)...) != nil || !clock.Sleep(ctx, delay) ||
-			stream.Acknowledge(e.takeCursors(&e.dirty)...) != nil {
+		if stream.Subscribe(e.takeSubscriptions()...) != nil || !clock.Sleep(ctx, delay) ||
+			stream.Acknowledge(e.takeAcknowledgements()...) != nil {
 			return
 		}
 	}
 }
 
-func (e *eventReader) takeCursors(list *[]*subscription) []client.AccountCursor {
+func (e *eventReader) takeSubscriptions() (cursors []client.AccountCursor) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	cursors := make([]client.AccountCursor, len(*list))
-	for index, s := range *list {
-		cursors[index] = client.AccountCursor{Account: e.relay.run.load.Handles[s.account], Cursor: s.cursor}
-		if list == &e.dirty {
-			s.isDirty = false
-		} else {
-			cursors[index].Token = e.relay.run.tokens[s.account]
-		}
+	for _, s := range e.unsubscribed {
+		s.hasEnded = false
+		cursors = append(cursors, client.AccountCursor{Account: e.relay.run.load.Handles[s.account], Token: e.relay.run.tokens[s.account], Cursor: s.cursor})
 	}
-	*list = nil
+	e.unsubscribed = nil
+	return cursors
+}
+
+func (e *eventReader) takeAcknowledgements() (cursors []client.AccountCursor) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.dirty = slices.DeleteFunc(e.dirty, func(s *subscription) bool {
+		if !s.hasEnded {
+			s.isDirty = false
+			cursors = append(cursors, client.AccountCursor{Account: e.relay.run.load.Handles[s.account], Cursor: s.cursor})
+		}
+		return !s.isDirty
+	})
 	return cursors
 }
 
@@ -166,10 +175,10 @@ func (e *eventReader) handleError(event *client.Event, s *subscription) {
 	e.relay.run.monitor.countStreamError(cause)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if s == nil {
+	if s == nil || s.hasEnded {
 		return
 	}
-	e.unsubscribed = append(e.unsubscribed, s)
+	s.hasEnded, e.unsubscribed = true, append(e.unsubscribed, s)
 	if code := client.Code(cause); s.cursor != "" && (code == client.CodeCursorExpired || code == client.CodeInvalid) {
 		e.relay.run.monitor.addProblem(fmt.Errorf("relay %d refused the cursor that it gave to account %q: %w", e.relay.Index, event.Account, event.Error))
 	}
