@@ -43,7 +43,7 @@ type placement struct {
 	model         lengthModel
 
 	placedNodes, placedStakedNodes accountSet // exclude new accounts until they have an angle
-	changed                        accountSet // by the revision, enough to review their angles
+	selected                       accountSet // for a review, because of the revision's changes
 
 	rows       graph.RowReader
 	neighbours []uint32
@@ -53,14 +53,14 @@ type placement struct {
 	movedNodes, movedPassive []sortKey // (angle, account)
 }
 
-func newPlacement(u *Updater, snapshot *graph.Snapshot, revision *graph.Revision) *placement {
+func newPlacement(u *Updater, snapshot *graph.Snapshot, changes revisionChanges) *placement {
 	count := len(u.states)
 	p := &placement{
-		Updater: u, snapshot: snapshot, number: uint64(revision.Number), previousCount: graph.Index(len(u.ring)),
+		Updater: u, snapshot: snapshot, number: uint64(snapshot.RevisionCount()), previousCount: graph.Index(len(u.ring)),
 		placedNodes: newAccountSet(count), placedStakedNodes: newAccountSet(count),
-		changed: newAccountSet(count), moved: newAccountSet(count),
+		selected: newAccountSet(count), moved: newAccountSet(count),
 	}
-	sparse, volume := newAccountSet(count), uint64(0)
+	var volume uint64
 	for account := range graph.Index(count) {
 		followCount := u.totals.followCounts[account]
 		u.states[account] = newNodeState(u.states[account].angle, followCount)
@@ -68,29 +68,25 @@ func newPlacement(u *Updater, snapshot *graph.Snapshot, revision *graph.Revision
 		if followCount > 0 && account < p.previousCount {
 			p.addPlacedNode(account)
 		}
-		if followCount <= maxSparseFollowCount {
-			sparse.add(account)
+		if followCount <= maxSparseFollowCount && changes.followees.contains(account) {
+			p.selected.add(account)
 		}
 	}
 	p.model = newLengthModel(volume, fittingLengthDivisor)
-	p.markChangedAccounts(revision, sparse)
+	// A review reads all follows and followers. Its probability is the share of them that has changed,
+	// so the work is proportional to the revision, and small changes add up to a review over time.
+	for _, follower := range changes.followers {
+		followCount := uint64(max(1, u.totals.followCounts[follower.account]))
+		if p.isPlacedByFollows(follower.account) && p.drawHash(follower.account)%followCount < uint64(follower.toggleCount) {
+			p.selected.add(follower.account)
+		}
+	}
 	return p
 }
 
-func (p *placement) markChangedAccounts(revision *graph.Revision, sparse accountSet) {
-	for follower, toggles := range revision.FollowChanges() {
-		if p.isPlacedByFollows(follower) {
-			p.changed.add(follower)
-		}
-		if !p.isStaked(follower) {
-			continue
-		}
-		for _, toggle := range toggles {
-			if sparse.contains(toggle.Account()) {
-				p.changed.add(toggle.Account())
-			}
-		}
-	}
+// drawHash returns the source of an account's pseudo-random choices in this revision.
+func (p *placement) drawHash(account graph.Index) uint64 {
+	return fixed.Hash(p.number<<32 | uint64(deriveSeed(p.snapshot, account)))
 }
 
 func (p *placement) isPassive(account graph.Index) bool { return p.totals.followCounts[account] == 0 }
@@ -148,18 +144,18 @@ func (p *placement) addPlacedNode(account graph.Index) {
 
 // reviewAccount moves an account if it needs an angle, or if another is clearly better.
 func (p *placement) reviewAccount(account graph.Index) {
-	seed, current := deriveSeed(p.snapshot, account), p.states[account].angle
+	current := p.states[account].angle
 	if account >= p.previousCount {
-		current = seed
+		current = deriveSeed(p.snapshot, account)
 	}
 	anchors := p.sampleAnchors(account)
-	best, hash := current, fixed.Hash(p.number<<32|uint64(seed))
+	best, hash := current, p.drawHash(account)
 	for step := range uint64(searchStepCount) {
 		best = anchors.chooseAngle(best, fixed.Hash(hash+step))
 	}
 	if p.needsAngle(account) || anchors.isWorthMoving(current, best) {
 		length := min(scatterGapCount*fullTurn/uint64(len(p.states)), maxScatterLength)
-		p.moveAccount(account, best+uint32(hash%length-length/2))
+		p.moveAccount(account, best+uint32((hash>>32)%length-length/2))
 	}
 }
 

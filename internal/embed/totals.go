@@ -63,12 +63,18 @@ func findOverflowArc(addresses *Table, followCounts []uint32, nodeCount int) arc
 // lag by several revisions, whose snapshots it does not need: Updater.ApplyRevision corrects the
 // weights once.
 func (t *Totals) AddRevision(revision *graph.Revision) {
+	t.addRevision(revision, func(graph.Index, []graph.Toggle) {})
+}
+
+// addRevision also passes each account's changes to visit, which saves a second pass.
+func (t *Totals) addRevision(revision *graph.Revision, visit func(follower graph.Index, toggles []graph.Toggle)) {
 	count := revision.AccountCount()
 	t.weights.byAccount, t.followerWeights, t.followCounts = resize(t.weights.byAccount, count), resize(t.followerWeights, count), resize(t.followCounts, count)
 	for follower, toggles := range revision.FollowChanges() {
 		// A toggle is twice its account, or one more, and so indexes the halves of an element.
 		mmap.Prefetch(mmap.CastSlice[uint32](t.followerWeights), toggles)
 		mmap.Prefetch(mmap.CastSlice[uint16](t.followCounts), toggles)
+		visit(follower, toggles)
 		weight := int64(t.weights.byAccount[follower])
 		for _, toggle := range toggles {
 			sign := int64(toggle.Sign())
@@ -83,10 +89,10 @@ func (t *Totals) addFollow(follower, followee graph.Index, weight, count int64) 
 	t.followCounts[follower] += uint32(count)
 }
 
-// updateWeights applies the stakes of snapshot, whose follows t already has.
-func (t *Totals) updateWeights(pool *workerPool, snapshot *graph.Snapshot) {
+// updateWeights applies the weights of snapshot, whose follows t already has.
+func (t *Totals) updateWeights(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeights) {
 	previous := t.weights.byAccount
-	t.weights = computeStakeWeights(pool, snapshot)
+	t.weights = weights
 	var rows graph.RowReader
 	pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
 		for follower := start; follower < end; follower++ {

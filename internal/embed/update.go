@@ -36,13 +36,12 @@ func NewUpdater(addresses *Table, totals *Totals) *Updater {
 
 // ApplyRevision advances to snapshot, which is the result of the next revision.
 func (u *Updater) ApplyRevision(snapshot *graph.Snapshot, revision *graph.Revision) {
-	u.totals.AddRevision(revision)
-	u.totals.updateWeights(u.pool, snapshot)
+	changes := u.updateTotals(snapshot, revision)
 	u.snapshotHash, u.states = snapshot.Hash(), resize(u.states, snapshot.AccountCount())
-	p := newPlacement(u, snapshot, revision)
+	p := newPlacement(u, snapshot, changes)
 	u.pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
 		for account := start; account < end; account++ {
-			if p.changed.contains(account) || p.needsAngle(account) {
+			if p.selected.contains(account) || p.needsAngle(account) {
 				p.reviewAccount(account)
 			}
 		}
@@ -50,6 +49,32 @@ func (u *Updater) ApplyRevision(snapshot *graph.Snapshot, revision *graph.Revisi
 	u.ring = slices.DeleteFunc(u.ring, func(key sortKey) bool { return p.moved.contains(graph.Index(key.getPayload())) })
 	u.insertAccounts(p.movedNodes)
 	u.insertAccounts(u.limitPassiveAccounts(p.movedPassive, p.nodeCount))
+}
+
+// revisionChanges is what placement needs to know of a revision.
+type revisionChanges struct {
+	followers []changedFollower
+	followees accountSet // gained or lost a staked follower
+}
+
+type changedFollower struct {
+	account     graph.Index
+	toggleCount uint32
+}
+
+func (u *Updater) updateTotals(snapshot *graph.Snapshot, revision *graph.Revision) revisionChanges {
+	weights, changes := computeStakeWeights(u.pool, snapshot), revisionChanges{followees: newAccountSet(snapshot.AccountCount())}
+	u.totals.addRevision(revision, func(follower graph.Index, toggles []graph.Toggle) {
+		changes.followers = append(changes.followers, changedFollower{follower, uint32(len(toggles))})
+		if weights.byAccount[follower] == 0 {
+			return
+		}
+		for _, toggle := range toggles {
+			changes.followees.add(toggle.Account())
+		}
+	})
+	u.totals.updateWeights(u.pool, snapshot, weights)
+	return changes
 }
 
 // BuildTable returns the addresses after ApplyRevision.

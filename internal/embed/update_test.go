@@ -50,9 +50,9 @@ func buildRevisions(t testing.TB, accountCount, revisionCount int) *graph.Snapsh
 // These digests are also in docs/addresses.md. A change to one of them needs a new Version.
 func TestGoldenDigestsOfRevisions(t *testing.T) {
 	for size, expected := range map[[2]int]string{
-		{1000, 1}:   "a79e8c65a85f361b6ee1d6bc807bb4a59ef1055348bcacfb308016de84d43521",
-		{1000, 20}:  "373170581e065b10bfc9c24409d46943f2799fbc4a0f65f37cc566b8266ffc9b",
-		{40_000, 3}: "fba8bb1d96fb8cc132d1c18d298f54b92e4dd56a64bbc59e378e7111a62fb7e2",
+		{1000, 1}:   "d856044539ed687ed40867a4394c3e1d0a26b079bcd6c7ba580bf07e00fe1daa",
+		{1000, 20}:  "15c546d95553c4415b16ef199504ccb6be634a0ee754aef2e06dfaa66be2786b",
+		{40_000, 3}: "a31200eabf17c1cacead5541312f919f614044f48b33a5b88d42d17d9a3d1c4c",
 	} {
 		for _, workerCount := range []int{1, 7} {
 			if digest := embedSnapshot(t, buildRevisions(t, size[0], size[1]), workerCount).Digest(); digest.String() != expected {

@@ -2,7 +2,6 @@ package graph
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 )
 
@@ -36,28 +35,17 @@ func encodeToggles(buffer []byte, toggles []Toggle) []byte {
 func decodeToggles(toggles []Toggle, encoded []byte) []Toggle {
 	count := len(toggles)
 	toggles = slices.Grow(toggles, len(encoded))[:count+len(encoded)]
-	var minimum Toggle
-	// A word at a time, because the length of a varint is unpredictable.
-	for offset := 0; offset < len(encoded); count++ {
-		word := loadWord(encoded, offset)
-		ends := ^word & 0x8080808080808080
-		word &= ends ^ (ends - 1)
-		toggles[count] = minimum + Toggle(word&0x7f|word>>1&(0x7f<<7)|word>>2&(0x7f<<14)|word>>3&(0x7f<<21)|word>>4&(0x7f<<28))
-		minimum, offset = (toggles[count]|1)+1, offset+bits.TrailingZeros64(ends)/8+1
+	var value, minimum Toggle
+	var shift uint
+	for _, octet := range encoded { // has no branch, because the length of a varint is unpredictable
+		value += Toggle(octet&0x7f) << (shift % 32)
+		toggles[count] = minimum + value
+		continues := Toggle(int8(octet) >> 7) // all ones unless octet ends the varint
+		minimum += ((value | 1) + 1) &^ continues
+		count += int(1 &^ continues)
+		value, shift = value&continues, (shift+7)&uint(continues)
 	}
 	return toggles[:count]
-}
-
-// loadWord returns up to 8 bytes from offset, little-endian.
-func loadWord(data []byte, offset int) (word uint64) {
-	if len(data) >= 8 {
-		start := min(offset, len(data)-8)
-		return binary.LittleEndian.Uint64(data[start:]) >> (8 * (offset - start) & 63)
-	}
-	for index, octet := range data[offset:] {
-		word |= uint64(octet) << (8 * index & 63)
-	}
-	return word
 }
 
 // appendDifference appends the toggles that turn the ascending list before into after.

@@ -34,6 +34,11 @@ type task struct {
 
 var emptySnapshot = sync.OnceValue(graph.NewEmpty)
 
+// embedsBase reports whether the task is expected to compute the addresses of a base.
+func (t task) embedsBase() bool {
+	return t.Kind == taskEmbed && !fileExists(t.Cache.getTablePath(t.Cache.readHistory(t.Snapshot).getBase()))
+}
+
 func (t task) execute(ctx context.Context) error {
 	switch t.Kind {
 	case taskVerify:

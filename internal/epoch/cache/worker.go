@@ -49,6 +49,9 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 	}
 	disableHugePages()
 	debug.SetGCPercent(workerGCPercent)
+	if !received.embedsBase() {
+		runtime.GOMAXPROCS(1) // the work is serial, and idle threads would spend a quarter more on collections
+	}
 	result := make(chan error, 2)
 	go func() { result <- received.execute(ctx) }()
 	go func() {
