@@ -27,6 +27,14 @@ type Topology interface {
 	GetRingRevision() uint64
 }
 
+// Shards finds an account among the shards of one relay.
+type Shards interface {
+	// FindSibling returns the link to the other shard that hosts account, or link.NoPeer.
+	FindSibling(held *epoch.Epoch, account graph.Index) link.Peer
+	// IsHosted reports whether this shard hosts account. If isKnown, that saves a search of the route table.
+	IsHosted(held *epoch.Epoch, account graph.Index) (isHosted, isKnown bool)
+}
+
 // Config holds the dependencies of a Forwarder.
 type Config struct {
 	Self     identity.RelayID
@@ -41,8 +49,8 @@ type Config struct {
 	// HandleRouteChange, if set, receives the untrusted hint that follows FailureTargetAbsent when
 	// another attempt may succeed.
 	HandleRouteChange func(now clock.Instant, held *epoch.Epoch, target graph.Index)
-	// FindSibling, if set, returns the link to the other shard of this relay that hosts target, or link.NoPeer.
-	FindSibling func(held *epoch.Epoch, target graph.Index) link.Peer
+	// Shards, if set, knows the accounts of every shard of this relay.
+	Shards Shards
 	// ReportEpochMismatch, if set, is called when peer and this relay hold different epochs.
 	ReportEpochMismatch func(now clock.Instant, peer link.Peer)
 }

@@ -41,8 +41,8 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 
 // findSibling returns the usable link to the shard of this relay that hosts the target, or link.NoPeer.
 func (f *Forwarder) findSibling(held *epoch.Epoch, packet *requestPacket) link.Peer {
-	if f.config.FindSibling != nil {
-		if sibling := f.config.FindSibling(held, packet.target); sibling != link.NoPeer && f.isUsable(sibling, packet) {
+	if f.config.Shards != nil {
+		if sibling := f.config.Shards.FindSibling(held, packet.target); sibling != link.NoPeer && f.isUsable(sibling, packet) {
 			return sibling
 		}
 	}

@@ -55,6 +55,11 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 }
 
 func (f *Forwarder) isHosted(held *epoch.Epoch, account graph.Index) bool {
+	if f.config.Shards != nil {
+		if isHosted, isKnown := f.config.Shards.IsHosted(held, account); isKnown {
+			return isHosted
+		}
+	}
 	entry, found := f.topology.Table(held).Get(held.Addresses.Address(account))
 	return found && entry.Peer == link.NoPeer
 }

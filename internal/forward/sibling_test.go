@@ -8,16 +8,18 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
+// siblingLinks implements Shards.
+type siblingLinks map[graph.Index]link.Peer
+
+func (s siblingLinks) FindSibling(_ *epoch.Epoch, account graph.Index) link.Peer { return s[account] }
+
+func (siblingLinks) IsHosted(*epoch.Epoch, graph.Index) (isHosted, isKnown bool) { return false, false }
+
 func TestRequestGoesStraightToTheSiblingThatHostsItsTarget(t *testing.T) {
 	mesh := newTestMesh(t, DefaultLimits(), append(diamond, [2]int{5, 1})...)
 	entrance := mesh.relays[5]
 	entrance.table.Delete(mesh.epoch.Addresses.Address(7))
-	entrance.forwarder.config.FindSibling = func(_ *epoch.Epoch, target graph.Index) link.Peer {
-		if target == 7 {
-			return entrance.FindPeer(mesh.relays[7].Relay)
-		}
-		return link.NoPeer
-	}
+	entrance.forwarder.config.Shards = siblingLinks{7: entrance.FindPeer(mesh.relays[7].Relay)}
 	entrance.forwarder.transitBudget.Charge(mesh.Now(), 100*computeTransitBurst(DefaultLimits()))
 	mesh.sendRequest(5, Request{Target: 7})
 	mesh.sendRequest(1, Request{Target: 7})

@@ -15,13 +15,16 @@ type HostingIndex struct {
 	tables map[epoch.Tag]*hostingTable
 }
 
-// hostingTable has one byte for each account of an epoch: 0, or one more than the index of its shard.
+// hostingTable has a shardSet for each account of an epoch.
 type hostingTable struct {
 	words          []atomic.Uint32
 	referenceCount int // guarded by HostingIndex.mutex
 }
 
-const accountsPerWord = 4
+// shardSet has one bit for each shard. After a restore, two shards can claim an account for a moment.
+type shardSet uint16
+
+const shardSetBits, accountsPerWord = 16, 2
 
 func (h *HostingIndex) acquireTable(held *epoch.Epoch) *hostingTable {
 	h.mutex.Lock()
@@ -48,28 +51,19 @@ func (h *HostingIndex) releaseTable(tag epoch.Tag) {
 }
 
 func (t *hostingTable) locate(account graph.Index) (word *atomic.Uint32, shift uint32) {
-	return &t.words[account/accountsPerWord], 8 * uint32(account%accountsPerWord)
+	return &t.words[account/accountsPerWord], shardSetBits * uint32(account%accountsPerWord)
 }
 
-func (t *hostingTable) findShard(account graph.Index) (index int, found bool) {
+func (t *hostingTable) getShards(account graph.Index) shardSet {
 	word, shift := t.locate(account)
-	value := uint8(word.Load() >> shift)
-	return int(value) - 1, value != 0
+	return shardSet(word.Load() >> shift)
 }
 
-// setHosting does not erase another shard's entry, because an account's new shard may report first.
-func (t *hostingTable) setHosting(account graph.Index, index int, isHosted bool) {
+func (t *hostingTable) setHosting(account graph.Index, shardIndex int, isHosted bool) {
 	word, shift := t.locate(account)
-	for {
-		previous := word.Load()
-		next := previous &^ (0xff << shift)
-		if isHosted {
-			next |= uint32(index+1) << shift
-		} else if int(uint8(previous>>shift)) != index+1 {
-			return
-		}
-		if word.CompareAndSwap(previous, next) {
-			return
-		}
+	if bit := uint32(1) << shardIndex << shift; isHosted {
+		word.Or(bit)
+	} else {
+		word.And(^bit)
 	}
 }

@@ -141,7 +141,7 @@ func (n *Node) buildMesh(config Config) {
 		HandleRouteChange: func(now clock.Instant, held *epoch.Epoch, target graph.Index) {
 			n.Delivery.HandleRouteChange(now, held, target)
 		},
-		FindSibling: n.siblings.findHost,
+		Shards: &n.siblings,
 		ReportEpochMismatch: func(now clock.Instant, peer link.Peer) {
 			n.Overlay.ReportEpochMismatch(now, peer)
 			if !n.Transport.Info(peer).Sibling {
@@ -153,6 +153,7 @@ func (n *Node) buildMesh(config Config) {
 	n.Shortcuts = shortcut.New(shortcut.Config{
 		Self: self, Links: n.Transport, Limits: scaleShortcutLimits(config.Limits.Shortcut, len(config.Accounts)), Counters: config.Counters,
 	})
+	logger := config.Logger // a closure over config would keep its accounts in memory
 	accounts := make([]identity.Account, len(config.Accounts))
 	for index, account := range config.Accounts {
 		accounts[index] = account.Account
@@ -165,7 +166,7 @@ func (n *Node) buildMesh(config Config) {
 		GetQueueDelay:     n.Transport.GetQueueDelay,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {
-			config.Logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)
+			logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)
 		},
 	})
 	n.Forwarder.SetTopology(n.Overlay)

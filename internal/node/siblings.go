@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -93,14 +94,23 @@ func (s *siblings) findTable(held *epoch.Epoch) *hostingTable {
 	return nil
 }
 
-// findHost returns the link to the sibling that hosts account, or link.NoPeer.
-func (s *siblings) findHost(held *epoch.Epoch, account graph.Index) link.Peer {
+// IsHosted implements forward.Shards.
+func (s *siblings) IsHosted(held *epoch.Epoch, account graph.Index) (isHosted, isKnown bool) {
+	table := s.findTable(held)
+	if table == nil {
+		return false, false
+	}
+	return table.getShards(account)&(1<<s.self) != 0, true
+}
+
+// FindSibling implements forward.Shards.
+func (s *siblings) FindSibling(held *epoch.Epoch, account graph.Index) link.Peer {
 	table := s.findTable(held)
 	if table == nil {
 		return link.NoPeer
 	}
-	index, found := table.findShard(account)
-	if !found || index >= len(s.relayIDs) {
+	index := bits.TrailingZeros16(uint16(table.getShards(account)))
+	if index == s.self || index >= len(s.relayIDs) {
 		return link.NoPeer
 	}
 	return s.links.FindByTag(s.relayIDs[index].Tag())
