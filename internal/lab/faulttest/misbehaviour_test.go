@@ -228,7 +228,8 @@ func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...str
 
 func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
 	t.Parallel()
-	result := scenario{hostedShare: 0.9, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
+	limits := []string{"shortcut.max_entries=0"} // or few messages would pass through the peer
+	result := scenario{hostedShare: 0.9, limits: limits, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
 		for index, misbehaviour := range misbehaviours {
 			t.Log(misbehaviour.name)
 			peer := m.newTestPeer(uint32(index))
