@@ -74,7 +74,7 @@ func runEmbed(command *cobra.Command, snapshotPath string, options embedOptions)
 	if err != nil {
 		return err
 	}
-	result := embedResult{snapshot.Summarize().AccountCount, table.Digest(), time.Since(start).Seconds()}
+	result := embedResult{snapshot.CountLiveAccounts(), table.Digest(), time.Since(start).Seconds()}
 	return cli.PrintResult(command, result, func(output io.Writer) {
 		fmt.Fprintf(output, "digest %s\n%d accounts in %.2f s\n", result.Digest, result.AccountCount, result.Seconds)
 	})

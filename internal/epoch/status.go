@@ -117,7 +117,7 @@ func (m *Manager) describeRecord(r *record) Info {
 		info.State = StateReady
 	}
 	if r.stage == stageHeld {
-		info.Digest, info.Accounts = r.epoch.Addresses.Digest(), r.epoch.Addresses.Len()
+		info.Digest, info.Accounts = r.epoch.Addresses.Digest(), r.epoch.Snapshot.CountLiveAccounts()
 	}
 	if r.lastError != nil {
 		info.Error = r.lastError.Error()

@@ -147,6 +147,9 @@ func (s *Snapshot) AccountCount() int {
 	return len(s.ids)
 }
 
+// CountLiveAccounts returns the number of accounts that are not removed.
+func (s *Snapshot) CountLiveAccounts() int { return s.AccountCount() - s.countRemoved() }
+
 // IsRemoved reports whether a revision has removed an account. Until the next base it keeps its
 // index and its ID. It has no handle, key, stake, follows or followers, and no lookup finds it.
 func (s *Snapshot) IsRemoved(account Index) bool {
@@ -344,7 +347,7 @@ type Summary struct {
 
 // Summarize reads every account's key to compute the totals.
 func (s *Snapshot) Summarize() Summary {
-	summary := Summary{Hash: s.Hash(), AccountCount: s.AccountCount() - s.countRemoved(), FollowCount: s.FollowCount(), RevisionCount: s.RevisionCount()}
+	summary := Summary{Hash: s.Hash(), AccountCount: s.CountLiveAccounts(), FollowCount: s.FollowCount(), RevisionCount: s.RevisionCount()}
 	for account := range Index(s.AccountCount()) {
 		if !s.PublicKey(account).IsZero() {
 			summary.EnrolledCount++
