@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/webpush"
@@ -46,7 +47,9 @@ type Config struct {
 	Administration Administration // if nil, the paths below /v1/admin do not exist
 	AdminToken     string         // if empty, no request is an operator's
 	PushKey        string         // see webpush.Pusher.PublicKey
-	Logger         *slog.Logger
+	// ConnectionCount, unless it is nil, is kept at the number of connections that carry an authenticated request.
+	ConnectionCount *atomic.Int32
+	Logger          *slog.Logger
 	Settings
 }
 

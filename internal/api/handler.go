@@ -97,6 +97,7 @@ func NewHandler(config Config) (*Handler, error) {
 	draining, stopDraining := context.WithCancel(context.Background())
 	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, stopDraining) })
 	h.draining = draining
+	h.connections.pinnedCount = cmp.Or(config.ConnectionCount, new(atomic.Int32))
 	h.connections.getCapacity = func() connectionCapacity {
 		return computeCapacity(limits, h.backend.ShardCount(), config.MaxConnections)
 	}

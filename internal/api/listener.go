@@ -33,8 +33,8 @@ type connectionTable struct {
 	getCapacity func() connectionCapacity
 
 	mutex                      sync.Mutex
-	unpinned                   list.List // of *clientConnection, oldest first
-	pinnedCount                int
+	unpinned                   list.List     // of *clientConnection, oldest first
+	pinnedCount                *atomic.Int32 // written under the mutex
 	evictedCount, refusedCount uint64
 }
 
@@ -57,7 +57,7 @@ func (t *connectionTable) addConnection(added *clientConnection) (evicted *clien
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added.element = t.unpinned.PushBack(added)
-	if capacity := t.getCapacity(); t.pinnedCount+t.unpinned.Len() <= capacity.pinned+capacity.spare {
+	if capacity := t.getCapacity(); int(t.pinnedCount.Load())+t.unpinned.Len() <= capacity.pinned+capacity.spare {
 		return nil
 	}
 	t.evictedCount++
@@ -70,7 +70,7 @@ func (c *clientConnection) removeLocked() {
 	switch {
 	case c.isClosed:
 	case c.pinCount > 0:
-		c.table.pinnedCount--
+		c.table.pinnedCount.Add(-1)
 	default:
 		c.table.unpinned.Remove(c.element)
 	}
@@ -86,7 +86,7 @@ func (c *clientConnection) pinForAccount(openRequestCount int) error {
 	c.table.mutex.Lock()
 	defer c.table.mutex.Unlock()
 	limit := c.table.getCapacity().pinned
-	switch freeCount := limit - c.table.pinnedCount; {
+	switch freeCount := limit - int(c.table.pinnedCount.Load()); {
 	case c.pinCount > 0:
 	case freeCount <= 0:
 		c.table.refusedCount++
@@ -111,7 +111,7 @@ func (c *clientConnection) pinLocked() {
 	c.pinCount++
 	if c.pinCount == 1 && !c.isClosed {
 		c.table.unpinned.Remove(c.element)
-		c.table.pinnedCount++
+		c.table.pinnedCount.Add(1)
 	}
 }
 
@@ -124,7 +124,7 @@ func (c *clientConnection) unpin() {
 	c.pinCount--
 	if c.pinCount == 0 && !c.isClosed {
 		c.element = c.table.unpinned.PushBack(c)
-		c.table.pinnedCount--
+		c.table.pinnedCount.Add(-1)
 	}
 }
 
@@ -133,11 +133,11 @@ func (t *connectionTable) describeUsage(counters map[string]uint64) (problems []
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	counters["api_connections_evicted"], counters["api_connections_refused"] = t.evictedCount, t.refusedCount
-	capacity := t.getCapacity()
-	if t.pinnedCount < capacity.pinned-capacity.pinned/10 {
+	capacity, pinnedCount := t.getCapacity(), int(t.pinnedCount.Load())
+	if pinnedCount < capacity.pinned-capacity.pinned/10 {
 		return nil
 	}
-	return []string{fmt.Sprintf("Clients use %d of %d connections. To serve more, raise %s.", t.pinnedCount, capacity.pinned, capacity.source)}
+	return []string{fmt.Sprintf("Clients use %d of %d connections. To serve more, raise %s.", pinnedCount, capacity.pinned, capacity.source)}
 }
 
 func (c *clientConnection) Read(buffer []byte) (int, error) {

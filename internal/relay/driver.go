@@ -39,7 +39,7 @@ type driver struct {
 	hasSiblings bool
 	processors  processorScaler
 	batcher     batcher
-	lastSource  netip.AddrPort // of this step's latest datagram
+	hasDatagram bool // in this step
 
 	stepDurations *counter.Histogram
 	busyTime      time.Duration
@@ -56,7 +56,7 @@ func (d *driver) readWallClock(instant clock.Instant) time.Time {
 // with its memory repeats none of the keys and nonces drawn from it.
 func (d *driver) beginStep() clock.Instant {
 	d.random.Seed(rawio.ReadSeed())
-	d.output.now, d.lastSource = d.readClock(), netip.AddrPort{}
+	d.output.now, d.hasDatagram = d.readClock(), false
 	return d.output.now
 }
 
@@ -70,6 +70,7 @@ func (d *driver) endStep(start clock.Instant) {
 func (d *driver) run(input func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.batcher.followsPeer = false
 	d.runStep(input)
 }
 
@@ -86,7 +87,7 @@ func (d *driver) runStep(input func(now clock.Instant)) {
 	now := d.beginStep()
 	defer d.endStep(now)
 	input(now)
-	d.batcher.inputCount++
+	d.batcher.recordStep()
 	if !d.batcher.active {
 		d.advance(now)
 	}
@@ -112,12 +113,9 @@ func (d *driver) offload(work func(), done func(now clock.Instant)) {
 	}()
 }
 
-// handleDatagram counts a burst from one peer as one input, since that peer has batched it already.
 func (d *driver) handleDatagram(now clock.Instant, source netip.AddrPort, payload []byte) {
-	if d.lastSource.IsValid() && source != d.lastSource {
-		d.batcher.inputCount++
-	}
-	d.lastSource = source
+	d.batcher.recordDatagram(source, !d.hasDatagram)
+	d.hasDatagram = true
 	d.node.HandleDatagram(now, source, payload)
 }
 
@@ -152,7 +150,7 @@ func (d *driver) advance(now clock.Instant) {
 	d.batcher.updateMode(now)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	if d.batcher.active && deadline > now {
-		deadline = now.Add(d.batcher.interval)
+		deadline = now.Add(d.batcher.getInterval())
 	}
 	if d.hasSiblings {
 		d.inbox.setPolled(d.batcher.active)

@@ -57,6 +57,7 @@ type Relay struct {
 	usedShards          atomic.Uint32 // a bit for each shard that reportUsedShard has named
 	maintenanceRequests chan struct{}
 	maintenance         sync.WaitGroup
+	connectionCount     atomic.Int32 // see api.Config
 	fullBatchCount      atomic.Int32 // see driver
 
 	reachabilityProblem string // guarded by the mutex of primary
@@ -89,7 +90,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(),
+		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(), ConnectionCount: &relay.connectionCount,
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })

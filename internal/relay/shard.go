@@ -39,7 +39,7 @@ func (r *Relay) newShard(index int) *shard {
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
 	s.fullBatchCount, s.inbox = &r.fullBatchCount, newInbox()
 	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
-	s.batcher.interval = r.limits.Process.BatchInterval.Duration
+	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, connectionCount: &r.connectionCount}
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
 	return s
 }
