@@ -32,8 +32,11 @@ type eventStream struct {
 	opener   caller
 	response *stream
 	filter   typeFilter
-	parts    []*eventStreamPart // by shard index
-	commands []streamCommand
+	retrying sync.WaitGroup
+
+	mutex    sync.Mutex                      // held while a batch of commands is applied
+	parts    []*eventStreamPart              // by shard index
+	waiting  map[string]*waitingSubscription // by handle; nil unless retryUntilEmpty runs
 	applying sync.WaitGroup
 }
 
@@ -42,7 +45,7 @@ type eventStreamPart struct {
 	pump
 	applying *sync.WaitGroup
 	commands []*streamCommand // to apply
-	// unmatched holds the commands whose account has no subscription in this shard.
+	// unmatched holds the commands that applyCommandLocked could not apply.
 	unmatched []*streamCommand
 	drained   signal // if not nil, the feed has too many unread failures until this signal
 }
@@ -60,15 +63,15 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
 	s := &eventStream{handler: h, opener: opener, response: response, filter: filter}
 	defer func() {
+		s.retrying.Wait()
 		for _, part := range s.parts {
 			part.events.close()
 		}
 	}()
 	// The end of the request ends only the commands, so a client need not be full-duplex.
-	if err := s.readCommands(response.ctx, ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
+	if err := s.readCommands(ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
 		response.end(err)
 	}
-	s.commands = nil
 	<-response.ctx.Done()
 	return nil
 }
@@ -83,31 +86,47 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 	return s.parts[index]
 }
 
+func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.backend.ShardCount() }
+
 // readCommands applies request lines until one is malformed or the request ends.
-func (s *eventStream) readCommands(ctx context.Context, reader *ndjson.Reader) (err error) {
+func (s *eventStream) readCommands(reader *ndjson.Reader) (err error) {
 	var texts [][]byte
+	var commands []streamCommand
 	for lineCount := 0; ; lineCount += len(texts) {
-		texts, err = reader.ReadBatch(texts[:0], maxBatchSize*s.handler.backend.ShardCount())
+		texts, err = reader.ReadBatch(texts[:0], s.getBatchSize())
 		if errors.Is(err, ndjson.ErrLineTooLong) {
 			return errLineTooLong
 		} else if err != nil {
 			return err
 		}
-		s.commands = append(s.commands[:0], make([]streamCommand, len(texts))...)
+		commands = append(commands[:0], make([]streamCommand, len(texts))...)
 		for index, text := range texts {
-			command := &s.commands[index]
-			if err := decodeCommand(text, &command.StreamCommand); err != nil {
+			if err := decodeCommand(text, &commands[index].StreamCommand); err != nil {
 				return message.Refuse(message.CodeInvalid, "command %d: %v", lineCount+index, err)
 			}
-			command.tokenHash = s.opener.selectToken(command.Token)
-			part := s.getPart(s.handler.backend.FindShard(command.Account))
-			part.commands = append(part.commands, command)
+			commands[index].tokenHash = s.opener.selectToken(commands[index].Token)
 		}
-		s.applyCommands()
-		if err := s.waitForFailuresToDrain(ctx); err != nil {
+		if err := s.applyBatch(commands); err != nil {
 			return err
 		}
 	}
+}
+
+func (s *eventStream) applyBatch(commands []streamCommand) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range commands {
+		if commands[index].Operation == client.OperationSubscribe {
+			s.takeWaiting(commands[index].Account)
+		}
+		s.routeCommand(&commands[index])
+	}
+	return s.applyCommands()
+}
+
+func (s *eventStream) routeCommand(command *streamCommand) {
+	part := s.getPart(s.handler.backend.FindShard(command.Account))
+	part.commands = append(part.commands, command)
 }
 
 func decodeCommand(text []byte, command *client.StreamCommand) error {
@@ -126,7 +145,7 @@ func decodeCommand(text []byte, command *client.StreamCommand) error {
 }
 
 // applyCommands applies the commands of all parts in parallel.
-func (s *eventStream) applyCommands() {
+func (s *eventStream) applyCommands() error {
 	for index, part := range s.parts {
 		if len(part.commands) > 0 {
 			s.applying.Add(1)
@@ -142,28 +161,35 @@ func (s *eventStream) applyCommands() {
 		clear(part.unmatched)
 		part.commands, part.unmatched = part.commands[:0], part.unmatched[:0]
 	}
+	return s.waitForFailuresToDrain(s.response.ctx)
 }
 
-// applyUnmatched looks for the subscription in the other shards: after a rename, its handle no
-// longer leads to its shard.
+// applyUnmatched tries the waiting subscriptions, and then the other shards: after a rename, a
+// subscription's handle no longer leads to its shard.
 func (s *eventStream) applyUnmatched(searched *eventStreamPart, command *streamCommand) {
-	isMatched := false
+	isMatched, failure := s.deferCommand(command), errNoSubscription
+	if command.Operation == client.OperationSubscribe {
+		failure = errShardNotReady
+	}
 	for _, part := range s.parts {
-		if part != searched && !isMatched {
+		if part != searched && !isMatched && command.Operation != client.OperationSubscribe {
 			part.events.shard.Do(func(now clock.Instant, service message.Service) {
 				isMatched = part.events.applyCommandLocked(now, service, command)
 			})
 		}
 	}
-	if !isMatched && command.Operation == client.OperationAcknowledge {
+	if !isMatched && command.Operation != client.OperationUnsubscribe {
 		searched.events.shard.Query(func(message.Service) {
-			searched.events.enqueueFailureLocked(command.Account, errNoSubscription)
+			searched.events.enqueueFailureLocked(command.Account, failure)
 			searched.checkFailureBacklogLocked()
 		})
 	}
 }
 
-var errNoSubscription = message.Refuse(message.CodeInvalid, "ack needs a subscription of the account on this stream")
+var (
+	errNoSubscription = message.Refuse(message.CodeInvalid, "ack needs a subscription of the account on this stream")
+	errShardNotReady  = message.Refuse(message.CodeNotReady, "the account's shard is not ready, and too many subscriptions wait for it")
+)
 
 func (s *eventStream) waitForFailuresToDrain(ctx context.Context) error {
 	for _, part := range s.parts {
@@ -201,7 +227,8 @@ func (f *feed) hasFailureBacklogLocked() bool {
 	return f.queue.Len() > len(f.subscriptions)+maxUnreadFailures
 }
 
-// applyCommandLocked returns false if the command needs a subscription that this feed lacks.
+// applyCommandLocked returns false if the command needs a subscription that this feed lacks, or is a
+// subscription for which the shard is not ready.
 func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, command *streamCommand) (isMatched bool) {
 	existing := f.subscriptions[command.Account]
 	switch {
@@ -210,11 +237,14 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		if err == nil && existing == nil && len(f.subscriptions) >= maxSubscriptions {
 			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", maxSubscriptions)
 		}
-		if err != nil {
-			f.endLocked(existing)
-			f.enqueueFailureLocked(command.Account, err)
-		} else {
+		f.endLocked(existing)
+		switch {
+		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
+		case hasCode(err, message.CodeNotReady):
+			return false
+		default:
+			f.enqueueFailureLocked(command.Account, err)
 		}
 	case existing == nil:
 		return false

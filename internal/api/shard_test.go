@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -120,5 +121,53 @@ func TestLineDoesNotOvertakeOneThatItsFormerShardRefuses(t *testing.T) {
 		apitest.RequireNoError(t, socket.Send(newSelfMessage("alice", "2")))
 		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodeNotReady)
 		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodePredecessorRefused)
+	})
+}
+
+func TestSubscriptionsWaitForARecoveringShardAndDelayNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lateCount = 2000
+		backend := apitest.NewShardedBackend(2)
+		backend.SetShard("alice", 0)
+		late := backend.Shards[1]
+		late.IsRecovering = true
+		var cursors []client.AccountCursor
+		for index := range lateCount {
+			handle := strconv.Itoa(index)
+			cursors = append(cursors, client.AccountCursor{Account: handle, Token: apitest.DeriveToken(handle)})
+			backend.SetShard(handle, 1)
+			late.AddMessages(handle, 1, "text")
+		}
+		backend.Shards[0].AddMessages("alice", 1, "text")
+		cursors = append(cursors, client.AccountCursor{Account: "alice"})
+		alice := startVirtualServer(t, backend, 1<<30)
+		follower := alice.Follow(client.FollowOptions{Accounts: cursors, OnRetry: func(err error) { t.Errorf("the follower reconnects after %v", err) }})
+		defer follower.Close()
+		stream, err := alice.OpenEventStream(t.Context(), client.EventFailed)
+		apitest.RequireNoError(t, err)
+		late.AddMessages("0", 1, "second")
+		apitest.RequireNoError(t, errors.Join(stream.Subscribe(client.AccountCursor{Account: "0", Token: cursors[0].Token, Cursor: "2"}, cursors[1]), stream.Unsubscribe("1")))
+		if event, err := follower.Next(t.Context()); err != nil || event.Account != "alice" {
+			t.Fatalf("event is %+v with error %v, expected that of the recovered shard", event, err)
+		}
+		time.Sleep(10 * time.Second)
+		late.Update(func() { late.IsRecovering = false })
+		seen := map[[2]string]bool{}
+		for range lateCount + 1 {
+			event, err := follower.Next(t.Context())
+			if err != nil || event.Type != client.EventMessage || seen[[2]string{event.Account, event.Cursor}] {
+				t.Fatalf("event is %+v with error %v, expected a new message", event, err)
+			}
+			seen[[2]string{event.Account, event.Cursor}] = true
+		}
+
+		late.Update(func() { late.IsRecovering = true })
+		apitest.RequireNoError(t, errors.Join(stream.Subscribe(cursors[2]), stream.Acknowledge(client.AccountCursor{Account: "2", Cursor: "1"})))
+		time.Sleep(time.Second)
+		late.Update(func() { late.IsRecovering = false })
+		time.Sleep(time.Second)
+		if counts := [3]int{late.GetMailbox("0").WatcherCount, late.GetMailbox("1").WatcherCount, late.GetMailbox("2").AcknowledgedCount}; counts != [3]int{2, 1, 1} {
+			t.Errorf("the watchers of 0 and 1 and the acknowledged events of 2 are %v, expected [2 1 1]", counts)
+		}
 	})
 }

@@ -33,6 +33,7 @@ type accountUsage struct {
 	unansweredLines    *semaphore.Weighted
 	queuedBatches      *semaphore.Weighted
 	suspendedPairCount atomic.Int64
+	waitingBytes       atomic.Int64 // of waitingSubscriptions
 }
 
 // usageTable holds the usage of a shard's accounts that have an open request.

@@ -36,6 +36,7 @@ type Backend struct {
 
 	CheckSubmission func(*message.Submission) error // a non-nil result refuses the submission
 	HoldsCommits    bool                            // results wait until an Update clears this field
+	IsRecovering    bool                            // no token is accepted yet
 	HoldsDelivery   bool                            // messages are saved and never delivered
 	MessageTimeout  time.Duration
 	LoadEvent       func() // if set, each event is on disk until a reader has called it for that event
@@ -170,6 +171,9 @@ type service struct {
 }
 
 func (s service) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
+	if s.backend.IsRecovering {
+		return message.Session{}, message.Refuse(message.CodeNotReady, "the relay is recovering its log")
+	}
 	if token != message.HashToken(DeriveToken(handle)) || s.backend.getAccount(handle).isRevoked {
 		return message.Session{}, errUnauthorized
 	}
