@@ -56,6 +56,12 @@ func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
 	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, "")
 }
 
+// CancelMessage stops the attempts of a pending or automatically retried message, and returns its status
+// afterwards. If its delivery is then unknown, an EventSettled follows once the recipient's relay answers.
+func (a *Account) CancelMessage(ctx context.Context, id string) (MessageStatus, error) {
+	return callJSON[MessageStatus](ctx, a.client, a.newRequest(http.MethodPost, "/messages/"+escapeSegment(id)+"/cancel"), nil)
+}
+
 // ReadEvents returns one page of the account's events.
 func (a *Account) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
 	r := a.newRequest(http.MethodGet, "/events")

@@ -45,6 +45,7 @@ type Event struct {
 	Hops        int       `json:"hops,omitzero"`         // message
 	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
+	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error
 }
 

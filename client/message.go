@@ -29,6 +29,8 @@ type Message struct {
 	ReplyTo     string `json:"reply_to,omitempty"` // the ID of an earlier message
 	// IdempotencyKey makes a send repeatable: the same key and content yield the same message.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
+	// AutoRetry makes the relay go on trying for up to 7 days after a failed event at the deadline.
+	AutoRetry bool `json:"auto_retry,omitempty"`
 }
 
 // validate rejects text that JSON encoding would alter, and sizes that would end a stream.
@@ -97,4 +99,6 @@ type MessageStatus struct {
 	Attempts int      `json:"attempts"`
 	Reason   string   `json:"reason,omitzero"`   // why the message is waiting, or why it failed
 	Delivery Delivery `json:"delivery,omitzero"` // set in StateFailed
+	// RetryUntil is set in StateFailed while the relay goes on trying: see Message.AutoRetry.
+	RetryUntil time.Time `json:"retry_until,omitzero"`
 }

@@ -21,6 +21,7 @@ type RelayStatus struct {
 	HeldLogs     []HeldLog `json:"held_logs,omitempty"` // of other relays
 
 	PendingMessages      int    `json:"pending_messages"`      // saved, and neither delivered nor failed
+	OverdueMessages      int    `json:"overdue_messages"`      // failed, and retried automatically
 	UnsettledMessages    int    `json:"unsettled_messages"`    // failed, with unknown delivery
 	UnacknowledgedEvents int    `json:"unacknowledged_events"` // in all mailboxes
 	LogBytes             uint64 `json:"log_bytes"`

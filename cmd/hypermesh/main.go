@@ -15,7 +15,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := cli.NewRoot("hypermesh", "Peer-to-peer messaging routed by hyperbolic address")
 	root.Version = relay.ReadVersion()
-	addRoleCommands(root, "an account's owner", newSendCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand(),
+	addRoleCommands(root, "an account's owner", newSendCommand(), newCancelCommand(), newInboxCommand(), newAddressCommand(), newTraceCommand(),
 		newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
 		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(),

@@ -36,6 +36,7 @@ func newSendCommand() *cobra.Command {
 		Long:  "Send a message, and return once the sender's relay has saved it.",
 		Example: `  hypermesh send --from alice --to bob hello
   hypermesh send --from alice --to bob --wait "did this arrive?"
+  hypermesh send --from alice --to bob --auto-retry "read this in the morning"
   date | hypermesh send --from alice --to bob --file -
   hypermesh send --from alice --to bob --file icon.png --binary --content-type image/png
   HYPERMESH_TOKEN=hm_... hypermesh send --url https://relay.example --from alice --to bob hello`,
@@ -50,6 +51,7 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&options.message.ContentType, "content-type", "", "media `type` of the body")
 	flags.StringVar(&options.message.ReplyTo, "reply-to", "", "`ID` of the message that this one answers")
 	flags.StringVar(&options.message.IdempotencyKey, "idempotency-key", "", "a rerun with the same `key` sends no second message")
+	flags.BoolVar(&options.message.AutoRetry, "auto-retry", false, "if the recipient stays unreachable, have the relay go on trying for up to 7 days")
 	flags.BoolVar(&options.wait, "wait", false, "wait until the message is delivered; exit with status 1 if it fails")
 	flags.DurationVar(&options.timeout, "timeout", 15*time.Second, "how long to retry while the relay is down or busy")
 	cli.RequireFlags(command, "to")
@@ -97,10 +99,33 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	if status.Saved, err = account.Send(ctx, o.message); err == nil && o.wait {
 		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
 	}
-	if err = printOutcome(command, status, err, writeMessageStatus); err == nil && status.State == client.StateFailed {
-		return fmt.Errorf("the message failed: %s (delivery: %s)", status.Reason, status.Delivery)
+	switch err = printOutcome(command, status, err, writeMessageStatus); {
+	case err != nil || status.State != client.StateFailed:
+		return err
+	case !status.RetryUntil.IsZero():
+		return fmt.Errorf("the message has not arrived yet: %s; the relay goes on trying until %s", status.Reason, status.RetryUntil.Local().Format(time.DateTime))
 	}
-	return err
+	return fmt.Errorf("the message failed: %s (delivery: %s)", status.Reason, status.Delivery)
+}
+
+func newCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cancel --from ACCOUNT MESSAGE_ID",
+		Short:   "Stop the attempts of a pending or automatically retried message",
+		Example: "  hypermesh cancel --from alice 04a2051013fcc777fcf43f9cd668f715",
+		Args:    cobra.ExactArgs(1),
+	}
+	connection := addConnectionFlags(command)
+	from := command.Flags().String("from", "", "the sender's `handle` (environment: "+accountVariable+")")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		account, err := connection.connectAccount(cmp.Or(*from, os.Getenv(accountVariable)))
+		if err != nil {
+			return err
+		}
+		status, err := account.CancelMessage(command.Context(), arguments[0])
+		return printOutcome(command, status, err, writeMessageStatus)
+	}
+	return command
 }
 
 // waitForOutcome polls until the message is no longer pending, and writes to progress why it waits.

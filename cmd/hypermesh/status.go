@@ -65,7 +65,7 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	for _, use := range status.LargestAccounts {
 		table.AddRow("storage", fmt.Sprintf("%s has %.1f MiB of unread messages and %.1f MiB of its own", use.Account, float64(use.ReceivedBytes)/(1<<20), float64(use.OtherBytes)/(1<<20)))
 	}
-	table.AddRow("sending", fmt.Sprintf("%d pending, %d unsettled", status.PendingMessages, status.UnsettledMessages))
+	table.AddRow("sending", fmt.Sprintf("%d pending, %d overdue, %d unsettled", status.PendingMessages, status.OverdueMessages, status.UnsettledMessages))
 	for index, shard := range status.Shards {
 		if len(status.Shards) > 1 {
 			table.AddRow(fmt.Sprint("shard ", index), fmt.Sprintf("%s, %d accounts, %d peers, %d pending, %.0f%% busy since the start",

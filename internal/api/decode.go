@@ -126,7 +126,7 @@ func decodeSubmission(text []byte, request any, decoded *client.Message, submiss
 
 // convertMessage requires that decoded.Body was absentBody before decoding.
 func convertMessage(decoded *client.Message, submission *message.Submission) error {
-	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey}
+	*submission = message.Submission{To: decoded.To, IdempotencyKey: decoded.IdempotencyKey, AutoRetry: decoded.AutoRetry}
 	submission.ContentType = decoded.ContentType
 	switch {
 	case decoded.To == "" || len(decoded.To) > maxHandleSize:

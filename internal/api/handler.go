@@ -48,6 +48,7 @@ func (h *Handler) listRoutes() []route {
 		{post, "/v1/accounts/{account}/messages", h.requireAccount(h.sendMessage)},
 		{get, "/v1/accounts/{account}/messages/{id}", h.requireAccount(h.getMessageStatus)},
 		{post, "/v1/accounts/{account}/messages/{id}/retry", h.requireAccount(h.retryMessage)},
+		{post, "/v1/accounts/{account}/messages/{id}/cancel", h.requireAccount(h.cancelMessage)},
 		{get, "/v1/accounts/{account}/events", h.readEvents},
 		{post, "/v1/accounts/{account}/events/ack", h.requireAccount(h.acknowledgeEvents)},
 		{post, "/v1/accounts/{account}/events/tickets", h.requireAccount(h.createTicket)},

@@ -44,6 +44,19 @@ func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account c
 	})
 }
 
+func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account caller) error {
+	id, err := parseMessageID(r)
+	if err == nil {
+		err = AwaitCommit(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(error)) {
+			service.Cancel(now, account.session, id, done)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return h.getMessageStatus(w, r, account)
+}
+
 // writeSaved answers 202 once save has made a message durable.
 func writeSaved(w http.ResponseWriter, r *http.Request, account caller, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
 	saved, err := AwaitResult(r.Context(), account.shard, save)
@@ -63,7 +76,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	})
 	return writeResult(w, client.MessageStatus{
 		Saved: convertSaved(status.Saved), State: client.State(status.State),
-		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome),
+		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,
 	}, err)
 }
 

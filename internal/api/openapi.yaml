@@ -51,6 +51,18 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/Saved'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/accounts/{account}/messages/{id}/cancel:
+    parameters: [{$ref: '#/components/parameters/Account'}, {$ref: '#/components/parameters/MessageID'}]
+    post:
+      operationId: cancelMessage
+      tags: [messages]
+      summary: Stop the attempts of a pending or automatically retried message
+      responses:
+        '200':
+          description: Its status afterwards. A message that was still attempted has failed with the reason cancelled.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/MessageStatus'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/accounts/{account}/events:
     parameters: [{$ref: '#/components/parameters/Account'}]
     get:
@@ -787,12 +799,13 @@ components:
       description: Has exactly one of body and body_base64.
       required: [to]
       properties:
-        to: {type: string, description: "The recipient's handle."}
+        to: {type: string, description: "The recipient's handle or account ID."}
         body: {type: string, description: "UTF-8 text of at most 16384 bytes."}
         body_base64: {type: string, format: byte, description: "At most 16384 bytes when decoded."}
         content_type: {type: string, description: "At most 128 bytes."}
         reply_to: {type: string, description: "The id of an earlier message."}
         idempotency_key: {type: string, description: "At most 128 bytes."}
+        auto_retry: {type: boolean, description: "After a failed event at the deadline, the relay goes on trying for up to 7 days."}
     Saved:
       type: object
       required: [id, epoch, deadline]
@@ -809,6 +822,7 @@ components:
         attempts: {type: integer, format: int64}
         reason: {type: string, description: "Why the message is waiting, or why it failed."}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
+        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
     SendRequest:
@@ -824,6 +838,7 @@ components:
         content_type: {type: string}
         reply_to: {type: string}
         idempotency_key: {type: string}
+        auto_retry: {type: boolean}
         resume: {type: boolean, description: "Accept this line although the pair's previous line got a temporary refusal."}
     SendResult:
       type: object
@@ -857,6 +872,7 @@ components:
         hops: {type: integer, format: int64}
         reason: {type: string}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
+        retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         error: {$ref: '#/components/schemas/Error'}
     EventPage:
       type: object
@@ -1017,6 +1033,7 @@ components:
         accounts: {type: integer, format: int64}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
         pending_messages: {type: integer, format: int64}
+        overdue_messages: {type: integer, format: int64, description: "Failed, and retried automatically."}
         unsettled_messages: {type: integer, format: int64}
         unacknowledged_events: {type: integer, format: int64}
         held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}

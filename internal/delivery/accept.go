@@ -57,12 +57,12 @@ func (r *receiver) sweepPairs(now clock.Instant) {
 		if r.inbox.pairs.Len() > smallTableSize {
 			cutoff.UnixMicro = r.wall(now).Add(-max(retention, maxClockLag)).UnixMicro()
 		}
-		r.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), cutoff)
+		r.inbox.pairs.Sweep(sweepSlotsPerPair, now.Add(-retention), r.limits.AutoRetryPeriod.Duration, cutoff)
 		return
 	}
 	retention = max(retention/4, 2*r.limits.MessageTimeout.Duration)
 	cutoff := protocol.Timestamp{Epoch: r.epochs.active.Number, UnixMicro: r.wall(now).Add(-retention).UnixMicro()}
-	r.inbox.pairs.Sweep(sweepSlotsWhenFull, now.Add(-retention), cutoff)
+	r.inbox.pairs.Sweep(sweepSlotsWhenFull, now.Add(-retention), 0, cutoff)
 }
 
 // receiveMessage decides on one authenticated attempt.
@@ -88,7 +88,7 @@ func (r *receiver) sendVerdict(from *source, pair *dedup.Pair, subject *protocol
 	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom:
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
-		answer.Horizon = r.inbox.getGaps(from.recipient).Horizon
+		answer.Horizon = r.inbox.getGaps(from.recipient).GetHorizon(subject)
 	}
 	r.replier.queueAnswer(from, pair.Watermark, answer)
 }
@@ -140,7 +140,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
 func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
-	horizon := r.inbox.getGaps(r.accounts.all[pair.Recipient]).Horizon
+	horizon := r.inbox.getGaps(r.accounts.all[pair.Recipient]).GetHorizon(descriptor)
 	if pair.IsReplacedBy(descriptor) {
 		r.early.dropQueue(pair.Key)
 		r.changePair(now, pair, descriptor, dedup.State{})
@@ -181,14 +181,14 @@ func (r *receiver) acceptMessage(now clock.Instant, recipient *account, pair *de
 // describeAcceptance returns the change that a received message makes to its pair.
 func describeAcceptance(event *record.Event) *dedup.State {
 	return &dedup.State{
-		Lineage: event.Lineage, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
+		Lineage: event.Lineage, HasAutoRetry: event.HasAutoRetry, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
 		Accepted: []dedup.Accepted{{Sequence: event.Sequence, ID: event.ID}},
 	}
 }
 
 // changePair durably applies a change that the request about cause has made.
 func (r *receiver) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
-	change.Lineage, change.Newest = cause.Lineage, cause.SavedAt
+	change.Lineage, change.HasAutoRetry, change.Newest = cause.Lineage, cause.HasAutoRetry, cause.SavedAt
 	recipient := r.accounts.all[pair.Recipient]
 	r.events.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
 	r.inbox.pairs.Merge(now, pair, &change)

@@ -8,7 +8,7 @@ import (
 )
 
 // admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
-func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID) error {
+func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, hasAutoRetry bool) error {
 	if refusal := s.checkAdmission(); refusal != nil {
 		s.counters.refusedNotReady.Increment()
 		return refusal
@@ -16,7 +16,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient i
 	if err := s.checkRestriction(now, sender); err != nil {
 		return err
 	}
-	if err := s.checkStorage(now, sender); err != nil {
+	if err := s.checkStorage(now, sender, hasAutoRetry); err != nil {
 		return err
 	}
 	if err := s.scheduler.checkQueues(now, sender, recipient); err != nil {

@@ -1,10 +1,12 @@
 package delivery
 
 import (
+	"iter"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -54,7 +56,7 @@ type compactor struct {
 	// The position of the walk.
 	index    uint64
 	stamp    protocol.Sequence
-	messages []*outgoing
+	isLoaded bool // the loader has been asked for the next record
 
 	// settingsBytes is the size of all settings as measured by the last pass.
 	settingsBytes, measuredBytes int64
@@ -144,7 +146,7 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 	for c.budget = compactionStepCost; c.budget > 0 && c.phase != phaseCommit; c.budget -= examineCost {
 		if err := c.compactNextItem(now, emit); err != nil {
 			c.logger.Error("log compaction failed", "error", err)
-			c.phase, c.stepAt, c.resumeAt, c.messages = phaseIdle, clock.Never, now.Add(compactionErrorPause), nil
+			c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, now.Add(compactionErrorPause)
 			return
 		}
 	}
@@ -168,14 +170,8 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 				emit(copied)
 			})
 		}
-	case c.phase == phaseMessages && c.index < uint64(len(c.messages)):
-		if retained := c.messages[c.index]; retained.isRetained {
-			if err := c.snapshots.emitMessage(retained, emit); err != nil {
-				return err
-			}
-			retained.position = c.lastPosition
-			c.budget -= readCost
-		}
+	case c.phase == phaseMessages && c.outbox.byAge.oldest != nil && c.outbox.byAge.oldest.position < c.mark:
+		return c.compactMessage(c.outbox.byAge.oldest, emit)
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
 		if chunk := c.outbox.history.GetChunk(c.index); chunk.Position < c.mark {
@@ -183,13 +179,69 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 			c.snapshots.emitHistory(chunk.Entries, emit)
 		}
 	default:
-		if c.phase, c.index, c.messages = c.phase+1, 0, nil; c.phase == phaseMessages {
-			c.messages = c.outbox.listMessages(func(retained *outgoing) bool { return retained.position < c.mark })
-		}
+		c.phase, c.index = c.phase+1, 0
 		return nil
 	}
 	c.index++
 	return nil
+}
+
+func (c *compactor) compactMessage(retained *outgoing, emit emitRecord) error {
+	if c.startLoad(retained.position, c.listUpcomingMessages) {
+		return nil
+	}
+	if err := c.snapshots.emitMessage(retained, emit); err != nil {
+		return err
+	}
+	retained.position = c.lastPosition
+	c.outbox.byAge.remove(retained)
+	c.outbox.byAge.pushNewest(retained)
+	c.budget -= readCost
+	return nil
+}
+
+// startLoad suspends the pass if the record at position is not in memory, and reports whether it did.
+// The disk then also reads the records that follow in the walk.
+func (c *compactor) startLoad(position store.Position, upcoming iter.Seq[store.Position]) bool {
+	if c.isLoaded { // even if the load has failed, so that the read reports why
+		c.isLoaded = false
+		return false
+	}
+	load := c.log.FindLoad(position)
+	if load == nil {
+		return false
+	}
+	c.isLoaded, c.budget, c.stepAt = true, 0, clock.Never
+	c.loader.requestLoad(load, nil)
+	c.loader.requestLoad(findLoads(c.log, upcoming), func(now clock.Instant) { c.stepAt = now })
+	return true
+}
+
+func (c *compactor) listUpcomingMessages(yield func(store.Position) bool) {
+	retained := c.outbox.byAge.oldest
+	for retained != nil && retained.position < c.mark && yield(retained.position) {
+		retained = retained.newer
+	}
+}
+
+func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
+	const maxExaminedCount = 4096
+	stamp, examinedCount := c.stamp, 0
+	for _, owner := range c.accounts.all[c.index:] {
+		var entries []mailbox.Entry
+		if owner.state != nil {
+			entries = owner.state.mailbox.GetEntriesAfter(stamp)
+		}
+		for _, entry := range entries[:min(len(entries), maxExaminedCount)] {
+			if entry.Position < c.mark && !yield(entry.Position) {
+				return
+			}
+		}
+		stamp, examinedCount = protocol.Sequence{}, examinedCount+1+len(entries)
+		if examinedCount >= maxExaminedCount {
+			return
+		}
+	}
 }
 
 // compactAccount copies an account's events as far as the budget allows, and then its settings.
@@ -206,6 +258,9 @@ func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
 		}
 		entry := &entries[index]
 		if entry.Position < c.mark {
+			if c.startLoad(entry.Position, c.listUpcomingEvents) {
+				return nil
+			}
 			if err := c.snapshots.emitEvent(entry, emit); err != nil {
 				return err
 			}

@@ -52,8 +52,10 @@ type conversation struct {
 	queue                                deque.Deque[*outgoing]
 	sentCount, lostCount, firstLostIndex int
 	flightBytes                          int64
-	loss                                 lossEvidence
-	retryAt                              clock.Instant // see detectLosses
+	// The first noticedCount messages are overdue or resolved. See dropResolved for failedInQueueCount.
+	noticedCount, failedInQueueCount int
+	loss                             lossEvidence
+	retryAt                          clock.Instant // see detectLosses
 
 	unsettled  []*outgoing // failed with an unknown outcome, in order of sequence
 	settlement settlement
@@ -65,7 +67,7 @@ type conversation struct {
 	deferralCount uint8         // since the last delivery
 	reason        record.Reason
 
-	awaitsKey         bool
+	awaitsWorker      bool // for a key agreement or the disk
 	isReady, isClosed bool // see scheduler
 }
 
@@ -84,11 +86,11 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) req
 	hasRoom := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
 	isActive := c.queue.Len() > 0 && c.pausedUntil <= now
 	switch {
-	case c.awaitsKey:
+	case c.awaitsWorker:
 		return requestNone
 	case isActive && !c.destination.isOpen():
 		return requestMessage
-	case len(c.unsettled) > 0 && c.settlement.dueAt <= now:
+	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
 		return requestCancel
 	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom):
 		return requestMessage
@@ -100,7 +102,8 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) req
 func (c *conversation) getDeadline(now clock.Instant) clock.Instant {
 	deadline := c.retryAt
 	if c.queue.Len() > 0 {
-		deadline = min(deadline, c.queue.Front().expiresAt)
+		_, expiresAt := c.seekNextExpiry()
+		deadline = min(deadline, expiresAt)
 	}
 	if c.queue.Len() > 0 && c.pausedUntil > now {
 		deadline = min(deadline, c.pausedUntil)

@@ -7,7 +7,7 @@ import (
 
 type counters struct {
 	saved, repeated, delivered, failed, settled, abandoned       *counter.Counter
-	deliveredFirstAttempt                                        *counter.Counter
+	deliveredFirstAttempt, deliveredOverdue                      *counter.Counter
 	firstAttempts, retransmissions, probes, cancels              *counter.Counter
 	reportedQueued                                               *counter.Counter
 	pathsAvoided, pathsRestored                                  *counter.Counter
@@ -41,6 +41,7 @@ func registerCounters(set *counter.Set) counters {
 		repeated:              set.Register("delivery_submissions_repeated"),
 		delivered:             set.Register("delivery_messages_delivered"),
 		deliveredFirstAttempt: set.Register("delivery_first_attempts_delivered"),
+		deliveredOverdue:      set.Register("delivery_overdue_messages_delivered"),
 		failed:                set.Register("delivery_messages_failed"),
 		failedAsForgotten:     set.Register("delivery_messages_forgotten"),
 		settled:               set.Register("delivery_messages_settled"),

@@ -18,6 +18,10 @@ func (r *replayer) HasStoredDeadlines() bool { return len(r.outbox.messages) > r
 func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	offset := e.measureClockOffset(now)
 	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(stored.clockOffset).Microseconds(), offset
+	if stored.isOverdue {
+		stored.expiresAt = e.computeRetryExpiry(now, stored)
+		return
+	}
 	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
 	// The margin covers the error of two offsets.
 	if remaining < 0 || remaining > e.limits.MessageTimeout.Duration+e.limits.getNoticeMargin() {
@@ -30,7 +34,7 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 // may have stepped since the message was saved.
 func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (deadline int64, offset clock.Offset) {
 	const tolerance = time.Second
-	if !exported.isPending() || exported.expiresAt == 0 {
+	if !exported.isPending() || exported.isOverdue || exported.expiresAt == 0 {
 		return exported.deadline, exported.clockOffset
 	}
 	restated := e.wall(now).Add(exported.expiresAt.Sub(now) + e.limits.getNoticeMargin())

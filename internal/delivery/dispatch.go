@@ -41,8 +41,12 @@ func (d *dispatcher) serveConversations(now clock.Instant) {
 
 // serveConversation handles the deadlines that have passed.
 func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
-	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0 && c.queue.Front().expiresAt <= now; step++ {
-		d.outbox.expireMessage(now, c)
+	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0; step++ {
+		index, expiresAt := c.seekNextExpiry()
+		if expiresAt > now {
+			break
+		}
+		d.outbox.expireMessage(now, c, index)
 	}
 	if c.retryAt <= now {
 		d.scheduler.detectLosses(now, c)
@@ -98,7 +102,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 // sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes.
 func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
 	d.outbox.expireOutbox(now)
-	if len(c.unsettled) == 0 {
+	if c.countCancellable() == 0 {
 		return
 	}
 	result := d.transmitter.transmitCancels(now, c)

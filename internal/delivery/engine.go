@@ -92,6 +92,7 @@ type environment struct {
 	limits             Limits
 	counters           counters
 	epochs             epochSet
+	loader             loader
 	buffers            buffers
 }
 
@@ -148,7 +149,7 @@ func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
-		logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
+		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	limits := &shared.limits
 	e := &Engine{
@@ -178,11 +179,12 @@ func (e *Engine) Advance(now clock.Instant) {
 	if now >= e.compactor.stepAt {
 		e.compactor.stepCompaction(now)
 	}
+	e.loader.startJob()
 }
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() {
+	if e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() {
 		return 0
 	}
 	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.events.wakeUps.getDeadline(), e.compactor.stepAt)
@@ -194,6 +196,7 @@ type Status struct {
 	Accounts          int   `json:"accounts"`
 	PendingMessages   int   `json:"pending_messages"`
 	WaitingMessages   int   `json:"waiting_messages"`   // pending, with a destination that does not accept them
+	OverdueMessages   int   `json:"overdue_messages"`   // failed, and retried automatically
 	FailedMessages    int   `json:"failed_messages"`    // kept for settlement and retry
 	UnsettledMessages int   `json:"unsettled_messages"` // of those, the ones that await a settled event
 	HistoryMessages   int   `json:"history_messages"`
@@ -215,6 +218,7 @@ func (e *Engine) Status() Status {
 		Accounts:          e.accounts.countHosted(),
 		PendingMessages:   e.scheduler.admission.Total().Len(),
 		WaitingMessages:   e.scheduler.admission.Total().CountWaiting(),
+		OverdueMessages:   e.outbox.overdueCount,
 		FailedMessages:    e.outbox.failedCount,
 		UnsettledMessages: e.outbox.unsettledCount,
 		HistoryMessages:   e.outbox.history.Len(),

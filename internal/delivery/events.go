@@ -141,6 +141,9 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 	})
+	if stored.Roles&record.RoleOverdue != 0 {
+		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline)
+	}
 	if stored.HasContent() {
 		event, start := &page.Events[len(page.Events)-1], len(page.Buffer)
 		page.Buffer = append(page.Buffer, stored.Content...)

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // The offset of an export piece is a section in the top byte and an index below it.
@@ -135,11 +136,38 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 		if piece.Next >= sectionEnd || len(piece.Records) > message.MaxExportPieceSize-2*record.MaxSize {
 			break
 		}
+		if position, isStored := owner.findExportRecord(piece.Next); isStored && piece.Next != offset && m.log.FindLoad(position) != nil {
+			break
+		}
 		if piece.Next, err = m.exportItem(now, owner, &piece); err != nil {
 			return nil, 0, refuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
 	return piece.Encode(), piece.Next, nil
+}
+
+// FindExportLoad returns a function that waits for the disk, on any goroutine, so that ReadExport at offset need not.
+func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func()) {
+	owner := m.accounts.byID[id]
+	return findLoads(m.log, func(yield func(store.Position) bool) {
+		for next := offset; owner != nil && owner.getState().move != nil; next++ {
+			if position, isStored := owner.findExportRecord(next); !isStored || !yield(position) {
+				return
+			}
+		}
+	})
+}
+
+// findExportRecord returns the position of the item at offset, if exportItem reads it from the log.
+func (a *account) findExportRecord(offset uint64) (position store.Position, isStored bool) {
+	index := offset % (1 << sectionShift)
+	switch messages, entries := a.state.move.messages, a.state.mailbox.Entries(); {
+	case offset-index == sectionMessages && index < uint64(len(messages)):
+		return messages[index].position, true
+	case offset-index == sectionEvents && index < uint64(len(entries)):
+		return entries[index].Position, true
+	}
+	return 0, false
 }
 
 // exportItem adds the item at piece.Next to piece, and returns the offset of the following item.

@@ -20,7 +20,9 @@ type fakeLog struct {
 	generation, dataLossGeneration uint64
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
-	capacity                       int64 // 0 is unlimited
+	capacity                       int64                   // 0 is unlimited
+	loaded                         map[store.Position]bool // nil keeps every record in memory
+	coldReadCount                  int
 	flushAt                        clock.Instant
 }
 
@@ -76,12 +78,26 @@ func (l *fakeLog) resumeReplica() {
 	l.scheduleFlush(time.Millisecond)
 }
 
-func (l *fakeLog) FindLoad(store.Position) func() { return nil }
+// FindLoad treats a record as on the disk once coldSize bytes follow it, until it is loaded.
+func (l *fakeLog) FindLoad(position store.Position) func() {
+	if !l.isCold(position) {
+		return nil
+	}
+	return func() { l.loaded[position] = true }
+}
+
+func (l *fakeLog) isCold(position store.Position) bool {
+	const coldSize = 2 << 10
+	return l.loaded != nil && position+coldSize < l.end && !l.loaded[position]
+}
 
 func (l *fakeLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {
 	index, found := slices.BinarySearch(l.positions, position)
 	if !found {
 		l.relay.world.t.Fatalf("Read(%d): no record there; the log spans [%d, %d)", position, l.start, l.end)
+	}
+	if l.isCold(position) {
+		l.coldReadCount++
 	}
 	data := l.records[index]
 	return append(buffer[:0], data...), position + store.Position(len(data)+fakeRecordOverhead), nil

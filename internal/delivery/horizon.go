@@ -11,7 +11,7 @@ import (
 // first sent in this run and is still pending is younger, so it is below the horizon only by a wrong clock.
 func (d *dispatcher) passHorizon(c *conversation, rejected *outgoing, horizon protocol.Timestamp) bool {
 	isYoung := func(queued *outgoing) bool {
-		return queued.isPending() && !queued.IsRetry() && queued.Sequence.Incarnation == d.events.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
+		return queued.isPending() && !queued.isOverdue && !queued.IsRetry() && queued.Sequence.Incarnation == d.events.getIncarnation(c.sender) && queued.SavedAt.Epoch == horizon.Epoch
 	}
 	if !isYoung(rejected) {
 		return false

@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -43,7 +44,7 @@ func (a *account) checkImport(export message.Export) error {
 	case a.hasLeft(export.Lineage, export.MoveCounter),
 		isSameLineage && (export.MoveCounter < home.MoveCounter || export.MoveCounter == home.MoveCounter && home.Phase != record.PhaseImporting):
 		return message.Refuse(message.CodeConflict, "account %s has already reached the export's move counter, %d, on this relay", a.id, export.MoveCounter)
-	case home.Phase == record.PhaseActive && a.state != nil && (len(a.state.mailbox.Entries()) > 0 || a.state.sending.pending.Len() > 0):
+	case home.Phase == record.PhaseActive && a.state != nil && (len(a.state.mailbox.Entries()) > 0 || a.state.usage[quota.ClassRetained] > int64(len(a.state.blocked))*settingSize):
 		return message.Refuse(message.CodeForbidden, "account %s has events or pending messages on this relay, which an import would delete; delete the account first", a.id)
 	}
 	return nil

@@ -33,6 +33,8 @@ type Limits struct {
 	MaxProbeInterval clock.Duration `json:"max_probe_interval"`
 	// Retention is how long statuses, idempotency keys, failed messages and idle pairs are kept.
 	Retention clock.Duration `json:"retention"`
+	// AutoRetryPeriod is how long after its deadline a message with auto-retry is still attempted.
+	AutoRetryPeriod clock.Duration `json:"auto_retry_period"`
 
 	// ActiveMessages limits the pending messages whose destinations answer. The limit grows by
 	// the number of messages delivered in the last two seconds, which bounds the queueing delay.
@@ -90,6 +92,7 @@ func DefaultLimits() Limits {
 		CommitTimeout:         clock.Duration{Duration: 10 * time.Second},
 		ProbeInterval:         clock.Duration{Duration: 4 * time.Second},
 		MaxProbeInterval:      clock.Duration{Duration: 25 * time.Second},
+		AutoRetryPeriod:       clock.Duration{Duration: 7 * 24 * time.Hour},
 		Retention:             clock.Duration{Duration: time.Hour},
 		ActiveMessages:        1 << 14,
 		PendingMessages:       1 << 20,

@@ -24,6 +24,9 @@ var seedCount = flag.Int("seeds", 40, "number of seeds for TestPromisesHoldUnder
 
 const modelTimeout = 20 * time.Second
 
+// From firstAutoRetrySeed on, every other message has auto-retry.
+const firstAutoRetrySeed = 1 << 32
+
 // trackedMessage is what clients know about one message.
 type trackedMessage struct {
 	body     string
@@ -55,6 +58,7 @@ type model struct {
 	byID                        map[message.ID]*trackedMessage
 	lastReceived                map[[2]*user]int
 	lastTurn                    map[[2]*user]int
+	usesAutoRetry               bool
 	turnCount                   int
 	earlyReceipts, lostReceipts map[message.ID]bool // seen before the ID was known; lost in a crash
 	reportedIDs                 []message.ID        // reported as delivered, and not yet read by the recipient
@@ -65,6 +69,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			runModel(t, seed)
+			if seed%2 == 0 {
+				runModel(t, firstAutoRetrySeed+seed/2)
+			}
 		})
 	}
 }
@@ -80,6 +87,7 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 
 func runModel(t *testing.T, seed uint64) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
+	m.usesAutoRetry = seed >= firstAutoRetrySeed
 	m.earlyReceipts, m.lostReceipts = map[message.ID]bool{}, map[message.ID]bool{}
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
 		limits.MessageTimeout.Duration, limits.CompactionSlackBytes = modelTimeout, 4<<10
@@ -171,6 +179,8 @@ func (m *model) sendRequest(tracked *trackedMessage) {
 	if tracked.engine = home.engine; tracked.isRetrying {
 		tracked.request = tracked.from.retry(tracked.id)
 		tracked.retryCount++
+	} else if m.usesAutoRetry && tracked.number%2 == 0 {
+		tracked.request = tracked.from.sendWithAutoRetry(tracked.to, tracked.body)
 	} else {
 		tracked.request = tracked.from.send(tracked.to, tracked.body)
 	}

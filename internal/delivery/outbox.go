@@ -23,6 +23,7 @@ import (
 type outgoing struct {
 	sender       *account
 	conversation *conversation // nil unless the message is pending or unsettled
+	older, newer *outgoing     // in outbox.byAge
 	protocol.Descriptor
 	recipient  identity.AccountID
 	epoch      uint64
@@ -44,6 +45,8 @@ type outgoing struct {
 
 	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
 	awaitsCommit   bool // it must not be sent before its record is committed
+	isOverdue      bool // it has had its failure notice, and is still attempted: see autoretry.go
+	isLoaded       bool // the loader has been asked for its record
 	isRetained     bool // it is in outbox.messages
 }
 
@@ -62,7 +65,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 	*created = outgoing{
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
 		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, size: entry.Size, attempts: event.Attempts,
-		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true,
+		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
 	}
 	return created
 }
@@ -84,13 +87,14 @@ type outbox struct {
 	getHistoryPolicy func() history.Policy
 
 	messages map[history.Key]*outgoing
+	byAge    messageList
 	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
 
 	spareMessages freeList[outgoing]
 
-	failedCount, unsettledCount int
-	recordBytes                 int64
+	failedCount, unsettledCount, overdueCount int
+	recordBytes                               int64
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
 	// an earlier incarnation forwarded but did not commit.
@@ -119,7 +123,7 @@ func (o *outbox) findSaved(sender *account, id message.ID) (history.Entry, bool)
 
 // listMessages returns the retained messages that satisfy keep, by sender and then by sequence.
 func (o *outbox) listMessages(keep func(*outgoing) bool) (messages []*outgoing) {
-	for _, retained := range o.messages {
+	for retained := o.byAge.oldest; retained != nil; retained = retained.newer {
 		if keep(retained) {
 			messages = append(messages, retained)
 		}
@@ -137,9 +141,12 @@ func (o *outbox) retainMessage(added *outgoing) {
 		o.forgetMessage(replaced)
 	}
 	o.messages[key], added.isRetained = added, true
+	o.byAge.pushNewest(added)
 	o.chargeMessage(added, 1)
 	if !added.isPending() {
 		o.failedCount++
+	} else if added.isOverdue {
+		o.overdueCount++
 	}
 }
 
@@ -147,16 +154,22 @@ func (o *outbox) retainMessage(added *outgoing) {
 func (o *outbox) forgetMessage(removed *outgoing) {
 	delete(o.messages, o.history.GetKey(removed.sender.index, removed.ID))
 	removed.isRetained = false
+	o.byAge.remove(removed)
 	o.chargeMessage(removed, -1)
 	if !removed.isPending() {
 		o.failedCount--
 		o.stopSettling(removed)
+	} else if removed.isOverdue {
+		o.overdueCount--
 	}
 }
 
 func (o *outbox) setOutcome(changed *outgoing, outcome record.Outcome) {
 	if changed.isPending() {
 		o.failedCount++
+	}
+	if changed.isPending() && changed.isOverdue {
+		o.overdueCount--
 	}
 	changed.outcome = outcome
 }
@@ -211,6 +224,9 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 	switch retained := o.findMessage(sender, id); {
 	case retained == nil:
 		status.State = message.StateDelivered
+	case retained.isPending() && retained.isOverdue:
+		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline)
+		status.Reason = cmp.Or(retained.conversation.getReason(), retained.reason).String()
 	case retained.isPending():
 		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
 	default:

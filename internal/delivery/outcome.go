@@ -21,6 +21,9 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	if eventType == record.TypeFailed || resolved.outcome == record.OutcomeUnknown {
 		event.Reason = resolved.reason
 	}
+	if resolved.isPending() {
+		event.Roles, event.Outcome = event.Roles|record.RoleOverdue, record.OutcomeUnknown
+	}
 	position := o.events.appendEvent(now, c.sender, &event, 0, c).Position
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {
@@ -35,6 +38,12 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 // completeMessage records the delivery of the pending message at index.
 func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) {
 	delivered := o.dequeueMessage(now, c, index, record.OutcomeYes)
+	if delivered.isOverdue {
+		o.appendOutcome(now, c, delivered, record.TypeSettled)
+		o.counters.deliveredOverdue.Increment()
+		o.expireOutbox(now)
+		return
+	}
 	sojourn := o.limits.getLifetime() - delivered.expiresAt.Sub(now)
 	if c.channel.local == nil {
 		o.scheduler.admission.RecordSojourn(now, sojourn)
@@ -46,14 +55,26 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 	o.expireOutbox(now)
 }
 
-// expireMessage fails the conversation's oldest message, whose deadline is near.
-func (o *outbox) expireMessage(now clock.Instant, c *conversation) {
+// expireMessage gives the notice for the message at index, whose deadline is near, or ends its retries.
+func (o *outbox) expireMessage(now clock.Instant, c *conversation, index int) {
+	if expired := c.queue.At(index); expired.HasAutoRetry && !expired.isOverdue {
+		o.markOverdue(now, c, index)
+	} else {
+		o.abandonMessage(now, c, index, cmp.Or(c.getReason(), record.ReasonNoAnswer))
+	}
+	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch
+}
+
+// abandonMessage fails the pending message at index without a verdict of its recipient.
+func (o *outbox) abandonMessage(now clock.Instant, c *conversation, index int, reason record.Reason) {
 	outcome := record.OutcomeNo
-	if c.queue.Front().mayHaveArrived {
+	if c.queue.At(index).mayHaveArrived {
 		outcome = record.OutcomeUnknown
 	}
-	o.failMessage(now, c, 0, outcome, cmp.Or(c.getReason(), record.ReasonNoAnswer))
-	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch
+	o.failMessage(now, c, index, outcome, reason)
+	if index > 0 {
+		o.dropResolved(now, c)
+	}
 }
 
 // failMessage gives up on the pending message at index.
@@ -103,7 +124,7 @@ func (o *outbox) dequeueMessage(now clock.Instant, c *conversation, index int, o
 		if resolved.outcome == record.OutcomeYes && resolved.reason == record.ReasonNone {
 			o.spareMessages.put(resolved)
 		}
-		c.sentCount, c.firstLostIndex = max(0, c.sentCount-1), max(0, c.firstLostIndex-1)
+		c.sentCount, c.firstLostIndex, c.noticedCount = max(0, c.sentCount-1), max(0, c.firstLostIndex-1), max(0, c.noticedCount-1)
 	}
 	o.scheduler.restartRetryTimer(now, c)
 	return removed
@@ -120,5 +141,6 @@ func (o *outbox) suspendMessage(suspended *outgoing) {
 	o.scheduler.detachMessage(suspended)
 	c.rewindWindow()
 	c.queue.Clear()
+	c.noticedCount = 0
 	o.scheduler.markReady(c)
 }

@@ -184,9 +184,17 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 		if r.outbox.history.Add(now, entry, position); resolved != nil {
 			r.outbox.forgetMessage(resolved)
 		}
-	} else if resolved != nil && resolved.Sequence == event.Sequence && event.Outcome != record.OutcomePending {
+		return
+	}
+	if resolved == nil || resolved.Sequence != event.Sequence || event.Outcome == record.OutcomePending {
+		return
+	}
+	resolved.reason = cmp.Or(event.Reason, resolved.reason)
+	if event.Roles&record.RoleOverdue == 0 {
 		r.outbox.setOutcome(resolved, event.Outcome)
-		resolved.reason = cmp.Or(event.Reason, resolved.reason)
+	} else if resolved.isPending() && !resolved.isOverdue {
+		resolved.isOverdue = true
+		r.outbox.overdueCount++
 	}
 }
 
@@ -197,7 +205,7 @@ func (r *replayer) resumeMessages(now clock.Instant, messages []*outgoing) {
 	for _, stored := range slices.Backward(messages) {
 		if stored.isPending() {
 			r.restoreExpiry(now, stored)
-			if later != nil && later.sender == stored.sender {
+			if later != nil && later.sender == stored.sender && later.isOverdue == stored.isOverdue {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
 			later = stored

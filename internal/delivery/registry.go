@@ -102,7 +102,7 @@ func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	} else {
 		delete(r.conversations, c.conversationKey)
 	}
-	if !c.awaitsKey && c.queue.Cap() <= maxSpareQueueCapacity {
+	if !c.awaitsWorker && c.queue.Cap() <= maxSpareQueueCapacity {
 		r.spareConversations.put(c)
 	}
 	target.conversationCount--

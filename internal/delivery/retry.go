@@ -31,7 +31,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		err = refuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
 	}
 	if err == nil {
-		err = s.admitMessage(now, sender, failed.recipient)
+		err = s.admitMessage(now, sender, failed.recipient, failed.HasAutoRetry)
 	}
 	if err == nil && sender.state.sending.submissions.mustWait(now, s.log) {
 		s.counters.refusedLogQueue.Increment()
@@ -45,7 +45,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		return saved, refuseTemporarily(message.CodeNotReady, "%v", err)
 	}
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
-	event.ID = id
+	event.ID, event.HasAutoRetry = id, failed.HasAutoRetry
 	mayHaveArrived := failed.outcome == record.OutcomeUnknown
 	if mayHaveArrived && failed.reason != record.ReasonLost {
 		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt

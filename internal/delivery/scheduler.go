@@ -82,7 +82,9 @@ const (
 // enqueueMessage appends a pending message whose sequence is the conversation's highest.
 func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *outgoing, arrival arrivalKind) {
 	added.conversation = c
-	added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
+	if !added.isOverdue {
+		added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
+	}
 	if added.IsRetry() {
 		c.floor.retryCount++
 	}
@@ -96,7 +98,9 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 // detachMessage undoes what enqueueMessage has done, except for the position in the queue.
 func (s *scheduler) detachMessage(removed *outgoing) {
 	c := removed.conversation
-	s.admission.Remove(c.getQueues(), removed.class)
+	if !removed.isOverdue {
+		s.admission.Remove(c.getQueues(), removed.class)
+	}
 	if removed.IsRetry() {
 		c.floor.retryCount--
 	}
@@ -108,7 +112,7 @@ func (s *scheduler) detachMessage(removed *outgoing) {
 // admission.ClassWaiting.
 func (s *scheduler) markWaiting(c *conversation) {
 	for index := c.queue.Len() - 1; c.pending.CountActive() > 0; index-- {
-		if queued := c.queue.At(index); queued.isPending() {
+		if queued := c.queue.At(index); queued.isPending() && !queued.isOverdue {
 			s.admission.MarkWaiting(c.getQueues(), &queued.class)
 		}
 	}
@@ -148,7 +152,11 @@ func (s *scheduler) applyDeferral(now clock.Instant, c *conversation, reason rec
 
 // deferConversation pauses a conversation whose recipient or epoch is not ready.
 func (s *scheduler) deferConversation(now clock.Instant, c *conversation) {
-	c.pausedUntil = now.Add(s.flow.AddJitter(min(initialDeferral<<c.deferralCount, s.limits.ProbeInterval.Duration)))
+	maxPause := s.limits.ProbeInterval.Duration
+	if c.pending.Len() == 0 { // all of its messages are overdue
+		maxPause = s.limits.MaxProbeInterval.Duration
+	}
+	c.pausedUntil = now.Add(s.flow.AddJitter(min(initialDeferral<<c.deferralCount, maxPause)))
 	c.deferralCount = min(c.deferralCount+1, maxDeferralCount)
 	s.markWaiting(c)
 }

@@ -82,6 +82,9 @@ func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {
 	event, err := s.events.readEvent(retained.position)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
+		if retained.isPending() && retained.isOverdue {
+			event.Roles |= record.RoleOverdue
+		}
 		emit(&s.buffers.record)
 	}
 	return err

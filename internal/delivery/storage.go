@@ -36,8 +36,9 @@ func (s *storage) getAllowance() int64 {
 	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: s.accounts.hostedCount})
 }
 
-// checkStorage returns why owner cannot store one more message or setting, or nil.
-func (s *storage) checkStorage(now clock.Instant, owner *account) error {
+// checkStorage returns why owner cannot store one more message, or nil. Messages with auto-retry can stay
+// for days, so they leave half of the account's share to its others.
+func (s *storage) checkStorage(now clock.Instant, owner *account, hasAutoRetry bool) error {
 	usage := &owner.state.usage
 	eventBytes := usage[quota.ClassOwn]
 	excessCount := max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryPolicy().ShareCount)
@@ -46,6 +47,7 @@ func (s *storage) checkStorage(now clock.Instant, owner *account) error {
 	switch {
 	case !s.log.HasRoom() || s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
+	case hasAutoRetry && 2*usage[quota.ClassRetained] >= s.getAllowance():
 	case eventBytes < s.limits.MailboxBytes && eventBytes+otherBytes < s.getAllowance():
 		return nil
 	case eventBytes >= min(otherBytes, s.limits.MailboxBytes):

@@ -26,7 +26,7 @@ type submitter struct {
 	scheduler      *scheduler
 	outbox         *outbox
 	checkAdmission func() *message.Refusal
-	checkStorage   func(now clock.Instant, owner *account) error
+	checkStorage   func(now clock.Instant, owner *account, hasAutoRetry bool) error
 	submissions    submissionQueue
 }
 
@@ -47,7 +47,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		return
 	}
 	own := &added.sender.state.sending.submissions
-	switch err := s.admitMessage(now, added.sender, added.recipient); {
+	switch err := s.admitMessage(now, added.sender, added.recipient, added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.log):
@@ -77,7 +77,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	mayHaveArrived := request.IdempotencyKey != "" && now < s.outbox.uncommittedSendsUntil
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
 	id, content := s.encodeSubmission(sender, recipient, request)
-	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived}, nil
+	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry}, nil
 }
 
 // answerRepetition calls done if an earlier submission has the idempotency key of added, and reports whether it did.
@@ -106,7 +106,7 @@ func (s *submitter) answerRepetition(now clock.Instant, added *submission, key s
 // saveSubmission saves added, and confirms it if done is not nil.
 func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
-	event.ID = added.id
+	event.ID, event.HasAutoRetry = added.id, added.hasAutoRetry
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival)
 	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {

@@ -49,13 +49,13 @@ type senderSubmissions struct {
 
 // submission is a message that has been admitted, and is not in the log yet.
 type submission struct {
-	sender         *account
-	recipient      identity.AccountID
-	handle         string // of recipient
-	id             message.ID
-	content        []byte
-	mayHaveArrived bool
-	arrival        arrivalKind
+	sender                       *account
+	recipient                    identity.AccountID
+	handle                       string // of recipient
+	id                           message.ID
+	content                      []byte
+	mayHaveArrived, hasAutoRetry bool
+	arrival                      arrivalKind
 }
 
 type queuedSubmission struct {

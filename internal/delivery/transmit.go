@@ -90,12 +90,12 @@ func (t *transmitter) openChannel(now clock.Instant, c *conversation, held *epoc
 }
 
 func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pair sealing.Pair) {
-	if c.awaitsKey {
+	if c.awaitsWorker {
 		return
 	}
-	c.awaitsKey = true
+	c.awaitsWorker = true
 	t.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
-		c.awaitsKey, c.channel = false, channel{binding: binding, key: key}
+		c.awaitsWorker, c.channel = false, channel{binding: binding, key: key}
 		t.scheduler.markReady(c)
 	})
 }
@@ -107,9 +107,12 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		c.pausedUntil = now.Add(commitPollInterval)
 		return sendAwaited
 	}
-	pinned := t.epochs.findByNumber(sent.epoch)
+	pinned := t.chooseEpoch(sent)
 	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
+	}
+	if t.startLoad(c, sent) {
+		return sendAwaited
 	}
 	stored, err := t.events.readEvent(sent.position)
 	if err != nil {
@@ -141,6 +144,32 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		t.counters.retransmissions.Increment()
 	}
 	return sendStarted
+}
+
+// chooseEpoch returns the epoch of a message's next attempt, or nil if the relay does not hold it.
+func (t *transmitter) chooseEpoch(sent *outgoing) *epoch.Epoch {
+	if active := t.epochs.active; sent.isOverdue && active != nil && active.Number >= sent.epoch {
+		return active
+	}
+	return t.epochs.findByNumber(sent.epoch)
+}
+
+// startLoad makes c wait if the record of sent is not in memory, and reports whether it did.
+func (t *transmitter) startLoad(c *conversation, sent *outgoing) bool {
+	if sent.isLoaded { // even if the load has failed, so that the read reports why
+		sent.isLoaded = false
+		return false
+	}
+	load := t.log.FindLoad(sent.position)
+	if load == nil {
+		return false
+	}
+	c.awaitsWorker, sent.isLoaded = true, true
+	t.loader.requestLoad(load, func(clock.Instant) {
+		c.awaitsWorker = false
+		t.scheduler.markReady(c)
+	})
+	return true
 }
 
 // sendRequest seals and sends buffers.plaintext, which is about subject.
@@ -184,7 +213,7 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendRe
 	if result := t.openChannel(now, c, t.epochs.active); result != sendStarted {
 		return result
 	}
-	cancels := make([]protocol.Descriptor, min(len(c.unsettled), protocol.MaxCancels))
+	cancels := make([]protocol.Descriptor, min(c.countCancellable(), protocol.MaxCancels))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
 		cancels[index] = c.unsettled[index].Descriptor

@@ -166,6 +166,7 @@ func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 		engine.BeginExport(w.now, u.account.ID, message.Move{}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 	}))
 	for offset := uint64(0); ; {
+		engine.FindExportLoad(u.account.ID, offset)()
 		piece, next, err := engine.ReadExport(w.now, u.account.ID, offset)
 		if w.check(err); len(piece) == 0 {
 			return moveCounter, pieces

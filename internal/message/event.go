@@ -25,17 +25,18 @@ type Cursor string
 
 // Event is one entry of an account's event stream.
 type Event struct {
-	Cursor  Cursor
-	Type    EventType
-	ID      ID
-	Peer    string             // handle of the sender in EventMessage, otherwise of the recipient
-	PeerID  identity.AccountID // of that account, which unlike its handle never names another
-	SentAt  time.Time          // EventMessage, EventSent
-	Epoch   uint64             // EventMessage, EventSent
-	Hops    int                // EventMessage
-	Reason  string             // EventFailed; EventSettled if it stays unknown
-	Outcome Outcome            // EventFailed, EventSettled
-	Content                    // EventMessage, EventSent
+	Cursor     Cursor
+	Type       EventType
+	ID         ID
+	Peer       string             // handle of the sender in EventMessage, otherwise of the recipient
+	PeerID     identity.AccountID // of that account, which unlike its handle never names another
+	SentAt     time.Time          // EventMessage, EventSent
+	Epoch      uint64             // EventMessage, EventSent
+	Hops       int                // EventMessage
+	Reason     string             // EventFailed; EventSettled if it stays unknown
+	Outcome    Outcome            // EventFailed, EventSettled
+	RetryUntil time.Time          // EventFailed, if attempts go on
+	Content                       // EventMessage, EventSent
 }
 
 // Page receives the result of Service.ReadEvents. Reusing one Page avoids allocation.

@@ -43,6 +43,7 @@ type Content struct {
 type Submission struct {
 	To             string // the recipient's handle in the active epoch, or its hexadecimal ID
 	IdempotencyKey string // if empty, the message is distinct from every other
+	AutoRetry      bool   // attempts go on after the failure notice
 	Content
 }
 
@@ -75,9 +76,10 @@ const (
 
 // Status describes a saved message to its sender.
 type Status struct {
-	State    State
-	Attempts int
-	Reason   string  // why it is waiting or why it failed, as a snake_case code
-	Outcome  Outcome // set in StateFailed
+	State      State
+	Attempts   int
+	Reason     string    // why it is waiting or why it failed, as a snake_case code
+	Outcome    Outcome   // set in StateFailed
+	RetryUntil time.Time // set in StateFailed while attempts go on
 	Saved
 }

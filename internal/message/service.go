@@ -36,6 +36,9 @@ type Service interface {
 	Submit(now clock.Instant, session Session, submission *Submission, done func(Saved, error))
 	// Retry sends a failed message again under the same ID.
 	Retry(now clock.Instant, session Session, id ID, done func(Saved, error))
+	// Cancel ends the attempts of a message, which then fails with the reason "cancelled". It does nothing to
+	// one that is not attempted any more.
+	Cancel(now clock.Instant, session Session, id ID, done func(error))
 	// GetStatus describes a message that the session's account sent.
 	GetStatus(session Session, id ID) (Status, error)
 

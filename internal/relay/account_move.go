@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
@@ -44,7 +45,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
-		home.run(func(now clock.Instant) { piece, offset, err = home.node.Delivery.ReadExport(now, record.ID, offset) })
+		piece, offset, err = home.readExport(record.ID, offset)
 		if isLast = len(piece) == 0; err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}
@@ -66,6 +67,15 @@ func (a *administration) beginExport(ctx context.Context, id identity.AccountID,
 		home.node.WithdrawIfRetired(now, id)
 	})
 	return record, export, err
+}
+
+// readExport is message.Mover.ReadExport, and waits for the disk outside the shard's mutex.
+func (s *shard) readExport(id identity.AccountID, offset uint64) (piece []byte, next uint64, err error) {
+	var load func()
+	s.query(func(n *node.Node) { load = n.Delivery.FindExportLoad(id, offset) })
+	load()
+	s.run(func(now clock.Instant) { piece, next, err = s.node.Delivery.ReadExport(now, id, offset) })
+	return piece, next, err
 }
 
 func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (message.Move, error) {

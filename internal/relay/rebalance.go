@@ -157,7 +157,7 @@ func copyAccount(ctx context.Context, source, target *shard, record accountstore
 	}
 	for offset := uint64(0); err == nil; {
 		var piece []byte
-		source.run(func(now clock.Instant) { piece, offset, err = source.node.Delivery.ReadExport(now, record.ID, offset) })
+		piece, offset, err = source.readExport(record.ID, offset)
 		if len(piece) == 0 {
 			break
 		}

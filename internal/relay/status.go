@@ -100,6 +100,7 @@ func (s *shard) addTotals(status *client.RelayStatus) (problems []string) {
 	status.Peers += described.Peers
 	status.Accounts += delivery.Accounts
 	status.PendingMessages += delivery.PendingMessages
+	status.OverdueMessages += delivery.OverdueMessages
 	status.UnsettledMessages += delivery.UnsettledMessages
 	status.UnacknowledgedEvents += delivery.MailboxEvents
 	for count := range s.counters.All() {

@@ -94,6 +94,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	page, _ := alice.ReadEvents(ctx, client.EventQuery{})
 	_, _ = alice.GetMessageStatus(ctx, blocked.ID)
 	_, _ = alice.RetryMessage(ctx, blocked.ID)
+	_, _ = alice.CancelMessage(ctx, blocked.ID)
 	_ = alice.Acknowledge(ctx, page.Cursor)
 	_, _ = alice.AcknowledgeBatch(ctx, []client.AccountCursor{{Account: "alice", Cursor: page.Cursor}, {Account: "bob", Cursor: "x"}})
 	_ = alice.SetBlocked(ctx, "bob", true)

@@ -28,7 +28,7 @@ export class Composer {
     handleSubmit("#composer", () => {
       const body = this.#field.value, size = new TextEncoder().encode(body).length;
       if (size > maxBodySize) throw new Error(`The message has ${size} bytes, and the limit is ${maxBodySize}. Shorten it or send it in parts.`);
-      handleMessage({ to: this.peer, body, reply_to: this.#drafts.get(this.peer)?.replyTo?.id });
+      handleMessage({ to: this.peer, body, reply_to: this.#drafts.get(this.peer)?.replyTo?.id, auto_retry: this.#field.form.autoRetry.checked || undefined });
       this.#updateDraft({ text: "", replyTo: null });
       this.focusField();
     });

@@ -17,9 +17,9 @@ function setBounded(map, key, value) {
 }
 
 // A delivery is final, even if a restarted relay then reports the message as failed.
-function mergeOutcome(earlier, { type, delivery, reason }) {
+function mergeOutcome(earlier, { type, delivery, reason, retry_until }) {
   const isDelivered = earlier?.state === "delivered" || type === "delivered" || delivery === "yes";
-  return isDelivered ? { state: "delivered", reason: "" } : { state: "failed", delivery, reason: earlier?.reason || reason };
+  return isDelivered ? { state: "delivered", reason: "" } : { state: "failed", delivery, reason: (!earlier?.retryUntil && earlier?.reason) || reason, retryUntil: retry_until };
 }
 
 function createAvatar(handle) {
@@ -101,7 +101,7 @@ export class Conversations {
     const outcome = mergeOutcome(message ?? this.#earlyOutcomes.get(event.id), event);
     if (message) Object.assign(message, outcome);
     else setBounded(this.#earlyOutcomes, event.id, outcome);
-    if (event.type === "failed" && outcome.state === "failed") showAlert(`Your message to ${event.to} failed. ${describeReason(event.reason)}`, event.id);
+    if (event.type === "failed" && outcome.state === "failed") showAlert(`Your message to ${event.to} ${event.retry_until ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(event.reason)}`, event.id);
     if (outcome.state === "delivered") withdrawAlert(event.id);
   }
 
@@ -127,7 +127,7 @@ export class Conversations {
 
   async #acknowledgeEvents() {
     if (!this.#cursor || !confirm("The relay will delete all events so far, including older ones that are not shown. Continue?")) return;
-    const finished = [...this.#messages].filter(([, message]) => message.type === "message" || message.state !== "pending");
+    const finished = [...this.#messages].filter(([, message]) => message.type === "message" || (message.state !== "pending" && !(message.state === "failed" && message.retryUntil)));
     await this.account.postRequest("/events/ack", { cursor: this.#cursor });
     for (const [key] of finished) this.#messages.delete(key);
     this.#scheduleRender();
@@ -179,11 +179,14 @@ export class Conversations {
 
   #renderMessage(message) {
     const bubble = this.#getBubble(message, message, () => ({
-      ...(message.type === "sent" && { Retry: () => runAction(() => this.#retryMessage(message)) }),
+      ...(message.type === "sent" && { Retry: () => runAction(() => this.#retryMessage(message)), Cancel: () => runAction(() => this.account.postRequest(`/messages/${message.id}/cancel`)) }),
       Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(message) }),
     }));
     if (message.type === "message") return bubble.update({ status: `${message.hops} ${message.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
     const hasFailed = message.state === "failed";
+    if (hasFailed && message.retryUntil) {
+      return bubble.update({ className: "pending", status: `trying until ${new Date(message.retryUntil).toLocaleString()}`, reason: describeReason(message.reason), labels: ["Cancel", "Reply"] });
+    }
     const status = hasFailed && message.delivery === "unknown" ? "failed, delivery unknown" : message.state;
     return bubble.update({ className: message.state, status, reason: describeReason(message.reason), labels: hasFailed ? ["Retry", "Reply"] : ["Reply"] });
   }

@@ -7,6 +7,8 @@ type Gaps struct {
 	// Horizon is at or above the State.Newest of every pair that was dropped. Nothing up to it is
 	// accepted, because it could be a replay.
 	Horizon protocol.Timestamp
+	// AutoRetryHorizon replaces it for messages with auto-retry, and covers only the pairs that had one.
+	AutoRetryHorizon protocol.Timestamp
 	// A message from before the epoch CompleteFrom may be in a log tail that was lost, or at a former
 	// home whose key was lost. It is accepted, but never said not to have arrived.
 	CompleteFrom uint64
@@ -15,5 +17,14 @@ type Gaps struct {
 // Merge adds the gaps of other to g.
 func (g *Gaps) Merge(other Gaps) {
 	g.Horizon.RaiseTo(other.Horizon)
+	g.AutoRetryHorizon.RaiseTo(other.AutoRetryHorizon)
 	g.CompleteFrom = max(g.CompleteFrom, other.CompleteFrom)
+}
+
+// GetHorizon returns the horizon that applies to a message.
+func (g Gaps) GetHorizon(descriptor *protocol.Descriptor) protocol.Timestamp {
+	if descriptor.HasAutoRetry {
+		return g.AutoRetryHorizon
+	}
+	return g.Horizon
 }

@@ -22,11 +22,12 @@ type Accepted struct {
 // replaying them twice or out of order is harmless. Of two lineages, the one that has sent in the
 // later epoch replaces the other: the publishers order an account's keys, and no clock does.
 type State struct {
-	Lineage    identity.Lineage
-	FirstEpoch uint64             // messages of earlier epochs were sent before Lineage replaced another, and are forgotten
-	Watermark  protocol.Sequence  // nothing at or below it will be accepted any more
-	Floor      protocol.Sequence  // the highest protocol.Message.Floor seen
-	Newest     protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
+	Lineage      identity.Lineage
+	FirstEpoch   uint64             // messages of earlier epochs were sent before Lineage replaced another, and are forgotten
+	HasAutoRetry bool               // some message had it, so the pair is kept for longer
+	Watermark    protocol.Sequence  // nothing at or below it will be accepted any more
+	Floor        protocol.Sequence  // the highest protocol.Message.Floor seen
+	Newest       protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
 	// the sender may have crashed before it committed those, and its client may send them again.

@@ -151,6 +151,7 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 		pair.State = State{Lineage: change.Lineage, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0]}
 		pair.incarnation = 0
 	}
+	pair.HasAutoRetry = pair.HasAutoRetry || change.HasAutoRetry
 	pair.FirstEpoch = max(pair.FirstEpoch, change.FirstEpoch)
 	pair.Watermark.RaiseTo(change.Watermark)
 	pair.Newest.RaiseTo(change.Newest)
@@ -175,7 +176,8 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 
 // Sweep examines the next slotCount slots. It drops each pair that has no unread message, was last
 // used before idleSince and has seen no message from cutoff onwards, and raises the horizon over it.
-func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Timestamp) {
+// A pair with auto-retry must have been idle for autoRetryPeriod longer.
+func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod time.Duration, cutoff protocol.Timestamp) {
 	for range min(slotCount, int(t.slotLimit)-1) {
 		if t.sweepSlot++; t.sweepSlot == t.slotLimit {
 			t.sweepSlot = 1
@@ -183,6 +185,12 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, cutoff protocol.Ti
 		pair := t.At(t.sweepSlot)
 		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
 			continue
+		}
+		if pair.HasAutoRetry && pair.usedAt >= idleSince.Add(t.addedAge-autoRetryPeriod) {
+			continue
+		}
+		if pair.HasAutoRetry {
+			t.Gaps.AutoRetryHorizon.RaiseTo(pair.Newest)
 		}
 		t.Gaps.Horizon.RaiseTo(pair.Newest)
 		t.acceptedCount -= len(pair.Accepted)

@@ -112,6 +112,8 @@ type Descriptor struct {
 	SavedAt Timestamp
 	// Lineage is the sender's. Sequence numbers of two lineages are unrelated.
 	Lineage identity.Lineage
+	// HasAutoRetry says that attempts may go on for days, so the recipient must remember the message as long.
+	HasAutoRetry bool
 }
 
 // IsRetry reports whether the message may have arrived under an earlier sequence number.
@@ -120,17 +122,18 @@ func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
 // Append appends the encoding of d.
 func (d *Descriptor) Append(buffer []byte) []byte {
 	buffer = d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
-	return binary.AppendUvarint(buffer, uint64(d.Lineage))
+	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(d.Lineage)), d.HasAutoRetry)
 }
 
 // Read decodes a Descriptor into d.
 func (d *Descriptor) Read(reader *wire.Reader) {
 	d.ReadVersion1(reader)
-	d.Lineage = identity.Lineage(reader.Uvarint())
+	d.Lineage, d.HasAutoRetry = identity.Lineage(reader.Uvarint()), reader.Bool()
 }
 
-// ReadVersion1 decodes the Descriptor of a log record of version 1, which has no lineage.
+// ReadVersion1 decodes the Descriptor of a log record of version 1, which ends after SavedAt.
 func (d *Descriptor) ReadVersion1(reader *wire.Reader) {
 	reader.Fill(d.ID[:])
-	d.Sequence, d.Origin, d.SavedAt, d.Lineage = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader), 0
+	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
+	d.Lineage, d.HasAutoRetry = 0, false
 }

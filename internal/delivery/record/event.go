@@ -19,6 +19,7 @@ const (
 	RoleMailbox Roles = 1 << iota // adds the event to the account's mailbox
 	RoleState                     // changes the state of the pair or of the outgoing message
 	RoleLate                      // marks a received message from a late log tail, which has a LostStamp
+	RoleOverdue                   // marks a message, or its failure notice, after which attempts go on
 	roleLimit
 )
 
@@ -80,12 +81,13 @@ const (
 	ReasonStorageError
 	ReasonDataLoss
 	ReasonLost // as ReasonForgotten, except that the recipient will accept a retry
+	ReasonCancelled
 	reasonLimit
 )
 
 var reasons = [reasonLimit]string{
 	"", "no_answer", "no_route", "network_overloaded", "epoch_unavailable", "key_unusable",
-	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten",
+	"recipient_busy", "mailbox_full", "blocked", "superseded", "forgotten", "storage_error", "data_loss", "forgotten", "cancelled",
 }
 
 func (r Reason) String() string { return reasons[r] }

@@ -109,6 +109,7 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindPair:
 		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
+		buffer = wire.AppendBool(buffer, r.Pair.HasAutoRetry)
 		for _, accepted := range r.Pair.Accepted {
 			buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
 		}
@@ -120,6 +121,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
+		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
 		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
@@ -168,7 +170,7 @@ func (r *Record) Decode(data []byte) error {
 	case KindGaps:
 		r.Gaps, r.NotifiedGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint()
 		if found > 1 {
-			r.Gaps.CompleteFrom = reader.Uvarint()
+			r.Gaps.CompleteFrom, r.Gaps.AutoRetryHorizon = reader.Uvarint(), protocol.ReadTimestamp(&reader)
 		}
 	case KindToken:
 		reader.Fill(r.Token.Hash[:])
@@ -201,7 +203,7 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
 	}
 	if foundVersion > 1 {
-		r.Pair.Lineage, r.Pair.FirstEpoch = identity.Lineage(reader.Uvarint()), reader.Uvarint()
+		r.Pair.Lineage, r.Pair.FirstEpoch, r.Pair.HasAutoRetry = identity.Lineage(reader.Uvarint()), reader.Uvarint(), reader.Bool()
 	}
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}

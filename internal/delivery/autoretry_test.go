@@ -1,0 +1,156 @@
+package delivery_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+func (u *user) sendWithAutoRetry(to *user, body string) *result {
+	return u.submit(&message.Submission{To: to.handle, IdempotencyKey: body[:min(len(body), 32)], AutoRetry: true, Content: message.Content{Body: []byte(body)}})
+}
+
+// runWithEpochs runs the world with a new epoch every 10 minutes, of which relays hold two.
+func (w *world) runWithEpochs(duration time.Duration) {
+	for range duration / (10 * time.Minute) {
+		next := *w.epochs[len(w.epochs)-1]
+		next.Number, next.Tag = next.Number+1, next.Tag+1
+		w.activateEpoch(&next)
+		if len(w.epochs) > 2 {
+			w.removeOldestEpoch()
+		}
+		w.runFor(10 * time.Minute)
+	}
+}
+
+func TestAutoRetryDeliversOnceAndInOrderAfterANight(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	w.dropReplies = true
+	first := sender.sendWithAutoRetry(recipient, "arrived")
+	w.runFor(time.Second)
+	recipient.home.crash()
+	w.dropReplies = false
+	sender.send(recipient, "plain")
+	sender.sendWithAutoRetry(recipient, "second")
+	w.runFor(270 * time.Second)
+	events := sender.readNewEvents()
+	expectEqual(t, "end of the retries in the notice", events[3].RetryUntil, first.Deadline.Add(7*24*time.Hour))
+	expectEqual(t, "state and outcome", fmt.Sprint(sender.getStatus(first.ID).State, sender.getStatus(first.ID).Outcome), "failedunknown")
+	status := sender.home.engine.Status()
+	expectEqual(t, "pending and overdue messages", [2]int{status.PendingMessages, status.OverdueMessages}, [2]int{0, 2})
+
+	sender.acknowledge()
+	w.runWithEpochs(4 * time.Hour)
+	sender.home.restart()
+	sender.moveTo(w.relays[2])
+	w.runWithEpochs(4 * time.Hour)
+	sender.send(recipient, "in the morning")
+	recipient.home.start()
+	w.runFor(2 * time.Minute)
+	recipient.expectBodies("arrived", "second", "in the morning")
+	expectEqual(t, "state", sender.getStatus(first.ID).State, message.StateDelivered)
+	expectEqual(t, "overdue messages", sender.home.engine.Status().OverdueMessages, 0)
+}
+
+func TestLaterMessageCannotBarAnOverdueOne(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.crash()
+	sender.sendWithAutoRetry(recipient, "a")
+	sender.sendNumbered(recipient, "plain", 3)
+	w.runFor(10 * time.Minute)
+	sender.readNewEvents()
+	recipient.home.start()
+	w.runFor(10 * time.Minute)
+	recipient.expectBodies("a")
+	sender.expectEvents("settled yes", "settled no", "settled no", "settled no")
+}
+
+func TestRecipientRemembersAnAutoRetryWhileItsSenderIsOffline(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	other := w.users[3]
+	w.dropReplies = true
+	sender.sendWithAutoRetry(recipient, "arrived")
+	w.runFor(time.Second)
+	recipient.home.isCutOff, w.dropReplies = true, false
+	other.sendWithAutoRetry(recipient, "waited")
+	w.runFor(time.Second)
+	sender.home.crash()
+	recipient.home.isCutOff = false
+	recipient.expectBodies("arrived")
+	for hour, trigger := range []*user{w.users[2], w.users[5], w.users[4], recipient} { // each new pair drops the idle ones
+		w.runWithEpochs(2 * time.Hour)
+		trigger.deliverEach(recipient, fmt.Sprint(hour))
+		recipient.expectBodies(fmt.Sprint(hour))
+		recipient.acknowledge()
+	}
+	sender.home.start()
+	w.runFor(time.Minute)
+	recipient.expectBodies("waited")
+	sender.expectEvents("sent arrived", "failed no_answer unknown", "settled yes")
+}
+
+func TestAutoRetryEndsWhenCancelledOrAfterItsPeriod(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.AutoRetryPeriod.Duration = time.Hour })
+	recipient.home.crash()
+	sender.sendWithAutoRetry(recipient, "expired")
+	w.runFor(30 * time.Minute)
+	sender.sendWithAutoRetry(recipient, "kept")
+	cancelled := sender.sendWithAutoRetry(recipient, "cancelled")
+	w.runFor(10 * time.Minute)
+	sender.readNewEvents()
+	for range 2 {
+		w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, cancelled.ID, done) }))
+	}
+	sender.home.restart()
+	w.runFor(25 * time.Minute)
+	sender.expectEvents("failed cancelled no", "failed no_route unknown")
+	recipient.home.start()
+	w.runFor(10 * time.Minute)
+	recipient.expectBodies("kept")
+	sender.expectEvents("settled yes", "settled no")
+}
+
+func TestOverdueMessagesLeaveRoomForOthers(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.TotalMailboxBytes, limits.PendingMessages = 8<<20, 400 })
+	recipient.home.crash()
+	savedCount := 0
+	for round := range 40 {
+		for index := range 100 {
+			if sender.sendWithAutoRetry(recipient, fmt.Sprint(round, index, strings.Repeat("x", 400))).err == nil {
+				savedCount++
+			}
+		}
+		w.runFor(5 * time.Minute)
+		sender.readNewEvents()
+		sender.acknowledge()
+	}
+	expectBetween(t, "saved messages", savedCount, 1500, 2100) // a third of the shared 6 MiB
+	sender.deliverEach(w.users[2], "plain")
+	w.users[2].expectBodies("plain")
+}
+
+func TestOldRecordsAreLoadedBeforeTheyAreRead(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 4 << 10 })
+	log := &sender.home.log
+	log.loaded = map[store.Position]bool{}
+	recipient.home.crash()
+	bodies := sender.sendNumbered(recipient, "waits", 200)
+	for round := 0; log.start < 100<<10; round++ { // compaction copies the messages and their sent events
+		w.users[3].sendNumbered(w.users[2], fmt.Sprint(round, "."), 5)
+		w.runFor(2 * time.Second)
+		coldReadCount := log.coldReadCount // an API stream would load these itself
+		w.users[3].readNewEvents()
+		w.users[3].acknowledge()
+		log.coldReadCount = coldReadCount
+	}
+	recipient.home.start()
+	w.runFor(time.Minute)
+	recipient.expectBodies(bodies...)
+	sender.exportPieces()
+	expectEqual(t, "reads that waited for the disk", log.coldReadCount, 0)
+}
