@@ -43,7 +43,8 @@ type placement struct {
 	model         lengthModel
 
 	placedNodes, placedStakedNodes accountSet // exclude new accounts until they have an angle
-	selected                       accountSet // for a review, because of the revision's changes
+	followers, followees           accountSet // selected for a review by changes of their follows, or of their followers
+	moveBudget                     int        // the staked accounts whose follows changed, minus the nodes that have moved
 
 	rows       graph.RowReader
 	neighbours []uint32
@@ -58,7 +59,7 @@ func newPlacement(u *Updater, snapshot *graph.Snapshot, changes revisionChanges)
 	p := &placement{
 		Updater: u, snapshot: snapshot, number: uint64(snapshot.RevisionCount()), previousCount: graph.Index(len(u.ring)),
 		placedNodes: newAccountSet(count), placedStakedNodes: newAccountSet(count),
-		selected: newAccountSet(count), moved: newAccountSet(count),
+		followers: newAccountSet(count), followees: newAccountSet(count), moved: newAccountSet(count),
 	}
 	var volume uint64
 	for account := range graph.Index(count) {
@@ -69,7 +70,7 @@ func newPlacement(u *Updater, snapshot *graph.Snapshot, changes revisionChanges)
 			p.addPlacedNode(account)
 		}
 		if followCount <= maxSparseFollowCount && changes.followees.contains(account) {
-			p.selected.add(account)
+			p.followees.add(account)
 		}
 	}
 	p.model = newLengthModel(volume, fittingLengthDivisor)
@@ -78,10 +79,31 @@ func newPlacement(u *Updater, snapshot *graph.Snapshot, changes revisionChanges)
 	for _, follower := range changes.followers {
 		followCount := uint64(max(1, u.totals.followCounts[follower.account]))
 		if p.isPlacedByFollows(follower.account) && p.drawHash(follower.account)%followCount < uint64(follower.toggleCount) {
-			p.selected.add(follower.account)
+			p.followers.add(follower.account)
+		}
+		if p.isStaked(follower.account) {
+			p.moveBudget++
 		}
 	}
 	return p
+}
+
+// reviewAccounts moves at most as many accounts as have changed their follows, apart from those that
+// need an angle. A move separates at most three pairs of ring neighbours, so that bounds the relinking.
+func (p *placement) reviewAccounts() {
+	reviewSelected := func(isSelected func(graph.Index) bool) {
+		p.pool.forEachAccountChunk(p.snapshot, func(_ int, start, end graph.Index) {
+			for account := start; account < end; account++ {
+				if isSelected(account) {
+					p.reviewAccount(account)
+				}
+			}
+		})
+	}
+	reviewSelected(func(account graph.Index) bool { return p.followers.contains(account) || p.needsAngle(account) })
+	reviewSelected(func(account graph.Index) bool {
+		return p.followees.contains(account) && p.moveBudget > 0 && !p.isPassive(account) && !p.moved.contains(account)
+	})
 }
 
 // drawHash returns the source of an account's pseudo-random choices in this revision.
@@ -170,7 +192,7 @@ func (a *anchors) isWorthMoving(from, to uint32) bool {
 func (p *placement) moveAccount(account graph.Index, angle uint32) {
 	moved := &p.movedPassive
 	if !p.isPassive(account) {
-		moved = &p.movedNodes
+		moved, p.moveBudget = &p.movedNodes, p.moveBudget-1
 		p.addPlacedNode(account)
 		if p.totals.overflow.contains(angle) {
 			angle += p.totals.overflow.length

@@ -39,13 +39,7 @@ func (u *Updater) ApplyRevision(snapshot *graph.Snapshot, revision *graph.Revisi
 	changes := u.updateTotals(snapshot, revision)
 	u.snapshotHash, u.states = snapshot.Hash(), resize(u.states, snapshot.AccountCount())
 	p := newPlacement(u, snapshot, changes)
-	u.pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
-		for account := start; account < end; account++ {
-			if p.selected.contains(account) || p.needsAngle(account) {
-				p.reviewAccount(account)
-			}
-		}
-	})
+	p.reviewAccounts()
 	u.ring = slices.DeleteFunc(u.ring, func(key sortKey) bool { return p.moved.contains(graph.Index(key.getPayload())) })
 	u.insertAccounts(p.movedNodes)
 	u.insertAccounts(u.limitPassiveAccounts(p.movedPassive, p.nodeCount))

@@ -50,9 +50,9 @@ func buildRevisions(t testing.TB, accountCount, revisionCount int) *graph.Snapsh
 // These digests are also in docs/addresses.md. A change to one of them needs a new Version.
 func TestGoldenDigestsOfRevisions(t *testing.T) {
 	for size, expected := range map[[2]int]string{
-		{1000, 1}:   "d856044539ed687ed40867a4394c3e1d0a26b079bcd6c7ba580bf07e00fe1daa",
-		{1000, 20}:  "15c546d95553c4415b16ef199504ccb6be634a0ee754aef2e06dfaa66be2786b",
-		{40_000, 3}: "a31200eabf17c1cacead5541312f919f614044f48b33a5b88d42d17d9a3d1c4c",
+		{1000, 1}:   "b148622b483c9b82ac8ad4c7a50430ebcde5eebcabdcd7718c57be9c9fe35f78",
+		{1000, 20}:  "8388aae1e5c6e69fd4f74777d19faa36ca017873daf9fe71654c42b0f93b9474",
+		{40_000, 3}: "1ba5cfb0936182f2e3382ad7a03c2d33ad4afbbf3f926fc8607c65edb14d8153",
 	} {
 		for _, workerCount := range []int{1, 7} {
 			if digest := embedSnapshot(t, buildRevisions(t, size[0], size[1]), workerCount).Digest(); digest.String() != expected {
@@ -255,5 +255,28 @@ func TestPatchAnswersLikeTheWholeTable(t *testing.T) {
 	}
 	if patchCount < 30 || patchCount > 37 {
 		t.Fatalf("%d of 40 tables are patches, expected a whole table about every ninth", patchCount)
+	}
+}
+
+func TestNoMoreAccountsMoveThanChangeTheirFollows(t *testing.T) {
+	const hubCount, leavesPerHub = 40, 50
+	g := newCircleGraph(hubCount, makeConstantStake(1))
+	for leaf := range hubCount * leavesPerHub {
+		g.stakes, g.follows = append(g.stakes, 1), append(g.follows, [2]int{leaf % hubCount, hubCount + leaf})
+	}
+	before := g.computeEmbedding(t)
+	for index, follow := range g.follows { // two hubs exchange their leaves
+		if follow[0]%(hubCount/2) == 0 && follow[1] >= hubCount {
+			g.follows[index][0] = hubCount/2 - follow[0]
+		}
+	}
+	after, movedCount := embedSnapshot(t, g.reviseSnapshot(t, before.snapshot), 0), 0
+	for account := range graph.Index(before.Len()) {
+		if after.Address(account).Angle != before.Address(account).Angle {
+			movedCount++
+		}
+	}
+	if movedCount != 2 {
+		t.Fatalf("%d accounts moved, expected 2", movedCount)
 	}
 }

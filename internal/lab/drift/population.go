@@ -99,18 +99,27 @@ func (p *population) sampleReplacement(account graph.Index) graph.Index {
 	return p.sampleFollowee(p.sampleFollowee(account))
 }
 
-// joinNeighbourhood gives account follows like those of a random other one, some of them mutual.
+// joinNeighbourhood gives account follows like those of a random other one.
 func (p *population) joinNeighbourhood(account graph.Index) {
 	follows := slices.Clone(p.follows[p.sampleTemplate()])
 	for index, followee := range follows {
 		if p.random.Float64() >= copiedFollowShare {
 			follows[index] = p.sampleFollowee(followee)
 		}
-		if followee := follows[index]; p.random.Float64() < followBackShare && len(p.follows[followee]) > 0 {
+	}
+	p.follows[account] = follows
+}
+
+// addAccount adds an account that joins a neighbourhood. Some of its followees replace a follow by one of it.
+func (p *population) addAccount(stake uint64) {
+	account, handle := graph.Index(len(p.accounts)), fmt.Sprintf("new-%x", p.random.Uint64())
+	p.accounts, p.follows = append(p.accounts, graph.Account{ID: identity.DeriveAccountID(handle), Handle: handle, Stake: stake}), append(p.follows, nil)
+	p.joinNeighbourhood(account)
+	for _, followee := range p.follows[account] {
+		if p.random.Float64() < followBackShare && len(p.follows[followee]) > 0 {
 			p.follows[followee][p.random.IntN(len(p.follows[followee]))] = account
 		}
 	}
-	p.follows[account] = follows
 }
 
 func (p *population) changeFollows(account graph.Index, change Change) {
@@ -144,9 +153,6 @@ func (p *population) advanceEpoch(config Config) {
 		p.accounts[account].PublicKey = identity.PublicKey{byte(p.random.Uint32()), 1}
 	}
 	for _, model := range p.sampleAccounts(config.SignUpShare) {
-		handle := fmt.Sprintf("new-%x", p.random.Uint64())
-		p.accounts = append(p.accounts, graph.Account{ID: identity.DeriveAccountID(handle), Handle: handle, Stake: p.accounts[model].Stake})
-		p.follows = append(p.follows, nil)
-		p.joinNeighbourhood(graph.Index(len(p.accounts) - 1))
+		p.addAccount(p.accounts[model].Stake)
 	}
 }
