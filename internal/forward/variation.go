@@ -41,14 +41,14 @@ func (f *Forwarder) pickRandomEntry(held *epoch.Epoch, packet *requestPacket, is
 	if packet.flags&flagVaried != 0 {
 		seed &= variationMask
 	}
-	unusableCount := 0
-	for entry := range f.topology.Table(held).WalkStored(geometry.Angle(fixed.Hash(seed^uint64(f.selfTag))), true) {
+	cursor := f.topology.Table(held).Seek(geometry.Angle(fixed.Hash(seed^uint64(f.selfTag))), true)
+	for range route.MaxUnusableEntries {
+		entry, exists := cursor.Next()
+		if !exists {
+			break
+		}
 		if entry.Peer != link.NoPeer && entry.Peer != route.Unbound && f.isUsable(entry.Peer, packet) && !isExcluded(entry.Peer) {
 			return entry, true
-		}
-		unusableCount++
-		if unusableCount == route.MaxUnusableEntries {
-			break
 		}
 	}
 	return route.Entry{}, false

@@ -143,15 +143,34 @@ func (t *entryTable) discardCounts() {
 	}
 }
 
-// walkLive yields the live entries after from in direction, nearest first.
-func (t *entryTable) walkLive(from graph.Index, direction side) iter.Seq[route.Entry] {
+// walkStored yields the entries after from in direction, nearest first.
+func (t *entryTable) walkStored(from graph.Index, direction side) iter.Seq[route.Entry] {
 	return func(yield func(route.Entry) bool) {
-		for entry := range t.ring.walkTable(&t.routes, from, direction) {
-			if entry.Account != from && t.isLive(entry) && !yield(entry) {
+		cursor := t.seekAfter(from, direction)
+		for entry, exists := cursor.Next(); exists && entry.Account != from; entry, exists = cursor.Next() {
+			if !yield(entry) {
 				return
 			}
 		}
 	}
+}
+
+// walkLive is walkStored for the live entries.
+func (t *entryTable) walkLive(from graph.Index, direction side) iter.Seq[route.Entry] {
+	return func(yield func(route.Entry) bool) {
+		for entry := range t.walkStored(from, direction) {
+			if t.isLive(entry) && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+func (t *entryTable) seekAfter(from graph.Index, direction side) route.Cursor {
+	if direction == clockwise {
+		return t.routes.Seek(t.ring.getAddress(from).Angle+1, true)
+	}
+	return t.routes.Seek(t.ring.getAddress(from).Angle-1, false)
 }
 
 // findNeighbour returns the first entry of walkLive.

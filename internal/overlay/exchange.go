@@ -215,7 +215,7 @@ func (x *exchanger) advance() {
 
 func (x *exchanger) startWantedExchanges() {
 	for !x.wanted.isEmpty() && x.hasBudget() {
-		if x.startedCount < x.plannedCount && x.role == roleUpcoming && !x.pollTurn(x.schedule, x.startedCount, x.plannedCount) {
+		if x.startedCount < x.plannedCount && x.role == roleUpcoming && !x.pollTurn(x.schedule, float64(x.startedCount)/float64(x.plannedCount)) {
 			return
 		}
 		x.startedCount++

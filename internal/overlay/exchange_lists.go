@@ -15,7 +15,7 @@ const (
 	// The received lists that wait for an Advance hold at most minQueuedRanks ranks, plus
 	// queuedRanksPerMember for each member. That is more than all replies together.
 	minQueuedRanks       = 2 * maxAwaitedRanks
-	queuedRanksPerMember = 64
+	queuedRanksPerMember = 256
 	ranksPerQueuedFrame  = 32 // the size of a frame's header
 
 	// joinerGracePeriod is the time in which a relay that joins links its accounts.
@@ -36,13 +36,49 @@ type listMatcher struct {
 	outbox   *bulkOutbox
 
 	inbox       deque.Deque[queuedList]
-	queuedRanks int
+	farLists    deque.Deque[farList]
+	queuedRanks int // in both
 }
 
 type queuedList struct {
 	exchange *exchange
 	accountList
-	doneCount int // of ranks
+	doneCount int      // of ranks
+	farRanks  []uint32 // those of them that are left to offerFarRanks
+}
+
+// farList holds listed ranks that can be band entries only. Delivery does not wait for them.
+type farList struct {
+	peer  *peerState
+	ranks []uint32
+}
+
+func (m *listMatcher) isNear(rank int) bool {
+	m.spendBudget(1)
+	around, _ := m.members.findAround(rank)
+	return min(around[clockwise].gap, around[counterclockwise].gap) <= m.selector.getNearReach()
+}
+
+// offerFarRanks reports whether none is left.
+func (m *listMatcher) offerFarRanks() bool {
+	for m.farLists.Len() > 0 {
+		list := m.farLists.PopFront()
+		for ; len(list.ranks) > 0; list.ranks = list.ranks[1:] {
+			if !m.hasBudget() {
+				m.farLists.PushFront(list)
+				return false
+			}
+			m.queuedRanks--
+			if m.table.isBound(list.peer) {
+				m.offerRank(list.peer, int(list.ranks[0]))
+			}
+		}
+		m.queuedRanks -= ranksPerQueuedFrame
+	}
+	if m.isIdle() {
+		m.inbox, m.farLists = deque.Deque[queuedList]{}, deque.Deque[farList]{}
+	}
+	return true
 }
 
 func (m *listMatcher) isIdle() bool { return m.inbox.Len() == 0 }
@@ -66,7 +102,8 @@ func (m *listMatcher) processLists() iter.Seq[*exchange] {
 				m.inbox.PushFront(queued)
 				return
 			}
-			m.queuedRanks -= ranksPerQueuedFrame + len(queued.ranks)
+			m.queuedRanks -= len(queued.ranks) - len(queued.farRanks)
+			m.farLists.PushBack(farList{queued.exchange.peer, queued.farRanks})
 			if queued.isLast && queued.exchange.stage != stageEnded && !yield(queued.exchange) {
 				return
 			}
@@ -82,7 +119,11 @@ func (m *listMatcher) processList(queued *queuedList) bool {
 		if !m.hasBudget() || !queued.isReply && !m.replyAround(current, rank, max(int(queued.reach), 1)) {
 			return false
 		}
-		m.offerRank(current.peer, rank)
+		if m.role == roleUpcoming || m.isNear(rank) {
+			m.offerRank(current.peer, rank)
+		} else {
+			queued.farRanks = append(queued.farRanks, uint32(rank))
+		}
 	}
 	if !queued.isReply && (queued.isLast || len(current.unsentRanks) > 0) {
 		m.sendRanks(current, accountList{isReply: true, isLast: queued.isLast})
@@ -110,7 +151,7 @@ func (m *listMatcher) collectRanks(current *exchange, endRank, maxCount int) {
 	}
 	startRank, initialCount := current.nextSentRank, len(current.unsentRanks)
 	current.nextSentRank = m.countRanks()
-	for rank := range m.members.listRanks(startRank) {
+	for rank := range m.members.listPublished(startRank) {
 		if rank >= endRank || len(current.unsentRanks) == maxCount {
 			current.nextSentRank = rank
 			break

@@ -63,7 +63,7 @@ type farLinker struct {
 
 	level     int
 	direction side
-	member    int
+	rank      int // of the next member
 }
 
 func (f *farLinker) schedulePass(delay time.Duration) {
@@ -100,44 +100,50 @@ func (f *farLinker) beginPass() {
 	if !slices.Equal(formerBands, f.selector.bands) {
 		f.sweeper.scheduleSweep(trimDelay)
 	}
-	f.stage, f.level, f.direction, f.member = farFilling, 1, clockwise, 0
+	f.stage, f.level, f.direction, f.rank = farFilling, 1, clockwise, 0
 }
 
 // fillLevels reports whether the pass has ended.
 func (f *farLinker) fillLevels() bool {
-	memberCount := len(f.members.accounts)
-	if f.isReduced {
-		memberCount = min(memberCount, reducedFarMembers)
-	}
 	for f.level < len(f.selector.offsets) {
-		for ; f.member < memberCount; f.member++ {
-			if !f.hasBudget() || !f.fillSlot(makeSlotID(f.member, f.direction), memberCount) {
+		for rank, member := range f.members.listPublished(f.rank) {
+			f.rank = rank
+			f.spendBudget(1)
+			isKept := !f.isReduced || member < reducedFarMembers
+			if !f.hasBudget() || isKept && !f.fillSlot(makeSlotID(member, f.direction)) {
 				return false
 			}
 		}
+		f.rank = f.countRanks()
 		if f.group.runningCount > 0 {
 			return false
 		}
-		f.level, f.direction, f.member = f.level+int(f.direction), f.direction.getOpposite(), 0
+		f.level, f.direction, f.rank = f.level+int(f.direction), f.direction.getOpposite(), 0
 	}
 	return true
 }
 
 // fillSlot starts a task if the slot needs one at the current level. It returns false if that must wait.
-func (f *farLinker) fillSlot(id slotID, memberCount int) bool {
+func (f *farLinker) fillSlot(id slotID) bool {
 	searchedLevels, levelBit := &f.slots.slots[id].searchedLevels, uint16(1)<<f.level
-	switch turn := (2*(f.level-1)+int(f.direction))*memberCount + f.member; {
+	switch {
 	case f.claimKnownEntry(id, f.level):
 		*searchedLevels &^= levelBit
 	case *searchedLevels&levelBit != 0:
 	case f.skipCount+1 < 1<<min(max(f.missCount-toleratedMissCount, 0), maxSkipExponent):
 		f.skipCount++
-	case !f.pollTurn(f.schedule, turn, 2*(len(f.selector.offsets)-1)*memberCount) || !f.pollCapacity():
+	case !f.pollTurn(f.schedule, f.getProgress()) || !f.pollCapacity():
 		return false
 	default:
 		f.startTask(id)
 	}
 	return true
+}
+
+// getProgress returns the share of the pass that is done.
+func (f *farLinker) getProgress() float64 {
+	turnCount := float64(2*(f.level-1)+int(f.direction)) + float64(f.rank)/float64(f.countRanks())
+	return turnCount / float64(2*(len(f.selector.offsets)-1))
 }
 
 func (f *farLinker) pollCapacity() bool {
@@ -161,9 +167,6 @@ func (f *farLinker) startTask(id slotID) {
 func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 	own, direction := f.slots.getOwner(id), id.getSide()
 	f.spendBudget(entryCost)
-	if !f.members.isPublished(own) || level >= len(f.selector.offsets) {
-		return true
-	}
 	if f.selector.offsets[level] == backupOffset {
 		return f.claimBackup(id)
 	}
@@ -189,7 +192,7 @@ func (f *farLinker) claimBackup(id slotID) bool {
 	if f.members.isBulk() {
 		maxGap = f.selector.getNearReach()
 	}
-	for second := range f.walkTable(&f.table.routes, nearest.Account, id.getSide()) {
+	for second := range f.table.walkStored(nearest.Account, id.getSide()) {
 		if !f.table.isLive(second) {
 			if second.Flags&route.Ring != 0 { // the backup that an earlier search found has failed
 				f.slots.slots[id].searchedLevels &^= backupLevelBit

@@ -21,7 +21,9 @@ type memberSet struct {
 	accounts   []graph.Index // by member index; noAccount after removal
 	indexes    map[graph.Index]int32
 	unresolved []identity.AccountID // hosted accounts that have not been searched in the snapshot
-	published  route.Table          // the published members alone, each with its rank in place of its angle
+	// published holds the published members alone, each with its rank as the Angle and its member index
+	// as the Host. Loops over all members use this order, in which they read the route table sequentially.
+	published route.Table
 }
 
 // resolveAccounts turns hosted accounts into members, and reports whether none is left.
@@ -52,7 +54,7 @@ func (s *memberSet) isPublished(account graph.Index) bool {
 	if account == noAccount {
 		return false
 	}
-	_, isPublished := s.published.Get(s.getKey(account))
+	_, isPublished := s.published.GetStored(s.getKey(account))
 	return isPublished
 }
 
@@ -70,14 +72,14 @@ func (s *memberSet) getKey(account graph.Index) geometry.Address {
 }
 
 func (s *memberSet) markPublished(account graph.Index) {
-	s.published.Put(route.Entry{Account: account, Address: s.getKey(account)})
+	s.published.Put(route.Entry{Account: account, Address: s.getKey(account), Host: route.Host(s.indexes[account])})
 }
 
-// listRanks yields the ranks of the published members from startRank on, in ascending order.
-func (s *memberSet) listRanks(startRank int) iter.Seq[int] {
-	return func(yield func(int) bool) {
+// listPublished yields the rank and the index of each published member from startRank on, by rising rank.
+func (s *memberSet) listPublished(startRank int) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
 		for entry := range walkFromCursor(&s.published, uint64(startRank)) {
-			if !yield(int(entry.Address.Angle)) {
+			if !yield(int(entry.Address.Angle), int(entry.Host)) {
 				return
 			}
 		}

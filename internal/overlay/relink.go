@@ -1,11 +1,9 @@
 package overlay
 
 import (
-	"iter"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -42,8 +40,8 @@ type relinker struct {
 	memberCount  int // that are relinked; later ones join
 	copySource   *slotTable
 	copyCursor   uint64 // an angle, or above all of them
-	carriedCount int    // slots that carrySlot has seen
-	missingCount int    // those of them that it could not settle
+	carryRank    int    // of the next member whose slots are carried over
+	missingCount int    // slots that could not be
 	scanCursor   int    // counts the clockwise slots, then the counterclockwise slots
 	schedule     period
 }
@@ -65,21 +63,16 @@ func (r *relinker) copyBase(base *slotTable) bool {
 		r.copyEntry(base, entry)
 		r.copyCursor = uint64(entry.Address.Angle) + 1
 	}
-	for ; r.carriedCount < 2*r.memberCount && r.hasBudget(); r.carriedCount++ {
-		r.missingCount += countTrue(!r.carrySlot(base, slotID(r.carriedCount)))
+	for rank, member := range r.members.listPublished(r.carryRank) {
+		if !r.hasBudget() {
+			return false
+		}
+		for direction := range sideCount {
+			r.missingCount += countTrue(!r.carrySlot(base, makeSlotID(member, direction)))
+		}
+		r.carryRank = rank + 1
 	}
 	return r.hasBudget()
-}
-
-// walkFromCursor yields the stored entries whose angle is at least cursor, in ascending order.
-func walkFromCursor(table *route.Table, cursor uint64) iter.Seq[route.Entry] {
-	return func(yield func(route.Entry) bool) {
-		for entry := range table.WalkStored(geometry.Angle(cursor), true) {
-			if uint64(entry.Address.Angle) < cursor || !yield(entry) {
-				return
-			}
-		}
-	}
 }
 
 // copyEntry carries an entry over, verified or not, so an epoch change needs no new advertisement.
@@ -101,9 +94,6 @@ func (r *relinker) copyEntry(base *slotTable, entry route.Entry) {
 // and that entry's relay has one for the member. It reports whether it did.
 func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 	own, direction := r.slots.getOwner(id), id.getSide()
-	if own == noAccount {
-		return true
-	}
 	r.spendBudget(3 * entryCost)
 	candidate, gap, exists := r.slots.findCandidate(id)
 	if !exists || gap > maxCarriedGap {
@@ -143,7 +133,7 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 
 // getMissingShare returns the share of the slots that were not carried over.
 func (r *relinker) getMissingShare() float64 {
-	return float64(r.missingCount) / float64(max(r.carriedCount, 1))
+	return float64(r.missingCount) / float64(max(2*r.memberCount, 1))
 }
 
 // startScans queues the slots that were not carried over, and reports whether all have been queued.
@@ -160,7 +150,7 @@ func (r *relinker) startScans() bool {
 		if r.slots.getOwner(id) == noAccount || isAgreed {
 			continue
 		}
-		if r.role == roleUpcoming && !r.pollTurn(r.schedule, r.scanCursor, 2*r.memberCount) {
+		if r.role == roleUpcoming && !r.pollTurn(r.schedule, float64(r.scanCursor)/float64(2*r.memberCount)) {
 			return false
 		}
 		if r.selector.estimateGap(2) > maxScannedRanks {

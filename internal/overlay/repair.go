@@ -29,8 +29,8 @@ type repairer struct {
 
 	group        taskGroup
 	recheckAt    clock.Instant
-	recheckCount int // slots that the running recheck has still to visit
-	cursor       slotID
+	isRechecking bool
+	recheckRank  int // of the next member
 }
 
 // scheduleRecheck has every slot compared with the table, after hosts have failed or returned.
@@ -44,16 +44,29 @@ func (r *repairer) hasCapacity() bool { return r.tasks.hasCapacity(&r.group, r.t
 // advance holds back a long queue during exchanges, which settle most of its slots.
 func (r *repairer) advance(isExchanging bool) {
 	r.slots.retryDeferredSlots()
-	if r.pollTimer(r.recheckAt) {
-		r.recheckAt, r.recheckCount = clock.Never, len(r.slots.slots)
-	}
-	for ; r.recheckCount > 0 && r.hasBudget(); r.recheckCount-- {
-		r.cursor = (r.cursor + 1) % slotID(len(r.slots.slots))
-		r.recheckSlot(r.cursor)
-	}
+	r.recheckSlots()
 	if !isExchanging || r.slots.queue.Len() < r.tasks.getWindow() {
 		r.startRepairs()
 	}
+}
+
+func (r *repairer) recheckSlots() {
+	if !r.isRechecking && r.pollTimer(r.recheckAt) {
+		r.recheckAt, r.isRechecking, r.recheckRank = clock.Never, true, 0
+	}
+	if !r.isRechecking {
+		return
+	}
+	for rank, member := range r.members.listPublished(r.recheckRank) {
+		if !r.hasBudget() {
+			r.recheckRank = rank
+			return
+		}
+		r.recheckSlot(makeSlotID(member, clockwise))
+		r.recheckSlot(makeSlotID(member, counterclockwise))
+	}
+	r.isRechecking = false
+	r.wakeAt(r.recheckAt)
 }
 
 func (r *repairer) startRepairs() {
@@ -66,7 +79,7 @@ func (r *repairer) startRepairs() {
 func (r *repairer) recheckSlot(id slotID) {
 	current := r.slots.slots[id]
 	r.spendBudget(1)
-	if r.slots.getOwner(id) == noAccount || current.flags&slotPending != 0 || current.flags&(slotPassive|slotDeferred) == slotPassive {
+	if current.flags&slotPending != 0 || current.flags&(slotPassive|slotDeferred) == slotPassive {
 		return
 	}
 	former := r.hosts.byID[current.host]

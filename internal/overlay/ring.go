@@ -101,11 +101,15 @@ func (r *epochRing) getAccountAtGap(from graph.Index, gap int, direction side) g
 	return r.epoch.Addresses.AccountAtRank((r.epoch.Addresses.Rank(from) + gap) % r.countRanks())
 }
 
-// walkTable yields the entries of table after from in direction, nearest first, and from's own entry last.
-func (r *epochRing) walkTable(table *route.Table, from graph.Index, direction side) iter.Seq[route.Entry] {
-	angle := r.getAddress(from).Angle + 1
-	if direction == counterclockwise {
-		angle -= 2
+// walkFromCursor yields the stored entries of table whose angle is at least start, in ascending order.
+func walkFromCursor(table *route.Table, start uint64) iter.Seq[route.Entry] {
+	return func(yield func(route.Entry) bool) {
+		cursor, minAngle := table.Seek(geometry.Angle(start), true), start
+		for entry, exists := cursor.Next(); exists && uint64(entry.Address.Angle) >= minAngle; entry, exists = cursor.Next() {
+			if !yield(entry) {
+				return
+			}
+			minAngle = uint64(entry.Address.Angle) + 1
+		}
 	}
-	return table.WalkStored(angle, direction == clockwise)
 }

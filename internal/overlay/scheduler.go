@@ -92,9 +92,9 @@ type period struct {
 	duration time.Duration
 }
 
-// pollTurn is pollTimer for the item at index among count items that are spread over span.
-func (s *scheduler) pollTurn(span period, index, count int) bool {
-	return s.pollBatch(span.start.Add(span.duration * time.Duration(index) / time.Duration(count)))
+// pollTurn is pollTimer for the work that follows progress, a share of all that is spread over span.
+func (s *scheduler) pollTurn(span period, progress float64) bool {
+	return s.pollBatch(span.start.Add(time.Duration(float64(span.duration) * progress)))
 }
 
 // pollBatch is pollTimer for the start of the batch in which deadline falls.

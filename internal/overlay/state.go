@@ -137,11 +137,11 @@ func (e *epochState) getAdvertisedShare(peer *peerState) int {
 }
 
 // hasRoomFor reports whether peer may get another advertised entry. Until the next sweep, new peers
-// may take the table a quarter over its limit. A pinned peer gets one entry whatever the limits, or
+// may take the table to twice its limit. A pinned peer gets one entry whatever the limits, or
 // a relay without accounts could not route.
 func (e *epochState) hasRoomFor(peer *peerState) bool {
 	counts, limit := e.table.getHostCounts(peer.host), e.getAdvertisedLimit()
-	return int(counts[entryAdvertised]) < e.getAdvertisedShare(peer) && int(e.table.counts[entryAdvertised])-limit < limit/4 ||
+	return int(counts[entryAdvertised]) < e.getAdvertisedShare(peer) && int(e.table.counts[entryAdvertised])-limit < limit ||
 		peer.isPinned() && counts.sumAll() == 0
 }
 

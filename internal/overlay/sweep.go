@@ -48,6 +48,17 @@ func (s *sweeper) scheduleSweep(delay time.Duration) {
 	}
 }
 
+// enforceLimit schedules a sweep if there are too many advertised entries, before new peers find no room.
+func (s *sweeper) enforceLimit() {
+	switch excess := int(s.table.counts[entryAdvertised]) - s.getAdvertisedLimit(); {
+	case s.isRunning || excess <= 0:
+	case excess > s.getAdvertisedLimit()/2:
+		s.startAt = min(s.startAt, s.startTimer(batchInterval))
+	default:
+		s.scheduleSweep(time.Second)
+	}
+}
+
 func (s *sweeper) sweepNow() { s.startAt = s.startTimer(0) }
 
 func (s *sweeper) advance() {

@@ -115,7 +115,7 @@ func (v *view) isSettled() bool {
 
 // hasUrgentWork reports whether messages may be waiting for work on nearest entries.
 func (v *view) hasUrgentWork() bool {
-	return v.role != roleUpcoming && (!v.isBuilt || !v.joiner.isIdle() || v.repairer.recheckCount > 0 || !v.exchanger.matcher.isIdle())
+	return v.role != roleUpcoming && (!v.isBuilt || !v.joiner.isIdle() || v.repairer.isRechecking || !v.exchanger.matcher.isIdle())
 }
 
 func (v *view) resolveMembers() bool {
@@ -180,10 +180,11 @@ func (v *view) advanceBackground() {
 	if v.follows.advance() {
 		v.sweeper.sweepNow()
 	}
-	v.sweeper.advance()
-	if !v.exchanger.pollBusy() {
-		v.far.advance()
+	if v.exchanger.pollBusy() || !v.isBuilt && v.members.isBulk() && v.role != roleUpcoming || !v.exchanger.matcher.offerFarRanks() {
+		return
 	}
+	v.sweeper.advance()
+	v.far.advance()
 }
 
 func (v *view) setReduced(isReduced bool) {
@@ -266,7 +267,5 @@ func (v *view) offerEntry(peer *peerState, account graph.Index, flags route.Flag
 	if isAdmitted || !peer.host.isDistrusted() {
 		v.slots.considerContact(contact{account, v.dialer.getPeerAddress(peer)})
 	}
-	if int(v.table.counts[entryAdvertised]) > v.getAdvertisedLimit() {
-		v.sweeper.scheduleSweep(time.Second)
-	}
+	v.sweeper.enforceLimit()
 }

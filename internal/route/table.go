@@ -40,8 +40,8 @@ type Host uint32
 // Self is the Host of this relay's own accounts.
 const Self Host = 0
 
-// Unbound is the Peer of a Host that has no link. Its entries are dormant: only GetStored and
-// WalkStored return them.
+// Unbound is the Peer of a Host that has no link. Its entries are dormant: only GetStored,
+// FindAround and a Cursor return them.
 const Unbound link.Peer = math.MaxUint32
 
 // Table is a set of entries in ring order. Angles are unique within an epoch, so the angle is
@@ -234,21 +234,47 @@ func (t *Table) All() iter.Seq[Entry] { return t.Clockwise(0) }
 
 // Clockwise yields every entry once in order of rising angle, starting at start inclusive.
 func (t *Table) Clockwise(start geometry.Angle) iter.Seq[Entry] {
-	return t.walk(start, clockwise, false)
+	return t.walk(start, clockwise)
 }
 
 // Counterclockwise yields every entry once in order of falling angle, starting at start inclusive.
 func (t *Table) Counterclockwise(start geometry.Angle) iter.Seq[Entry] {
-	return t.walk(start, counterclockwise, false)
+	return t.walk(start, counterclockwise)
 }
 
-// WalkStored is Clockwise or Counterclockwise with the dormant entries.
-func (t *Table) WalkStored(start geometry.Angle, isClockwise bool) iter.Seq[Entry] {
-	step := counterclockwise
-	if isClockwise {
-		step = clockwise
+// Cursor is a position in a walk round the ring. Inserting or deleting an entry invalidates it.
+type Cursor struct {
+	table          *Table
+	at             position
+	step           direction
+	remainingCount int
+}
+
+// Seek starts a walk over every entry, dormant ones included, at start inclusive. Unlike an
+// iterator, a Cursor never allocates.
+func (t *Table) Seek(start geometry.Angle, isClockwise bool) Cursor {
+	if t.entryCount == 0 {
+		return Cursor{}
 	}
-	return t.walk(start, step, true)
+	at, found := t.locate(start)
+	if isClockwise {
+		return Cursor{t, at, clockwise, t.entryCount}
+	}
+	if !found {
+		at.offset--
+	}
+	return Cursor{t, at, counterclockwise, t.entryCount}
+}
+
+// Next returns the next entry, or false after a whole turn.
+func (c *Cursor) Next() (Entry, bool) {
+	if c.remainingCount == 0 {
+		return Entry{}, false
+	}
+	c.at = c.table.wrap(c.at)
+	entry := c.table.unpack(c.table.getChunk(c.at.chunk).entries[c.at.offset])
+	c.at.offset, c.remainingCount = c.at.offset+int(c.step), c.remainingCount-1
+	return entry, true
 }
 
 // direction is the step between consecutive positions of a walk round the ring.
@@ -259,22 +285,13 @@ const (
 	counterclockwise direction = -1
 )
 
-func (t *Table) walk(start geometry.Angle, step direction, includesDormant bool) iter.Seq[Entry] {
+func (t *Table) walk(start geometry.Angle, step direction) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if t.entryCount == 0 {
-			return
-		}
-		at, found := t.locate(start)
-		if !found && step == counterclockwise {
-			at.offset--
-		}
-		for range t.entryCount {
-			at = t.wrap(at)
-			entry := t.unpack(t.getChunk(at.chunk).entries[at.offset])
-			if (includesDormant || entry.Peer != Unbound) && !yield(entry) {
+		cursor := t.Seek(start, step == clockwise)
+		for entry, exists := cursor.Next(); exists; entry, exists = cursor.Next() {
+			if entry.Peer != Unbound && !yield(entry) {
 				return
 			}
-			at.offset += int(step)
 		}
 	}
 }
