@@ -197,7 +197,7 @@ func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64)
 		c.addBytes(f, 0, byteCount)
 	}
 	if d.state != StateOpen {
-		d.outage.probedAt = now
+		d.outage.probedAt, d.outage.isHinted = now, false
 		d.outage.probeCount++
 		c.scheduleProbe(d)
 	}

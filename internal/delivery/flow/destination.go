@@ -44,6 +44,7 @@ type Destination struct {
 type outage struct {
 	startedAt         clock.Instant
 	probedAt, probeAt clock.Instant // of the latest and the next probe
+	isHinted          bool          // a return hint has come since probedAt
 	probeCount        int
 	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
 	index             int         // in outageSet.destinations

@@ -183,6 +183,7 @@ func TestDestinationPassesThroughEveryState(t *testing.T) {
 	expectBetween(t, "absent destinations", r.Status().AbsentDestinations, 1, 1)
 
 	r.RecordReturnHint(r.now, d)
+	r.RecordFailure(r.now, f, r.now, FailureAbsent) // of a probe from before the hint
 	expectState(StateProbing)
 	r.now = r.now.Add(minProbeInterval)
 	expectBetween(t, "probes after the hint", r.runRoundTrips(1, 100*time.Millisecond), 1, 1)

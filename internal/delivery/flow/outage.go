@@ -72,8 +72,9 @@ func selectState(failure Failure) State {
 }
 
 // recordProbeFailure keeps an early probe that advanceProbe has scheduled, unless the state changes.
+// A hint can overtake the failure of an earlier probe, and no second hint would follow.
 func (c *Controller) recordProbeFailure(d *Destination, failure Failure) {
-	if state := selectState(failure); state != d.state {
+	if state := selectState(failure); state != d.state && !d.outage.isHinted {
 		c.outages.setState(d, state)
 		c.scheduleProbe(d)
 	}
@@ -107,6 +108,7 @@ func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destinatio
 func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 	if d.state != StateOpen {
 		c.outages.setState(d, StateProbing)
+		d.outage.isHinted = true
 		c.advanceProbe(now, d, minProbeInterval)
 	}
 }

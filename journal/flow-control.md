@@ -1,0 +1,94 @@
+# One owner for the decision to send
+
+## Problem
+
+At `2d12b00` a request passed seven gates: the pair's window, its deferral, the relay's pacer, the destination's credit, the retry
+budget, three probe budgets and the expedite bypass. Thirteen flags, written from eleven files, said which applied. A review's
+ablation showed that ten mechanisms could go together with no loss, and that three were essential: the pacer, the credit and the
+"queued" report. All figures here are simulated unless they say otherwise, with the plans of `internal/sim/overload_test.go`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One window over every request | Not built. The congestion signal is shared by all links and decays over seconds. A relay that does not cause it would shrink its window to one request and refuse its own clients. |
+| A window over every request, sized as throughput times a target delay | Not built. It needs no signal, but a large relay's step from idle to its peak would wait for several round trips. |
+| Credit from the recipient in each answer, as in Homa | Not built. Nearly all traffic of a hot recipient is a sender's only message, which no credit can precede. |
+| The relay's queue holds senders, with destinations as gates | Not built. A flow that passes its destination's gate and then waits for the relay needs a reservation, or all flows wake at once. |
+| **Urgent requests pass; the rest wait in a queue of destinations, each with a queue of flows** | Chosen (`b2fcb7d`). Fairness between senders comes from their allowance of urgent bytes and from the log queue. |
+
+The result is `delivery/flow`, which cannot reach the engine. The hot recipient detector, the commit delays, prefetching, the retry
+budget, the probe budgets, `inheritSlowdown` and `ratelimit.Pacer` were deleted, and three settings with them.
+
+## Old and new
+
+Three seeds each, with both designs on the same transport, shortly before `b2fcb7d`.
+
+| Plan | Old | New |
+|---|---|---|
+| Healthy backlog, s | 6.2, 5.3, 5.0 | 7.0, 6.0, 7.2 |
+| Saturated with a long queue: redundant copies | 480, 366, 334 | 198, 102, 117 |
+| Saturated with loss: copies | 1,961, 1,521, 1,599 | 1,233, 811, 1,182 |
+| Hot recipient returns: s; copies | 47, 44, 48; 44, 44, 119 | 50, 44, 49; 28, 23, 19 |
+| Hot recipient pauses: copies | 75, 68, 49 | 74, 90, 65 |
+| Large relay pauses for 30 s: sends refused | 4,052, 3,596, 3,506 | 0, 0, 0 |
+| Three times the capacity: deliveries a second; copies | 768, 791, 730; 1,135, 691, 940 | 769, 795, 780; 172, 226, 131 |
+
+So the smaller design is about as fast, sends fewer copies, and is a second slower on a healthy backlog.
+
+Two later changes elsewhere moved these figures. With the transport's delay-based window (`574f229`), the link to a replica falls to its
+minimum on a saturated machine, commits lag by 5 s, and the overload plan's tail grew from 3 to 12 s. With learned routes (`6b64c50`), the paused hot
+recipient's p99 doubled. I presume that more direct links share fewer datagrams, which is all that this plan limits.
+
+## What each part gains
+
+At `270e681`, with one part disabled at a time. Three seeds.
+
+| Disabled | Plan | With it | Without it |
+|---|---|---|---|
+| The relay's window | Saturated, long queue: copies; refusals | 110, 36, 64; 0 | 5,675, 2,992, 3,256; 633, 255, 356 |
+| | Saturated, loss: copies; p99, s | 1,255, 609, 1,026; 2.5, 1.7, 1.8 | 7,753, 7,196, 7,136; 6.6, 6.4, 6.0 |
+| The destination's window | Hot recipient returns: copies | 19, 18, 21 | 72, 67, 94 |
+| | 16 MB out; in over 5 Mbit/s: the others' p99, s | 1.1, 1.2, 1.2; 0.5, 0.4, 0.5 | 3.6, 1.4, 1.2; 0.7, 1.0, 0.7 |
+| Urgent requests | Saturated, long queue: p99, s | 3.3, 1.8, 1.7 | 10.1, 9.3, 9.2 |
+| | Partition: refusals | 0 | 631, 639, 315 |
+| Congestion in the timeout | Saturated, long queue: copies | 110, 36, 64 | 200, 152, 176 |
+| The "queued" report | Hot recipient pauses: copies; p99, s | 120, 209, 181; 2.8, 3.5, 3.2 | 317, 426, 395; 3.7, 4.5, 4.3 |
+| Early probes after a return | Partition, s | 4.1, 4.5, 4.1 | 76, 105, 107; after the fix below 7.1, 5.3 |
+
+The destination's window no longer shortens the hot recipient's return, since the relay's window now shrinks on "queued" reports too.
+That shrinking has no ablation of its own beyond a unit test.
+
+## What failed
+
+- **Bytes released without their request.** The first version counted a flow's bytes in flight and let any answer release scheduled
+  bytes first. A flow that began with 8 urgent requests then kept 8 more than its window in flight for good. On a slow link the other
+  accounts waited 2 to 4 s. Each request now has a ticket (`d543cd6`).
+- **A lost timer.** An answer "held" for a message that had just been marked lost left its conversation without a timeout. One message in
+  one seed arrived after 262 s. A seeded test now checks that everything arrives soon after loss ends (`0ee2fd6`).
+- **A hint that overtakes a report.** The ablation of early probes showed 4 of 3,790 destinations waiting two minutes. I expected lost hints,
+  but each had got one. The report of absence for an earlier probe came after it, and restored the long backoff. The early probes had hidden that.
+- **Samples from a pause.** Answers that a relay read after its own pause of 30 s gave timeouts of 10 s, and a few messages took 29 s. Samples
+  above 10 s are dropped, and deviation raises a timeout to 4 s at most.
+- **A timeout of 4 s after a "queued" report.** It halved the copies at a paused hot recipient (33, 61, 45), but a relay that drops
+  messages and reports them as queued then held a busy pair's p99 at 3.7 s, against a limit of 2 s. The report replaces one timeout, as before.
+- **128 KiB of urgent bytes for each sender.** One pair that stepped to 5,000 messages a second at 320 ms had delivered 1,911 of its first
+  5,000 after 1.45 s. The log queue protects the sender's own uplink, so the allowance is 512 KiB for a flow.
+
+## A hot recipient on real processes
+
+48 relays at 80 ms send 7,200 or 9,600 messages a second, nearly all from new pairs, to 2,000 accounts of one relay on one core. It is paused for 1 s. As in
+[queue-reports.md](queue-reports.md), the build ignores samples above 450 ms in the relay's estimator, so that no sender learns the delay. A quiet machine, three runs
+of `deb7df9` with that change:
+
+| Messages a second | Core used | Copies | Seconds with a p99 above 500 ms | Refused |
+|---|---|---|---|---|
+| 7,200 | 0.55 to 0.63 | 1.0, 1.2, 1.0% | 1, 2, 1 | 0 |
+| 9,600 | 0.69 to 0.79 | 1.0, 1.9, 1.0% | 3, 7, 4 | 0 |
+
+Those counts include the first second. No run had a storm. Before that, on a shared machine, a relay that got a third of a core for half a core of work rejected 418,000
+requests for 150,000 messages: the agreement queue held 0.3 to 0.6 s of the peak, and each "busy" was retried after 600 ms. So the queue now holds 32 MiB, "busy" counts
+as "queued", and a backlogged log is reported too (`02a7e04`). Those three were not measured apart.
+
+I also let the last hop report from 300 ms of round trip plus send backlog, instead of 500 ms of round trip. It saved 6 to 13% of the copies in simulation. On real
+processes it was worse in all three runs, but the host took 4 to 400 times more CPU from those, so that shows nothing. It was dropped.
