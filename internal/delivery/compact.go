@@ -18,7 +18,10 @@ const (
 	compactionStepInterval = time.Millisecond
 	examineCost            = 16   // of examining one item, relative to copying one byte
 	readCost               = 1024 // of reading one record
-	// Compaction pauses while the log is backlogged, so that it does not delay messages.
+	// Copies share one queue to the replicas with messages, and a burst would wait for the link's window to
+	// grow. So a pass copies as much as is appended meanwhile, which keeps up with a log that is half dead,
+	// and minCompactionRate more. It pauses while the log is backlogged.
+	minCompactionRate    = 2 << 20 // bytes a second
 	compactionBackoff    = 10 * time.Millisecond
 	fullLogPassInterval  = time.Second
 	compactionErrorPause = 10 * time.Second
@@ -52,6 +55,9 @@ type compactor struct {
 
 	budget       int            // what remains of compactionStepCost
 	lastPosition store.Position // of the latest copy
+	credit       int64          // bytes that may be copied
+	creditedEnd  store.Position // the log's end after the last step
+	creditedAt   clock.Instant
 
 	// The position of the walk.
 	index    uint64
@@ -116,6 +122,7 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 		c.mark, c.marks = c.marks[0], c.marks[1:]
 	}
 	c.phase, c.stepAt, c.index, c.stamp, c.measuredBytes = phaseAccounts, now, 0, protocol.Sequence{}, 0
+	c.credit, c.creditedEnd, c.creditedAt = compactionStepCost, end, now
 }
 
 // offerMark adds a record boundary to the candidate marks if it is at least span after the last.
@@ -132,18 +139,30 @@ func (c *compactor) offerMark(start, boundary store.Position) (span store.Positi
 	return span
 }
 
+// addCompactionCredit sets no rate once space is short.
+func (c *compactor) addCompactionCredit(now clock.Instant) {
+	end := c.log.End()
+	c.credit += int64(end-c.creditedEnd) + int64(now.Sub(c.creditedAt).Seconds()*minCompactionRate)
+	if c.credit > compactionStepCost || int64(end-c.log.Start()) > c.log.GetCapacity()/2 {
+		c.credit = compactionStepCost
+	}
+	c.creditedEnd, c.creditedAt = end, now
+}
+
 func (c *compactor) stepCompaction(now clock.Instant) {
-	if c.log.IsBacklogged(now) {
+	c.addCompactionCredit(now)
+	if c.log.IsBacklogged(now) || c.credit <= 0 {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
 	emit := func(copied *record.Record) {
 		c.lastPosition = c.events.appendRecord(now, copied, false)
 		c.budget -= len(c.buffers.write)
+		c.credit, c.creditedEnd = c.credit-int64(len(c.buffers.write)), c.log.End()
 		c.counters.compactedBytes.Add(len(c.buffers.write))
 	}
 	c.stepAt = now.Add(compactionStepInterval)
-	for c.budget = compactionStepCost; c.budget > 0 && c.phase != phaseCommit; c.budget -= examineCost {
+	for c.budget = compactionStepCost; c.budget > 0 && c.credit > 0 && c.phase != phaseCommit; c.budget -= examineCost {
 		if err := c.compactNextItem(now, emit); err != nil {
 			c.logger.Error("log compaction failed", "error", err)
 			c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, now.Add(compactionErrorPause)
