@@ -13,20 +13,27 @@ import (
 // One is too few: if it lost its disk, it would answer a restore as if the log had never moved.
 const confirmationCount = 2
 
-// announcer is the state of having each membership confirmed. Only an established relay may be the
-// primary, so every earlier membership names a relay that leads to it.
+// announcer is the state of having each membership confirmed, which makes every start from an earlier
+// one learn of it. A start that hears from all named relays learns of it from established ones. A start
+// that uses statements learns of it from active ones, or from a write quorum.
 type announcer struct {
-	isConfirmationAwaited bool // a newcomer has qualified as the primary
-	isConfirmationUnsaved bool // the register lists newcomers that have been confirmed since
+	isConfirmationAwaited bool // by a member that would otherwise be an active primary
+	isConfirmationUnsaved bool // the register has the membership as it was before its confirmation
 
-	first   confirmation     // of the latest membership that has one
-	refuser identity.RelayID // an established relay that had no room for the log during a blocked failover
+	confirmedVersion version // of confirmations
+	confirmations    []confirmation
+	soleConfirmer    identity.RelayID // the last one that was made a member
+	refuser          identity.RelayID // a sole confirmer that had no room for the log
 }
 
 type confirmation struct {
 	relay      member
-	version    version
+	isActive   bool
 	receivedAt clock.Instant
+}
+
+func (m *membership) needsConfirmation() bool {
+	return len(m.newcomers)+len(m.departed) > 0 || m.hasUnconfirmedToken()
 }
 
 // announceMembership sends the membership to every witness that lacks it. They are asked to confirm
@@ -35,20 +42,20 @@ type confirmation struct {
 func (o *owner) announceMembership(now clock.Instant) {
 	healthyCount := 0
 	for _, r := range o.remotes {
-		if r.isMember && r.failedSince == 0 && !r.stream.isOverdue && o.membership.isEstablished(r.id) {
+		if r.isMember && r.failedSince == 0 && !r.stream.isOverdue && o.isActive(r.id, r.peer) {
 			healthyCount++
 		}
 	}
-	kind, hasNewcomers := kindAnnounceLazily, len(o.membership.newcomers) > 0
-	needsWitnesses := hasNewcomers && healthyCount < confirmationCount
-	isUrgent := o.phase == phaseFencing || hasNewcomers && o.isConfirmationAwaited ||
+	kind, needsConfirmation := kindAnnounceLazily, o.membership.needsConfirmation()
+	needsWitnesses := needsConfirmation && healthyCount < confirmationCount
+	isUrgent := o.phase == phaseFencing || needsConfirmation && o.isConfirmationAwaited ||
 		needsWitnesses && (healthyCount == 0 || len(o.membership.listEstablished()) < witnessCount)
 	if isUrgent || needsWitnesses {
 		kind = kindAnnounce
 	}
 	for _, w := range o.witnesses {
 		switch {
-		case o.membership.hasMember(w.id):
+		case o.membership.hasMember(w.id), w.isDeparted && kind == kindAnnounceLazily:
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindAnnounceLazily):
@@ -59,33 +66,114 @@ func (o *owner) announceMembership(now clock.Instant) {
 	}
 }
 
-// recordConfirmation takes note that relay has synced the membership of version stored.
-func (o *owner) recordConfirmation(now clock.Instant, relay member, stored version) {
-	m := &o.membership
-	switch {
-	case len(m.newcomers) == 0 || stored != m.version || !m.isEstablished(relay.id):
-	case o.first.version == stored && o.first.relay.id != relay.id, len(m.listEstablished()) < confirmationCount, relay.id == o.refuser:
-		o.confirmNewcomers()
-	case o.first.version != stored:
-		o.first = confirmation{relay, stored, now}
+// recordConfirmation takes note that peer has synced the membership of version stored.
+func (o *owner) recordConfirmation(now clock.Instant, peer link.Peer, stored version) {
+	if stored != o.membership.version || !o.membership.needsConfirmation() {
+		return
+	}
+	if o.confirmedVersion != stored {
+		o.confirmedVersion, o.confirmations = stored, nil
+	}
+	relay := newMember(o.Links.Info(peer))
+	if o.findConfirmation(relay.id) == nil && (o.membership.hasRelay(relay.id) || o.findWitness(peer) != nil) {
+		o.confirmations = append(o.confirmations, confirmation{relay, o.isActive(relay.id, peer), now})
 		o.requestReview()
+	}
+	o.applyConfirmations()
+}
+
+func (o *owner) findConfirmation(id identity.RelayID) *confirmation {
+	index := slices.IndexFunc(o.confirmations, func(c confirmation) bool { return c.relay.id == id })
+	if index < 0 || o.confirmedVersion != o.membership.version {
+		return nil
+	}
+	return &o.confirmations[index]
+}
+
+// countMissingConfirmations returns how many more relays a write quorum needs.
+func (o *owner) countMissingConfirmations() int {
+	return countMissingForWriteQuorum(&o.membership, func(relay member) bool { return o.findConfirmation(relay.id) != nil })
+}
+
+func countMissingForWriteQuorum(m *membership, isPresent func(member) bool) int {
+	return len(slices.DeleteFunc(slices.Concat(m.listDistinctRelays(), m.departed), isPresent)) - (readQuorum - 1)
+}
+
+func (o *owner) applyConfirmations() {
+	established := o.membership.listEstablished()
+	requiredCount, establishedCount, activeCount := min(confirmationCount, max(len(established), 1)), 0, 0
+	for _, relay := range established {
+		c := o.findConfirmation(relay.id)
+		if c == nil {
+			continue
+		}
+		establishedCount++
+		if c.isActive {
+			activeCount++
+		}
+		if relay.id == o.refuser {
+			requiredCount = 1
+		}
+	}
+	switch {
+	case activeCount < requiredCount && (establishedCount == 0 || o.countMissingConfirmations() > 0):
+	case establishedCount >= requiredCount:
+		o.confirmMembership()
+	case len(o.membership.departed) > 0 || o.membership.hasUnconfirmedToken():
+		o.activateRelays()
 	}
 }
 
-// findSoleConfirmer returns the only established relay that a blocked failover has reached. As the
-// primary it needs no confirmation.
+// findSoleConfirmer returns the only active relay that a blocked failover has reached. As the primary
+// it needs no confirmation.
 func (o *owner) findSoleConfirmer(now clock.Instant) (relay member, found bool) {
-	return o.first.relay, o.isFailoverBlocked() && o.first.version == o.membership.version &&
-		!o.membership.hasMember(o.first.relay.id) && o.hasPassed(now, o.first.receivedAt.Add(secondConfirmationTimeout))
+	c := o.findActiveConfirmation()
+	if c == nil || !o.isFailoverBlocked() || o.membership.hasMember(c.relay.id) {
+		return member{}, false
+	}
+	return c.relay, o.hasPassed(now, c.receivedAt.Add(secondConfirmationTimeout))
 }
 
-func (o *owner) confirmNewcomers() {
+func (o *owner) findActiveConfirmation() *confirmation {
+	for _, relay := range o.membership.listEstablished() {
+		if c := o.findConfirmation(relay.id); c != nil && o.isActive(relay.id, o.findPeer(relay.id)) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (o *owner) confirmMembership() {
 	if o.saving != nil {
 		next := &o.saving.membership
 		next.newcomers = slices.DeleteFunc(slices.Clone(next.newcomers), o.membership.hasRelay)
 	}
-	o.membership.newcomers, o.announcer = nil, announcer{isConfirmationUnsaved: true}
+	o.membership.newcomers, o.announcer = nil, announcer{}
+	o.activateRelays()
+}
+
+func (o *owner) activateRelays() {
+	if o.saving != nil && o.saving.membership.version == o.membership.version {
+		o.saving.membership.confirmTokens()
+	}
+	o.membership.confirmTokens()
+	o.isConfirmationUnsaved, o.streamAt = true, 0
 	o.requestReview()
+}
+
+// canConfirm reports whether enough relays are linked to confirm the next membership.
+func (o *owner) canConfirm() bool {
+	isLinked := func(relay member) bool { return o.findPeer(relay.id) != link.NoPeer }
+	linkedCount, activeCount := 0, 0
+	for _, relay := range o.membership.listEstablished() {
+		if isLinked(relay) {
+			linkedCount++
+		}
+		if isLinked(relay) && o.isActive(relay.id, o.findPeer(relay.id)) {
+			activeCount++
+		}
+	}
+	return activeCount >= confirmationCount || linkedCount >= confirmationCount && countMissingForWriteQuorum(&o.membership, isLinked) <= 0
 }
 
 func (o *owner) isFailoverBlocked() bool { return o.isConfirmationAwaited && !o.isPrimaryResponsive() }

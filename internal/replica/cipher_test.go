@@ -99,8 +99,8 @@ func FuzzHandleFrame(f *testing.F) {
 		f.Add(frame)
 	}
 	f.Add(ackFrame{synced: store.MaxPosition}.appendTo(beginFrame(nil, kindAck, 2)))
-	f.Add(configureFrame{version{term: 2 << 32}, 0, 0, []byte("sealed")}.appendTo(beginFrame(nil, kindAnnounce, 0)))
-	f.Add(configureFrame{version{term: 2 << 32}, 0, 0, []byte("sealed")}.appendTo(beginFrame(nil, kindAnnounceLazily, 0)))
+	f.Add(configureFrame{version: version{term: 2 << 32}, sealedMembership: []byte("sealed"), named: []member{{id: c.nodes[0].ID}}}.appendTo(beginFrame(nil, kindAnnounce, 0)))
+	f.Add(configureFrame{version: version{term: 2 << 32}, sealedMembership: []byte("sealed"), named: []member{{id: c.nodes[0].ID}}}.appendTo(beginFrame(nil, kindAnnounceLazily, 0)))
 	f.Add(append(beginFrame(nil, kindLocate, 0), c.nodes[1].ID[:]...))
 	f.Add(appendMember(beginFrame(nil, kindLocation, 0), member{c.nodes[1].ID, c.nodes[1].Endpoint}))
 
@@ -122,7 +122,7 @@ func FuzzDecodeStoredValues(f *testing.F) {
 	f.Add((&membership{members: make([]member, 2), witnesses: make([]member, 1), lineage: history{{1, 0}, {2, 100}}}).encode())
 	f.Add(heldMetadata{sealedMembership: []byte("sealed")}.encode())
 	f.Add(savedState{sealedMembership: []byte("sealed")}.encode())
-	f.Add(witnessState{witnessEntries{{sealedMembership: []byte("sealed")}, {}}, []ownerPrefix{{1, 2}}, make([]witnessedOwner, 1)}.encode())
+	f.Add(witnessState{witnessEntries{{sealedMembership: []byte("sealed")}, {}}, []ownerPrefix{{1, 2}}, []*namingOwner{{statements: make([]signedStatement, 1)}}, tokenSalt{1}, 1}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		checkRoundTrip(t, encoded, decodeWitnessState, witnessState.encode)
 		checkRoundTrip(t, encoded, decodeMembership, func(m membership) []byte { return m.encode() })

@@ -99,10 +99,10 @@ func (l Limits) Validate() error {
 }
 
 type counters struct {
-	ownSyncs, heldSyncs                          *counter.Counter
-	sentBytes, restoredBytes, lateRecords        *counter.Counter
-	recruitments, failovers, probes, slowMembers *counter.Counter
-	expiredLogs, unreliableLogs                  *counter.Counter
+	ownSyncs, heldSyncs                                        *counter.Counter
+	sentBytes, restoredBytes, lateRecords                      *counter.Counter
+	recruitments, failovers, probes, slowMembers, fencedOwners *counter.Counter
+	expiredLogs, unreliableLogs                                *counter.Counter
 
 	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
 	refusedSpread, refusedSpace                                          *counter.Counter
@@ -120,6 +120,7 @@ func registerCounters(set *counter.Set) counters {
 		failovers:          set.Register("replica_failovers"),
 		probes:             set.Register("replica_probes"),
 		slowMembers:        set.Register("replica_slow_members"),
+		fencedOwners:       set.Register("replica_fenced_owners"),
 		expiredLogs:        set.Register("replica_expired_logs"),
 		unreliableLogs:     set.Register("replica_unreliable_logs"),
 		rejectedMalformed:  set.RegisterCause(rejected, "malformed"),

@@ -30,12 +30,15 @@ func (o *owner) connectMember(now clock.Instant, m member, c *connector) {
 
 // locateMember precedes each repeated attempt to connect to an awaited relay, whose endpoint may have
 // changed. A relay that has lost its disk does not contact the owner, and none can if the owner has moved.
+// A named relay also answers with the statement of the awaited one, if it has that.
 func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 	if c.reportedEndpoint.IsValid() {
 		o.Links.Connect(now, c.reportedEndpoint, m.id)
 		c.reportedEndpoint = netip.AddrPort{}
 	}
-	for _, peer := range o.samplePeers(locatePeerCount, func(link.Info) bool { return true }) {
+	isNamed := func(info link.Info) bool { return o.membership.hasRelay(info.Relay) }
+	isUnnamed := func(info link.Info) bool { return !isNamed(info) }
+	for _, peer := range append(o.samplePeers(locatePeerCount, isNamed), o.samplePeers(locatePeerCount, isUnnamed)...) {
 		o.sendFrame(now, peer, append(beginFrame(o.frame, kindLocate, 0), m.id[:]...))
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindRecords, kindNoSpace, kindMachine, kindWitnessing, kindLocation:
+	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindLocation:
 		return true
 	default:
 		return false
@@ -35,13 +35,17 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 		if reader.Finish() == nil {
 			o.handleNoSpace(peer, id)
 		}
-	case kindMachine:
-		if tag := reader.Uint64(); reader.Finish() == nil {
-			o.handleMachine(now, peer, tag)
+	case kindHello:
+		if f := readHelloFrame(reader); reader.Finish() == nil {
+			o.handleHello(now, peer, f)
+		}
+	case kindStatement:
+		if f := readSignedStatement(reader); reader.Finish() == nil {
+			o.handleStatement(f)
 		}
 	case kindWitnessing:
 		if reader.Finish() == nil {
-			o.handleWitnessing(now, peer)
+			o.dismissIfUnnamed(now, peer)
 		}
 	case kindLocation:
 		if located := readMember(reader); reader.Finish() == nil {
@@ -79,9 +83,16 @@ func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind,
 		if f := readFetchFrame(reader); reader.Finish() == nil {
 			s.handleFetch(peer, id, f)
 		}
+	case kindDeposit:
+		var ownerID identity.RelayID
+		reader.Fill(ownerID[:])
+		if f := readSignedStatement(reader); reader.Finish() == nil {
+			s.witnessTable.handleDeposit(now, peer, ownerID, f)
+		}
 	case kindDismiss:
 		if reader.Finish() == nil {
 			s.witnessTable.forgetOwner(s.Links.Info(peer).Relay)
+			s.updateHold(now, peer)
 		}
 	case kindLocate:
 		var relay identity.RelayID

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -37,6 +38,7 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 		(state.registerID == 0 && dataProblem == "" || state.registerID != 0 && state.registerID == o.register.CreationID())
 	o.recovery = recovery{
 		areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm, branchStart: state.branchStart,
+		statements: map[identity.RelayID]statement{},
 	}
 	if keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
 		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
@@ -70,12 +72,12 @@ func (o *owner) findDataProblem(state savedState, lineage history) string {
 // learnMembership takes note of an authentic membership that a replica holds.
 func (o *owner) learnMembership(now clock.Instant, learned membership) {
 	switch {
-	case o.phase == phaseDiscovering && o.membership.isBefore(learned.version):
-		o.adoptMembership(now, learned)
+	case o.phase == phaseDiscovering && (o.membership.isBefore(learned.version) || o.membership.isOutranked(&learned)):
+		o.adoptMembership(now, mergeMemberships(o.membership, learned))
 		o.recovery.areKeysCurrent = false
 		o.requestReview()
 	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
-		o.endRun(learned, cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
+		o.endRun(mergeMemberships(o.membership, learned), cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
 			ErrSuperseded, o.header.term.getGeneration(), learned.term.getGeneration()))
 	case o.isFromOtherBranch(learned.version):
 		o.suspectBranch(now, learned)

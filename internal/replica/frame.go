@@ -26,9 +26,11 @@ const (
 	kindLocation
 	kindAnnounceLazily
 	kindNoSpace
-	kindMachine
+	kindHello
 	kindWitnessing
 	kindDismiss
+	kindDeposit
+	kindStatement
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -61,8 +63,24 @@ func readBatch(reader *wire.Reader) store.Batch {
 	return batch
 }
 
+// helloFrame is the first frame of each end of a link.
+type helloFrame struct {
+	machineTag uint64
+	token      token // for the receiver
+}
+
+func (f helloFrame) appendTo(buffer []byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(buffer, f.machineTag), f.token[:]...)
+}
+
+func readHelloFrame(reader *wire.Reader) helloFrame {
+	f := helloFrame{machineTag: reader.Uint64()}
+	reader.Fill(f.token[:])
+	return f
+}
+
 // maxSealedMembershipSize bounds what an owner can make a replica store outside its log.
-const maxSealedMembershipSize = 4096
+const maxSealedMembershipSize = 6 << 10
 
 // configureFrame gives a replica a membership, and thereby fences all earlier terms. As kindRetire
 // it also deletes the replica's records. As kindAnnounce or kindAnnounceLazily it neither creates
@@ -73,15 +91,18 @@ type configureFrame struct {
 	maxHeldLogs      uint8
 	logBytes         int64 // makes it refuse a new log for which it has no space
 	sealedMembership []byte
+	named            []member // by the membership
+	isRunning        bool     // the owner has no more use for the statements so far
 }
 
 func (f configureFrame) appendTo(buffer []byte) []byte {
-	return wire.AppendBytes(appendPosition(append(appendVersion(buffer, f.version), f.maxHeldLogs), store.Position(f.logBytes)), f.sealedMembership)
+	buffer = appendPosition(append(appendVersion(buffer, f.version), f.maxHeldLogs), store.Position(f.logBytes))
+	return wire.AppendBool(appendMembers(wire.AppendBytes(buffer, f.sealedMembership), f.named), f.isRunning)
 }
 
 func readConfigureFrame(reader *wire.Reader) configureFrame {
-	f := configureFrame{readVersion(reader), reader.Uint8(), int64(readPosition(reader)), reader.Bytes()}
-	if len(f.sealedMembership) == 0 || len(f.sealedMembership) > maxSealedMembershipSize {
+	f := configureFrame{readVersion(reader), reader.Uint8(), int64(readPosition(reader)), reader.Bytes(), readMembers(reader), reader.Bool()}
+	if len(f.sealedMembership) == 0 || len(f.sealedMembership) > maxSealedMembershipSize || len(f.named) > maxMembers+witnessCount {
 		reader.Fail()
 	}
 	return f
@@ -191,15 +212,14 @@ func (r report) isReliable() bool { return r.state == copyRetired || r.state == 
 
 func (r report) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendBytes(append(buffer, byte(r.state)), r.sealedMembership)
-	buffer = appendHistory(appendPosition(appendPosition(appendPosition(buffer, r.start), r.end), r.committed), r.history)
+	buffer = r.extent.appendTo(buffer)
 	return wire.AppendBool(wire.AppendBool(binary.LittleEndian.AppendUint64(buffer, r.fingerprint), r.isSuffix), r.mayHaveEvicted)
 }
 
 func readReport(reader *wire.Reader) report {
-	r := report{state: copyState(reader.Uint8()), sealedMembership: reader.Bytes()}
-	r.start, r.end, r.committed, r.history = readPosition(reader), readPosition(reader), readPosition(reader), readHistory(reader)
+	r := report{state: copyState(reader.Uint8()), sealedMembership: reader.Bytes(), extent: readExtent(reader)}
 	r.fingerprint, r.isSuffix, r.mayHaveEvicted = reader.Uint64(), reader.Bool(), reader.Bool()
-	if r.state > copyComplete || r.start > r.end || r.history.countSpansBefore(r.end) != len(r.history) {
+	if r.state > copyComplete {
 		reader.Fail()
 	}
 	return r

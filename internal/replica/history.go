@@ -91,6 +91,18 @@ type extent struct {
 	committed store.Position
 }
 
+func (e extent) appendTo(buffer []byte) []byte {
+	return appendHistory(appendPosition(appendPosition(appendPosition(buffer, e.start), e.end), e.committed), e.history)
+}
+
+func readExtent(reader *wire.Reader) (e extent) {
+	e.start, e.end, e.committed, e.history = readPosition(reader), readPosition(reader), readPosition(reader), readHistory(reader)
+	if e.start > e.end || e.history.countSpansBefore(e.end) != len(e.history) {
+		reader.Fail()
+	}
+	return e
+}
+
 func (e extent) getSpanEnd(index int) store.Position {
 	if index+1 < len(e.history) {
 		return e.history[index+1].start

@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/blake3"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -60,25 +59,12 @@ func (e *environment) deriveMachineTag(receiver identity.RelayID) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (o *owner) sendMachineTag(now clock.Instant, peer link.Peer) {
-	if o.MachineID != 0 {
-		o.sendFrame(now, peer, binary.LittleEndian.AppendUint64(beginFrame(o.frame, kindMachine, 0), o.deriveMachineTag(o.Links.Info(peer).Relay)))
-	}
-}
-
-func (o *owner) handleMachine(now clock.Instant, peer link.Peer, tag uint64) {
-	if tag != o.deriveMachineTag(o.id) && !o.hasOtherKernel[peer] {
-		o.hasOtherKernel[peer] = true
-		o.considerPeer(now, peer)
-	}
-}
-
 // getMachinePenalty assumes a shared kernel until peer has shown otherwise.
 func (o *owner) getMachinePenalty(peer link.Peer, relay member) (total penalty) {
 	if o.isLocal(relay) {
 		total |= penaltyLocalAddress
 	}
-	if o.MachineID != 0 && !o.hasOtherKernel[peer] {
+	if o.MachineID != 0 && !o.peers[peer].hasOtherKernel {
 		total |= penaltySameKernel
 	}
 	return total

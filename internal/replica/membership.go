@@ -52,9 +52,35 @@ type membership struct {
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
 	// are established. Once one of those has synced this membership, all are.
 	newcomers []identity.RelayID
+	// departed are the established relays that were removed since the last confirmation. They still count
+	// in the size of a write quorum.
+	departed []member
+	tokens   map[identity.RelayID]namedToken // immutable
+	// quorumTerm is the last term that a write quorum stored before its run began (see isOutranked).
+	quorumTerm term
+}
+
+// isOutranked reports whether other describes the log better than m. A start that never finished may
+// have had a higher term than a later one that did not hear of it, but not a higher quorumTerm.
+func (m *membership) isOutranked(other *membership) bool {
+	return m.quorumTerm < other.quorumTerm || m.quorumTerm == other.quorumTerm && m.isBefore(other.version)
+}
+
+// mergeMemberships returns the contents of the better one, with a version that is at least that of each.
+func mergeMemberships(a, b membership) membership {
+	if a.isOutranked(&b) {
+		a, b = b, a
+	}
+	a.term = max(a.term, b.term)
+	return a
 }
 
 func (m *membership) listRelays() []member { return slices.Concat(m.members, m.witnesses) }
+
+// listDistinctRelays lists a relay once, even if it is both a member and a witness.
+func (m *membership) listDistinctRelays() []member {
+	return slices.Concat(m.members, slices.DeleteFunc(slices.Clone(m.witnesses), func(w member) bool { return m.hasMember(w.id) }))
+}
 
 func (m *membership) hasRelay(id identity.RelayID) bool {
 	return m.hasMember(id) || slices.ContainsFunc(m.witnesses, func(other member) bool { return other.id == id })
@@ -64,10 +90,14 @@ func (m *membership) isEstablished(id identity.RelayID) bool {
 	return m.hasRelay(id) && !slices.Contains(m.newcomers, id)
 }
 
-// listEstablished lists a relay once, even if it is both a member and a witness.
 func (m *membership) listEstablished() []member {
-	witnesses := slices.DeleteFunc(slices.Clone(m.witnesses), func(w member) bool { return m.hasMember(w.id) })
-	return slices.DeleteFunc(slices.Concat(m.members, witnesses), func(relay member) bool { return !m.isEstablished(relay.id) })
+	return slices.DeleteFunc(m.listDistinctRelays(), func(relay member) bool { return !m.isEstablished(relay.id) })
+}
+
+func (m *membership) listDeparted(previous *membership) []member {
+	return slices.DeleteFunc(slices.Concat(previous.departed, previous.listEstablished()), func(relay member) bool {
+		return m.hasRelay(relay.id) || previous.primary == noRelay
+	})
 }
 
 // listNewcomers returns nil if previous has no primary, because no start trusts an old copy of it.
@@ -125,10 +155,15 @@ func (m *membership) encode() []byte {
 	for _, relay := range m.listRelays() {
 		buffer = wire.AppendBool(buffer, slices.Contains(m.newcomers, relay.id))
 	}
-	return m.base.appendTo(buffer)
+	buffer = appendMembers(binary.LittleEndian.AppendUint64(m.base.appendTo(buffer), uint64(m.quorumTerm)), m.departed)
+	for _, relay := range m.listRelays() {
+		named := m.tokens[relay.id]
+		buffer = wire.AppendBool(append(buffer, named.token[:]...), named.isUnconfirmed)
+	}
+	return buffer
 }
 
-// decodeMembership also accepts an encoding that ends before the witnesses or the base.
+// decodeMembership also accepts an encoding that ends before the witnesses, the base or the quorum term.
 func decodeMembership(encoded []byte) (membership, error) {
 	reader := wire.NewReader(encoded)
 	m := membership{version: readVersion(&reader), members: readMembers(&reader)}
@@ -144,6 +179,16 @@ func decodeMembership(encoded []byte) (membership, error) {
 	}
 	if reader.Len() > 0 {
 		m.base = readBase(&reader)
+	}
+	m.quorumTerm = m.term
+	if reader.Len() > 0 {
+		m.quorumTerm, m.departed, m.tokens = term(reader.Uint64()), readMembers(&reader), map[identity.RelayID]namedToken{}
+		for _, relay := range m.listRelays() {
+			var named namedToken
+			reader.Fill(named.token[:])
+			named.isUnconfirmed = reader.Bool()
+			m.tokens[relay.id] = named
+		}
 	}
 	return m, reader.Finish()
 }

@@ -41,11 +41,13 @@ func New(config Config) (*Replicator, error) {
 	if config.Limits.RemovedRebootQuorum {
 		config.Logger.Warn("the limit replica.reboot_quorum is ignored, because it could serve an old log; a start after a clean shutdown needs only a quorum anyway")
 	}
-	r := &Replicator{environment: environment{Config: config, counters: registerCounters(config.Counters), freeBytes: config.Limits.MaxLogBytes}, opening: &opening{}}
+	r := &Replicator{environment: environment{
+		Config: config, id: identity.RelayID(config.Key.Public()), counters: registerCounters(config.Counters), freeBytes: config.Limits.MaxLogBytes,
+	}, opening: &opening{}}
 	r.getKeepalive = r.chooseKeepalive
 	r.owner = &owner{
-		environment: &r.environment, id: identity.RelayID(config.Key.Public()), keyring: newKeyring(config.Key),
-		hasOtherKernel: map[link.Peer]bool{}, flushAt: clock.Never, streamAt: clock.Never,
+		environment: &r.environment, keyring: newKeyring(config.Key),
+		peers: map[link.Peer]peerIdentity{}, flushAt: clock.Never, streamAt: clock.Never,
 	}
 	r.service = &service{environment: &r.environment}
 	var err error
@@ -159,6 +161,9 @@ func (r *Replicator) startService(now clock.Instant, isRestored bool) {
 		case h.metadata.isRetired && isRestored:
 			r.service.evictHeldLog(h)
 		}
+	}
+	if isRestored || !r.service.witnessTable.areSaltsCurrent() {
+		r.service.witnessTable.replaceSalts()
 	}
 	if isRestored {
 		r.service.witnessTable.markRestored()

@@ -8,7 +8,6 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -33,7 +32,6 @@ const (
 // and runs only after an event or a timer that could change the outcome.
 type owner struct {
 	*environment
-	id         identity.RelayID
 	keyring    *keyring
 	log        *indexedLog
 	bundles    bundleCache
@@ -51,9 +49,9 @@ type owner struct {
 	sealedMembership []byte
 	saving           *pendingSave // nil unless the register is being written
 
-	remotes        []*remote
-	placement      placement
-	hasOtherKernel map[link.Peer]bool
+	remotes   []*remote
+	placement placement
+	peers     map[link.Peer]peerIdentity
 	witnessSet
 	announcer
 	lastRequestID requestID
@@ -82,6 +80,9 @@ type pendingSave struct {
 }
 
 func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
+
+// hasRecordedRun reports whether the keys directory shows that this run has finished recovery.
+func (o *owner) hasRecordedRun() bool { return o.membership.lineage.getLastTerm() == o.header.term }
 
 func (o *owner) getDeadline() clock.Instant {
 	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())

@@ -113,27 +113,31 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
 	isChanged = isChanged || next.primary != o.membership.primary || next.base != o.membership.base
-	if o.chooseWitnesses(now, &next, isChanged); isChanged || !slices.Equal(next.witnesses, o.membership.witnesses) {
-		next.newcomers = next.listNewcomers(&o.membership)
+	o.chooseWitnesses(now, &next, isChanged)
+	isTokenReplaced, isTokenAdded := o.admitTokens(&next)
+	switch {
+	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.hasPassed(now, o.selectionAt):
+		next.newcomers, next.departed = next.listNewcomers(&o.membership), next.listDeparted(&o.membership)
 		o.saveMembership(next)
-	} else if o.isConfirmationUnsaved {
+	case o.isConfirmationUnsaved:
 		o.saveMembership(o.membership)
 	}
 }
 
-// choosePrimary returns another member than the current primary only if that member is established
+// choosePrimary returns another member than the current primary only if that member is active
 // and has acknowledged every committed record.
 func (o *owner) choosePrimary(c census) identity.RelayID {
 	current := o.findRemoteByID(o.membership.primary)
-	o.placement.preferredPrimary, o.isConfirmationAwaited = noRelay, false
+	o.placement.preferredPrimary, o.isConfirmationAwaited = noRelay, isResponsive(current) && !o.isPrimaryResponsive()
 	for _, r := range slices.Concat(c.caughtUp, c.suffixes) {
 		if r == current || !isResponsive(r) || !r.isCaughtUp() || r.stream.isSuffix() && !o.acceptsSuffixPrimary(r, c) {
 			continue
 		}
-		isPreferred := isResponsive(current) && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
-		isAhead := (!isResponsive(current) || !o.isPrimaryCurrent()) && r.stream.acknowledged > o.getAcknowledged(o.membership.primary)
+		isPreferred := o.isPrimaryResponsive() && o.getMemberCost(r).isMuchBetterThan(o.getMemberCost(current))
+		isAhead := (!o.isPrimaryResponsive() || !o.isPrimaryCurrent()) && r.stream.acknowledged > o.getCountedEnd(o.membership.primary)
 		if (isPreferred || isAhead) && r.stream.acknowledged >= o.getRequiredEnd() {
-			if o.isConfirmationAwaited = !o.membership.isEstablished(r.id); !o.isConfirmationAwaited {
+			o.isConfirmationAwaited = !o.isActive(r.id, r.peer)
+			if !o.isConfirmationAwaited {
 				return r.id
 			}
 		}

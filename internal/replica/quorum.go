@@ -16,7 +16,7 @@ func (o *owner) isAwaited(r *remote) bool {
 	// primary's disk is the one that failed.
 	needsCopy := r.id == o.membership.primary && o.hasRollbackEvidence()
 	if !o.hasAnswered(r) || r.report.mayHaveEvicted {
-		return r.isMember && (needsCopy || o.mayMembershipBeStale())
+		return r.isMember && (needsCopy || o.mayMembershipBeStale()) && !o.isExcused(r.id)
 	}
 	_, isRelated := r.report.findFork(o.membership.lineage)
 	return needsCopy && (r.report.state != copyComplete || !isRelated)
@@ -78,8 +78,8 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 // matters only if a second disk has failed.
 func (o *owner) getDiscoveryTimeout() time.Duration {
 	isStoredByAll := true
-	for _, storedTerm := range o.iterateStoredTerms() {
-		isStoredByAll = isStoredByAll && storedTerm != 0
+	for relay, storedTerm := range o.iterateStoredTerms() {
+		isStoredByAll = isStoredByAll && (storedTerm != 0 || !o.membership.hasRelay(relay.id) || o.isExcused(relay.id))
 	}
 	switch {
 	case !o.recovery.areKeysCurrent || o.recovery.hasRebooted && !isStoredByAll:

@@ -68,6 +68,67 @@ func TestRandomRollbacksAcrossPartitions(t *testing.T) {
 	})
 }
 
+// As above, but with outages and pauses that are long enough for statements, with relays that reboot,
+// and with a calendar that does not order the terms.
+func TestRandomRollbacksAcrossFences(t *testing.T) {
+	runSeeds(t, func(f *faultInjector) {
+		f.addNodes(12 - len(f.nodes))
+		applyToNodes(func(n *node) { n.writeInterval = 0 }, f.nodes)
+		f.waitUntilStable()
+		owner := f.nodes[0]
+		restores := []func(){owner.takeImage()}
+		for range 16 {
+			restores = append(restores, owner.takeImage())
+			f.startWrites(owner)
+			switch f.Random.IntN(6) {
+			case 0:
+				owner.Pause()
+			case 1:
+				owner.stop()
+			case 2:
+				owner.losePower()
+			case 3, 4:
+				restores[max(0, len(restores)-1-f.Random.IntN(3))]()
+			}
+			if f.Random.IntN(3) > 0 {
+				f.partitionRandomly(f.Random.IntN(4))
+				f.RunFor(time.Duration(40+f.Random.IntN(50)) * time.Second)
+			}
+			if rebooted := f.nodes[1+f.Random.IntN(len(f.nodes)-1)]; f.Random.IntN(3) == 0 {
+				rebooted.losePower()
+				rebooted.start()
+			}
+			f.partitionRandomly(f.Random.IntN(9))
+			owner.ClockSkew = time.Duration(f.Random.IntN(100)) * time.Hour
+			switch {
+			case !owner.isAlive || owner.replicator.Err() != nil:
+				owner.start()
+			case !owner.IsRunning():
+				owner.Resume()
+			}
+			f.RunFor(f.chooseDuration(time.Minute) + time.Duration(f.Random.IntN(5))*time.Second)
+		}
+		f.repairAll()
+		if f.RunFor(time.Minute); owner.replicator.Err() != nil {
+			owner.start() // it has heard of an unfinished start with a later term
+		}
+		f.waitUntilStable()
+		if owner.dataLossGeneration != 0 {
+			owner.failTest("a data loss was reported")
+		}
+	})
+}
+
+// partitionRandomly cuts off count nodes other than the first.
+func (f *faultInjector) partitionRandomly(count int) {
+	var unreachable []*simnet.Host
+	for _, index := range f.Random.Perm(len(f.nodes) - 1)[:count] {
+		unreachable = append(unreachable, f.nodes[1+index].Host)
+	}
+	f.Heal()
+	f.Partition(unreachable...)
+}
+
 // Any number of data directories fail together: a relay may need its operator, but it never starts
 // without a committed record and without reporting a data loss.
 func TestRandomFaultsWithManyFailedDisks(t *testing.T) {

@@ -48,6 +48,7 @@ func BenchmarkStartWithRelaysOffline(b *testing.B) {
 					c, nodes := startSparseCluster(b, seed, 400)
 					stopped, offline := nodes[:160], nodes[160:][:4*percent]
 					applyToNodes(stop, stopped)
+					c.RunFor(outageDuration)
 					applyToNodes((*node).stop, offline)
 					applyToNodes((*node).start, stopped)
 					c.RunFor(5 * time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -24,6 +25,7 @@ type recovery struct {
 	closedTerm  term   // of a run that shut down cleanly, until another has finished recovery
 	// branchStart is where the log may leave the one that another run has continued, or 0 (branch.go).
 	branchStart store.Position
+	statements  map[identity.RelayID]statement // by issuer
 
 	isLossAccepted, isFirstStartConfirmed bool // by the operator
 
@@ -39,6 +41,7 @@ type recovery struct {
 func (o *owner) advanceRecovery(now clock.Instant) {
 	switch o.phase {
 	case phaseDiscovering:
+		o.appendStatementTails(now)
 		if o.acceptsReadQuorum() && o.countMissingVotes() <= 0 {
 			o.recovery.bootID, o.recovery.hasRebooted = o.Data.BootID(), false
 		}
@@ -100,10 +103,7 @@ func (o *owner) isFencingComplete(now clock.Instant) bool {
 // compareLogs starts a restore from the member that follows the newest lineage farthest, or ends
 // recovery if none follows it farther than the local log.
 func (o *owner) compareLogs(now clock.Instant) {
-	local, lineage := o.log.getExtent(), o.membership.lineage
-	if local.history.getLastTerm() > lineage.getLastTerm() {
-		lineage = local.history.addAncestors(lineage)
-	}
+	local, lineage := o.log.getExtent(), o.getLineage()
 	localEnd := local.findUsableEnd(lineage)
 	source, sourceEnd := o.chooseSource(lineage, localEnd)
 	if o.recovery.lineage = lineage; o.recovery.requiredEnd == 0 && o.recovery.dataProblem != "" && !o.isBlocked() {
@@ -130,6 +130,14 @@ func (o *owner) compareLogs(now clock.Instant) {
 		source.fetch.needsReset = localEnd == 0 || source.report.start > localEnd
 		o.Logger.Info("restoring the log", "replica", source.id, "bytes", sourceEnd-source.fetch.next, "reason", o.recovery.dataProblem)
 	}
+}
+
+// getLineage includes a term whose marker was synced just before the last run ended.
+func (o *owner) getLineage() history {
+	if local := o.log.getExtent().history; local.getLastTerm() > o.membership.lineage.getLastTerm() {
+		return local.addAncestors(o.membership.lineage)
+	}
+	return o.membership.lineage
 }
 
 // chooseSource returns the member that can extend a log that ends at localEnd farthest.
@@ -162,6 +170,13 @@ func (o *owner) beginRunning() {
 	if next.lossTerm == next.term {
 		o.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
 	}
+	o.admitTokens(&next)
+	if o.needsWriteQuorum() || o.recovery.isLossAccepted {
+		next.quorumTerm = next.term
+	}
+	if o.recovery.isLossAccepted {
+		next.confirmTokens()
+	}
 	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.Data.BootID()}
 	o.saveMembership(next)
 }
@@ -184,7 +199,7 @@ func (r *Replicator) AcceptDataLoss(clock.Instant) error {
 	case !r.isOwnLogOpen() || !o.needsParticularRelays():
 		return errors.New("the relay is not waiting for a replica, so there is no data loss to accept")
 	case o.isFailoverBlocked():
-		o.confirmNewcomers()
+		o.confirmMembership()
 	default:
 		o.recovery.isLossAccepted = true
 		o.requestReview()

@@ -34,7 +34,7 @@ func (o *owner) considerPeer(now clock.Instant, peer link.Peer) {
 	}
 	// Until a relay has its witnesses, a partition from its two replicas stops its commits.
 	hasLocalWitness := slices.ContainsFunc(o.membership.witnesses, o.isLocal)
-	if o.needsPeers() || len(o.witnesses) < witnessCount || hasLocalWitness && machine&penaltyLocalAddress == 0 {
+	if o.needsPeers() || len(o.membership.witnesses) < witnessCount || hasLocalWitness && machine&penaltyLocalAddress == 0 {
 		o.selectionAt = now
 		o.requestReview()
 	}
@@ -43,6 +43,7 @@ func (o *owner) considerPeer(now clock.Instant, peer link.Peer) {
 // chooseRecruit returns a peer to add: to replace a member, or because it is much better than one.
 func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, found bool) {
 	if confirmer, found := o.findSoleConfirmer(now); found {
+		o.soleConfirmer = confirmer.id
 		return confirmer, true
 	}
 	p := &o.placement

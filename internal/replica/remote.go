@@ -112,7 +112,6 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 	if o.recovery.firstPeerAt == 0 {
 		o.recovery.firstPeerAt = now
 	}
-	o.sendMachineTag(now, peer)
 	o.considerPeer(now, peer)
 }
 
@@ -129,7 +128,7 @@ func (o *owner) handlePeerSilent(peer link.Peer, isSilent bool) {
 func (o *owner) needsPeers() bool { return o.phase != phaseRunning || o.placement.isSearching }
 
 func (o *owner) handlePeerDown(peer link.Peer) {
-	delete(o.hasOtherKernel, peer)
+	delete(o.peers, peer)
 	if w := o.findWitness(peer); w != nil {
 		w.peer = link.NoPeer
 		o.requestReview()
@@ -166,7 +165,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 		o.sendRequest(now, r, kindConfigure, o.buildConfigureFrame().appendTo)
 	case o.phase == phaseRestoring && r.fetch != nil:
 		o.continueFetch(now, r, o.log.Synced()+fetchWindow >= o.log.End())
-	case o.membership.lineage.getLastTerm() != o.header.term || r.stream.id != 0:
+	case !o.hasRecordedRun() || r.stream.id != 0:
 	case !o.collectLateTail(now, r):
 	case r.isMember:
 		o.sendRewind(now, r)
@@ -179,7 +178,10 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 }
 
 func (o *owner) buildConfigureFrame() configureFrame {
-	return configureFrame{o.membership.version, o.getMaxHeldLogs(), int64(o.log.End() - o.log.Start()), o.sealedMembership}
+	return configureFrame{
+		version: o.membership.version, maxHeldLogs: o.getMaxHeldLogs(), logBytes: int64(o.log.End() - o.log.Start()),
+		sealedMembership: o.sealedMembership, named: o.membership.listDistinctRelays(), isRunning: o.hasRecordedRun(),
+	}
 }
 
 func (o *owner) sendRequest(now clock.Instant, r *remote, kind frameKind, appendBody func([]byte) []byte) {
@@ -203,7 +205,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		o.learnMembership(now, held)
 		o.learnCommitted(received)
 		sender := newMember(o.Links.Info(peer))
-		o.recordConfirmation(now, sender, held.version)
+		o.recordConfirmation(now, peer, held.version)
 		if r == nil && received.state >= copyIncomplete && len(o.remotes) < maxRemotes {
 			r = o.ensureRemote(now, sender)
 		}
@@ -244,7 +246,7 @@ func (o *owner) checkReply(now clock.Instant, r *remote, id requestID) {
 	case !isAccepted:
 		r.stream, r.hasFailed, r.retryAt = stream{}, true, now.Add(retryInterval)
 		o.placement.refusalCount++
-		if o.isFailoverBlocked() && r.id == o.first.relay.id {
+		if o.isFailoverBlocked() && r.id == o.soleConfirmer {
 			o.refuser = r.id
 		}
 	case r.request.kind == kindRewind && r.report.end != r.stream.sent:

@@ -10,7 +10,8 @@
 //     directories are provably the originals, or it has fenced the primary and copied its log.
 //     After a reboot, or if the membership itself is a copy or outdated, it follows every member
 //     and witness to the newest one. Every earlier membership leads there (announcement.go).
-//     After a clean shutdown a quorum of them is enough (shutdown.go).
+//     After a clean shutdown a quorum of them is enough (shutdown.go), and after a power loss a
+//     quorum with the statements that the others left during the outage (statement.go).
 //  3. A replica reports its copy complete only if it still has all that it acknowledged.
 //
 // docs/durability.md has the fault model and the full argument.
@@ -22,6 +23,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
@@ -43,6 +45,7 @@ type Replicator struct {
 // environment is what the two roles share.
 type environment struct {
 	Config
+	id                   identity.RelayID
 	counters             counters
 	keysStamp, dataStamp stamp
 	frame                []byte // scratch space for the frame that is being sent
@@ -55,7 +58,7 @@ func (r *Replicator) chooseKeepalive(peer link.Peer) time.Duration {
 	switch {
 	case r.owner.findRemote(peer) != nil || r.service.isLinkNeeded(peer):
 		return keepaliveInterval
-	case r.owner.findWitness(peer) != nil:
+	case r.owner.findWitness(peer) != nil || r.service.witnessTable.findOwner(r.Links.Info(peer).Relay) != nil:
 		return witnessKeepaliveInterval
 	}
 	return 0

@@ -81,7 +81,7 @@ func (s *service) advance(now clock.Instant) {
 		s.witnessTable.writeRegister(s.confirmAnnouncement)
 	}
 	if now >= s.witnessTable.contactAt {
-		s.witnessTable.contactOwners(now)
+		s.contactOwners(now)
 	}
 	if now >= s.spare.measureAt {
 		s.measureSpareSpace(now)
@@ -139,6 +139,7 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 	default:
 		s.createHeldLog(now, peer, frame)
 	}
+	s.recordOwner(now, peer, frame)
 	s.handleQuery(now, peer, id)
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// readQuorum is how many named relays prove that no run has followed a clean shutdown. That holds
-// because the next run gives its term to all but readQuorum-1 of them, the write quorum, before it
+// readQuorum is how many named relays prove that no run has followed a clean shutdown, or the last
+// run that absent relays have made statements about. That holds because the next run gives its term to all but readQuorum-1 of them, the write quorum, before it
 // commits. Old disk images rely on the value, so it must not change.
 const readQuorum = 6
 
@@ -29,7 +29,7 @@ func (o *owner) saveShutdown() {
 	}
 }
 
-// iterateStoredTerms yields each named relay once, with the term of the membership that it has
+// iterateStoredTerms yields each named or departed relay once, with the term of the membership that it has
 // reported, or 0.
 func (o *owner) iterateStoredTerms() iter.Seq2[member, term] {
 	return func(yield func(member, term) bool) {
@@ -64,6 +64,10 @@ func (o *owner) countMissingVotes() int {
 	return missingCount
 }
 
+func (o *owner) needsWriteQuorum() bool {
+	return o.recovery.closedTerm != 0 || o.mayMembershipBeStale()
+}
+
 // listUnfencedRelays returns the named relays that lack this run's term, or nil if the others are a
 // write quorum. A restart after a crash needs none, because the crashed run had one.
 func (o *owner) listUnfencedRelays() (unfenced []member) {
@@ -72,8 +76,7 @@ func (o *owner) listUnfencedRelays() (unfenced []member) {
 			unfenced = append(unfenced, relay)
 		}
 	}
-	mayFollowShutdown := o.recovery.closedTerm != 0 || o.mayMembershipBeStale()
-	if o.phase != phaseFencing || !mayFollowShutdown || len(unfenced) < readQuorum {
+	if o.phase != phaseFencing || !o.needsWriteQuorum() || len(unfenced) < readQuorum {
 		return nil
 	}
 	return unfenced

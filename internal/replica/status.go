@@ -179,7 +179,12 @@ func (o *owner) describeBlockage() string {
 	case unfenced != nil:
 		return fmt.Sprintf(format, "this start", len(unfenced)-readQuorum+1, unfenced)
 	case o.isFailoverBlocked():
-		return fmt.Sprintf(format, "the change of replicas", 1, o.membership.listEstablished())
+		active := slices.DeleteFunc(o.membership.listEstablished(), func(relay member) bool { return o.membership.tokens[relay.id].isUnconfirmed })
+		if len(active) > 0 {
+			return fmt.Sprintf(format, "the change of replicas", 1, active)
+		}
+		missing := slices.DeleteFunc(slices.Concat(o.membership.listDistinctRelays(), o.membership.departed), func(relay member) bool { return o.findConfirmation(relay.id) != nil })
+		return fmt.Sprintf(format, "the change of replicas", max(o.countMissingConfirmations(), 1), missing)
 	}
 	return ""
 }

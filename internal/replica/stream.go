@@ -41,8 +41,16 @@ func (o *owner) getAcknowledged(id identity.RelayID) store.Position {
 	return 0
 }
 
+// getCountedEnd returns what the member id contributes to a commit.
+func (o *owner) getCountedEnd(id identity.RelayID) store.Position {
+	if r := o.findRemoteByID(id); r != nil && r.stream.id != 0 && o.isActive(id, r.peer) {
+		return r.stream.acknowledged
+	}
+	return 0
+}
+
 func (o *owner) isPrimaryCurrent() bool {
-	return o.getAcknowledged(o.membership.primary) >= o.getRequiredEnd()
+	return o.getCountedEnd(o.membership.primary) >= o.getRequiredEnd()
 }
 
 // sendRewind opens a stream at the end of what r's copy has in common with the log.
@@ -98,7 +106,7 @@ func (o *owner) advanceStreams(now clock.Instant) {
 	if primary != nil && primary.stream.id != 0 {
 		o.advanceStream(now, primary, true)
 	}
-	needsFailover := !isResponsive(primary) || primary.stream.acknowledged < o.getRequiredEnd()
+	needsFailover := !o.isPrimaryResponsive() || primary.stream.acknowledged < o.getRequiredEnd()
 	for _, r := range o.remotes {
 		if r != primary && r.stream.id != 0 {
 			isNext := r.id == o.placement.preferredPrimary || o.saving != nil && r.id == o.saving.membership.primary
@@ -111,18 +119,20 @@ func isResponsive(r *remote) bool {
 	return r != nil && r.stream.id != 0 && !r.stream.isOverdue && !r.isSilent
 }
 
+// isPrimaryResponsive is false for a primary that is not active.
 func (o *owner) isPrimaryResponsive() bool {
-	return isResponsive(o.findRemoteByID(o.membership.primary))
+	primary := o.findRemoteByID(o.membership.primary)
+	return isResponsive(primary) && o.isActive(primary.id, primary.peer)
 }
 
 // advanceCommit requires both primaries while the register may come to name either.
 func (o *owner) advanceCommit(now clock.Instant) {
-	end := min(o.log.Synced(), o.getAcknowledged(o.membership.primary))
+	end := min(o.log.Synced(), o.getCountedEnd(o.membership.primary))
 	if o.saving != nil {
-		end = min(end, o.getAcknowledged(o.saving.membership.primary))
+		end = min(end, o.getCountedEnd(o.saving.membership.primary))
 	}
 	// A more distant successor would never have all that is committed, unless commits wait for it.
-	if r := o.findRemoteByID(o.placement.preferredPrimary); isResponsive(r) && o.isReady() && o.membership.isEstablished(r.id) && o.isNearEnd(now, r) {
+	if r := o.findRemoteByID(o.placement.preferredPrimary); isResponsive(r) && o.isReady() && o.isActive(r.id, r.peer) && o.isNearEnd(now, r) {
 		end = min(end, r.stream.acknowledged)
 	}
 	if end < o.getRequiredEnd() || o.overtaking != nil || !o.isReady() && !o.findRemoteByID(o.membership.primary).namesPrimary {

@@ -16,6 +16,7 @@ type witness struct {
 	peer        link.Peer
 	absentSince clock.Instant // zero while it is linked
 	answer      witnessAnswer // the last in this run
+	isDeparted  bool          // see membership.departed
 	isQueried   bool          // on this link
 	sentVersion version       // on this link
 	sentKind    frameKind
@@ -45,16 +46,20 @@ func (o *owner) findWitness(peer link.Peer) *witness {
 func (o *owner) adoptWitnesses(now clock.Instant) {
 	previous := o.witnesses
 	o.witnesses = nil
-	for _, m := range o.membership.witnesses {
+	for index, m := range slices.Concat(o.membership.witnesses, o.membership.departed) {
+		isDeparted := index >= len(o.membership.witnesses)
 		w := &witness{peer: o.findPeer(m.id)}
 		if index := slices.IndexFunc(previous, func(other *witness) bool { return other.id == m.id }); index >= 0 {
 			w = previous[index]
 		}
-		w.member = m
+		w.member, w.isDeparted = m, isDeparted
 		o.witnesses = append(o.witnesses, w)
 	}
 	for _, w := range slices.Concat(previous, o.witnesses) {
 		o.updateHold(now, w.peer)
+		if w.peer != link.NoPeer && !slices.Contains(o.witnesses, w) {
+			o.dismissIfUnnamed(now, w.peer)
+		}
 	}
 }
 
@@ -62,7 +67,7 @@ func (o *owner) attachWitness(peer link.Peer) {
 	id := o.Links.Info(peer).Relay
 	for _, w := range o.witnesses {
 		if w.id == id {
-			*w = witness{member: w.member, peer: peer, answer: w.answer}
+			*w = witness{member: w.member, peer: peer, answer: w.answer, isDeparted: w.isDeparted}
 			o.requestReview()
 		}
 	}
@@ -70,7 +75,7 @@ func (o *owner) attachWitness(peer link.Peer) {
 
 // isWitnessAwaited leaves a witness that is also a member to reviewRemote.
 func (o *owner) isWitnessAwaited(w *witness) bool {
-	return o.mayMembershipBeStale() && !w.answer.isPresent && !o.membership.hasMember(w.id)
+	return o.mayMembershipBeStale() && !w.answer.isPresent && !w.isDeparted && !o.membership.hasMember(w.id) && !o.isExcused(w.id)
 }
 
 // queryWitnesses skips a witness that is also a remote, because reviewRemote queries it.
@@ -100,11 +105,10 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	if !isResponsive(o.findRemoteByID(next.primary)) {
 		return // this relay may be the unreachable one
 	}
-	isUnlinked := func(relay member) bool { return o.findPeer(relay.id) == link.NoPeer }
-	canConfirm := len(slices.DeleteFunc(o.membership.listEstablished(), isUnlinked)) >= confirmationCount
+	canConfirm := o.canConfirm()
 	next.witnesses = nil
 	for _, w := range o.witnesses {
-		if o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
+		if w.isDeparted || o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
 			continue
 		}
 		if w.peer != link.NoPeer {
@@ -171,4 +175,11 @@ func (o *owner) samplePeers(count int, isEligible func(link.Info) bool) (sample 
 		}
 	}
 	return sample
+}
+
+// dismissIfUnnamed tells a former member or witness that it need not make contact any more.
+func (o *owner) dismissIfUnnamed(now clock.Instant, peer link.Peer) {
+	if o.phase == phaseRunning && o.saving == nil && !o.membership.hasRelay(o.Links.Info(peer).Relay) {
+		o.sendFrame(now, peer, beginFrame(o.frame, kindDismiss, 0))
+	}
 }

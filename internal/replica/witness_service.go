@@ -9,34 +9,44 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
+func getLazyWriteTime(now clock.Instant) clock.Instant {
+	return now.Add(witnessSyncDelay).RoundUp(time.Second)
+}
+
+// findStoredVersion returns the version of the latest membership of ownerID, and its held log or nil.
+func (s *service) findStoredVersion(ownerID identity.RelayID) (version, *heldLog) {
+	for _, h := range s.held {
+		if h.ownerID == ownerID {
+			return h.metadata.version, h
+		}
+	}
+	return s.witnessTable.entries.findEntry(ownerID).version, nil
+}
+
 // isStale reports whether this relay stores a later membership of peer than announced.
 func (s *service) isStale(peer link.Peer, announced version) bool {
-	if h := s.findHeldLog(peer); h != nil {
-		return announced.isBefore(h.metadata.version)
-	}
-	return announced.isBefore(s.witnessTable.entries.findEntry(s.Links.Info(peer).Relay).version)
+	stored, _ := s.findStoredVersion(s.Links.Info(peer).Relay)
+	return announced.isBefore(stored)
 }
 
 // handleAnnounce stores a membership as a witness: in the owner's held log if there is one, and
 // otherwise in the witness table. An urgent one is synced at once, and answered with a report.
 func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame configureFrame, isUrgent bool) {
-	h, owner, lazyWriteAt := s.findHeldLog(peer), newMember(s.Links.Info(peer)), now.Add(witnessSyncDelay).RoundUp(time.Second)
+	h := s.findHeldLog(peer)
 	switch {
 	case s.isStale(peer, frame.version):
 		s.counters.rejectedStale.Increment()
 		isUrgent = true // the report tells the owner that it is superseded
 	case h != nil:
 		h.configure(now, frame, h.metadata.isRetired)
-		s.witnessTable.recordOwner(owner, lazyWriteAt)
+		s.recordOwner(now, peer, frame)
 	default:
-		writeAt := lazyWriteAt
-		if isUrgent {
-			writeAt = now
+		writeAt := now
+		if !isUrgent {
+			writeAt = getLazyWriteTime(now)
 		}
-		s.witnessTable.storeEntry(witnessEntry{owner.id, frame.version, slices.Clone(frame.sealedMembership), isUrgent}, writeAt)
-		if s.witnessTable.entries.findEntry(owner.id).version == frame.version {
-			s.witnessTable.recordOwner(owner, writeAt)
-		}
+		s.witnessTable.storeEntry(witnessEntry{s.Links.Info(peer).Relay, frame.version, slices.Clone(frame.sealedMembership), isUrgent}, writeAt)
+		s.recordOwner(now, peer, frame)
 		return
 	}
 	if isUrgent && (h == nil || !h.isReportDue) {
@@ -51,8 +61,13 @@ func (s *service) confirmAnnouncement(now clock.Instant, ownerID identity.RelayI
 	}
 }
 
-// handleLocate replies only if this relay has a link to relay.
+// handleLocate replies only if this relay has a link to relay, or its statement for peer.
 func (s *service) handleLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
+	if owner := s.witnessTable.findOwner(s.Links.Info(peer).Relay); owner != nil {
+		if index := owner.findStatement(relay); index >= 0 {
+			s.sendFrame(now, peer, owner.statements[index].appendTo(beginFrame(s.frame, kindStatement, 0)))
+		}
+	}
 	if located := s.findPeer(relay); located != link.NoPeer && !s.Links.Info(located).Silent {
 		s.sendFrame(now, peer, appendMember(beginFrame(s.frame, kindLocation, 0), newMember(s.Links.Info(located))))
 	}

@@ -53,9 +53,11 @@ type ownerPrefix [2]byte
 
 // witnessState is the value of the register.
 type witnessState struct {
-	entries witnessEntries   // the least recently announced first
-	evicted []ownerPrefix    // of every owner whose entry was ever evicted; append-only
-	owners  []witnessedOwner // each has an entry or a held log
+	entries     witnessEntries // the least recently announced first
+	evicted     []ownerPrefix  // of every owner whose entry was ever evicted; append-only
+	owners      []*namingOwner // each has an entry or a held log
+	defaultSalt tokenSalt      // of any other owner's token
+	registerID  uint64         // see savedState
 }
 
 func (s witnessState) encode() []byte {
@@ -63,9 +65,10 @@ func (s witnessState) encode() []byte {
 	for _, prefix := range s.evicted {
 		buffer = append(buffer, prefix[:]...)
 	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, s.defaultSalt[:]...), s.registerID)
 	buffer = binary.AppendUvarint(buffer, uint64(len(s.owners)))
 	for _, owner := range s.owners {
-		buffer = appendMember(buffer, owner.member)
+		buffer = owner.appendTo(buffer)
 	}
 	for _, e := range s.entries {
 		buffer = wire.AppendBytes(appendVersion(append(buffer, e.ownerID[:]...), e.version), e.sealedMembership)
@@ -87,8 +90,10 @@ func decodeWitnessState(encoded []byte) (s witnessState, err error) {
 		reader.Fill(s.evicted[index][:])
 	}
 	if version > 2 {
-		for _, owner := range readMembers(&reader) {
-			s.owners = append(s.owners, witnessedOwner{member: owner})
+		reader.Fill(s.defaultSalt[:])
+		s.registerID = reader.Uint64()
+		for range reader.Count(len(noRelay)) {
+			s.owners = append(s.owners, readNamingOwner(&reader))
 		}
 	}
 	for reader.Len() > 0 && reader.Err() == nil {
@@ -109,11 +114,12 @@ type witnessTable struct {
 	synced    witnessEntries // the register's entries, from which queries are answered
 	writeAt   clock.Instant
 	isWriting bool
+	bootID    uint64
 	contactAt clock.Instant // of the next owner
 }
 
 func openWitnessTable(environment *environment) (t *witnessTable, err error) {
-	t = &witnessTable{environment: environment, writeAt: clock.Never}
+	t = &witnessTable{environment: environment, bootID: environment.Data.BootID(), writeAt: clock.Never}
 	var encoded []byte
 	if t.register, encoded, err = store.OpenRegister(t.Data, witnessTableName); err != nil {
 		return nil, err
@@ -126,6 +132,11 @@ func openWitnessTable(environment *environment) (t *witnessTable, err error) {
 	}
 	t.synced = slices.Clone(t.entries)
 	return t, nil
+}
+
+// areSaltsCurrent is false unless the register provably has every salt that was synced in this boot.
+func (t *witnessTable) areSaltsCurrent() bool {
+	return t.bootID != 0 && t.registerID != 0 && t.registerID == t.register.CreationID()
 }
 
 func (t *witnessTable) buildReport(ownerID identity.RelayID) report {
@@ -194,7 +205,12 @@ func (t *witnessTable) getDeadline() clock.Instant {
 func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID identity.RelayID)) {
 	written := slices.Clone(t.entries)
 	t.isWriting, t.writeAt = true, clock.Never
-	t.register.Write(witnessState{written, t.evicted, t.owners}.encode(), func(now clock.Instant, err error) {
+	writtenSalts := map[*namingOwner]tokenSalt{}
+	for _, w := range t.owners {
+		writtenSalts[w] = w.salt
+	}
+	t.registerID = t.register.CreationID()
+	t.register.Write(t.encode(), func(now clock.Instant, err error) {
 		if t.isWriting = false; errors.Is(err, disk.ErrFull) {
 			t.writeAt = now.Add(fullRetryInterval)
 			return
@@ -203,6 +219,13 @@ func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID ide
 			return
 		}
 		t.synced = written
+		if t.registerID != t.register.CreationID() {
+			t.writeAt = now // the first write has created the files
+		}
+		for _, w := range t.owners {
+			w.isSaltSynced = writtenSalts[w] == w.salt
+			t.depositStatement(now, w)
+		}
 		for index, e := range t.entries {
 			if e.isReportDue && written.findEntry(e.ownerID).version == e.version {
 				t.entries[index].isReportDue = false

@@ -322,7 +322,7 @@ func TestFormerWitnessIsDismissed(t *testing.T) {
 	witnesses[0].stop()
 	c.RunFor(3 * time.Minute)
 	witnesses[0].start()
-	if c.RunFor(10 * time.Second); witnesses[0].replicator.service.witnessTable.findOwner(owner.ID) >= 0 {
+	if c.RunFor(10 * time.Second); witnesses[0].replicator.service.witnessTable.findOwner(owner.ID) != nil {
 		t.Fatal("the former witness still dials the owner")
 	}
 }

@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// outageDuration is long enough for every named relay to fence an owner and deposit its statement.
+const outageDuration = 2 * time.Minute
+
+func listHosts(groups ...[]*node) (hosts []*simnet.Host) {
+	applyToNodes(func(n *node) { hosts = append(hosts, n.Host) }, groups...)
+	return hosts
+}
+
+// takeImage returns a function that restores both directories as they are now, and reboots.
+func (n *node) takeImage() (restore func()) {
+	keys, data := n.keys.TakeBackup(), n.data.TakeBackup()
+	return func() {
+		n.stop()
+		n.keys.RestoreImage(keys)
+		n.data.RestoreImage(data)
+	}
+}
+
+func TestStartAfterAPowerLossDoesNotWaitForRelaysThatLeftDuringIt(t *testing.T) {
+	for name, chooseLeavers := range map[string]func(members, witnesses []*node) []*node{
+		"four witnesses":              func(_, witnesses []*node) []*node { return witnesses[:4] },
+		"both replicas and a witness": func(members, witnesses []*node) []*node { return append(members, witnesses[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			leavers := chooseLeavers(owner.listMembers(), witnesses)
+			owner.losePower()
+			c.RunFor(outageDuration)
+			applyToNodes((*node).losePower, c.nodes) // the statements are on disk
+			applyToNodes((*node).start, slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(leavers, n) }))
+			c.waitUntil("the term has begun", 5*time.Second, func() bool { return owner.replicator.owner.phase == phaseFencing })
+			owner.losePower()
+			owner.start()
+			owner.expectRecoveryWithin(5 * time.Second)
+			owner.expectRecoveryWithoutLoss(5)
+			owner.commitRecords(1)
+		})
+	}
+}
+
+func TestStatementsNeedSixAnswers(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	owner.losePower()
+	c.RunFor(outageDuration)
+	applyToNodes((*node).stop, witnesses[:5])
+	owner.start()
+	owner.expectBlocked("its disk may be an older image")
+	witnesses[0].start()
+	owner.expectRecoveryWithoutLoss(5)
+}
+
+func TestStatementSuppliesRecordsThatTheOwnerHadNotSynced(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 14)
+	restore, members := owner.takeImage(), owner.listMembers()
+	owner.commitRecords(1) // to the start, this is the same as a write that the power loss interrupted
+	restore()
+	c.RunFor(outageDuration)
+	applyToNodes((*node).stop, members)
+	owner.start()
+	owner.expectRecoveryWithoutLoss(6)
+}
+
+func TestImageWaitsForRecordsThatAStatementShows(t *testing.T) {
+	for name, commit := range map[string]func(owner *node){
+		"several commits": func(owner *node) { owner.commitRecords(3) },
+		"one large commit": func(owner *node) {
+			for end := owner.getLog().End() + 2*maxStatementTail; owner.getLog().End() < end; {
+				owner.appendRecord(true)
+			}
+			owner.commitRecords(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, _ := startClusterWithWitnesses(t, 14)
+			restore, members := owner.takeImage(), owner.listMembers()
+			commit(owner)
+			restore()
+			c.RunFor(outageDuration)
+			applyToNodes((*node).stop, members)
+			owner.start()
+			owner.expectBlocked(members[0].Endpoint.String())
+			applyToNodes((*node).start, members)
+			owner.expectRecoveryWithoutLoss(len(owner.committed))
+		})
+	}
+}
+
+// The owner is only paused while all fence it. It goes on with as few relays as can confirm a token.
+func TestImageDetectsCommitsThatFollowedTheStatements(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 11)
+	restore, members := owner.takeImage(), owner.listMembers()
+	owner.Pause()
+	c.RunFor(outageDuration)
+	informed, uninformed := append(members, witnesses[:writeQuorum-replicaCount]...), witnesses[writeQuorum-replicaCount:]
+	c.Partition(listHosts(informed[:writeQuorum-1], []*node{owner})...)
+	owner.Resume()
+	owner.appendRecord(true)
+	if owner.expectBlockedStatus("the change of replicas"); len(owner.pending) != 1 {
+		t.Fatal("a record was committed on a replica whose new token no write quorum knows")
+	}
+	c.Heal()
+	c.Partition(listHosts(uninformed)...)
+	owner.commitRecords(1)
+
+	restore()
+	applyToNodes((*node).stop, informed)
+	c.Heal()
+	owner.start()
+	owner.expectBlocked("its disk may be an older image")
+	informed[writeQuorum-1].start()
+	owner.expectBlocked("the keys directory may be out of date")
+	applyToNodes((*node).start, informed)
+	owner.expectRecoveryWithoutLoss(7)
+}
+
+func TestReplicaThatForgotItsStatementDoesNotCount(t *testing.T) {
+	for name, restoreDisk := range restoreMethods {
+		t.Run(name, func(t *testing.T) {
+			c, owner, _ := startClusterWithWitnesses(t, 11)
+			primary := owner.listMembers()[0]
+			before := primary.data.TakeBackup()
+			owner.Pause()
+			c.RunFor(outageDuration)
+			primary.stop()
+			restoreDisk(primary.data, before)
+			c.Partition(owner.Host, primary.Host)
+			primary.start()
+			owner.Resume()
+			owner.appendRecord(true)
+			if owner.expectBlockedStatus("the change of replicas"); len(owner.pending) != 1 {
+				t.Fatal("a record was committed under a token that has a statement")
+			}
+		})
+	}
+}
+
+func TestMinorityDoesNotFenceAPausedOwner(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	c.Partition(listHosts(witnesses[:writeQuorum-1], []*node{owner})...)
+	owner.Pause()
+	c.RunFor(outageDuration)
+	owner.Resume()
+	owner.commitRecords(1)
+}
+
+func TestStatementThatARelayHasAlteredIsIgnored(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	owner.losePower()
+	c.RunFor(outageDuration)
+	witnesses[0].stop()
+	for _, n := range c.listAliveNodes() {
+		if w := n.replicator.service.witnessTable.findOwner(owner.ID); w != nil {
+			body := w.statements[w.findStatement(witnesses[0].ID)].body
+			reader := wire.NewReader(body)
+			stored := readVersion(&reader)
+			copy(body, appendVersion(nil, version{stored.term, stored.number - 1}))
+		}
+	}
+	owner.start()
+	owner.expectBlocked(witnesses[0].Endpoint.String())
+}
+
+// The calendar is set back, so it does not order the terms.
+func TestUnfinishedStartDoesNotOutrankALaterRun(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	restore, loner := owner.takeImage(), witnesses[0]
+	owner.losePower()
+	c.RunFor(outageDuration)
+	owner.ClockSkew = 100 * time.Hour
+	owner.start()
+	c.waitUntil("the term has begun", time.Minute, func() bool { return owner.replicator.owner.phase == phaseFencing })
+	c.Partition(owner.Host, loner.Host)
+	c.RunFor(5 * time.Second)
+	loner.stop()
+
+	restore()
+	owner.ClockSkew = 0
+	c.Heal()
+	owner.start()
+	owner.waitUntilRecovered()
+	owner.replaceMembers()
+	owner.stop()
+	owner.keys.RestoreFiles(owner.keys.TakeBackup())
+	owner.data.RestoreFiles(disk.Backup{})
+	applyToNodes((*node).start, slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isAlive }))
+	c.waitUntil("the owner has heard from all", time.Minute, func() bool { return loner.FindPeer(owner.Relay) != 0 })
+	sealed := loner.replicator.service.witnessTable.entries.findEntry(owner.ID).sealedMembership
+	owner.replicator.HandleFrame(c.Now(), owner.FindPeer(loner.Relay), report{state: copyRetired, sealedMembership: sealed}.appendTo(beginFrame(nil, kindReport, 0)))
+	owner.expectRecoveryWithoutLoss(10)
+}
