@@ -34,30 +34,38 @@ func countNodes(nodes []*node, matches func(*node) bool) (count float64) {
 
 func isWaiting(n *node) bool { return !n.isRecovered }
 
-// 160 of 400 relays stop. Then some of the rest go offline for good, and the 160 start again.
+// Some of 400 busy relays with slow disks stop. Later some of the rest go offline for good, and the
+// first ones start again.
 func BenchmarkStartWithRelaysOffline(b *testing.B) {
-	for name, stop := range map[string]func(*node){
-		"power_loss":      (*node).losePower,
-		"shutdown":        (*node).shutDown,
-		"shutdown_reboot": func(n *node) { n.shutDown(); n.losePower() },
+	for name, test := range map[string]struct {
+		stop         func(*node)
+		stoppedCount int
+	}{
+		"power_loss":          {(*node).losePower, 40},
+		"regional_power_loss": {(*node).losePower, 160},
+		"crash":               {(*node).stop, 40},
+		"shutdown_reboot":     {func(n *node) { n.shutDown(); n.losePower() }, 40},
 	} {
 		for _, percent := range []int{0, 10, 30} {
 			b.Run(fmt.Sprint(name, ",offline=", percent), func(b *testing.B) {
 				var slowCount, blockedCount float64
 				for seed := 0; b.Loop(); seed++ {
 					c, nodes := startSparseCluster(b, seed, 400)
-					stopped, offline := nodes[:160], nodes[160:][:4*percent]
-					applyToNodes(stop, stopped)
+					stopped, offline := nodes[:test.stoppedCount], nodes[test.stoppedCount:][:4*percent]
+					applyToNodes(func(n *node) { n.data.Latency, n.keys.Latency = 25*time.Millisecond, 25*time.Millisecond }, nodes)
+					c.RunFor(time.Second)
+					applyToNodes(test.stop, stopped)
+					applyToNodes(func(n *node) { n.writeInterval = 0 }, nodes)
 					c.RunFor(outageDuration)
 					applyToNodes((*node).stop, offline)
 					applyToNodes((*node).start, stopped)
-					c.RunFor(5 * time.Second)
+					c.RunFor(10 * time.Second)
 					slowCount += countNodes(stopped, isWaiting)
 					c.RunFor(30 * time.Second)
 					blockedCount += countNodes(stopped, isWaiting)
 				}
-				b.ReportMetric(float64(b.N*160), "starts")
-				b.ReportMetric(slowCount, "over-5s")
+				b.ReportMetric(float64(b.N*test.stoppedCount), "starts")
+				b.ReportMetric(slowCount, "over-10s")
 				b.ReportMetric(blockedCount, "blocked")
 			})
 		}

@@ -146,6 +146,50 @@ func TestReplicaThatForgotItsStatementDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestNewTokenDoesNotCountWhileItIsBeingSaved(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 11)
+	owner.Pause()
+	c.RunFor(outageDuration)
+	owner.keys.Latency = time.Hour
+	owner.Resume()
+	owner.appendRecord(true)
+	if c.RunFor(time.Minute); len(owner.pending) != 1 {
+		t.Fatal("a record was committed under a token that has a statement")
+	}
+}
+
+// Two witnesses alone learn of the move, and all that answer still store the image's membership.
+func TestStatementOfALaterMembershipExcusesNothing(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 11)
+	restore, informed := owner.takeImage(), witnesses[:2]
+	applyToNodes(func(n *node) { n.replicator.Limits.MaxHeldLogs = 0 }, informed)
+	successor := c.addNode()
+	successor.start()
+	c.Partition(listHosts(informed, []*node{owner, successor})...)
+	owner.commitRecords(1)
+	restore()
+	successor.stop()
+	c.Heal()
+	c.RunFor(outageDuration)
+	applyToNodes((*node).stop, informed)
+	owner.start()
+	owner.expectBlocked(informed[0].Endpoint.String())
+}
+
+func TestDepartedRelaysCountInAWriteQuorumUntilAConfirmation(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 11)
+	members, remaining := owner.listMembers(), witnesses[4:]
+	applyToNodes((*node).stop, witnesses[:4])
+	c.waitUntil("a witness has departed", 3*time.Minute, func() bool {
+		saving := owner.replicator.owner.saving
+		return saving != nil && len(saving.membership.departed) > 0
+	})
+	applyToNodes((*node).stop, members, remaining)
+	owner.shutDown()
+	applyToNodes((*node).start, remaining, []*node{owner})
+	owner.expectBlocked("this start is recorded by any 1 of")
+}
+
 func TestMinorityDoesNotFenceAPausedOwner(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
 	c.Partition(listHosts(witnesses[:writeQuorum-1], []*node{owner})...)
