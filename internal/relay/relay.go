@@ -106,7 +106,6 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, loaded conf
 	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)
-	r.primary.processors = newProcessorScaler()
 	return r
 }
 

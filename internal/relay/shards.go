@@ -42,6 +42,7 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 		accounts[record.Shard] = appendAccountKeys(accounts[record.Shard], record)
 		r.placement.setShard(record.ID, record.Shard)
 	}
+	r.primary.query(func(*node.Node) { r.primary.processors = newProcessorScaler() }) // only now, since reading many accounts needs several
 	return r.startShards(accounts[:count])
 }
 
