@@ -70,7 +70,7 @@ func writeEnrolment(output io.Writer, enrolment client.Enrolment) {
 	table.Flush()
 	if enrolment.State != client.AccountActive {
 		fmt.Fprintln(output, "\nSubmit the enrolment record to the publishing network; the key takes effect in the epoch that lists it.")
-		fmt.Fprintln(output, "Back up the relay's keys directory, which holds the only copy of the key.")
+		fmt.Fprintln(output, "Back up the relay's keys directory. The only other copy of the key is in the relay's replicated log, once it runs.")
 	}
 }
 
