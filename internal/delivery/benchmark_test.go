@@ -200,3 +200,15 @@ func BenchmarkRecoverMillionUnreadMessages(b *testing.B) {
 	}
 	expectEqual(b, "events", load.recipient.Status().MailboxEvents, messageCount)
 }
+
+// BenchmarkRecoverBusyShard replays what one of 8 shards of a relay with 600,000 accounts has sent and
+// received in 3 minutes at 45,000 messages a second each way, with few events acknowledged.
+func BenchmarkRecoverBusyShard(b *testing.B) {
+	load := newDirectLoad(b, 75_000)
+	load.sendMessages(b, 1_000_000, 2, true)
+	for b.Loop() {
+		load.sender.start(b, load.active)
+		load.recipient.start(b, load.active)
+	}
+	b.ReportMetric(float64(load.sender.log.end-load.sender.log.start+load.recipient.log.end-load.recipient.log.start)/(1<<20), "log-MiB")
+}
