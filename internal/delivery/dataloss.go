@@ -79,12 +79,12 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 		e.logger.Error("cannot use a record of a late log tail", "error", err)
 		return
 	}
-	e.lossHandler.reportDataLoss(now)
+	e.reportDataLoss(now)
 	switch token := late.Token; {
 	case late.Kind == record.KindEvent:
-		e.lossHandler.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
+		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
 	case late.Kind == record.KindToken && (token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}):
-		e.settings.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
+		e.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
 	}
 }
 

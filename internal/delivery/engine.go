@@ -227,7 +227,7 @@ func (e *Engine) Status() Status {
 		MailboxBytes:      e.inbox.getEventBytes(),
 		Pairs:             e.inbox.pairs.Len(),
 		PairKeys:          e.keyring.Len(),
-		EarlyBytes:        e.receiver.early.bytes,
+		EarlyBytes:        e.early.bytes,
 		LiveLogBytes:      e.compactor.estimateLiveBytes(),
 		Status:            e.scheduler.flow.Status(),
 	}
@@ -236,6 +236,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.receiver.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
+	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
 		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

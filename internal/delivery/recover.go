@@ -24,7 +24,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation = e.log.Generation(); e.events.generation == 0 || e.events.generation > protocol.MaxGeneration {
 		return fmt.Errorf("log generation is %d, expected 1 to %d", e.events.generation, uint64(protocol.MaxGeneration))
 	}
-	if _, err := e.replayer.ReplayRecords(now, math.MaxInt); err != nil {
+	if _, err := e.ReplayRecords(now, math.MaxInt); err != nil {
 		return err
 	}
 	for _, owner := range e.accounts.all {
@@ -36,7 +36,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 		}
 	}
 	e.recoveredAt, e.events.tickedAt, e.replier.committed = now, now, e.log.Committed()
-	e.hosting.applyListings(now)
+	e.applyListings(now)
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
 			e.events.revealStoredEvents(owner)
@@ -46,8 +46,8 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
-	e.replayer.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
-	e.lossHandler.reportDataLoss(now)
+	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
+	e.reportDataLoss(now)
 	e.compactor.checkCompaction(now)
 	return nil
 }

@@ -33,7 +33,7 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 
 // Submit implements message.Service. Every temporary refusal except CodeUnavailable happens during the call.
 func (e *Engine) Submit(now clock.Instant, session message.Session, request *message.Submission, done func(message.Saved, error)) {
-	sender, err := e.sessions.checkSession(session)
+	sender, err := e.checkSession(session)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
@@ -43,7 +43,7 @@ func (e *Engine) Submit(now clock.Instant, session message.Session, request *mes
 
 // Retry implements message.Service. A message that is pending or delivered is only confirmed.
 func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID, done func(message.Saved, error)) {
-	sender, err := e.sessions.checkSession(session)
+	sender, err := e.checkSession(session)
 	if err != nil {
 		done(message.Saved{}, err)
 		return
@@ -53,7 +53,7 @@ func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID
 
 // GetStatus implements message.Service.
 func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Status, error) {
-	sender, err := e.sessions.checkSession(session)
+	sender, err := e.checkSession(session)
 	if err != nil {
 		return message.Status{}, err
 	}

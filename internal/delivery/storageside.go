@@ -34,6 +34,6 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	}
 
 	// The sending side calls back into two of them.
-	outbox.getHistoryPolicy, e.submitter.checkStorage = e.storage.getHistoryPolicy, e.storage.checkStorage
+	outbox.getHistoryPolicy, e.submitter.checkStorage = e.getHistoryPolicy, e.checkStorage
 	e.dispatcher.transmitter.local = e.receiver
 }
