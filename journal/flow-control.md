@@ -83,7 +83,7 @@ of `deb7df9` with that change:
 
 | Messages a second | Core used | Copies | Seconds with a p99 above 500 ms | Refused |
 |---|---|---|---|---|
-| 7,200 | 0.55 to 0.63 | 1.0, 1.2, 1.0% | 1, 2, 1 | 0 |
+| 7,200 | 0.55 to 0.63 | 1.0, 1.2, 1.0% | 1, 3, 1 | 0 |
 | 9,600 | 0.69 to 0.79 | 1.0, 1.9, 1.0% | 3, 7, 4 | 0 |
 
 Those counts include the first second. No run had a storm. Before that, on a shared machine, a relay that got a third of a core for half a core of work rejected 418,000
@@ -91,4 +91,4 @@ requests for 150,000 messages: the agreement queue held 0.3 to 0.6 s of the peak
 as "queued", and a backlogged log is reported too (`02a7e04`). Those three were not measured apart.
 
 I also let the last hop report from 300 ms of round trip plus send backlog, instead of 500 ms of round trip. It saved 6 to 13% of the copies in simulation. On real
-processes it was worse in all three runs, but the host took 4 to 400 times more CPU from those, so that shows nothing. It was dropped.
+processes it was worse in all three runs, but the host took 2 to 400 times more CPU from those, so that shows nothing. It was dropped.
