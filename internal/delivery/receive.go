@@ -85,12 +85,12 @@ func (r *receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 	if ready {
 		r.openRequest(now, &from, sealed)
 	} else {
-		r.queueUnopened(now, from, pair, sealed)
+		r.queueUnopened(from, pair, sealed)
 	}
 }
 
 // queueUnopened keeps a request until a worker has derived its key.
-func (r *receiver) queueUnopened(now clock.Instant, from source, pair sealing.Pair, sealed sealing.Sealed) {
+func (r *receiver) queueUnopened(from source, pair sealing.Pair, sealed sealing.Sealed) {
 	state, charge := from.recipient.getState(), computeCharge(len(sealed))
 	state.unopenedBytes += charge
 	r.unopenedBytes += charge

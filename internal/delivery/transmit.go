@@ -94,7 +94,7 @@ func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pai
 		return
 	}
 	c.awaitsWorker = true
-	t.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
+	t.keyring.AwaitKey(pair, func(_ clock.Instant, key sealing.Key) {
 		c.awaitsWorker, c.channel = false, channel{binding: binding, key: key}
 		t.scheduler.markReady(c)
 	})

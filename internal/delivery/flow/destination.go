@@ -56,7 +56,10 @@ func (d *Destination) State() State { return d.state }
 // ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
 func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 	return func(yield func(*Flow) bool) {
-		for current := d.queue.front; current != nil && yield(current.item); current = current.next {
+		for current := d.queue.front; current != nil; current = current.next {
+			if !yield(current.item) {
+				return
+			}
 		}
 	}
 }
