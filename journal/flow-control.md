@@ -92,3 +92,19 @@ as "queued", and a backlogged log is reported too (`02a7e04`). Those three were 
 
 I also let the last hop report from 300 ms of round trip plus send backlog, instead of 500 ms of round trip. It saved 6 to 13% of the copies in simulation. On real
 processes it was worse in all three runs, but the host took 2 to 400 times more CPU from those, so that shows nothing. It was dropped.
+
+## Probes at a stalled relay
+
+On 40 real machines at `3713c1a`, the largest relays did not recover from a pause of 30 s. Links, the API, the overlay and replication each had a part in that. Flow control's was this:
+a relay whose log had stopped committing got 12,000 copies a second beside 1,800 new messages, opened each, and queued another answer. One sender's relay sent 0.6 probes for each first attempt.
+
+Each of that relay's 130,000 accounts is a destination of its own, and the simulated plans have a few hundred. I found three causes by reading the counters, and did not separate them:
+
+- Every late answer ended an outage, and so started 8 early probes. 1,400 such answers in 10 s match the 12,000 probes.
+- Each new message for such a destination sent a copy of the oldest.
+- Answers from healthy relays grew the relay's window faster than the reports shrank it. By calculation, a backlog could reach four times the new traffic.
+
+A destination now remembers that it was reported as queued, and a relay with a standing queue of answers says "busy" before it opens a request. In the unit model, a stall of a minute
+with 12,000 messages for 2,000 accounts took 16,009 requests before and 10,479 after.
+
+Checking the watches took 6.6% of one saturated relay, in scans of the whole list. A pass now takes 256 targets every 20 ms.

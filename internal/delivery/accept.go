@@ -69,7 +69,7 @@ func (r *receiver) sweepPairs(now clock.Instant) {
 func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *protocol.Message) {
 	pair := r.openPair(now, from)
 	if pair == nil {
-		r.replier.queueAnswer(from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
+		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
 	r.answerMessage(now, from, pair, attempt)
@@ -78,11 +78,11 @@ func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *prot
 
 func (r *receiver) answerMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) {
 	verdict := r.decideMessage(now, from, pair, attempt)
-	r.sendVerdict(from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
+	r.sendVerdict(now, from, pair, &attempt.Descriptor, attempt.Attempt, verdict)
 }
 
 // sendVerdict queues the answer, after it has qualified verdict by the gaps in the relay's memory.
-func (r *receiver) sendVerdict(from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
+func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	switch {
 	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom:
@@ -90,7 +90,7 @@ func (r *receiver) sendVerdict(from *source, pair *dedup.Pair, subject *protocol
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
 		answer.Horizon = r.inbox.getGaps(from.recipient).GetHorizon(subject)
 	}
-	r.replier.queueAnswer(from, pair.Watermark, answer)
+	r.replier.queueAnswer(now, from, pair.Watermark, answer)
 }
 
 func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
@@ -211,7 +211,7 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, cancels []pro
 			r.changePair(now, pair, cancelled, dedup.State{Watermark: cancelled.Sequence})
 			verdict = protocol.VerdictBarred
 		}
-		r.sendVerdict(from, pair, cancelled, 0, verdict)
+		r.sendVerdict(now, from, pair, cancelled, 0, verdict)
 	}
 	r.drainEarly(now, pair)
 }

@@ -136,3 +136,21 @@ func TestEveryMessageArrivesSoonAfterLossAndDelayEnd(t *testing.T) {
 		expectEqual(t, fmt.Sprint("pending messages with seed ", seed), w.relays[0].engine.Status().PendingMessages, 0)
 	}
 }
+
+// One relay hosts all destinations, and its log stops committing for a minute under load.
+func TestStalledLogGetsFewCopiesAndItsBacklogFollowsItsRecovery(t *testing.T) {
+	const userCount, sendsPerSecond, stallSeconds = 4000, 200, 60
+	w := newWorld(t, 1, 2, userCount, nil)
+	stalled := w.relays[1]
+	stalled.log.isReplicaStalled = true
+	for number := range sendsPerSecond * stallSeconds {
+		w.check(w.users[2*w.random.IntN(20)].send(w.users[1+2*w.random.IntN(userCount/2)], strconv.Itoa(number)).err)
+		w.runFor(time.Second / sendsPerSecond)
+	}
+	t.Logf("%d requests for %d messages", w.requestCount, sendsPerSecond*stallSeconds)
+	expectBetween(t, "requests during the stall", w.requestCount, 1, sendsPerSecond*stallSeconds)
+	expectBetween(t, "requests that were not opened", stalled.getCount("packets_rejected.log_stalled"), 1, w.requestCount)
+	stalled.log.resumeReplica()
+	w.runFor(15 * time.Second)
+	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
+}

@@ -6,24 +6,24 @@ import (
 )
 
 type counters struct {
-	saved, repeated, delivered, failed, settled, abandoned       *counter.Counter
-	deliveredFirstAttempt, deliveredOverdue                      *counter.Counter
-	firstAttempts, retransmissions, probes, cancels              *counter.Counter
-	reportedQueued                                               *counter.Counter
-	pathsAvoided, pathsRestored                                  *counter.Counter
-	received, held, earlyExpired                                 *counter.Counter
-	agreements, compactedBytes, readErrors, lateRecords          *counter.Counter
-	refusedInvalid, refusedNotReady                              *counter.Counter
-	refusedMailbox, refusedStorage                               *counter.Counter
-	refusedByQueues                                              [admission.CauseCount]*counter.Counter
-	queuedSubmissions, refusedLogQueue                           *counter.Counter
-	receiptLatency                                               *counter.Histogram
-	refusedRestricted, strangerQuota                             *counter.Counter
-	belowFloor, failedAsForgotten                                *counter.Counter
-	commitTimeouts, staleAnswers                                 *counter.Counter
-	malformed, unauthentic, notHosted, notReady, unopenedFull    *counter.Counter
-	pairsFull, earlyFull, answersFull, lateReplies               *counter.Counter
-	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull *counter.Counter
+	saved, repeated, delivered, failed, settled, abandoned                *counter.Counter
+	deliveredFirstAttempt, deliveredOverdue                               *counter.Counter
+	firstAttempts, retransmissions, probes, cancels                       *counter.Counter
+	reportedQueued                                                        *counter.Counter
+	pathsAvoided, pathsRestored                                           *counter.Counter
+	received, held, earlyExpired                                          *counter.Counter
+	agreements, compactedBytes, readErrors, lateRecords                   *counter.Counter
+	refusedInvalid, refusedNotReady                                       *counter.Counter
+	refusedMailbox, refusedStorage                                        *counter.Counter
+	refusedByQueues                                                       [admission.CauseCount]*counter.Counter
+	queuedSubmissions, refusedLogQueue                                    *counter.Counter
+	receiptLatency                                                        *counter.Histogram
+	refusedRestricted, strangerQuota                                      *counter.Counter
+	belowFloor, failedAsForgotten                                         *counter.Counter
+	commitTimeouts, staleAnswers                                          *counter.Counter
+	malformed, unauthentic, notHosted, notReady, unopenedFull, logStalled *counter.Counter
+	pairsFull, earlyFull, answersFull, lateReplies                        *counter.Counter
+	duplicate, barred, blocked, forgotten, noRoom, mailboxIsFull          *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -76,6 +76,7 @@ func registerCounters(set *counter.Set) counters {
 		unauthentic:   registerRejection("unauthentic"),
 		notHosted:     registerRejection("not_hosted"),
 		notReady:      registerRejection("not_ready"),
+		logStalled:    registerRejection("log_stalled"),
 		unopenedFull:  registerRejection("agreement_queue_full"),
 		pairsFull:     registerRejection("pair_table_full"),
 		earlyFull:     registerRejection("early_buffer_full"),

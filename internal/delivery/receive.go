@@ -47,6 +47,10 @@ func ParseSender(payload []byte) (graph.Index, error) {
 
 // HandleRequest implements forward.Handler.
 func (r *receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+	if r.replier.isStalled(now) {
+		r.replier.replyBusy(now, arrival.Return, r.counters.logStalled)
+		return
+	}
 	snapshot := arrival.Epoch.Snapshot
 	senderIndex, sealed, err := sealing.ParseRequest(arrival.Payload)
 	if err != nil || uint64(senderIndex) >= uint64(snapshot.AccountCount()) {

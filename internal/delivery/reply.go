@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -19,6 +21,9 @@ const (
 	// maxQueuedAnswers bounds the answers that wait for a stalled log. The sender repeats a message
 	// whose answer was dropped.
 	maxQueuedAnswers = 1 << 17
+	// The log is stalled once stalledAnswerCount answers wait for it, the oldest for stalledAnswerWait.
+	stalledAnswerCount = 1 << 12
+	stalledAnswerWait  = 2 * time.Second
 )
 
 // replyRoute leads back to a sender: a conversation on this relay, or a path and a key.
@@ -36,6 +41,7 @@ type queuedAnswer struct {
 	answer    protocol.Answer
 	watermark protocol.Sequence
 	end       store.Position // the answer may be sent once Log.Committed reaches it
+	queuedAt  clock.Instant
 }
 
 // replier sends the answers to requests, once what they say is committed.
@@ -70,7 +76,7 @@ func (r *replier) reportQueued(now clock.Instant, path forward.ReturnPath) {
 
 // queueAnswer sends a verdict in a later Advance. A final one waits until the pair's state is
 // committed, even if this request did not change it: the first copy may have just arrived.
-func (r *replier) queueAnswer(from *source, watermark protocol.Sequence, answer protocol.Answer) {
+func (r *replier) queueAnswer(now clock.Instant, from *source, watermark protocol.Sequence, answer protocol.Answer) {
 	queue := &r.interim
 	if answer.Verdict.IsFinal() {
 		queue = &r.final
@@ -79,7 +85,13 @@ func (r *replier) queueAnswer(from *source, watermark protocol.Sequence, answer 
 		r.counters.answersFull.Increment()
 		return
 	}
-	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.events.commits.urgentEnd})
+	queue.PushBack(queuedAnswer{from.route, answer, watermark, r.events.commits.urgentEnd, now})
+}
+
+// isStalled reports whether the answers are a standing queue. Further requests would then only add to the
+// log that the replicas have to catch up with.
+func (r *replier) isStalled(now clock.Instant) bool {
+	return r.final.Len() >= stalledAnswerCount && now.Sub(r.final.Front().queuedAt) > stalledAnswerWait
 }
 
 func (r *replier) hasCommittedAnswer() bool {

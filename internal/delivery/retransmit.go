@@ -64,9 +64,9 @@ func (s *scheduler) applyFailureReport(now clock.Instant, c *conversation, failu
 	}
 }
 
-func (s *scheduler) applyQueueReport(c *conversation) {
+func (s *scheduler) applyQueueReport(now clock.Instant, c *conversation) {
 	if subject, _ := c.findOldestRequest(); subject != nil {
-		s.flow.RecordQueueReport(&c.flow, subject.getCharge())
+		s.flow.RecordQueueReport(now, &c.flow, subject.getCharge())
 	}
 }
 

@@ -23,9 +23,10 @@ const (
 	// backupDelay is how long a backup waits for its release once the target has a route.
 	backupDelay = 3 * time.Second
 
-	// The pause between checks keeps them to a few percent of a core, however many targets there are.
-	minCheckInterval       = 100 * time.Millisecond
-	checkIntervalPerTarget = 10 * time.Microsecond
+	// A pass over the targets takes steps, with pauses that keep it to about 2% of a core.
+	minCheckInterval = 100 * time.Millisecond
+	targetsPerStep   = 256
+	stepInterval     = 20 * time.Millisecond
 )
 
 // watchList remembers the deliveries that ended here because no linked account is nearer to their
@@ -33,15 +34,16 @@ const (
 // It tells the origins, which need not poll meanwhile (journal/offline-recipients.md). In case it
 // stops before then, the neighbour on the target's other side keeps a backup of each watch.
 type watchList struct {
-	id         uint64           // random and not 0, so that a restarted relay does not release its earlier backups
-	targets    []*watchedTarget // each has a watch between calls, so maxWatches bounds them too
-	byKey      map[watchKey]*watchedTarget
-	watchCount int
-	checkedAt  clock.Instant
-	expiredAt  clock.Instant
-	backupAt   clock.Instant // the earliest watchedTarget.notifyAt, or 0
-	revision   uint64        // Topology.GetRingRevision at checkedAt
-	isStale    bool          // a silent peer has answered since checkedAt
+	id             uint64           // random and not 0, so that a restarted relay does not release its earlier backups
+	targets        []*watchedTarget // each has a watch between calls, so maxWatches bounds them too
+	byKey          map[watchKey]*watchedTarget
+	watchCount     int
+	checkedAt      clock.Instant // of the latest step
+	uncheckedCount int           // the targets below this index remain in the present pass
+	expiredAt      clock.Instant
+	backupAt       clock.Instant // the earliest watchedTarget.notifyAt, or 0
+	revision       uint64        // Topology.GetRingRevision at the start of the latest pass
+	isStale        bool          // a silent peer has answered since then
 }
 
 type watchKey struct {
@@ -131,7 +133,7 @@ func (f *Forwarder) receiveWatch(now clock.Instant, kind frameKind, body []byte)
 // addWatch returns nil if the list is full.
 func (f *Forwarder) addWatch(now clock.Instant, added *watchPacket) (watched *watchedTarget, isRenewed bool) {
 	list, key := &f.watchList, added.watchKey
-	if list.isExpiryDue(now) {
+	if list.uncheckedCount == 0 && list.isExpiryDue(now) {
 		f.checkWatches(now)
 	}
 	var previous watch
@@ -171,6 +173,7 @@ func (l *watchList) removeTarget(removed *watchedTarget) {
 	moved.index = removed.index
 	l.targets[moved.index] = moved
 	l.targets = slices.Delete(l.targets, lastIndex, lastIndex+1)
+	l.uncheckedCount = min(l.uncheckedCount, lastIndex)
 	delete(l.byKey, removed.watchKey)
 	l.watchCount -= len(removed.watches)
 	if lastIndex == 0 {
@@ -192,9 +195,11 @@ func (l *watchList) expireWatches(now clock.Instant) {
 
 func (f *Forwarder) getWatchDeadline() clock.Instant {
 	list := &f.watchList
-	earliest := list.checkedAt.Add(max(minCheckInterval, time.Duration(len(list.targets))*checkIntervalPerTarget))
+	earliest := list.checkedAt.Add(minCheckInterval)
 	switch {
 	case len(list.targets) == 0:
+	case list.uncheckedCount > 0:
+		return list.checkedAt.Add(stepInterval)
 	case list.isStale || list.revision != f.topology.GetRingRevision():
 		return earliest
 	case list.backupAt != 0:
@@ -203,15 +208,20 @@ func (f *Forwarder) getWatchDeadline() clock.Instant {
 	return clock.Never
 }
 
-// checkWatches notifies the origins whose target has a route again, and drops unwatched targets.
+// checkWatches takes one step of a pass, which notifies the origins whose target has a route again, and
+// drops unwatched targets.
 func (f *Forwarder) checkWatches(now clock.Instant) {
 	list := &f.watchList
-	list.checkedAt, list.revision, list.isStale, list.backupAt = now, f.topology.GetRingRevision(), false, 0
-	if list.isExpiryDue(now) {
-		list.expireWatches(now)
+	list.checkedAt = now
+	if list.uncheckedCount == 0 {
+		list.uncheckedCount, list.revision, list.isStale, list.backupAt = len(list.targets), f.topology.GetRingRevision(), false, 0
+		if list.isExpiryDue(now) {
+			list.expireWatches(now)
+		}
 	}
-	for index := len(list.targets) - 1; index >= 0; index-- { // backward, because of removeTarget
-		f.checkTarget(now, list.targets[index])
+	for step := 0; step < targetsPerStep && list.uncheckedCount > 0; step++ {
+		list.uncheckedCount-- // backward, because of removeTarget
+		f.checkTarget(now, list.targets[list.uncheckedCount])
 	}
 }
 

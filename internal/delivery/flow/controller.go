@@ -36,6 +36,8 @@ type Controller struct {
 	urgentBytes int64 // in flight
 	ready       list[Destination]
 	window      window
+	// queuedUntil is one timeout after the latest queue report about a scheduled request.
+	queuedUntil clock.Instant
 
 	roundTrip relayRoundTrip
 	outages   outageSet

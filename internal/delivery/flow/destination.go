@@ -38,6 +38,9 @@ type Destination struct {
 	roundTrip      rtt.Estimator
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 
+	// reportedQueuedAt is the time of the latest queue report, or 0 if an answer or a report of no route has followed it.
+	reportedQueuedAt clock.Instant
+
 	outage outage // valid unless state is StateOpen
 }
 
@@ -63,6 +66,9 @@ func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 		}
 	}
 }
+
+// isBusy reports whether the destination's relay is reachable, but has more requests than it can answer.
+func (d *Destination) isBusy() bool { return d.reportedQueuedAt != 0 }
 
 // canSend reports whether the destination permits a scheduled request.
 func (d *Destination) canSend(now clock.Instant) bool {

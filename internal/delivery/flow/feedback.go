@@ -19,8 +19,9 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	d, roundTrip := f.destination, now.Sub(answer.SentAt)
 	f.failureCount, d.answeredSentAt = 0, max(d.answeredSentAt, answer.SentAt)
 	if d.state != StateOpen {
-		c.endOutage(now, d)
+		c.endOutage(now, d, answer.SentAt)
 	}
+	d.reportedQueuedAt = 0
 	if answer.IsSample {
 		c.addSample(now, d, roundTrip, answer.IsLocal)
 	}
@@ -42,6 +43,9 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 // round trip, and by whatever urgent requests have shown the network to carry. With congestion it shrinks by
 // a quarter.
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
+	if now < c.queuedUntil { // answers from other relays say nothing about the one with the queue
+		urgentBytes = 0
+	}
 	switch {
 	case c.config.GetCongestion(now).IsPresent():
 		minSize := c.getMinWindowBytes()
@@ -86,7 +90,11 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 // queue in or before the recipient's relay. A copy would only join it, so the report takes the place of the
 // first timeout and its retry. That relay may host many destinations, so the report also counts as congestion
 // for this one request: together with the growth at its end, the relay's window loses a quarter of it.
-func (c *Controller) RecordQueueReport(f *Flow, byteCount int64) {
+func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64) {
+	f.destination.reportedQueuedAt = now
+	if f.scheduledBytes > 0 {
+		c.queuedUntil = now.Add(maxBackoffTimeout)
+	}
 	f.failureCount = max(f.failureCount, 1)
 	c.window.shrink(min(byteCount, f.scheduledBytes)*3/4, c.getMinWindowBytes())
 }
@@ -106,6 +114,9 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	const maxBackoffCount = 4
 	d := f.destination
 	f.failureCount = min(f.failureCount+1, maxBackoffCount)
+	if failure != FailureTimeout {
+		d.reportedQueuedAt = 0
+	}
 	switch {
 	case d.state != StateOpen:
 		c.recordProbeFailure(d, failure)

@@ -18,9 +18,11 @@ const (
 	initialProbeCount   = 3
 	absentBackoffFactor = 8
 	maxAbsentInterval   = 2 * time.Minute
-	// New messages probe an absent destination this rarely. If each did, the whole traffic of an offline
-	// popular account would end at its ring neighbour.
-	absentNewMessageInterval = 10 * time.Second
+	// A busy relay has most of the earlier requests in its queues, and will answer them.
+	busyBackoffFactor = 4
+	// New messages probe an absent or busy destination this rarely. If each did, the whole traffic of a popular
+	// account would end at its ring neighbour, or reach its overloaded relay as copies of older messages.
+	rareProbeInterval = 10 * time.Second
 
 	// probesPerReturn makes probing spread like an epidemic once over an eighth of the unreachable
 	// destinations have returned, as when a partition heals.
@@ -84,6 +86,9 @@ func (c *Controller) recordProbeFailure(d *Destination, failure Failure) {
 func (c *Controller) scheduleProbe(d *Destination) {
 	age := d.outage.probedAt.Sub(d.outage.startedAt)
 	spacing := time.Duration(c.outages.counts[d.state]) * ProbeSpacing
+	if d.isBusy() {
+		age *= busyBackoffFactor
+	}
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
 	if d.state == StateAbsent && d.outage.probeCount >= initialProbeCount {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(2*spacing, c.config.ProbeInterval), maxAbsentInterval)
@@ -98,8 +103,8 @@ func (c *Controller) advanceProbe(now clock.Instant, d *Destination, interval ti
 }
 
 func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destination) time.Duration {
-	if d.state == StateAbsent && now.Sub(d.outage.startedAt) > c.config.ProbeInterval {
-		return absentNewMessageInterval
+	if (d.state == StateAbsent || d.isBusy()) && now.Sub(d.outage.startedAt) > c.config.ProbeInterval {
+		return rareProbeInterval
 	}
 	return minProbeInterval
 }
@@ -113,12 +118,15 @@ func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 	}
 }
 
-// endOutage opens d. After a long outage every relay may have a backlog for it, so its window starts anew.
-func (c *Controller) endOutage(now clock.Instant, d *Destination) {
+// endOutage opens d, which has answered the request of sentAt. After a long outage every relay may have
+// a backlog for it, so its window starts anew.
+func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.Instant) {
 	c.outages.setState(d, StateOpen)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
 		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}
-		c.probeOthers(now, duration)
+		if d.reportedQueuedAt < sentAt { // otherwise its relay has no room for more
+			c.probeOthers(now, duration, d.isBusy())
+		}
 	}
 	for current := d.queue.front; current != nil; {
 		f := current.item
@@ -130,12 +138,14 @@ func (c *Controller) endOutage(now clock.Instant, d *Destination) {
 }
 
 // probeOthers follows the end of an outage of that duration. Destinations that failed together probably
-// return together, and their hints may be lost. An outage that is over twice as long has another cause.
-func (c *Controller) probeOthers(now clock.Instant, duration time.Duration) {
+// return together, and their hints may be lost. An outage that is over twice as long has another cause, and so
+// has that of a busy destination unless this one wasBusy too.
+func (c *Controller) probeOthers(now clock.Instant, duration time.Duration, wasBusy bool) {
 	outages := &c.outages
 	for range min(probesPerReturn, len(outages.destinations)) {
 		outages.cursor = (outages.cursor + 1) % len(outages.destinations)
-		if other := outages.destinations[outages.cursor]; now.Sub(other.outage.startedAt) <= 2*duration {
+		other := outages.destinations[outages.cursor]
+		if now.Sub(other.outage.startedAt) <= 2*duration && (wasBusy || !other.isBusy()) {
 			c.advanceProbe(now, other, c.config.ProbeInterval)
 		}
 	}
