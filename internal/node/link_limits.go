@@ -18,6 +18,7 @@ func scaleLinkLimits(limits transport.Limits, accountCount int) transport.Limits
 	factor := computeLinkFactor(accountCount)
 	for _, limit := range []*int{
 		&limits.MaxLinks, &limits.MaxInboundLinks, &limits.MaxHandshakes, &limits.HandshakesPerSecond, &limits.MaxQueuedConnects,
+		&limits.TotalReceiveBytes,
 	} {
 		*limit *= factor
 	}

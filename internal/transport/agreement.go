@@ -4,10 +4,10 @@ import "mosaiccommons.example/hypermesh/internal/clock"
 
 const (
 	// Up to maxInlineSteps waiting steps take about 0.3 ms, and run in Advance: a hand-off would cost
-	// a quiet relay more. Longer queues go to at most maxWorkerCount workers, stepsPerBatch at a time.
+	// a quiet relay more. Longer queues are divided among the idle workers, whole: a saturated relay
+	// hears from a worker about once a second, and any fixed batch would let every handshake time out in the queue.
 	maxInlineSteps = 2
 	maxWorkerCount = 2
-	stepsPerBatch  = 32
 )
 
 // agreementStep is the part of a handshake that computes key agreements. To the protocol, the time
@@ -29,12 +29,19 @@ func (q *agreementQueue) addStep(compute func(), finish func(now clock.Instant))
 	q.steps = append(q.steps, agreementStep{compute, finish})
 }
 
-func (q *agreementQueue) isDue() bool { return len(q.steps) > 0 && q.workerCount < maxWorkerCount }
+func (q *agreementQueue) isInline() bool { return q.offload == nil || len(q.steps) <= maxInlineSteps }
+
+func (q *agreementQueue) isDue() bool {
+	return len(q.steps) > 0 && (q.isInline() || q.workerCount < maxWorkerCount)
+}
 
 func (q *agreementQueue) startSteps(now clock.Instant) {
 	for q.isDue() {
-		batch := q.steps[:min(len(q.steps), stepsPerBatch)]
-		isInline := q.offload == nil || q.workerCount == 0 && len(q.steps) <= maxInlineSteps
+		isInline := q.isInline()
+		batch := q.steps
+		if !isInline {
+			batch = batch[:max(len(batch)/(maxWorkerCount-q.workerCount), 1)]
+		}
 		q.steps = q.steps[len(batch):]
 		if isInline {
 			computeSteps(batch)

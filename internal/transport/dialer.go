@@ -17,9 +17,11 @@ import (
 
 const (
 	// The nth timeout of a handshake lasts n times handshakeRetryStep: 6 s in all.
-	handshakeRetryStep    = 400 * time.Millisecond
-	maxHandshakeTimeouts  = 5
-	maxHandshakeDatagrams = 12
+	handshakeRetryStep   = 400 * time.Millisecond
+	maxHandshakeTimeouts = 5
+	// A responder that defers an initiation with a cookie is alive but busy, and gets 18 s.
+	maxDeferredTimeouts   = 9
+	maxHandshakeDatagrams = 16
 	// hintInterval is the least time between handshakes that hints start for one link.
 	hintInterval = time.Second
 )
@@ -48,7 +50,8 @@ type dialState struct {
 	target       dialTarget
 	handshake    *noise.HandshakeState // nil until the responder's key is known
 	message      []byte                // nil until it has been computed
-	isComputing  bool                  // an agreementStep owns handshake
+	wasDeferred  bool
+	isComputing  bool // an agreementStep owns handshake
 	cookie       [cookieSize]byte
 	sentAt       []clock.Instant // indexed by the attempt number that a response echoes
 	timeoutCount int
@@ -167,7 +170,7 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 }
 
 func (t *Transport) retryHandshake(now clock.Instant, s *session) {
-	if s.dial.timeoutCount == maxHandshakeTimeouts {
+	if s.dial.timeoutCount == maxDeferredTimeouts || s.dial.timeoutCount == maxHandshakeTimeouts && !s.dial.wasDeferred {
 		t.counters.handshakesAbandoned.Increment()
 		t.removeSession(s)
 		return
@@ -202,6 +205,7 @@ func (t *Transport) handleCookie(now clock.Instant, index sessionIndex, reader *
 		return
 	}
 	relay, cookie := identity.RelayID(reader.Next(keySize)), [cookieSize]byte(reader.Rest())
+	s.dial.wasDeferred = len(s.dial.sentAt) > 0
 	if s.dial.handshake == nil {
 		if relay == t.self || t.findLink(relay) != nil {
 			t.removeSession(s)

@@ -57,6 +57,7 @@ func (t *Transport) changeEndpoint(s *session, endpoint netip.AddrPort) {
 	t.counters.endpointChanges.Increment()
 	t.byEndpoint.removeLink(s)
 	s.endpoint = endpoint
+	s.dialEndpoint = s.getAdvertised()
 	t.byEndpoint.addLink(s)
 	s.congestion.Restart()
 	s.hasRoundTripSample = false
@@ -116,6 +117,7 @@ func (t *Transport) handleLinkFrame(s *session, frame []byte) {
 		return
 	}
 	s.advertised = packedEndpoint(frame[2:])
+	s.dialEndpoint = s.getAdvertised()
 }
 
 // appendEndpoints ends a handshake's payload with this relay's advertised endpoint, and the one at

@@ -162,7 +162,7 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		return link.Info{}
 	}
 	return link.Info{
-		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.getAdvertised(), RoundTrip: s.roundTrip.Smoothed(),
+		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.dialEndpoint, RoundTrip: s.roundTrip.Smoothed(),
 		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }

@@ -107,7 +107,7 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 		if answered != nil && answered.accept.message != nil {
 			t.sendResponse(now, answered, attempt)
 		}
-	case isUnexpected && t.resumingUntil.Sub(now) > resumeDuration-redialDuration:
+	case isUnexpected && now < t.redialingUntil:
 		t.counters.rejectedHandshakeLimit.Increment()
 	case isLoaded && !l.isValidCookie(now, from, cookie):
 		t.sendCookie(now, from, index)

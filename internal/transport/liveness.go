@@ -38,9 +38,13 @@ const (
 const minPause, resumeDuration, redialDuration = 2 * time.Second, 2 * time.Second, 350 * time.Millisecond
 
 func (t *Transport) detectPause(now clock.Instant) {
-	if t.timers.Deadline() < now.Add(-minPause) {
-		t.resumingUntil = now.Add(resumeDuration)
+	if t.timers.Deadline() >= now.Add(-minPause) {
+		return
 	}
+	if t.resumingUntil == 0 || now.Sub(t.resumingUntil) > downTimeout { // lateness that recurs is overload, which must not shut peers out
+		t.redialingUntil = now.Add(redialDuration)
+	}
+	t.resumingUntil = now.Add(resumeDuration)
 }
 
 // IsResuming reports whether the process has just run again after a pause.

@@ -30,6 +30,7 @@ type session struct {
 	endpoint       netip.AddrPort
 	nextAtEndpoint *session
 	advertised     packedEndpoint
+	dialEndpoint   netip.AddrPort // the result of getAdvertised, which Info needs for every routing decision
 	observed       packedEndpoint // where the peer reached this relay in the handshake
 	localIndex     sessionIndex
 	remoteIndex    sessionIndex
@@ -167,6 +168,7 @@ func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Durat
 	s.roundTrip = newRoundTripEstimator(roundTrip)
 	s.congestion.Restart()
 	s.isSibling = t.instance.isSibling(s.relay)
+	s.dialEndpoint = s.getAdvertised()
 	if observed := s.observed.unpack(); !s.isSibling && link.GetScope(observed) != link.ScopeNone {
 		t.observed.addVote(observed, s.isInbound)
 	}

@@ -46,10 +46,11 @@ type Transport struct {
 	dialer     dialer
 	listener   listener
 
-	timers        clock.TimerHeap[*session]
-	monitor       congestion.Monitor
-	resumingUntil clock.Instant
-	flushQueue    []*session // sessions with something to send in the next Advance
+	timers         clock.TimerHeap[*session]
+	monitor        congestion.Monitor
+	resumingUntil  clock.Instant
+	redialingUntil clock.Instant
+	flushQueue     []*session // sessions with something to send in the next Advance
 
 	ciphers      cipherCache
 	buffers      bufferPool
