@@ -9,7 +9,7 @@ import (
 
 // admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
 func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, hasAutoRetry bool) error {
-	if refusal := s.checkAdmission(); refusal != nil {
+	if refusal := s.checkAdmission(now); refusal != nil {
 		s.counters.refusedNotReady.Increment()
 		return refusal
 	}

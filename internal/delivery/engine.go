@@ -71,7 +71,7 @@ type Dependencies struct {
 	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
 	MeasureClockOffset func(clock.Instant) clock.Offset
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
-	CheckAdmission func() *message.Refusal
+	CheckAdmission func(now clock.Instant) *message.Refusal
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool

@@ -25,7 +25,7 @@ type submitter struct {
 	events         *eventLog
 	scheduler      *scheduler
 	outbox         *outbox
-	checkAdmission func() *message.Refusal
+	checkAdmission func(now clock.Instant) *message.Refusal
 	checkStorage   func(now clock.Instant, owner *account, hasAutoRetry bool) error
 	submissions    submissionQueue
 }

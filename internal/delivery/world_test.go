@@ -259,7 +259,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
-		CheckAdmission:     func() *message.Refusal { return r.refusal },
+		CheckAdmission:     func(clock.Instant) *message.Refusal { return r.refusal },
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		Offload: func(work func(), done func(clock.Instant)) {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })

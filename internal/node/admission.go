@@ -37,12 +37,22 @@ func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 		return refusalRecovering
 	case n.Epochs.Active() == nil:
 		return refusalNoEpoch
+	case n.progress.committed < n.progress.synced && now.Sub(n.progress.waitingSince) > isolationTimeout:
+		return refusalNoReplica
+	}
+	return nil
+}
+
+// checkAdmission returns why the relay refuses sends, or nil. The age of the epoch is checked at each
+// call, because the sends that waited through a suspend come before the next Advance.
+func (n *Node) checkAdmission(now clock.Instant) *message.Refusal {
+	switch {
+	case n.refusal != nil:
+		return n.refusal
 	case !n.Epochs.IsConfirmed(now):
 		return refusalUnconfirmed
 	case n.Epochs.IsRetired(now):
 		return refusalRetired
-	case n.progress.committed < n.progress.synced && now.Sub(n.progress.waitingSince) > isolationTimeout:
-		return refusalNoReplica
 	}
 	return nil
 }
@@ -59,9 +69,9 @@ func (n *Node) hasResponsivePeer() bool {
 // CheckReady returns nil if the relay accepts sends and its accounts can be reached, and
 // otherwise a *message.Refusal.
 func (n *Node) CheckReady(now clock.Instant) error {
-	switch {
-	case n.refusal != nil:
-		return n.refusal
+	switch refusal := n.checkAdmission(now); {
+	case refusal != nil:
+		return refusal
 	case n.Epochs.IsBehind(now):
 		return refusalBehind
 	case !n.Overlay.IsJoined():

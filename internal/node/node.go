@@ -196,7 +196,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,
-		CheckAdmission:     func() *message.Refusal { return n.refusal },
+		CheckAdmission:     n.checkAdmission,
 	})
 	for _, account := range config.Accounts {
 		n.Delivery.AddAccount(now, account.Account, account.Tokens)

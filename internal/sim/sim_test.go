@@ -90,6 +90,14 @@ func TestRelayWithOldKeysWaitsForReplicasThatItDoesNotKnow(t *testing.T) {
 	}
 }
 
+// In this scenario the peers drop an epoch during a relay's suspend, and its clients' sends are the first
+// input after it resumes.
+func TestSendsThatWaitedThroughSuspendAreNotSavedInDroppedEpoch(t *testing.T) {
+	if _, err := CheckSeed(t.Context(), FirstAccountSeed+97); err != nil {
+		t.Error(err)
+	}
+}
+
 // These plans leave the fault model, so the checks must fail.
 func TestChecksDetectViolations(t *testing.T) {
 	all := []int{0, 1, 2, 3}
