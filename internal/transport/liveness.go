@@ -107,7 +107,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	}
 	s.probeCount++
 	if s.probeCount == minProbeCount {
-		s.congestion.Restart() // persistent congestion, in the terms of RFC 9002
+		s.congestion.HandleOutage()
 	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
 	s.pendingFlags |= flagPing

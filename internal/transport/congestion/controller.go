@@ -60,9 +60,16 @@ type Controller struct {
 	pacer    pacer
 }
 
-// Restart forgets the capacity of the path, after an idle period or an outage.
+// Restart forgets the capacity of the path, after an idle period or a change of path.
 func (c *Controller) Restart() {
 	*c = Controller{window: initialWindow, slowStartLimit: maxWindow, recoveryNumber: c.recoveryNumber}
+}
+
+// HandleOutage starts again from the least window, as after persistent congestion in RFC 9002. A
+// thousand peers with a backlog would otherwise overflow the socket of a relay that has just resumed.
+func (c *Controller) HandleOutage() {
+	c.Restart()
+	c.window = minWindow
 }
 
 // Window returns the number of bytes that may be in flight.
