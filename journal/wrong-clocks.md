@@ -38,3 +38,9 @@ a sender with a slow clock one round trip, and its recipient sees the raised `se
 A second family of seeds moves accounts between skewed clocks, replaces keys, suspends machines and steps clocks. Adding these to the existing scenarios would have
 changed every seed. Of the first 120, one failed: after a suspend of 16 minutes and a late epoch, the last message arrived after 30.1 s, against a limit of 30 s.
 It had waited for a probe.
+
+## Sends that wait through a suspend
+
+A simulator scenario (seed 4,294,967,393) missed the 30 s recovery limit by 0.2 s. The first guess was a late probe, and a shorter probe interval changed nothing. The log showed
+that the messages had waited 199 s: the relay computed its refusal once for each `Advance`, and the sends that had waited through a 16-minute suspend came before it.
+They were saved in an epoch that the peers had dropped, and blocked their conversations until the deadline. The epoch's age is now checked at each send. 600 such seeds pass.
