@@ -69,6 +69,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&scenario.StrangerShare, "stranger-share", scenario.StrangerShare, "share of messages to a random account with no follow either way")
 	flags.Float64Var(&scenario.HotShare, "hot-share", scenario.HotShare, "share of messages to the most followed account")
 	flags.Float64Var(&scenario.BesideHotShare, "beside-hot-share", 0, "share of messages to the other accounts of that account's relay")
+	flags.BoolVar(&scenario.HotOnFirstRelay, "hot-on-first-relay", false, "host that account on relay 0, which a sharded run can give a machine of its own")
 	flags.BoolVar(&scenario.HotNewSenders, "hot-new-senders", false, "send each message to that account from a different sender")
 	flags.Float64Var(&scenario.UnhostedShare, "unhosted-share", 0, "share of messages to accounts without a relay; they fail after minutes")
 	flags.BoolVar(&scenario.OnePair, "one-pair", false, "send every message from one account to one other")

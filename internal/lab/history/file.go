@@ -20,7 +20,7 @@ import (
 // other holds whole records.
 const (
 	fileMagic       = "meshlab history\n"
-	fileVersion     = 1
+	fileVersion     = 2 // adds the dedicated shards at the end of the header
 	blockHeaderSize = 8
 	maxBlockSize    = 1 << 28
 	targetBlockSize = 1 << 18
@@ -61,6 +61,7 @@ func encodePreamble(header *Header) []byte {
 	for _, home := range header.Homes {
 		block = binary.AppendUvarint(block, uint64(home+1))
 	}
+	block = binary.AppendUvarint(block, uint64(header.Shard.DedicatedCount))
 	return slices.Concat([]byte(fileMagic), []byte{fileVersion}, sealBlock(block))
 }
 
@@ -72,6 +73,9 @@ func decodeHeader(payload []byte) (Header, error) {
 	header.Homes = make([]int32, reader.Count(1))
 	for account := range header.Homes {
 		header.Homes[account] = int32(readBounded(&reader, uint64(header.RelayCount))) - 1
+	}
+	if reader.Len() > 0 { // version 1 ends here
+		header.Shard.DedicatedCount = int(readBounded(&reader, uint64(max(header.Shard.Count-1, 0))))
 	}
 	return header, reader.Finish()
 }
@@ -165,8 +169,8 @@ func NewReader(source io.Reader) (*Reader, error) {
 	if _, err := io.ReadFull(reader.source, preamble); err != nil || string(preamble[:len(fileMagic)]) != fileMagic {
 		return nil, errors.New("not a meshlab history file")
 	}
-	if version := preamble[len(fileMagic)]; version != fileVersion {
-		return nil, fmt.Errorf("history has version %d; this program reads version %d", version, fileVersion)
+	if version := preamble[len(fileMagic)]; version < 1 || version > fileVersion {
+		return nil, fmt.Errorf("history has version %d; this program reads versions 1 to %d", version, fileVersion)
 	}
 	reader.validSize = int64(len(preamble))
 	payload, err := reader.readBlock()

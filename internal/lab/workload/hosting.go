@@ -60,6 +60,10 @@ func (g *generator) placeAccounts() error {
 	}
 	g.hosted, g.unhosted = accounts[:hostedCount], accounts[hostedCount:]
 	shuffle(g.newRandom(streamSenders, 0), g.hosted)
+	if first := slices.Index(placement.Homes, 0); g.HotOnFirstRelay && first >= 0 {
+		hot := g.findHubs(1)[0]
+		placement.Homes[first], placement.Homes[hot] = placement.Homes[hot], 0
+	}
 	return nil
 }
 

@@ -82,8 +82,29 @@ func TestConversationsKeepTrafficUnevenAndShardAlike(t *testing.T) {
 			t.Errorf("%s: %d, expected %d to %d", name, bounds[1], bounds[0], bounds[2])
 		}
 	}
-	part := generateWorkload(t, scenario, snapshot, Shard{1, 3})
+	part := generateWorkload(t, scenario, snapshot, Shard{Index: 1, Count: 3})
 	if load.Restrict(part.Shard); !slices.Equal(load.Trace, part.Trace) {
 		t.Error("a shard's generated rows differ from its rows in the whole trace")
+	}
+}
+
+func TestHotRecipientCanHaveItsOwnMachine(t *testing.T) {
+	_, snapshot := generateGraph(t)
+	scenario := NewScenario(1, 10, Phase{1000, time.Second})
+	scenario.HotShare, scenario.HotOnFirstRelay = 1, true
+	load := generateWorkload(t, scenario, snapshot, Shard{})
+	if home, size := load.Homes[load.Trace[0].Recipient], len(load.GroupByRelay()[0]); home != 0 || size != testAccountCount/10 {
+		t.Errorf("the hot recipient is on relay %d, and relay 0 has %d accounts", home, size)
+	}
+	var shard Shard
+	if shard.Set("0/4:4") == nil || shard.Set("0/4:1") != nil {
+		t.Fatal("expected 0/4:1 to be valid, and 0/4:4 not")
+	}
+	var shards []int
+	for relay := NoRelay; relay < 6; relay++ {
+		shards = append(shards, shard.Locate(relay))
+	}
+	if expected := []int{0, 0, 1, 2, 3, 1, 2}; !slices.Equal(shards, expected) {
+		t.Errorf("shards are %v, expected %v", shards, expected)
 	}
 }

@@ -25,8 +25,9 @@ type Scenario struct {
 	FocusRelayCount int            `json:"focus"`         // if positive, every message has an end on this many largest relays
 
 	Phases            []Phase `json:"phases"`
-	StrangerShare     float64 `json:"stranger_share"` // of messages, to an account with no follow either way
-	HotShare          float64 `json:"hot_share"`      // of messages, to the most followed account
+	StrangerShare     float64 `json:"stranger_share"`     // of messages, to an account with no follow either way
+	HotShare          float64 `json:"hot_share"`          // of messages, to the most followed account
+	HotOnFirstRelay   bool    `json:"hot_on_first_relay"` // that account swaps homes with one of relay 0
 	HotNewSenders     bool    `json:"hot_new_senders"`
 	BesideHotShare    float64 `json:"beside_hot_share"`   // of messages, to the other accounts of that account's relay
 	UnhostedShare     float64 `json:"unhosted_share"`     // of messages, to accounts that are hosted nowhere

@@ -134,7 +134,7 @@ func TestWrittenWorkloadLoadsAndShardsAlike(t *testing.T) {
 		}
 		scenario.Faults = append(scenario.Faults, rule)
 	}
-	directory, shard := t.TempDir(), Shard{2, 4}
+	directory, shard := t.TempDir(), Shard{Index: 2, Count: 4}
 	written, err := scenario.WriteDirectory(follows, directory)
 	if err != nil {
 		t.Fatal(err)
