@@ -174,11 +174,15 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 		return true
 	}
 	entry, gap := f.selector.findBandEntry(own, direction, f.selector.bands[level])
-	if gap > 0 {
-		f.table.addFlags(entry, route.Ring)
+	// A join leaves former nearest entries at random gaps, which a small relay can afford to replace.
+	if gap == 0 || f.isFirstPassOfJoin() && !f.members.isBulk() && !f.selector.bands[level].isWithinTolerance(gap) {
+		return false
 	}
-	return gap > 0
+	f.table.addFlags(entry, route.Ring)
+	return true
 }
+
+func (f *farLinker) isFirstPassOfJoin() bool { return !f.hasFinished && f.schedule == period{} }
 
 // claimBackup accepts the second live entry, or a member, if it directly follows the nearest one.
 // If ranks lie between, only the nearest entry's relay can tell. A bulk relay does without that
@@ -252,7 +256,7 @@ func (f *farTask) recordSearch(hasGainedEntry bool) {
 	} else if f.members.isBulk() {
 		f.missCount++
 	}
-	if isBackup := f.selector.offsets[f.level] == backupOffset; isBackup || !hasGainedEntry && (f.hasFinished || f.schedule != period{}) {
+	if isBackup := f.selector.offsets[f.level] == backupOffset; isBackup || !hasGainedEntry && !f.isFirstPassOfJoin() {
 		f.slots.slots[f.id].searchedLevels |= 1 << f.level
 	}
 }

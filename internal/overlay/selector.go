@@ -25,7 +25,12 @@ const (
 
 // IsOffsetKept reports whether a hosted account has a ring entry at offset on a side where the next
 // hosted account is at segmentLength. Larger offsets are nearer to that account, which covers them.
-func IsOffsetKept(offset, segmentLength int) bool { return offset <= segmentLength/2+segmentLength/8 }
+func IsOffsetKept(offset, segmentLength int) bool {
+	if offset <= backupOffset {
+		return offset < segmentLength
+	}
+	return offset <= segmentLength/2+segmentLength/8
+}
 
 // band is the range of gaps that one ring offset stands for.
 type band struct{ minGap, idealGap, maxGap int }

@@ -21,7 +21,9 @@ type mesh struct {
 	hosted    [][]route.Entry // by relay, as other relays see them
 	ring      []graph.Index   // the hosted accounts in ring order
 	ringRanks []int32         // by account, its index in ring
-	isCrashed []bool          // by relay; crashed relays keep their entries in all tables
+	// segmentLengths holds, by account, the steps in ring to the next and the previous account of its relay.
+	segmentLengths [][2]int32
+	isCrashed      []bool // by relay; crashed relays keep their entries in all tables
 }
 
 // convertToPeer returns the handle by which every other relay refers to relay.
@@ -44,7 +46,21 @@ func newMesh(snapshot *graph.Snapshot, addresses *embed.Table, limits overlay.Li
 			m.ringRanks[account], m.ring = int32(len(m.ring)), append(m.ring, account)
 		}
 	}
+	m.measureSegments()
 	return m
+}
+
+func (m *mesh) measureSegments() {
+	m.segmentLengths = make([][2]int32, len(m.homes))
+	lastSteps := make([]int32, len(m.hosted))
+	for step := range int32(2 * len(m.ring)) { // the first turn only finds the last account of each relay
+		account := m.ring[int(step)%len(m.ring)]
+		previous := lastSteps[m.homes[account]]
+		if int(step) >= len(m.ring) {
+			m.segmentLengths[account][1], m.segmentLengths[m.ring[int(previous)%len(m.ring)]][0] = step-previous, step-previous
+		}
+		lastSteps[m.homes[account]] = step
+	}
 }
 
 func (m *mesh) makeEntry(account graph.Index) route.Entry {
@@ -63,10 +79,11 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 	offsets := slices.DeleteFunc(m.limits.ListRingOffsets(len(m.hosted[relay])), func(offset int) bool { return offset > len(m.ring)/2 })
 	for _, own := range m.hosted[relay] {
 		accounts = append(accounts, own.Account)
-		for _, offset := range offsets {
-			for _, step := range [...]int{offset, len(m.ring) - offset} {
-				neighbour := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
-				if m.homes[neighbour] != relay {
+		for side, sign := range [...]int{1, -1} {
+			for _, offset := range offsets {
+				segmentLength := int(m.segmentLengths[own.Account][side])
+				neighbour := m.ring[(int(m.ringRanks[own.Account])+len(m.ring)+sign*offset)%len(m.ring)]
+				if overlay.IsOffsetKept(offset, segmentLength) {
 					entries, peers = append(entries, m.makeEntry(neighbour)), append(peers, m.homes[neighbour])
 				}
 			}
