@@ -30,11 +30,13 @@ type announcer struct {
 	withdrawals    []identity.AccountID // the most recent; cleared when every peer has had them
 	withdrawnCount int
 	outdated       peerQueue // peers that are updated without waiting for a frame
+	areAllOutdated bool      // so that removing many accounts visits the peers once
 	buffer         []byte
 }
 
 // greetPeer sends the first hello of a link.
 func (a *announcer) greetPeer(peer *peerState) {
+	a.areAllOutdated = false
 	peer.withdrawnCount, peer.firstHello = a.withdrawnCount, a.makeHello(peer).helloIdentity
 	a.flushAnnouncements(peer)
 }
@@ -49,9 +51,13 @@ func (a *announcer) updatePeer(peer *peerState) {
 }
 
 func (a *announcer) updateAllPeers() {
+	if a.areAllOutdated {
+		return
+	}
 	for peer := range a.peers.listAll() {
 		a.updatePeer(peer)
 	}
+	a.areAllOutdated = true
 }
 
 // repeatHello sends peer a hello even if it has had the current one.
@@ -70,14 +76,13 @@ func (a *announcer) correctAllPeers() {
 }
 
 func (a *announcer) announceWithdrawal(id identity.AccountID) {
-	if len(a.withdrawals) == 0 || a.outdated.peers.Len() < a.peers.count {
-		a.updateAllPeers()
-	}
+	a.updateAllPeers()
 	a.withdrawals = append(a.withdrawals, id)
 	a.withdrawnCount++
 }
 
 func (a *announcer) advance() {
+	a.areAllOutdated = false
 	for peer := range a.outdated.drainPeers(&a.scheduler) {
 		a.flushAnnouncements(peer)
 	}

@@ -86,18 +86,14 @@ func (c *claimChecker) admitCheck(peer *peerState, reason checkReason) bool {
 		reason == checkRetry && c.retryBudget.Take(c.now, 1) || reason != checkProbation && c.routineBudget.Take(c.now, 1)
 }
 
-// requestClaim asks for the claim behind key, and reports whether a request or check is now pending.
-func (c *claimChecker) requestClaim(key claimKey) bool {
-	if c.isPending(key) {
-		return true
-	}
-	if key.peer.pendingClaimCount == maxPendingClaimsPerPeer || len(c.requested) == maxPendingClaims {
-		return false
+// requestClaim asks for the claim behind key, unless it is pending or too many are.
+func (c *claimChecker) requestClaim(key claimKey) {
+	if c.isPending(key) || key.peer.pendingClaimCount == maxPendingClaimsPerPeer || len(c.requested) == maxPendingClaims {
+		return
 	}
 	c.requested[key] = struct{}{}
 	key.peer.pendingClaimCount++
 	c.sendRequest(claimTimer{claimKey: key})
-	return true
 }
 
 // isResponsive reports whether the peer has been heard since the last request, which it has then

@@ -68,6 +68,7 @@ type exchanger struct {
 	schedule     period // of the exchanges that considerAllPeers found
 	startedCount int
 	plannedCount int
+	listedCount  int // members when all peers were last considered, or -1
 
 	running                   map[*peerState]*exchange
 	exchanged                 []*host // by route.Host, if an exchange with it has ended
@@ -104,14 +105,28 @@ func (x *exchanger) considerPeer(peer *peerState) {
 	}
 }
 
+// repeatExchanges lets every peer exchange again, after the table has lost a large share of its entries.
+func (x *exchanger) repeatExchanges() { x.listedCount, x.exchanged, x.missingShare = -1, nil, 1 }
+
+// hasConsideredPeers reports whether the peers have been considered for about the present members.
+func (x *exchanger) hasConsideredPeers() bool { return x.listedCount >= 0 }
+
+// considerAllPeers runs once all members are published, and again when many have been added.
 func (x *exchanger) considerAllPeers() {
+	if x.hasConsideredPeers() && x.members.countMembers() < x.listedCount+max(x.listedCount/8, minBulkAccountCount) {
+		return
+	}
+	if x.hasConsideredPeers() {
+		x.repeatExchanges()
+	}
+	x.listedCount = x.members.countMembers()
 	for peer := range x.peers.listAll() {
 		if x.table.isBound(peer) {
 			x.considerPeer(peer)
 		}
 	}
 	x.spendBudget(x.peers.count)
-	x.plannedCount = x.wanted.peers.Len()
+	x.startedCount, x.plannedCount = 0, x.wanted.peers.Len()
 }
 
 func (x *exchanger) addExchange(peer *peerState) *exchange {
@@ -207,6 +222,7 @@ func (x *exchanger) advance() {
 		x.stopWaiting(x.awaited.PopFront())
 	}
 	if x.members.areAllPublished() {
+		x.considerAllPeers()
 		x.sendLists()
 		x.startWantedExchanges()
 		x.sendRequests()

@@ -16,6 +16,9 @@ const (
 	farRefreshDelay = 10 * time.Second // after a change of nearest neighbour, or a failed task
 	// farRepairsPerSecond bounds the tasks of later passes. Many relays lose the same peers at once.
 	farRepairsPerSecond = 8
+	// bulkFarLookupsPerSecond is what the window allows at 80 ms. It bounds the first pass where round trips
+	// are short, as between the nodes of one process.
+	bulkFarLookupsPerSecond = 128
 	// On a bulk relay, each lookup in a row that finds nothing doubles the number of empty levels that are skipped
 	// before the next. Where exchanges have filled the table, the accounts that are left are absent.
 	toleratedMissCount = 4
@@ -157,6 +160,8 @@ func (f *farLinker) startTask(id slotID) {
 		f.nextTaskAt = f.now.Add(overloadedFarInterval + batchInterval)
 	case f.hasFinished:
 		f.nextTaskAt = max(f.nextTaskAt, f.now).Add(time.Second / farRepairsPerSecond)
+	case f.members.isBulk():
+		f.nextTaskAt = max(f.nextTaskAt, f.now).Add(time.Second / bulkFarLookupsPerSecond)
 	}
 	state := farTask{farLinker: f, id: id, level: f.level}
 	f.tasks.startTask(&f.group, state.runStep)

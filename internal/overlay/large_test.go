@@ -138,3 +138,37 @@ func TestSignatureChecksOfALargeRelayAreBounded(t *testing.T) {
 		t.Errorf("%d signatures were checked, expected %d to %d", count, limit/16, limit)
 	}
 }
+
+func TestRelayThatGrowsLargeFindsItsEntriesByExchanges(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	accounts := large.accounts
+	large.accounts = nil
+	large.Restart()
+	m.RunFor(10 * time.Second)
+	for _, account := range accounts {
+		large.addAccount(account)
+	}
+	m.waitForRing(m.active, 3*time.Second)
+	m.RunFor(2 * time.Second)
+	if err := large.overlay.views.active.checkRingOffsets(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLargeRelaysReplaceALostPeerByExchanges(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	second := m.relays[len(m.relays)-2]
+	large.Kill()
+	m.generateTraffic()
+	m.RunFor(dormantLifetime)
+	before := second.overlay.counters.exchanges.Value
+	m.RunFor(2 * dormantLifetime)
+	if count := int(second.overlay.counters.exchanges.Value - before); count < len(m.relays)/2 {
+		t.Errorf("the second largest relay made %d exchanges, expected one with most of the %d relays", count, len(m.relays))
+	}
+	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
+	}
+}

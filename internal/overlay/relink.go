@@ -102,7 +102,8 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 	for between := 1; between < gap; between++ {
 		r.spendBudget(2 * entryCost)
 		account := r.getAccountAtGap(own, between, direction)
-		if former, existed := base.translateAccount(r.epochRing, account); r.isEnrolled(account) && !(existed && base.isKnownAbsent(former)) {
+		former, existed := base.translateAccount(r.epochRing, account)
+		if r.isEnrolled(account) && (!existed || !base.isKnownAbsent(former)) {
 			return false
 		}
 	}

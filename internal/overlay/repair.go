@@ -91,7 +91,7 @@ func (r *repairer) recheckSlot(id slotID) {
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
-	case exists && gap == 1 && getEntryKind(candidate) <= entryNearest && current.flags&slotDeferred == 0: // a former neighbour has returned
+	case exists && gap == 1 && current.flags&slotDeferred == 0 && r.isReturningInBulk(candidate):
 		r.nearest.settleSilently(id, candidate)
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
 		r.slots.addHint(id, contact{current.account, former.address})
@@ -99,6 +99,13 @@ func (r *repairer) recheckSlot(id slotID) {
 	case exists && !r.slots.isPassive(id):
 		r.slots.scheduleRepair(id, r.slots.getSearchFlag())
 	}
+}
+
+// isReturningInBulk reports whether candidate is a former neighbour, and one of so many between two
+// relays that a request for each would take long.
+func (r *repairer) isReturningInBulk(candidate route.Entry) bool {
+	return getEntryKind(candidate) == entryNearest &&
+		(r.members.isBulk() || r.table.getHost(candidate).peer.accountCount >= minBulkAccountCount)
 }
 
 // repairTask gets one slot settled.

@@ -25,12 +25,15 @@ type sweeper struct {
 	selector *ringSelector
 	slots    *slotTable
 	follows  *followSelection
+	// handleMassLoss reports that a sweep has deleted more far entries of departed hosts than lookups should replace.
+	handleMassLoss func()
 
 	startAt      clock.Instant
 	endedAt      clock.Instant // of the last sweep
 	isRunning    bool
 	cursor       uint64      // an angle
 	quotas       []thinQuota // by route.Host
+	lostCount    int         // far entries of forgotten hosts, in this sweep
 	deletedCount int         // since the table was last compacted
 }
 
@@ -135,6 +138,7 @@ func (s *sweeper) reviewEntry(entry route.Entry, selected []route.Entry) {
 	}
 	switch {
 	case owner.isForgotten:
+		s.lostCount += countTrue(getEntryKind(entry) == entryFar)
 		s.deleteEntry(entry)
 	case owner.isDistrusted() && !isVerified(entry):
 		s.deleteEntry(entry)
@@ -178,7 +182,11 @@ func (s *sweeper) deleteEntry(entry route.Entry) {
 }
 
 func (s *sweeper) finishSweep() {
-	s.isRunning, s.endedAt, s.quotas = false, s.now, nil
+	if s.members.isBulk() && s.lostCount > s.members.countMembers()/2 {
+		s.handleMassLoss()
+		s.wakeAt(s.now)
+	}
+	s.isRunning, s.endedAt, s.quotas, s.lostCount = false, s.now, nil, 0
 	if routes := &s.table.routes; s.deletedCount > routes.Len()/4 && routes.Len() <= maxCompactedEntries {
 		routes.DeleteFunc(func(route.Entry) bool { return false }) // merges sparse chunks
 		s.deletedCount = 0

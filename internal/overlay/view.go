@@ -43,7 +43,6 @@ type view struct {
 	follows   *followSelection
 
 	followGroup     taskGroup
-	hasListedPeers  bool // for exchanges
 	addedAt         clock.Instant
 	reduceAt        clock.Instant
 	isInDemand      bool // a delivery has met a dead end in it
@@ -72,11 +71,11 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 	v.relinker = &relinker{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer}
 	outbox := &bulkOutbox{services: shared}
 	v.exchanger = &exchanger{
-		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1,
+		epochState: state, selector: v.selector, outbox: outbox, missingShare: 1, listedCount: -1,
 		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer, outbox: outbox},
 	}
 	v.follows = &followSelection{epochState: state}
-	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, startAt: clock.Never}
+	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleMassLoss: v.exchanger.repeatExchanges, startAt: clock.Never}
 	v.far = &farLinker{
 		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, sweeper: v.sweeper,
 		group: taskGroup{ring: ring}, startAt: clock.Never,
@@ -155,10 +154,6 @@ func (v *view) advanceRing() {
 	if !v.resolveMembers() {
 		return
 	}
-	if !v.hasListedPeers && v.members.areAllPublished() {
-		v.hasListedPeers = true
-		v.exchanger.considerAllPeers()
-	}
 	v.exchanger.advance()
 	isExchanging := v.exchanger.pollBusy()
 	v.repairer.advance(isExchanging)
@@ -207,7 +202,8 @@ func (v *view) setBound(peer *peerState, isBound bool) {
 		v.exchanger.cancelExchange(peer)
 	}
 	v.handleLivenessChange(peer.host, isBound)
-	if isBound && v.hasListedPeers && !v.far.hasFinished {
+	// A link of a later date is not for the ring, unless it brings a nearest neighbour.
+	if isBound && v.exchanger.hasConsideredPeers() && (!v.far.hasFinished || peer.host.addedAt <= v.announcedAt) {
 		v.exchanger.considerPeer(peer)
 	}
 }
