@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	claimTimeout            = time.Second
-	claimRoundTrips         = 4
-	maxClaimRequests        = 4 // for one entry
-	maxPendingClaims        = 4096
-	maxPendingClaimsPerPeer = 64
+	claimTimeout             = time.Second
+	claimRoundTrips          = 4
+	maxClaimRequests         = 4 // for one entry
+	unansweredStrikeInterval = 10 * time.Second
+	maxPendingClaims         = 4096
+	maxPendingClaimsPerPeer  = 64
 
 	// A peer's first probationClaimCount claims are all checked. After that, first uses and retries
 	// each get claimsPerSecond checks, about 0.3% of a core, which a typical relay never uses up. A busy
@@ -54,6 +55,7 @@ type claimTimer struct {
 	claimKey
 	sentAt, deadline clock.Instant
 	requestCount     int
+	waitCount        int // timeouts since the last request
 }
 
 // claimChecker requests hosting claims, and has their signatures checked on another thread.
@@ -64,6 +66,8 @@ type claimChecker struct {
 	worker    *signatureWorker
 	// handleValidClaim receives the claims whose signature is valid.
 	handleValidClaim func(claimKey, homeProof)
+	// handleMissingClaim receives a statement that its peer has not proved.
+	handleMissingClaim func(claimKey)
 	// handleDistrust reports that the unverified entries of a peer must go.
 	handleDistrust func()
 
@@ -105,13 +109,14 @@ func (c *claimChecker) isResponsive(timer claimTimer) bool {
 func (c *claimChecker) sendRequest(timer claimTimer) {
 	request := claimRequest{timer.ring.epoch.Tag, timer.account, timer.requestCount > 0}
 	if c.isResponsive(timer) && c.announcer.transmitFrame(timer.peer, request) {
-		timer.requestCount, timer.sentAt = timer.requestCount+1, c.now
+		timer.requestCount, timer.sentAt, timer.waitCount = timer.requestCount+1, c.now, 0
 	}
 	c.startRequestTimer(timer)
 }
 
 func (c *claimChecker) startRequestTimer(timer claimTimer) {
 	timer.deadline = c.startTimer(c.computeTimeout(claimTimeout, claimRoundTrips))
+	timer.waitCount++
 	c.timeouts.PushBack(timer)
 }
 
@@ -136,15 +141,29 @@ func (c *claimChecker) advance() {
 			return
 		case timer.isObsolete():
 			c.finishRequest(timer.claimKey)
-		case c.isOverloaded(): // distrust would remove entries, and longer routes add load
+		case c.isOverloaded(), timer.peer.host.isProven() && timer.waitCount < timer.requestCount*timer.requestCount:
+			// Distrust would remove entries, and longer routes add load. A proven peer may be overloaded itself.
 			c.startRequestTimer(timer)
 		case timer.requestCount < maxClaimRequests || !c.isResponsive(timer):
 			c.sendRequest(timer)
 		default:
 			c.finishRequest(timer.claimKey)
 			c.counters.unansweredClaim.Increment()
-			c.addStrikes(timer.peer, distrustStrikeCount)
+			c.handleUnanswered(timer.claimKey)
 		}
+	}
+}
+
+// handleUnanswered distrusts a peer at once only if it is on probation.
+func (c *claimChecker) handleUnanswered(key claimKey) {
+	if !key.peer.host.isProven() {
+		c.addStrikes(key.peer, distrustStrikeCount)
+		return
+	}
+	c.handleMissingClaim(key)
+	if c.now.Sub(key.peer.host.struckAt) >= unansweredStrikeInterval { // one stall leaves many claims unanswered
+		key.peer.host.struckAt = c.now
+		c.addStrikes(key.peer, 1)
 	}
 }
 
@@ -171,6 +190,7 @@ func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
 		if !isValid {
 			c.peers.banPeer(key.peer, c.counters.invalidClaim)
 		} else if !key.isObsolete() {
+			key.peer.host.forgiveStrike()
 			c.handleValidClaim(key, proof)
 		}
 	})

@@ -15,8 +15,10 @@ const (
 	dialTimeout    = 600 * time.Millisecond // covers one retransmission; the handshake itself goes on
 	dialRoundTrips = 3
 
-	unreachableDuration = 3 * time.Second
-	maxUnreachable      = 4096
+	// A relay is not dialled for a time that doubles with each failure, since it may be overloaded by handshakes.
+	minUnreachableDuration = 3 * time.Second
+	maxUnreachableDuration = 24 * time.Second
+	maxUnreachable         = 4096
 
 	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
 	redialInterval  = 6 * time.Second
@@ -33,13 +35,18 @@ type dialer struct {
 
 	bootstrap []netip.AddrPort // shuffled, and rotated on use
 
-	unreachableUntil  map[relayAddress]clock.Instant // contacts that others may still recommend
-	unreachableExpiry clock.Instant                  // of the newest of them
+	unreachable       map[relayAddress]dialBackOff // contacts that others may still recommend
+	unreachableExpiry clock.Instant                // after which none of them matters
 
 	lost     []lostRelay // a sample, oldest first; redialled, because they may be across a partition
 	redialAt clock.Instant
 	// lostNeighbours are the hosts of nearest entries whose link timed out, oldest first.
 	lostNeighbours deque.Deque[*host]
+}
+
+type dialBackOff struct {
+	until    clock.Instant
+	duration time.Duration
 }
 
 type lostRelay struct {
@@ -65,7 +72,7 @@ func (d *dialer) isReachable(address relayAddress) bool {
 	if peer := d.peers.findRelay(address.relay); peer != nil {
 		return !peer.isSuspected
 	}
-	return address.relay != d.self && d.unreachableUntil[address] <= d.now
+	return address.relay != d.self && d.unreachable[address].until <= d.now
 }
 
 // dialRelay starts a handshake with a relay that a peer named, unless the endpoint is forbidden.
@@ -81,16 +88,24 @@ func (d *dialer) dialRelay(address relayAddress) bool {
 }
 
 func (d *dialer) markUnreachable(address relayAddress) {
-	if d.unreachableUntil == nil || len(d.unreachableUntil) == maxUnreachable || d.now > d.unreachableExpiry {
-		d.unreachableUntil = map[relayAddress]clock.Instant{}
+	if d.unreachable == nil || len(d.unreachable) == maxUnreachable || d.now > d.unreachableExpiry {
+		d.unreachable = map[relayAddress]dialBackOff{}
 	}
-	d.unreachableExpiry = d.now.Add(unreachableDuration)
-	d.unreachableUntil[address] = d.unreachableExpiry
+	backOff := d.unreachable[address]
+	if backOff.until > d.now {
+		return // another task has failed in the same attempt
+	}
+	if d.now.Sub(backOff.until) > maxUnreachableDuration {
+		backOff.duration = 0
+	}
+	backOff.duration = doubleDelay(backOff.duration, minUnreachableDuration, maxUnreachableDuration)
+	backOff.until = d.now.Add(d.addJitter(backOff.duration))
+	d.unreachable[address], d.unreachableExpiry = backOff, d.now.Add(3*maxUnreachableDuration)
 }
 
 // markReachable forgets the failures of a new peer, and reports whether it was in the list of lost relays.
 func (d *dialer) markReachable(info link.Info) bool {
-	delete(d.unreachableUntil, relayAddress{info.Relay, info.Advertised})
+	delete(d.unreachable, relayAddress{info.Relay, info.Advertised})
 	lostCount := len(d.lost)
 	d.lost = slices.DeleteFunc(d.lost, func(lost lostRelay) bool { return lost.relay == info.Relay })
 	return len(d.lost) < lostCount
@@ -125,7 +140,7 @@ func (d *dialer) recordTimeout(lost *host) {
 // redialNeighbour dials a host that ended the link itself. It has probably restarted, or timed out
 // while this relay was paused.
 func (d *dialer) redialNeighbour(departed *host) {
-	departed.redialDeadline = d.now.Add(d.computeTimeout(dialTimeout, dialRoundTrips))
+	departed.graceDeadline = d.now.Add(d.computeTimeout(dialTimeout, dialRoundTrips))
 	d.links.Connect(d.now, departed.address.endpoint, departed.address.relay)
 }
 

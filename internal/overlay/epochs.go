@@ -144,7 +144,7 @@ func (s *viewSet) activateView(v *view) {
 	}
 	s.active = v
 	s.rankViews()
-	v.slots.endRetryDelay()
+	v.slots.endDeferrals()
 	s.audits.restartAudits()
 	s.holder.reviewAllHolds()
 	// A late relay learns from these hellos that it is late, and then tells all of its peers.
@@ -301,13 +301,19 @@ func (s *viewSet) listTranslations(source *epochRing, account graph.Index) iter.
 func (s *viewSet) shareEntry(source *view, peer *peerState, entry route.Entry) {
 	for v, account := range s.listTranslations(source.epochRing, entry.Account) {
 		if v != source && v.isAnnounced && v.table.isBound(peer) {
-			v.offerEntry(peer, account, entry.Flags&route.Verified, !v.isReduced)
+			v.offerEntry(peer, account, entry.Flags&route.Verified, false)
 		}
 	}
 }
 
 // handleLivenessChange follows the start or end of a suspicion.
 func (s *viewSet) handleLivenessChange(peer *peerState) {
+	if peer.isGreeted() {
+		peer.host.graceDeadline = 0
+	}
+	if peer.isSuspected && s.getActiveCounts(peer.host)[entryNearest] >= minGraceEntryCount {
+		peer.host.graceDeadline = s.now.Add(suspicionGracePeriod)
+	}
 	for _, v := range s.views {
 		if v.table.isBound(peer) {
 			v.handleLivenessChange(peer.host, !peer.isSuspected)

@@ -95,10 +95,13 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0
 }
 
+func (x *exchanger) hasExchanged(peer *peerState) bool {
+	return int(peer.host.id) < len(x.exchanged) && x.exchanged[peer.host.id] == peer.host
+}
+
 // considerPeer queues an exchange with a bound peer, unless one has run or it is not worth it.
 func (x *exchanger) considerPeer(peer *peerState) {
-	id := int(peer.host.id)
-	if x.running[peer] == nil && (id >= len(x.exchanged) || x.exchanged[id] != peer.host) && x.isWorthwhile(peer) {
+	if x.running[peer] == nil && !x.hasExchanged(peer) && x.isWorthwhile(peer) {
 		x.addExchange(peer)
 		x.wanted.pushPeer(peer)
 		x.wakeAt(x.now)

@@ -246,6 +246,7 @@ func (f *farTask) runStep(running *task) bool {
 		}
 	}
 	if len(running.tried) > 0 || running.contacts == nil {
+		f.missCount += countTrue(f.members.isBulk())
 		f.schedulePass(farRefreshDelay) // after a timeout or a refusal
 	} else {
 		f.recordSearch(false)

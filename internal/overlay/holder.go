@@ -142,9 +142,10 @@ func (h *linkHolder) computeQuota() int32 {
 
 // computeShare returns the most advertised entries of one held peer.
 func (h *linkHolder) computeShare() int {
-	limit := h.limits.AdvertisedEntries
+	// Departed peers keep their share, so that their absence does not make all others advertise again.
+	limit, peerCount := h.limits.AdvertisedEntries, h.heldCount+len(h.hosts.departed)
 	// Peers that have linked since countSmallPeers can make a small peer large.
-	return max(h.small.computeShare(limit, h.heldCount), smallPeers{}.computeShare(limit, h.heldCount))
+	return max(h.small.computeShare(limit, peerCount), smallPeers{}.computeShare(limit, peerCount))
 }
 
 // countOffered returns the number of advertised entries that a peer could have.

@@ -24,17 +24,18 @@ type host struct {
 	peer    *peerState   // nil after the link has ended
 	address relayAddress // as of the start or the end of its last link
 
-	accountsDigest uint64      // from its last hello
-	entryCounts    entryCounts // in all views
-	requestedQuota int32       // of the link that has ended
+	accountsDigest uint64        // from its last hello
+	entryCounts    entryCounts   // in all views
+	requestedQuota int32         // of the link that has ended
+	struckAt       clock.Instant // for an unanswered claim
 	strikeCount    uint8
 	verifiedCount  uint8 // of its claims, up to probationClaimCount
 
-	addedAt        clock.Instant
-	hasTimedOut    bool // its link ended in silence
-	departedAt     clock.Instant
-	redialDeadline clock.Instant // until then its nearest entries are not replaced
-	isForgotten    bool          // sweeps delete its entries, and then its id is reused
+	addedAt       clock.Instant
+	hasTimedOut   bool // its link ended in silence
+	departedAt    clock.Instant
+	graceDeadline clock.Instant // until then its nearest entries are not replaced
+	isForgotten   bool          // sweeps delete its entries, and then its id is reused
 }
 
 func (h *host) isLive() bool { return h.peer != nil && !h.peer.isSuspected }
@@ -42,6 +43,16 @@ func (h *host) isLive() bool { return h.peer != nil && !h.peer.isSuspected }
 // failsWith reports whether two hosts are nodes of one process, or the same host.
 func (h *host) failsWith(other *host) bool {
 	return h == other || h.address.endpoint == other.address.endpoint
+}
+
+// isProven reports whether the host has passed its probation.
+func (h *host) isProven() bool { return h.verifiedCount >= probationClaimCount }
+
+// forgiveStrike follows a valid claim, so that rare accidents never add up to distrust.
+func (h *host) forgiveStrike() {
+	if h.strikeCount > 0 && !h.isDistrusted() {
+		h.strikeCount--
+	}
 }
 
 // isDistrusted reports whether the host gets entries only with a verified claim.
@@ -93,7 +104,7 @@ func (s *hostSet) attachPeer(peer *peerState, hello helloIdentity) (isResumed bo
 	if remembered != nil {
 		peer.host.verifiedCount = remembered.verifiedCount
 	}
-	peer.host.peer, peer.host.redialDeadline = peer, 0
+	peer.host.peer, peer.host.graceDeadline = peer, 0
 	return isResumed
 }
 

@@ -172,3 +172,43 @@ func TestLargeRelaysReplaceALostPeerByExchanges(t *testing.T) {
 		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
 	}
 }
+
+// The other relays are redirected to the large one by neighbours that can reach it.
+func TestRepairsBackOffWhileALargeRelayReachesOnlySomePeers(t *testing.T) {
+	t.Parallel()
+	const duration = 20 * time.Second
+	m, large := newZipfMesh(t)
+	for index := 0; index < len(m.relays)-1; index += 2 {
+		m.Cut(large.Host, m.relays[index].Host)
+		m.Cut(m.relays[index].Host, large.Host)
+	}
+	m.generateTraffic()
+	m.RunFor(time.Minute)
+	before := m.sumCounters()
+	m.RunFor(duration)
+	for key, maxPerSecond := range map[string]float64{"overlay_lookups": 4, "overlay_link_requests": retriesPerSecond + farRepairsPerSecond} {
+		if rate := float64(m.sumCounters()[key]-before[key]) / duration.Seconds() / float64(len(m.relays)); rate > maxPerSecond {
+			t.Errorf("%s rose by %.1f a second on each relay, expected at most %.0f", key, rate, maxPerSecond)
+		}
+	}
+	m.Heal()
+	m.RunFor(15 * time.Second)
+	m.requireDelivery(m.active, m.relays)
+	m.waitForRing(m.active, time.Minute)
+}
+
+func TestStallOfAProvenPeerCostsOnlyTheUnprovenEntries(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	subject := m.relays[len(m.relays)-2]
+	large.overlay.worker.isRunning = true // its signatures never finish
+	peer := subject.overlay.peers.findPeer(subject.FindPeer(large.Relay))
+	for entry := range subject.overlay.Table(m.active).All() {
+		subject.overlay.VerifyEntry(m.Now(), m.active, entry, false)
+	}
+	m.RunFor(90 * time.Second)
+	if count := subject.overlay.counters.unansweredClaim.Value; count < distrustStrikeCount || peer.host.isDistrusted() {
+		t.Errorf("after %d unanswered claims the peer is distrusted: %t, expected many and false", count, peer.host.isDistrusted())
+	}
+	m.waitForRing(m.active, 0)
+}

@@ -21,7 +21,7 @@ const (
 // it. That dies out after one failure, and reaches every peer if over about 1/pingsPerFailedPing of
 // them have failed. Otherwise each dead link would be found by a message, at the cost of a detour.
 const (
-	pingsPerSuspicion  = 8
+	pingsPerSuspicion  = 12
 	pingsPerFailedPing = 24
 
 	minPingInterval      = time.Second // for one peer

@@ -68,6 +68,13 @@ func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
 	}
 }
 
+func (a *claimArbiter) removeUnprovenEntry(claimed claimKey) {
+	v := a.views.findView(claimed.ring.epoch.Tag)
+	if entry, _ := v.table.getStoredEntry(claimed.account); !isVerified(entry) {
+		v.removeOwnedEntry(claimed.peer, claimed.account)
+	}
+}
+
 // acceptClaim takes a valid claim. Unless another home beats it, the account then has no entry for
 // another peer in any epoch with the same key, and its entries for this peer are verified.
 func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {

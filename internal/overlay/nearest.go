@@ -44,6 +44,7 @@ type release struct {
 // assignNeighbour settles a slot, and returns the account that neighbour replaces, or noAccount.
 func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *peerState) graph.Index {
 	n.slots.activateSlot(id)
+	n.slots.slots[id].failureCount = 0
 	if neighbour.Host != route.Self {
 		neighbour = n.table.addFlags(neighbour, nearestFlags)
 	}

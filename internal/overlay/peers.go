@@ -18,7 +18,8 @@ import (
 const (
 	banDuration = time.Hour
 
-	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
+	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one of a peer on probation
+	// reaches the limit.
 	distrustStrikeCount = 8
 )
 

@@ -6,14 +6,23 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 const (
 	maxRepairSteps = 24 // link requests of one task
-	// lateNeighbourDelay is how long a member of an upcoming epoch waits for a neighbour that is
-	// still computing the addresses.
-	lateNeighbourDelay = time.Minute
+	// Once a ring is built, backups carry the messages during a repair, which must not overload relays
+	// that a failure has already left with more work.
+	maxRepairWindow   = 512
+	searchesPerSecond = 32
+	searchBurst       = 1024
+	// recheckIntervalPerMember keeps rechecks to about 2% of a core while many links flap.
+	recheckIntervalPerMember = 40 * time.Microsecond
+	// A suspected host with minGraceEntryCount nearest entries keeps them for suspicionGracePeriod,
+	// since a stall of a large relay would otherwise cost all its peers two repairs.
+	minGraceEntryCount   = 32
+	suspicionGracePeriod = 2 * time.Second
 	// maxScannedRanks finds the nearest live account for 99.9% of slots when 10% of accounts are live.
 	maxScannedRanks = 64
 )
@@ -28,6 +37,8 @@ type repairer struct {
 	findBase func() *slotTable
 
 	group        taskGroup
+	searchBudget ratelimit.Bucket
+	recheckedAt  clock.Instant // when the last recheck started
 	recheckAt    clock.Instant
 	isRechecking bool
 	recheckRank  int // of the next member
@@ -39,7 +50,12 @@ func (r *repairer) scheduleRecheck(at clock.Instant) {
 	r.wakeAt(at)
 }
 
-func (r *repairer) hasCapacity() bool { return r.tasks.hasCapacity(&r.group, r.tasks.getWindow()) }
+func (r *repairer) hasCapacity() bool {
+	if r.isBuilt {
+		return r.tasks.hasCapacity(&r.group, min(r.tasks.getWindow(), maxRepairWindow))
+	}
+	return r.tasks.hasCapacity(&r.group, r.tasks.getWindow())
+}
 
 // advance holds back a long queue during exchanges, which settle most of its slots.
 func (r *repairer) advance(isExchanging bool) {
@@ -51,8 +67,9 @@ func (r *repairer) advance(isExchanging bool) {
 }
 
 func (r *repairer) recheckSlots() {
-	if !r.isRechecking && r.pollTimer(r.recheckAt) {
-		r.recheckAt, r.isRechecking, r.recheckRank = clock.Never, true, 0
+	earliest := r.recheckedAt.Add(time.Duration(r.members.countMembers()) * recheckIntervalPerMember)
+	if !r.isRechecking && r.pollTimer(max(r.recheckAt, earliest)) {
+		r.recheckAt, r.recheckedAt, r.isRechecking, r.recheckRank = clock.Never, r.now, true, 0
 	}
 	if !r.isRechecking {
 		return
@@ -84,13 +101,14 @@ func (r *repairer) recheckSlot(id slotID) {
 	}
 	former := r.hosts.byID[current.host]
 	isDeparted := current.account != noAccount && former != nil && former.peer == nil
-	if isDeparted && former.redialDeadline > r.now {
-		r.scheduleRecheck(former.redialDeadline)
+	if current.account != noAccount && former != nil && !former.isLive() && former.graceDeadline > r.now {
+		r.scheduleRecheck(former.graceDeadline)
 		return
 	}
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
+	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && gap == 1 && current.flags&slotDeferred == 0 && r.isReturningInBulk(candidate):
 		r.nearest.settleSilently(id, candidate)
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
@@ -111,9 +129,10 @@ func (r *repairer) isReturningInBulk(candidate route.Entry) bool {
 // repairTask gets one slot settled.
 type repairTask struct {
 	*repairer
-	id           slotID
-	scannedCount int // ranks next to the member that the scan has passed
-	isSearching  bool
+	id            slotID
+	scannedCount  int // ranks next to the member that the scan has passed
+	isSearching   bool
+	wasRedirected bool // by the last reply
 }
 
 func (r *repairTask) runStep(running *task) bool {
@@ -126,6 +145,9 @@ func (r *repairTask) runStep(running *task) bool {
 		r.challengeCandidate(running.candidate.account)
 	}
 	isLate := running.result == linkUnknownEpoch && r.role == roleUpcoming
+	if running.result != linkUnanswered {
+		r.wasRedirected = running.result == linkRedirected
+	}
 	isRemoved := r.slots.getOwner(r.id) == noAccount
 	if !isRemoved && !isLate && len(running.tried) < maxRepairSteps && r.startOperation(running) {
 		return true
@@ -136,14 +158,17 @@ func (r *repairTask) runStep(running *task) bool {
 	case isRemoved:
 	case isLate:
 		current.flags |= slotPassive | slotNeedsScan
-		r.slots.deferRepair(r.id, lateNeighbourDelay)
+		r.slots.deferRepair(r.id, maxFailureCount) // the neighbour links to the member when it has the addresses
 	case r.slots.isSettled(r.id):
-		current.flags &^= slotRetried
-	case current.flags&slotRetried == 0:
-		r.slots.retryDelay = 0
-		r.slots.deferRepair(r.id, minRetryDelay)
+		current.failureCount = 0
 	default:
-		r.slots.deferRepair(r.id, max(r.slots.retryDelay, minRetryDelay))
+		current.failureCount = min(current.failureCount+1, maxFailureCount)
+		// After a redirect the neighbour has yet to notice a failure, or can reach a relay that this one
+		// cannot. Lookups would only find that relay again.
+		if !r.wasRedirected || !r.members.isBulk() && current.failureCount <= 2 {
+			current.flags |= slotNeedsLookup
+		}
+		r.slots.deferRepair(r.id, current.failureCount)
 	}
 	return false
 }
@@ -197,8 +222,11 @@ func (r *repairTask) requestLink(running *task, candidate contact) bool {
 
 // startSearch looks up the member, for the accounts inside the slot's gap, if a lookup is worth it.
 func (r *repairTask) startSearch(running *task, gap int) bool {
-	isRetry := r.slots.slots[r.id].flags&slotRetried != 0
+	isRetry := r.slots.slots[r.id].failureCount > 0
 	if gap == 1 || !isRetry && r.selector.isGapWalkable(gap) {
+		return false
+	}
+	if r.isBuilt && !r.searchBudget.Take(r.now, 1) {
 		return false
 	}
 	r.isSearching = r.tasks.startLookup(running, r.epochRing, forward.Request{Target: r.slots.getOwner(r.id), Scatter: isRetry})

@@ -8,12 +8,18 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 const (
-	minRetryDelay = 250 * time.Millisecond
-	maxRetryDelay = 30 * time.Second
+	// A slot whose task has failed n times in a row waits minRetryDelay << (n - 1), at most 32 s.
+	minRetryDelay   = 250 * time.Millisecond
+	maxFailureCount = 8
+	// retriesPerSecond bounds the retries of all slots. While a large relay can reach only some of its
+	// peers, the others have thousands of slots that cannot be settled.
+	retriesPerSecond = 32
+	retryBurst       = 512
 
 	maxSpacingSamples = 512
 )
@@ -21,9 +27,10 @@ const (
 // slot is one side of a member. It is settled while the nearest live entry on that side is the
 // neighbour with which the member last agreed.
 type slot struct {
-	account graph.Index // of that neighbour, or noAccount
-	host    route.Host
-	flags   slotFlags
+	account      graph.Index // of that neighbour, or noAccount
+	host         route.Host
+	flags        slotFlags
+	failureCount uint8 // of its tasks since it was last settled
 	// searchedLevels has a bit for each far level that is empty although it has been looked up.
 	searchedLevels uint16
 }
@@ -36,7 +43,6 @@ type slotFlags uint8
 const (
 	slotPending     slotFlags = 1 << iota // a task is queued or running
 	slotDeferred                          // in slotTable.deferred
-	slotRetried                           // deferred at least once since it was last settled
 	slotPassive                           // ignores contacts, since a better one is expected
 	slotNeedsLookup                       // the task starts with a lookup of the member
 	slotNeedsScan                         // the task starts with a scan of the adjacent ranks
@@ -61,10 +67,17 @@ type slotTable struct {
 	hints        map[slotID]contact // the nearest contact of pending slots
 	searches     map[slotID]*task   // the tasks that wait for a lookup of their member
 
-	deferred      []slotID // slots whose task gave up; those without slotDeferred have recovered since
+	// deferred holds the slots whose task gave up, by failureCount less 1 and so in order of time. Those
+	// without slotDeferred have recovered since.
+	deferred      [maxFailureCount]deque.Deque[deferral]
 	deferredCount int
-	retryAt       clock.Instant
-	retryDelay    time.Duration
+	retryBudget   ratelimit.Bucket
+	activatedAt   clock.Instant // earlier deferrals have ended
+}
+
+type deferral struct {
+	id slotID
+	at clock.Instant
 }
 
 // addMissingSlots gives new members their slots.
@@ -149,7 +162,7 @@ func (t *slotTable) getSearchFlag() slotFlags {
 }
 
 // considerContact makes candidate the hint of each member that knows nothing nearer to it,
-// and reports whether there was such a member.
+// and reports whether that is news: a slot that has failed has probably had that contact before.
 func (t *slotTable) considerContact(candidate contact) (isNearer bool) {
 	t.spendBudget(2 * entryCost)
 	for id := range t.listFacingSlots(candidate.account) {
@@ -157,7 +170,7 @@ func (t *slotTable) considerContact(candidate contact) (isNearer bool) {
 			continue
 		}
 		if entry, exists := t.table.getEntry(candidate.account); !exists || !t.table.isLive(entry) || !t.hasAgreed(id, entry) {
-			isNearer = t.addHint(id, candidate) || isNearer
+			isNearer = t.addHint(id, candidate) && t.slots[id].failureCount == 0 || isNearer
 		}
 	}
 	return isNearer
@@ -213,38 +226,45 @@ func (t *slotTable) activateSlot(id slotID) {
 	if t.slots[id].flags&slotDeferred != 0 {
 		t.deferredCount--
 	}
-	if t.deferredCount == 0 {
-		t.deferred, t.retryAt = nil, clock.Never
-	}
 	t.slots[id].flags &^= slotDeferred | slotPassive
 }
 
-func (t *slotTable) deferRepair(id slotID, delay time.Duration) {
+// deferRepair retries a slot after the delay for failureCount failures.
+func (t *slotTable) deferRepair(id slotID, failureCount uint8) {
 	t.slots[id].flags |= slotDeferred
-	t.deferred = append(t.deferred, id)
+	t.deferred[failureCount-1].PushBack(deferral{id, t.now})
 	t.deferredCount++
-	t.retryAt = min(t.retryAt, t.startTimer(delay))
+	t.wakeAt(t.now)
 }
 
-// retryDeferredSlots queues the deferred slots once their delay has passed.
+// retryDeferredSlots queues the deferred slots whose delay has passed.
 func (t *slotTable) retryDeferredSlots() {
-	if !t.pollTimer(t.retryAt) {
-		return
-	}
-	t.retryDelay = doubleDelay(t.retryDelay, 2*minRetryDelay, maxRetryDelay)
-	for _, id := range t.deferred {
-		switch flags := t.slots[id].flags; {
-		case flags&slotDeferred == 0:
-		case flags&slotRetried == 0 && t.members.isBulk(): // usually the neighbour had yet to notice a failure
-			t.scheduleRepair(id, slotRetried)
-		default:
-			t.scheduleRepair(id, slotNeedsLookup|slotRetried)
+	for level := range t.deferred {
+		queue := &t.deferred[level]
+		for ; queue.Len() > 0 && t.hasBudget(); queue.PopFront() {
+			oldest := queue.Front()
+			t.spendBudget(1)
+			if t.slots[oldest.id].flags&slotDeferred == 0 {
+				continue
+			}
+			if oldest.at >= t.activatedAt && (!t.pollTimer(oldest.at.Add(minRetryDelay<<level)) || !t.takeRetry()) {
+				break
+			}
+			t.scheduleRepair(oldest.id, 0)
+		}
+		if queue.Len() == 0 && queue.Cap() > 0 {
+			*queue = deque.Deque[deferral]{}
 		}
 	}
 }
 
-func (t *slotTable) endRetryDelay() {
-	if t.retryAt != clock.Never {
-		t.retryAt, t.retryDelay = 0, 0
+func (t *slotTable) takeRetry() bool {
+	if t.retryBudget.Take(t.now, 1) {
+		return true
 	}
+	t.wakeAt(t.retryBudget.ReadyAt(1).RoundUp(batchInterval))
+	return false
 }
+
+// endDeferrals retries every deferred slot now, because the epoch has been activated.
+func (t *slotTable) endDeferrals() { t.activatedAt = t.now }

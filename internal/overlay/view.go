@@ -58,11 +58,11 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 	v := &view{epochState: state, listener: listener, followGroup: taskGroup{ring: ring}, addedAt: shared.now, reduceAt: clock.Never}
 	v.selector = &ringSelector{epochState: state, spacing: spacingUnit}
 	v.selector.updateBands(0)
-	v.slots = &slotTable{epochState: state, selector: v.selector, retryAt: clock.Never}
+	v.slots = &slotTable{epochState: state, selector: v.selector, retryBudget: ratelimit.NewBucket(retriesPerSecond, retryBurst)}
 	v.nearest = &nearestLinker{epochState: state, slots: v.slots, handleChange: v.handleNewNeighbour}
 	v.repairer = &repairer{
 		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, findBase: v.findBaseSlots,
-		group: taskGroup{ring: ring}, recheckAt: clock.Never,
+		group: taskGroup{ring: ring}, recheckAt: clock.Never, searchBudget: ratelimit.NewBucket(searchesPerSecond, searchBurst),
 	}
 	v.joiner = &joiner{
 		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer,
@@ -212,7 +212,7 @@ func (v *view) setBound(peer *peerState, isBound bool) {
 func (v *view) handleLivenessChange(changed *host, isLive bool) {
 	counts := v.table.getHostCounts(changed)
 	if counts[entryNearest] > 0 || isLive && counts.sumAll() > 0 {
-		v.repairer.scheduleRecheck(max(v.now, changed.redialDeadline))
+		v.repairer.scheduleRecheck(max(v.now, changed.graceDeadline))
 		v.ringRevision++
 	}
 	if !isLive && counts[entryNearest]+counts[entryFar] > 0 {
@@ -260,7 +260,8 @@ func (v *view) removeMember(account graph.Index) {
 func (v *view) offerEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) {
 	flags |= v.follows.getFlags(route.Entry{Account: account})
 	_, isAdmitted := v.admitEntry(peer, account, flags, isAdvertised && v.hasRoomFor(peer))
-	if isAdmitted || !peer.host.isDistrusted() {
+	isCovered := isAdvertised && flags&route.Ring == 0 && v.members.isBulk() && v.exchanger.hasExchanged(peer)
+	if !isCovered && (isAdmitted || !peer.host.isDistrusted()) {
 		v.slots.considerContact(contact{account, v.dialer.getPeerAddress(peer)})
 	}
 	v.sweeper.enforceLimit()
