@@ -12,12 +12,11 @@ import (
 )
 
 const (
-	claimTimeout             = time.Second
-	claimRoundTrips          = 4
-	maxClaimRequests         = 4 // for one entry
-	unansweredStrikeInterval = 10 * time.Second
-	maxPendingClaims         = 4096
-	maxPendingClaimsPerPeer  = 64
+	claimTimeout            = time.Second
+	claimRoundTrips         = 4
+	maxClaimRequests        = 4 // for one entry
+	maxPendingClaims        = 4096
+	maxPendingClaimsPerPeer = 64
 
 	// A peer's first probationClaimCount claims are all checked. After that, first uses and retries
 	// each get claimsPerSecond checks, about 0.3% of a core, which a typical relay never uses up. A busy
@@ -66,8 +65,6 @@ type claimChecker struct {
 	worker    *signatureWorker
 	// handleValidClaim receives the claims whose signature is valid.
 	handleValidClaim func(claimKey, homeProof)
-	// handleMissingClaim receives a statement that its peer has not proved.
-	handleMissingClaim func(claimKey)
 	// handleDistrust reports that the unverified entries of a peer must go.
 	handleDistrust func()
 
@@ -149,21 +146,8 @@ func (c *claimChecker) advance() {
 		default:
 			c.finishRequest(timer.claimKey)
 			c.counters.unansweredClaim.Increment()
-			c.handleUnanswered(timer.claimKey)
+			c.addStrikes(timer.peer, distrustStrikeCount)
 		}
-	}
-}
-
-// handleUnanswered distrusts a peer at once only if it is on probation.
-func (c *claimChecker) handleUnanswered(key claimKey) {
-	if !key.peer.host.isProven() {
-		c.addStrikes(key.peer, distrustStrikeCount)
-		return
-	}
-	c.handleMissingClaim(key)
-	if c.now.Sub(key.peer.host.struckAt) >= unansweredStrikeInterval { // one stall leaves many claims unanswered
-		key.peer.host.struckAt = c.now
-		c.addStrikes(key.peer, 1)
 	}
 }
 

@@ -24,10 +24,9 @@ type host struct {
 	peer    *peerState   // nil after the link has ended
 	address relayAddress // as of the start or the end of its last link
 
-	accountsDigest uint64        // from its last hello
-	entryCounts    entryCounts   // in all views
-	requestedQuota int32         // of the link that has ended
-	struckAt       clock.Instant // for an unanswered claim
+	accountsDigest uint64      // from its last hello
+	entryCounts    entryCounts // in all views
+	requestedQuota int32       // of the link that has ended
 	strikeCount    uint8
 	verifiedCount  uint8 // of its claims, up to probationClaimCount
 

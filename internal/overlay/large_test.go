@@ -186,7 +186,7 @@ func TestRepairsBackOffWhileALargeRelayReachesOnlySomePeers(t *testing.T) {
 	m.RunFor(time.Minute)
 	before := m.sumCounters()
 	m.RunFor(duration)
-	for key, maxPerSecond := range map[string]float64{"overlay_lookups": 4, "overlay_link_requests": retriesPerSecond + farRepairsPerSecond} {
+	for key, maxPerSecond := range map[string]float64{"overlay_lookups": 4, "overlay_link_requests": 2 * retriesPerSecond} {
 		if rate := float64(m.sumCounters()[key]-before[key]) / duration.Seconds() / float64(len(m.relays)); rate > maxPerSecond {
 			t.Errorf("%s rose by %.1f a second on each relay, expected at most %.0f", key, rate, maxPerSecond)
 		}
@@ -197,7 +197,7 @@ func TestRepairsBackOffWhileALargeRelayReachesOnlySomePeers(t *testing.T) {
 	m.waitForRing(m.active, time.Minute)
 }
 
-func TestStallOfAProvenPeerCostsOnlyTheUnprovenEntries(t *testing.T) {
+func TestRelayWhoseWorkerStallsStillProvesItsClaims(t *testing.T) {
 	t.Parallel()
 	m, large := newZipfMesh(t)
 	subject := m.relays[len(m.relays)-2]
@@ -206,9 +206,10 @@ func TestStallOfAProvenPeerCostsOnlyTheUnprovenEntries(t *testing.T) {
 	for entry := range subject.overlay.Table(m.active).All() {
 		subject.overlay.VerifyEntry(m.Now(), m.active, entry, false)
 	}
-	m.RunFor(90 * time.Second)
-	if count := subject.overlay.counters.unansweredClaim.Value; count < distrustStrikeCount || peer.host.isDistrusted() {
-		t.Errorf("after %d unanswered claims the peer is distrusted: %t, expected many and false", count, peer.host.isDistrusted())
+	before := subject.overlay.counters.claimsVerified.Value
+	m.RunFor(time.Minute)
+	if count := subject.overlay.counters.claimsVerified.Value - before; count < maxPendingClaimsPerPeer || peer.host.isDistrusted() {
+		t.Errorf("%d claims were verified, expected at least %d; the peer is distrusted: %t", count, maxPendingClaimsPerPeer, peer.host.isDistrusted())
 	}
 	m.waitForRing(m.active, 0)
 }

@@ -50,10 +50,13 @@ func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest)
 			a.announcer.transmitUnreliably(peer, reply)
 		}
 	}
-	if v.hasAccount(request.account) && v.findHosted(request.account) != nil {
-		a.worker.fetchClaim(v.findHosted(request.account), func(claim identity.HostingClaim) { sendReply(true, claim) })
-	} else {
+	switch {
+	case !v.hasAccount(request.account) || v.findHosted(request.account) == nil:
 		sendReply(false, identity.HostingClaim{})
+	case request.isRetry: // the worker is behind, and a peer distrusts a relay that acknowledges and does not answer
+		sendReply(true, v.findHosted(request.account).signClaim(a.environment))
+	default:
+		a.worker.fetchClaim(v.findHosted(request.account), func(claim identity.HostingClaim) { sendReply(true, claim) })
 	}
 }
 
@@ -65,13 +68,6 @@ func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
 		a.claims.checkClaim(v.makeClaimKey(peer, reply.account), reply.claim)
 	case v.table.isBound(peer):
 		v.handleDenial(peer, reply.account, false)
-	}
-}
-
-func (a *claimArbiter) removeUnprovenEntry(claimed claimKey) {
-	v := a.views.findView(claimed.ring.epoch.Tag)
-	if entry, _ := v.table.getStoredEntry(claimed.account); !isVerified(entry) {
-		v.removeOwnedEntry(claimed.peer, claimed.account)
 	}
 }
 

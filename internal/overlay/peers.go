@@ -18,8 +18,7 @@ import (
 const (
 	banDuration = time.Hour
 
-	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one of a peer on probation
-	// reaches the limit.
+	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
 	distrustStrikeCount = 8
 )
 

@@ -198,7 +198,7 @@ func (r *repairTask) startOperation(running *task) bool {
 	}
 	if current.flags&slotNeedsLookup != 0 {
 		current.flags &^= slotNeedsLookup
-		if r.startSearch(running, gap) {
+		if r.startSearch(running, candidate, gap) {
 			return true
 		}
 	}
@@ -221,9 +221,9 @@ func (r *repairTask) requestLink(running *task, candidate contact) bool {
 }
 
 // startSearch looks up the member, for the accounts inside the slot's gap, if a lookup is worth it.
-func (r *repairTask) startSearch(running *task, gap int) bool {
+func (r *repairTask) startSearch(running *task, candidate route.Entry, gap int) bool {
 	isRetry := r.slots.slots[r.id].failureCount > 0
-	if gap == 1 || !isRetry && r.selector.isGapWalkable(gap) {
+	if gap == 1 || !isRetry && candidate.Host != route.Self && r.selector.isGapWalkable(gap) {
 		return false
 	}
 	if r.isBuilt && !r.searchBudget.Take(r.now, 1) {

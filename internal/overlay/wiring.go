@@ -88,7 +88,6 @@ func (o *Overlay) connectCallbacks(config Config) {
 	o.holder.getActiveCounts = o.views.getActiveCounts
 	o.views.handleNewMembers = o.advertiser.queueAllPeers
 	o.claims.handleValidClaim = o.arbiter.acceptClaim
-	o.claims.handleMissingClaim = o.arbiter.removeUnprovenEntry
 	o.claims.handleDistrust = func() {
 		for _, v := range o.views.views {
 			v.sweeper.sweepNow()
