@@ -25,11 +25,7 @@ func (r *Relay) handleDatagrams(batch []udp.Datagram, hasMore bool) {
 			pushDatagram(shards, index, datagram.Endpoint, datagram.Payload)
 		}
 	}
-	if hasMore {
-		r.fullBatchCount.Add(1)
-	} else {
-		r.fullBatchCount.Store(0)
-	}
+	r.hasSocketBacklog.Store(hasMore)
 	if len(shards) == 1 {
 		r.primary.post(func(now clock.Instant) {
 			for _, datagram := range batch {

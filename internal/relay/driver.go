@@ -15,8 +15,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
-// backlogPollInterval is how often a node that resumes from a pause checks whether the socket is empty.
-const backlogPollInterval = time.Millisecond
+const (
+	// A node that resumes from a pause reads old datagrams for at most maxCatchUpDuration before it advances.
+	maxCatchUpDuration  = 500 * time.Millisecond
+	backlogPollInterval = time.Millisecond
+	// A step reads the inbox for at most inboxTimeSlice. Acknowledgements, commits, clients and the results of
+	// workers then get their turn, however much arrives; otherwise an overloaded node would only receive.
+	inboxTimeSlice         = 8 * time.Millisecond
+	datagramsPerClockCheck = 16
+)
 
 // driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
 // unless the driver batches.
@@ -25,21 +32,22 @@ const backlogPollInterval = time.Millisecond
 // state machines itself, because a hand-off to another goroutine can cost a thread wake-up.
 type driver struct {
 	*systemClock
-	fail           context.CancelCauseFunc // stops the relay
-	fullBatchCount *atomic.Int32           // of datagrams, since the socket was last empty
-	inbox          *inbox
+	fail             context.CancelCauseFunc // stops the relay
+	hasSocketBacklog *atomic.Bool            // the latest read did not empty the socket
+	inbox            *inbox
 
-	mutex       sync.Mutex
-	node        *node.Node
-	output      *conditionedOutput
-	random      rand.ChaCha8
-	timer       *rawio.Timer
-	deadline    clock.Instant // that timer is set to
-	stopped     bool
-	hasSiblings bool
-	processors  processorScaler
-	batcher     batcher
-	hasDatagram bool // in this step
+	mutex        sync.Mutex
+	node         *node.Node
+	output       *conditionedOutput
+	random       rand.ChaCha8
+	timer        *rawio.Timer
+	deadline     clock.Instant // that timer is set to
+	catchUpUntil clock.Instant // see updateCatchUp
+	stopped      bool
+	hasSiblings  bool
+	processors   processorScaler
+	batcher      batcher
+	hasDatagram  bool // in this step
 
 	stepDurations *counter.Histogram
 	busyTime      time.Duration
@@ -119,23 +127,37 @@ func (d *driver) handleDatagram(now clock.Instant, source netip.AddrPort, payloa
 	d.node.HandleDatagram(now, source, payload)
 }
 
-// isReadingOldDatagrams reports whether the socket still holds datagrams that arrived during a pause.
-// The node does not advance meanwhile: the last of them end most links that it would answer on.
-func (d *driver) isReadingOldDatagrams(now clock.Instant) bool {
-	const maxBatchCount = 512 // more than the socket's buffer holds
-	count := d.fullBatchCount.Load()
-	return count > 0 && count < maxBatchCount && d.node.DetectResume(now)
+// readInbox reports whether it ran out of time.
+func (d *driver) readInbox(now clock.Instant) (hasMore bool) {
+	if !d.hasSiblings {
+		return false
+	}
+	d.inboxDrops.Add(d.inbox.takeDroppedCount())
+	count := 0
+	return d.inbox.drain(func(source netip.AddrPort, payload []byte) bool {
+		d.handleDatagram(now, source, payload)
+		count++
+		return count%datagramsPerClockCheck != 0 || d.readClock().Sub(now) < inboxTimeSlice
+	})
+}
+
+// updateCatchUp reports whether the node must not advance yet, because datagrams that arrived during a
+// pause remain. The last of them end most links that it would answer on.
+func (d *driver) updateCatchUp(now clock.Instant, hasBacklog bool) (isCatchingUp bool) {
+	if !hasBacklog || !d.node.DetectResume(now) {
+		d.catchUpUntil = 0
+	} else if d.catchUpUntil == 0 {
+		d.catchUpUntil = now.Add(maxCatchUpDuration)
+	}
+	return now < d.catchUpUntil
 }
 
 func (d *driver) advance(now clock.Instant) {
 	if d.stopped {
 		return
 	}
-	isBehind := d.isReadingOldDatagrams(now)
-	if d.hasSiblings {
-		d.inboxDrops.Add(d.inbox.drain(func(source netip.AddrPort, payload []byte) { d.handleDatagram(now, source, payload) }))
-	}
-	if isBehind {
+	hasSocketBacklog, hasInboxBacklog := d.hasSocketBacklog.Load(), d.readInbox(now)
+	if d.updateCatchUp(now, hasSocketBacklog || hasInboxBacklog) {
 		d.setDeadline(now.Add(backlogPollInterval))
 		return
 	}
@@ -149,7 +171,9 @@ func (d *driver) advance(now clock.Instant) {
 	d.processors.adjustCount(now, d.batcher.active)
 	d.batcher.updateMode(now)
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
-	if d.batcher.active && deadline > now {
+	if hasInboxBacklog {
+		deadline = now
+	} else if d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
 	}
 	if d.hasSiblings {

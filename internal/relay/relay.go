@@ -58,7 +58,7 @@ type Relay struct {
 	maintenanceRequests chan struct{}
 	maintenance         sync.WaitGroup
 	connectionCount     atomic.Int32 // see api.Config
-	fullBatchCount      atomic.Int32 // see driver
+	hasSocketBacklog    atomic.Bool  // see driver
 
 	reachabilityProblem string // guarded by the mutex of primary
 }

@@ -37,7 +37,7 @@ type knownEndpoints struct {
 func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
-	s.fullBatchCount, s.inbox = &r.fullBatchCount, newInbox()
+	s.hasSocketBacklog, s.inbox = &r.hasSocketBacklog, newInbox()
 	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
 	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, connectionCount: &r.connectionCount}
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
