@@ -41,6 +41,14 @@ Both replicas of the largest relay got SIGSTOP, and its status was read twice a 
 
 No send was refused and no message failed. The copy ran at about 18 MB/s against 8 MB/s of new records.
 
+## Overload taken for failure
+
+The first run of the 1,000 largest relays on real machines collapsed after the largest was paused for 30 s. Its steps took about a second, so every request timed out and every member looked slow. Its seven shards
+made 96 recruitments and marked 30 members slow, and each whole copy of 100 MB added load. The lag detector assumed that the owner itself was prompt.
+
+- An owner whose writes take over 150 ms, or whose timer is a second late, now marks no member slow, moves no copy and multiplies its timeouts by up to six. In simulation it then makes no recruitment in a minute.
+- The suffix now comes first, and the whole copy only after the usual 10 s, since replicas mostly return. In simulation that also cut the slowest commit from 1.5 s to 0.9 s. The table above predates this.
+
 ## Bytes
 
 Real processes at 80 ms, without faults, for a message of about 300 bytes:

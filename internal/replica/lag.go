@@ -36,7 +36,7 @@ func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 		m.hasKeptUp = m.hasKeptUp || now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent)
 		m.sampleEnd, m.sampleAt = o.flushed, now
 	}
-	if byteCount < minBacklogSize/2 || !isUrgent && now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent) {
+	if o.isOverloaded(now) || byteCount < minBacklogSize/2 || !isUrgent && now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent) {
 		m.hasKeptUp, m.laggingBytes = true, 0
 	}
 	if now < m.intervalEnd {

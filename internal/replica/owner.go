@@ -65,6 +65,10 @@ type owner struct {
 	stagedTrim       store.Position // the requestedTrim that is applied next
 	areReplicasFull  bool
 
+	overloadedUntil clock.Instant
+	expectedAt      clock.Instant  // of the next advance
+	observedSynced  store.Position // by detectOverload
+
 	nextCommitAt clock.Instant // see Limits.MinCommitInterval
 	throughput   throughputMeter
 
@@ -104,6 +108,7 @@ func (o *owner) advance(now clock.Instant) {
 	if now < o.getDeadline() {
 		return
 	}
+	o.detectOverload(now)
 	if now >= o.reviewAt || o.phase != phaseRunning {
 		o.review(now)
 	}
@@ -115,6 +120,10 @@ func (o *owner) advance(now clock.Instant) {
 	o.log.Advance(now)
 	o.spool.Advance(now)
 	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
+	o.expectedAt = max(now, o.getDeadline())
+	if o.log.IsWriting() {
+		o.expectedAt = now
+	}
 }
 
 func (o *owner) review(now clock.Instant) {

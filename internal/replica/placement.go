@@ -69,8 +69,8 @@ func (o *owner) takeCensus(now clock.Instant) (c census) {
 
 func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 	return r.isLinked() && !r.isSilent && !r.hasFailed && r.fetch == nil &&
-		(r.request.id == 0 || !o.hasPassed(now, r.request.sentAt.Add(stallTimeout))) &&
-		(!r.stream.isOverdue || !o.hasPassed(now, r.stream.waitingSince.Add(stallTimeout)))
+		(r.request.id == 0 || !o.hasTimedOut(now, r.request.sentAt, stallTimeout)) &&
+		(!r.stream.isOverdue || !o.hasTimedOut(now, r.stream.waitingSince, stallTimeout))
 }
 
 // reviewMembership saves a new membership if the members' condition calls for one.
@@ -153,8 +153,10 @@ func (o *owner) isDispensable(now clock.Instant, c census, r *remote) bool {
 	switch {
 	case r.failedSince != 0:
 		return o.isFailedMemberDispensable(now, c, r)
-	case o.isFailoverBlocked() && o.membership.isEstablished(r.id), r.stream.isSuffix():
+	case o.isFailoverBlocked() && o.membership.isEstablished(r.id):
 		return false
+	case r.stream.isSuffix():
+		return o.hasWholePrimary() && len(c.caughtUp)+len(c.catchingUp) >= replicaCount
 	case o.isHarmful(r):
 		return true
 	case slices.Contains(c.caughtUp, r):
@@ -173,7 +175,7 @@ func (o *owner) isFailedMemberDispensable(now clock.Instant, c census, r *remote
 	if len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || len(o.membership.members) == maxMembers {
 		return true
 	}
-	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.hasPassed(now, r.failedSince.Add(replacementDelay)))
+	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.hasTimedOut(now, r.failedSince, replacementDelay))
 }
 
 // isHarmful reports whether a second replica is worse than none: it needs its space back, or a failover

@@ -51,7 +51,7 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 	switch {
 	case p.isSearching && o.hasPassed(now, p.recruitAt):
 		recruit, found = o.chooseCandidate(now, cost{penalty: penaltyLimit}, noRelay)
-	case !p.isSearching && c.acceptsUpgrade():
+	case !p.isSearching && c.acceptsUpgrade() && o.hasPassed(now, o.overloadedUntil):
 		recruit, found = o.chooseUpgrade(now, o.findWorstMember(slices.Concat(c.caughtUp, c.catchingUp)))
 	}
 	if found {
@@ -67,11 +67,15 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 	return recruit, found
 }
 
-// countExpectedMembers includes the failed members that may still return, unless all have failed.
+// countExpectedMembers includes the failed members that may still return. If all have failed and commits
+// cannot go on with a suffix, it includes none.
 func (o *owner) countExpectedMembers(now clock.Instant, c census) int {
 	count := c.countHealthy()
+	if count == 0 && !o.canUseSuffix() {
+		return 0
+	}
 	for _, r := range c.failed {
-		if c.countHealthy() > 0 && !r.hasFailed && !o.isDispensable(now, c, r) && !o.hasPassed(now, r.failedSince.Add(replacementDelay)) {
+		if !r.hasFailed && !o.isDispensable(now, c, r) && !o.hasTimedOut(now, r.failedSince, replacementDelay) {
 			count++
 		}
 	}

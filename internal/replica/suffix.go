@@ -5,13 +5,15 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// When all replicas of a large log have failed, commits do not wait for a new copy. One recruit receives
-// the whole log, and another only a suffix, with which it becomes the primary. The former primary stays
-// a member as the base: it holds every committed record before the suffix, so a restore needs both.
+// When all replicas of a large log have failed, commits do not wait for a new copy. A recruit receives only
+// a suffix, with which it becomes the primary. Unless a replica returns, another then receives the whole log.
+// The former primary stays a member as the base: it holds every committed record before the suffix, so a
+// restore needs both.
 //
 //	owner     |==========================|=======>
 //	base      |===========================|         unreachable
@@ -50,22 +52,19 @@ func (o *owner) getSuffixStart() store.Position {
 	return o.log.findEntryStart(last)
 }
 
-// isCopyAwaited reports whether commits wait for whole copies, each of which lacks over a segment more
-// than a suffix would. ignored does not count.
+// canUseSuffix reports whether a suffix saves over a segment, and a second peer could take the whole log.
+func (o *owner) canUseSuffix() bool {
+	return o.log.Start()+store.Position(o.Limits.MinSegmentBytes) < o.getSuffixStart() && len(o.samplePeers(2, func(link.Info) bool { return true })) == 2
+}
+
+// isCopyAwaited reports whether commits would wait for a whole copy that lacks over a segment more than a
+// suffix would. ignored does not count.
 func (o *owner) isCopyAwaited(ignored *remote) bool {
-	isCopying := false
-	for _, r := range o.remotes {
-		switch {
-		case r == ignored || !r.isMember || r.failedSince != 0:
-		case r.stream.catchUpEnd == 0 || r.stream.isSuffix() || r.isCaughtUp():
-			return false
-		case r.stream.acknowledged+store.Position(o.Limits.MinSegmentBytes) >= o.getSuffixStart():
-			return false
-		default:
-			isCopying = true
-		}
+	mayCommitSoon := func(r *remote) bool {
+		return r != ignored && r.isMember && r.failedSince == 0 && (r.stream.catchUpEnd == 0 || r.stream.isSuffix() || r.isCaughtUp() ||
+			r.stream.acknowledged+store.Position(o.Limits.MinSegmentBytes) >= o.getSuffixStart())
 	}
-	return isCopying
+	return !o.hasRemote(mayCommitSoon) && o.canUseSuffix()
 }
 
 func (o *owner) needsSuffixMember() bool { return o.isCopyAwaited(nil) }
@@ -105,9 +104,13 @@ func (o *owner) chooseBase(next identity.RelayID) base {
 	return o.membership.base
 }
 
-// endSuffixes has every suffix replaced by a whole copy once the primary has one.
+func (o *owner) hasWholePrimary() bool {
+	return o.membership.base.id == noRelay && o.isPrimaryResponsive() && o.isPrimaryCurrent()
+}
+
+// endSuffixes has every suffix replaced by a whole copy once the primary has one, unless there are enough of those.
 func (o *owner) endSuffixes(c census) {
-	if o.membership.base.id == noRelay && o.isPrimaryResponsive() && o.isPrimaryCurrent() {
+	if o.hasWholePrimary() && len(c.caughtUp)+len(c.catchingUp) < replicaCount {
 		for _, r := range c.suffixes {
 			r.resetSession()
 			o.requestReview()

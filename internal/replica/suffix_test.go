@@ -10,14 +10,17 @@ import (
 
 // startLargeLog returns an owner whose log takes about 10 s to copy, while it commits 30 records a second.
 func startLargeLog(t *testing.T) (c *cluster, owner *node) {
-	c, owner, _ = startClusterWithWitnesses(t, 8)
+	c = newCluster(t, 1)
+	c.Conditions.Latency = 40 * time.Millisecond
+	c.addNodes(8)
+	c.waitUntilStable()
+	owner = c.nodes[0]
 	owner.fillLog(2 << 20)
 	c.RunFor(10 * time.Second)
 	for _, n := range c.nodes[1:] {
 		n.replicator.Limits.MaxSegmentBytes = 16 << 10 // each takes four operations of the disk
 		n.data.Latency = 20 * time.Millisecond
 	}
-	c.Conditions.Latency = 40 * time.Millisecond
 	owner.maxRecordSize, owner.writeInterval = 300, 30*time.Millisecond
 	c.RunFor(10 * time.Second)
 	owner.latencies = nil
@@ -161,5 +164,52 @@ func TestBurstOnASlowUplinkReplacesNoReplica(t *testing.T) {
 	}
 	if current := owner.listMembers(); len(current) != replicaCount || !slices.Contains(members, current[0]) {
 		t.Errorf("status: %+v", owner.replicator.Status())
+	}
+}
+
+func TestLogIsNotCopiedIfItsReplicasReturnSoon(t *testing.T) {
+	for name, interrupt := range map[string]func(c *cluster, owner *node){
+		"the replicas restart": func(c *cluster, owner *node) {
+			members := owner.listMembers()
+			applyToNodes((*node).stop, members)
+			c.waitUntil("the primary has a suffix", 3*time.Second, owner.hasBase)
+			c.RunFor(3 * time.Second)
+			applyToNodes((*node).start, members)
+		},
+		"the owner is paused and relinks slowly": func(c *cluster, owner *node) {
+			c.waitUntil("a commit is under way", time.Second, func() bool { return len(owner.pending) > 0 })
+			owner.Pause()
+			c.RunFor(30 * time.Second)
+			c.Partition(listHosts(owner.listMembers())...)
+			owner.Resume()
+			c.RunFor(15 * time.Second)
+			c.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner := startLargeLog(t)
+			members, sentBytes := owner.listMembers(), owner.replicator.counters.sentBytes
+			sentBytes.Value = 0
+			interrupt(c, owner)
+			c.RunFor(30 * time.Second)
+			current := owner.listMembers()
+			if len(current) != replicaCount || !slices.Contains(members, current[0]) || sentBytes.Value > uint64(owner.getLog().End())*3/4 {
+				t.Fatalf("%d bytes were sent for a log of %d; status: %+v", sentBytes.Value, owner.getLog().End(), owner.replicator.Status())
+			}
+		})
+	}
+}
+
+// A slow disk and a queue on the uplink stand for a shortage of CPU.
+func TestOverloadedOwnerKeepsItsReplicas(t *testing.T) {
+	c, owner, _ := startClusterWithWitnesses(t, 12)
+	owner.fillLog(2 << 20)
+	counters := owner.replicator.counters
+	counters.recruitments.Value = 0
+	owner.data.Latency, owner.maxRecordSize, owner.writeInterval = 300*time.Millisecond, 10_000, 50*time.Millisecond
+	c.RunFor(5 * time.Second)
+	owner.data.Latency, owner.Uplink = time.Second, simnet.Uplink{BitsPerSecond: 1e6, MaxDelay: time.Second}
+	if c.RunFor(time.Minute); counters.recruitments.Value+counters.slowMembers.Value > 0 {
+		t.Fatalf("%d recruitments and %d slow members, expected none", counters.recruitments.Value, counters.slowMembers.Value)
 	}
 }
