@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -25,7 +24,7 @@ var errBacklog = message.Refuse(message.CodeOverloaded, "lines arrive faster tha
 type backlogDetector struct {
 	connection             *clientConnection // if nil, the stream relies on flow control alone
 	backlogAge             time.Duration
-	lastBatch, lastRefusal clock.Instant
+	lastBatch, lastRefusal time.Time
 }
 
 func newBacklogDetector(r *http.Request) (detector backlogDetector, err error) {
@@ -40,14 +39,14 @@ func newBacklogDetector(r *http.Request) (detector backlogDetector, err error) {
 }
 
 // checkBatch returns an error for each batch from the timeout until the socket is drained.
-func (d *backlogDetector) checkBatch(now clock.Instant) error {
+func (d *backlogDetector) checkBatch(now time.Time) error {
 	d.backlogAge += min(now.Sub(d.lastBatch), maxCountedGap)
 	d.lastBatch = now
 	if d.connection == nil || d.connection.wasDrained.Swap(false) {
 		d.backlogAge = 0
 	}
 	timeout := burstTimeout
-	if d.lastRefusal != 0 && now.Sub(d.lastRefusal) < burstTimeout {
+	if now.Sub(d.lastRefusal) < burstTimeout {
 		timeout = overloadTimeout
 	}
 	if d.backlogAge <= timeout {

@@ -1,11 +1,13 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -14,38 +16,51 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// slowBackend advances its clock by batchDuration for each batch.
+// slowBackend takes stepDuration for each call of Do.
 type slowBackend struct {
 	apitest.Backend
-	batchDuration time.Duration
-	now           atomic.Int64
+	stepDuration time.Duration
 }
 
 func (b *slowBackend) GetShard(int) api.Shard { return b }
 
 func (b *slowBackend) Do(work func(clock.Instant, message.Service)) {
-	time.Sleep(time.Millisecond) // lets the client fill the socket buffer
-	b.Backend.Do(func(_ clock.Instant, service message.Service) {
-		work(clock.Instant(b.now.Add(int64(b.batchDuration))), service)
-	})
+	time.Sleep(b.stepDuration)
+	b.Backend.Do(work)
 }
 
-func TestLastingBacklogIsRefusedUnlessTheClientWaits(t *testing.T) {
-	const lineCount = 20000
+// A shard with steps of a second takes 100 s for all lines.
+func TestLastingBacklogIsRefusedAtOnceAndInOrderUnlessTheClientWaits(t *testing.T) {
+	const lineCount = 100000
 	for _, testCase := range []struct {
 		mode           string
-		batchDuration  time.Duration
+		stepDuration   time.Duration
 		expectsRefusal bool
 	}{{"", time.Second, true}, {"wait", time.Second, false}, {"", time.Microsecond, false}} {
-		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
-			server := apitest.StartServer(t, api.Config{Backend: &slowBackend{batchDuration: testCase.batchDuration}})
-			_, _, body := sendRequest(t, server, "POST /v1/streams/messages?account=alice&backlog="+testCase.mode,
-				strings.Repeat(`{"to":"bob","body":"text"}`+"\n", lineCount), nil)
-			results, err := io.ReadAll(body)
+		synctest.Test(t, func(t *testing.T) {
+			backend := &slowBackend{stepDuration: testCase.stepDuration}
+			var lines strings.Builder
+			for index := range lineCount {
+				fmt.Fprintf(&lines, `{"to":"bob","body":"%d","resume":%t}`+"\n", index, index == 0)
+			}
+			// The whole request is in the server's receive buffer, so no read finds that empty.
+			request := fmt.Sprintf("POST /v1/streams/messages?account=alice&backlog=%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+				testCase.mode, apitest.DeriveToken("alice"), lines.Len(), &lines)
+			connection, startedAt := startVirtualListener(t, backend)(), time.Now()
+			go func() { _, _ = io.WriteString(connection, request) }()
+			results, err := io.ReadAll(connection)
 			apitest.RequireNoError(t, err)
-			savedCount, refusedCount := strings.Count(string(results), `"deadline"`), strings.Count(string(results), `"status":429`)
+			savedCount, refusedCount := bytes.Count(results, []byte(`"deadline"`)), bytes.Count(results, []byte(`"status":429`))
 			if savedCount == 0 || savedCount+refusedCount != lineCount || (refusedCount > 0) != testCase.expectsRefusal {
-				t.Errorf("of %d lines, %d were saved and %d refused", lineCount, savedCount, refusedCount)
+				t.Errorf("%+v: of %d lines, %d were saved and %d refused", testCase, lineCount, savedCount, refusedCount)
+			}
+			if elapsed := time.Since(startedAt); testCase.expectsRefusal && elapsed > 30*time.Second {
+				t.Errorf("the stream caught up after %v of virtual time, expected at most 30 s", elapsed)
+			}
+			for index, body := range backend.GetMailbox("bob").Bodies {
+				if body != strconv.Itoa(index) {
+					t.Fatalf("%+v: message %d is line %s, which has overtaken a refused one", testCase, index, body)
+				}
 			}
 		})
 	}

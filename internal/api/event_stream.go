@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -17,10 +18,11 @@ const (
 	// maxSubscriptions bounds the subscriptions of a stream in each shard.
 	maxSubscriptions = 1 << 18
 	// maxUnreadFailures bounds the queue entries of a feed that are not live subscriptions.
-	maxUnreadFailures = 256
+	maxUnreadFailures        = 256
+	readAheadBatchesPerShard = 2
 )
 
-// streamCommand is a decoded request line. Its strings alias the stream's read buffer.
+// streamCommand is a decoded request line.
 type streamCommand struct {
 	client.StreamCommand
 	tokenHash message.TokenHash
@@ -69,7 +71,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 		}
 	}()
 	// The end of the request ends only the commands, so a client need not be full-duplex.
-	if err := s.readCommands(ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
+	if err := s.serveCommands(ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
 		response.end(err)
 	}
 	<-response.ctx.Done()
@@ -88,28 +90,40 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 
 func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.backend.ShardCount() }
 
-// readCommands applies request lines until one is malformed or the request ends.
-func (s *eventStream) readCommands(reader *ndjson.Reader) (err error) {
+// serveCommands applies request lines until one is malformed or the request ends. Lines are read
+// ahead while the shards apply earlier ones, so a round takes more of them the longer it lasts.
+func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
+	batches := make(chan []streamCommand, readAheadBatchesPerShard*s.handler.backend.ShardCount())
+	var applier sync.WaitGroup
+	defer applier.Wait()
+	defer close(batches)
+	applier.Go(func() {
+		for commands := range batches {
+			for range len(batches) {
+				commands = append(commands, <-batches...)
+			}
+			_ = s.applyBatch(commands) // fails only once the stream has ended, which interrupts the reader
+		}
+	})
 	var texts [][]byte
-	var commands []streamCommand
-	for lineCount := 0; ; lineCount += len(texts) {
+	for lineCount := 0; s.response.ctx.Err() == nil; lineCount += len(texts) {
+		var err error
 		texts, err = reader.ReadBatch(texts[:0], s.getBatchSize())
 		if errors.Is(err, ndjson.ErrLineTooLong) {
 			return errLineTooLong
 		} else if err != nil {
 			return err
 		}
-		commands = append(commands[:0], make([]streamCommand, len(texts))...)
+		commands := make([]streamCommand, len(texts))
 		for index, text := range texts {
-			if err := decodeCommand(text, &commands[index].StreamCommand); err != nil {
+			if err := decodeCommand(bytes.Clone(text), &commands[index].StreamCommand); err != nil {
 				return message.Refuse(message.CodeInvalid, "command %d: %v", lineCount+index, err)
 			}
 			commands[index].tokenHash = s.opener.selectToken(commands[index].Token)
 		}
-		if err := s.applyBatch(commands); err != nil {
-			return err
-		}
+		batches <- commands
 	}
+	return nil
 }
 
 func (s *eventStream) applyBatch(commands []streamCommand) error {

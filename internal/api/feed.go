@@ -15,6 +15,10 @@ const (
 	accountQuantum = 32
 	// maxPageBytes ends a batch early when its bodies are large. One body can exceed it.
 	maxPageBytes = 96 << 10
+	// A feed with manySubscriptions reads largeBatchFactor times more in one batch, for the reason
+	// of maxCallsPerStep. Its memory is then still small beside that of the subscriptions.
+	manySubscriptions = 1024
+	largeBatchFactor  = 8
 )
 
 var eventTypes = []message.EventType{
@@ -67,12 +71,17 @@ type eventRun struct {
 
 // eventBatch holds the events of one read, and their encoded form. A client has one only during a write.
 type eventBatch struct {
-	page   message.Page
-	runs   []eventRun
-	output []byte // empty while the batch is in the pool
+	page    message.Page
+	runs    []eventRun
+	output  []byte // empty while the batch is in the pool
+	isLarge bool
 }
 
-var eventBatchPool = sync.Pool{New: func() any { return new(eventBatch) }}
+// The pools are separate, so that a slow client of one account never holds a large batch.
+var (
+	eventBatchPool      = sync.Pool{New: func() any { return new(eventBatch) }}
+	largeEventBatchPool = sync.Pool{New: func() any { return &eventBatch{isLarge: true} }}
+)
 
 // feed reads the events of one shard's accounts round-robin. It stores cursors, never a backlog:
 // unread events stay in the mailboxes, so a slow client costs constant memory.
@@ -87,9 +96,10 @@ type feed struct {
 	drained       signal                     // if not nil, the reader of commands waits for the queue to shrink
 
 	// Owned by the goroutine that calls readBatch.
-	batch     *eventBatch
-	limit     int
-	fillBatch func(message.Service) // f.fillBatchLocked, bound once
+	batch            *eventBatch
+	limit, byteLimit int
+	isLarge          bool                  // as of the last batch
+	fillBatch        func(message.Service) // f.fillBatchLocked, bound once
 }
 
 func newFeed(shard Shard, filter typeFilter, notify func()) *feed {
@@ -144,7 +154,11 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 	batch.page.OmitsSentDetails = !f.filter.acceptsType(message.EventSent)
 	batch.page.StopsAtDisk = true
 	batch.runs = batch.runs[:0]
-	f.batch, f.limit = batch, min(limit, maxBatchSize)
+	factor := 1
+	if batch.isLarge {
+		factor = largeBatchFactor
+	}
+	f.batch, f.limit, f.byteLimit = batch, min(limit, factor*maxBatchSize), factor*maxPageBytes
 	f.shard.Query(f.fillBatch)
 	f.batch = nil
 	if batch.page.Load != nil {
@@ -157,12 +171,13 @@ func (f *feed) countFreeEvents() int {
 	if f.batch.page.Load != nil {
 		return 0
 	}
-	freeBytes := maxPageBytes - len(f.batch.page.Buffer)
+	freeBytes := f.byteLimit - len(f.batch.page.Buffer)
 	return min(f.limit-len(f.batch.page.Events), (freeBytes+message.MaxBodySize-1)/message.MaxBodySize)
 }
 
 func (f *feed) fillBatchLocked(service message.Service) {
-	for range maxBatchSize {
+	f.isLarge = len(f.subscriptions) >= manySubscriptions
+	for range max(f.limit, maxBatchSize) {
 		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {
 			break
 		}

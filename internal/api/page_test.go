@@ -47,16 +47,24 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// startVirtualServer returns alice's client, which downloads at bitsPerSecond. Call it in a synctest bubble.
-func startVirtualServer(t *testing.T, backend api.Backend, bitsPerSecond int) *client.Account {
+// startVirtualListener returns a function that connects to the API. Call it in a synctest bubble.
+func startVirtualListener(t *testing.T, backend api.Backend) (dial func() net.Conn) {
 	listener := pipeListener{connections: make(chan net.Conn)}
 	listener.closed, listener.close = context.WithCancel(t.Context())
 	go func() { _ = api.Serve(t.Context(), listener, api.Config{Backend: backend}) }()
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // lets the goroutines end
-	relay, err := client.New("http://localhost", client.Options{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+	return func() net.Conn {
 		local, remote := net.Pipe()
 		listener.connections <- remote
-		return slowConnection{local, bitsPerSecond}, nil
+		return local
+	}
+}
+
+// startVirtualServer returns alice's client, which downloads at bitsPerSecond.
+func startVirtualServer(t *testing.T, backend api.Backend, bitsPerSecond int) *client.Account {
+	dial := startVirtualListener(t, backend)
+	relay, err := client.New("http://localhost", client.Options{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return slowConnection{dial(), bitsPerSecond}, nil
 	}}})
 	apitest.RequireNoError(t, err)
 	return relay.Account("alice", apitest.DeriveToken("alice"))

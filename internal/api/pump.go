@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -41,10 +42,14 @@ func (p *pump) attachFeed(shard Shard, filter typeFilter) {
 }
 
 func (p *pump) run() {
-	batch := eventBatchPool.Get().(*eventBatch)
-	defer eventBatchPool.Put(batch)
 	for count := p.notificationCount.Load(); count > 0; count = p.notificationCount.Add(-count) {
+		pool := &eventBatchPool
+		if p.events != nil && p.events.isLarge {
+			pool = &largeEventBatchPool
+		}
+		batch := pool.Get().(*eventBatch)
 		p.writeAvailable(batch)
+		pool.Put(batch)
 	}
 }
 
@@ -55,7 +60,7 @@ func (p *pump) writeAvailable(batch *eventBatch) {
 		batch.output, answeredCount = p.results.appendComplete(batch.output, p.stream)
 	}
 	if p.hasEvents.Swap(false) && p.stream.ctx.Err() == nil {
-		p.events.readBatch(batch, maxBatchSize)
+		p.events.readBatch(batch, math.MaxInt)
 		for _, run := range batch.runs {
 			p.appendRun(batch, run)
 			isEnded = isEnded || run.failure != nil && p.stream.format.hasSingleAccount

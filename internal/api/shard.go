@@ -14,6 +14,10 @@ import (
 // MaxShards is the most shards that a Backend can have.
 const MaxShards = 16
 
+// maxCallsPerStep bounds a hold of a shard's mutex to about 10 ms. A busy shard grants the mutex only
+// some tens of times a second, so a smaller bound would cap its clients below what it can serve.
+const maxCallsPerStep = 1024
+
 // Executor runs calls that change a message.Service.
 type Executor interface {
 	// Do calls work under the shard's mutex, then flushes packets and log writes.
@@ -99,7 +103,7 @@ func (q *shardQueue) waitForTask() bool {
 }
 
 func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
-	for callCount := 0; callCount < maxBatchSize; {
+	for callCount := 0; callCount < maxCallsPerStep; {
 		next := q.popTask()
 		if next == nil {
 			return

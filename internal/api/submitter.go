@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,13 +22,12 @@ import (
 //
 // The reader does not wait for a shard, so the shards work on successive batches in parallel.
 type submitter struct {
-	handler *Handler
-	opener  caller
-	stream  *stream
-	results resultQueue
-	backlog backlogDetector
-	// submittedAt is the time of the latest batch on a shard's clock.
-	submittedAt atomic.Int64
+	handler   *Handler
+	opener    caller
+	stream    *stream
+	results   resultQueue
+	backlog   backlogDetector
+	lineCount uint64 // numbers the lines
 	// queued counts the batches that some shard has not yet read.
 	queued           sync.WaitGroup
 	placementVersion uint64 // of the latest batch
@@ -48,7 +50,7 @@ type lineBatch struct {
 	lines          []requestLine
 	shardIndexes   []int // of lines
 	results        *resultBatch
-	backlogError   error
+	firstNumber    uint64 // of lines
 	referenceCount atomic.Int32
 }
 
@@ -72,13 +74,19 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	}
 	batch := lineBatchPool.Get().(*lineBatch)
 	batch.owner, batch.results = s, nil
-	if err := s.reserveRoom(s.stream.ctx, batch, batch.decodeLines(texts)); err != nil {
-		return err
+	batch.firstNumber, s.lineCount = s.lineCount, s.lineCount+uint64(len(texts))
+	if resultCount := batch.decodeLines(texts); resultCount > 0 {
+		var err error
+		if batch.results, err = s.results.pushBatch(s.stream.ctx, resultCount); err != nil {
+			return err
+		}
 	}
-	batch.backlogError = s.backlog.checkBatch(clock.Instant(s.submittedAt.Load()))
-	if batch.backlogError != nil {
-		s.handler.backlogRefusalCount.Add(uint64(len(texts)))
+	if err := s.backlog.checkBatch(time.Now()); err != nil {
+		s.refuseBatch(batch, err)
+		return nil
 	}
+	// This wait needs no context, because it depends on no client.
+	_ = s.opener.usage.queuedBytes.Acquire(context.Background(), batch.measureSize())
 	if version := batch.routeLines(s.handler.backend); version != s.placementVersion {
 		s.placementVersion = version
 		s.queued.Wait() // a line must not overtake one of its pair that waits for the sender's former shard
@@ -95,16 +103,19 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	return nil
 }
 
-// reserveRoom waits for the windows, and then for the shards. The second wait needs no context,
-// because it does not depend on any client.
-func (s *submitter) reserveRoom(ctx context.Context, batch *lineBatch, resultCount int) (err error) {
-	if resultCount > 0 {
-		batch.results, err = s.results.pushBatch(ctx, resultCount)
+// refuseBatch involves no shard, so that a stream catches up however busy they are.
+func (s *submitter) refuseBatch(batch *lineBatch, refusal error) {
+	s.handler.backlogRefusalCount.Add(uint64(len(batch.lines)))
+	for index := range batch.lines {
+		line := &batch.lines[index]
+		if line.err == nil {
+			s.suspended.suspend(hashPair(line.request.From, line.request.To), batch.firstNumber+uint64(index))
+		}
+		batch.results.results[line.resultIndex].complete(message.Saved{}, cmp.Or(line.err, refusal))
 	}
-	if err != nil {
-		return err
-	}
-	return s.opener.usage.queuedBatches.Acquire(context.Background(), 1)
+	batch.results.releaseCount()
+	batch.owner, batch.results = nil, nil
+	lineBatchPool.Put(batch)
 }
 
 // refuseLine gives the next line the result err.
@@ -190,7 +201,6 @@ func (l *requestLine) decode(text []byte, opener *caller, hasOperation bool) {
 
 func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int) {
 	defer b.releaseReference()
-	b.owner.submittedAt.Store(int64(now))
 	for index := range b.lines {
 		if b.shardIndexes[index] != shardIndex {
 			continue
@@ -198,7 +208,7 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 		callCount++
 		line := &b.lines[index]
 		if line.resultIndex >= 0 {
-			b.submitLocked(now, service, line)
+			b.submitLocked(now, service, index)
 			continue
 		}
 		err := line.err
@@ -212,19 +222,17 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 	return callCount
 }
 
-func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, line *requestLine) {
+func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, index int) {
 	var session message.Session
-	err, result, suspended := line.err, &b.results.results[line.resultIndex], &b.owner.suspended
-	if err == nil {
-		err = b.backlogError
-	}
+	line, number, suspended := &b.lines[index], b.firstNumber+uint64(index), &b.owner.suspended
+	err, result := line.err, &b.results.results[line.resultIndex]
 	if err == nil {
 		session, err = service.Authenticate(line.request.From, line.token)
 	}
-	key := hashPair(line.request.From, line.request.To)
-	wasSuspended := suspended.contains(key)
-	staysSuspended := wasSuspended && !line.request.Resume
-	if staysSuspended && err == nil {
+	pair := hashPair(line.request.From, line.request.To)
+	if line.request.Resume {
+		suspended.resume(pair, number)
+	} else if err == nil && suspended.contains(pair) {
 		err = errPredecessorRefused
 	}
 	result.err = nil
@@ -234,19 +242,23 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, lin
 		result.complete(message.Saved{}, err)
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
-	if isSuspended := staysSuspended || isTemporary(result.err); isSuspended != wasSuspended {
-		suspended.setSuspended(key, isSuspended)
+	if isTemporary(result.err) {
+		suspended.suspend(pair, number)
 	}
+}
+
+func (b *lineBatch) measureSize() int64 {
+	return int64(cap(b.text)) + int64(cap(b.lines))*int64(unsafe.Sizeof(requestLine{}))
 }
 
 func (b *lineBatch) releaseReference() {
 	if b.referenceCount.Add(-1) > 0 {
 		return
 	}
-	owner, results := b.owner, b.results
+	owner, results, size := b.owner, b.results, b.measureSize()
 	b.owner, b.results = nil, nil
 	lineBatchPool.Put(b)
-	owner.opener.usage.queuedBatches.Release(1)
+	owner.opener.usage.queuedBytes.Release(size)
 	if results != nil {
 		results.releaseCount()
 	}

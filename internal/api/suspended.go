@@ -27,7 +27,7 @@ type suspendedPairs struct {
 	accountCount *atomic.Int64 // of all streams of the account; while it is 0, the shards share no mutex
 
 	mutex  sync.Mutex
-	hashes map[uint64]struct{}
+	hashes map[uint64]uint64 // to the number of the latest refused line
 }
 
 func (s *suspendedPairs) contains(hash uint64) bool {
@@ -40,19 +40,31 @@ func (s *suspendedPairs) contains(hash uint64) bool {
 	return found
 }
 
-func (s *suspendedPairs) setSuspended(hash uint64, isSuspended bool) {
+// suspend records the refusal of the line with that number.
+func (s *suspendedPairs) suspend(hash, number uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hashes == nil {
-		s.hashes = map[uint64]struct{}{}
+		s.hashes = map[uint64]uint64{}
 	}
-	previousCount := len(s.hashes)
-	if isSuspended {
-		s.hashes[hash] = struct{}{}
-	} else {
+	latest, found := s.hashes[hash]
+	s.hashes[hash] = max(latest, number)
+	if !found {
+		s.accountCount.Add(1)
+	}
+}
+
+// resume ends a suspension, unless the reader has already refused a line that follows number.
+func (s *suspendedPairs) resume(hash, number uint64) {
+	if s.accountCount.Load() == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if latest, found := s.hashes[hash]; found && latest < number {
 		delete(s.hashes, hash)
+		s.accountCount.Add(-1)
 	}
-	s.accountCount.Add(int64(len(s.hashes) - previousCount))
 }
 
 // release follows the last use.

@@ -20,8 +20,8 @@ const (
 	requestOverhead           = 16 << 10
 	// windowsPerAccount is the number of an account's send streams that can have a full window.
 	windowsPerAccount = 4
-	// queuedBatchesPerShard bounds the decoded batches of an account that wait for a shard.
-	queuedBatchesPerShard = 4
+	// queuedBytesPerShard bounds the decoded lines of an account that wait for a shard.
+	queuedBytesPerShard = 4 << 20
 )
 
 // accountUsage is what the open requests of one account hold.
@@ -31,7 +31,7 @@ type accountUsage struct {
 	requestBytes              int64
 
 	unansweredLines    *semaphore.Weighted
-	queuedBatches      *semaphore.Weighted
+	queuedBytes        *semaphore.Weighted
 	suspendedPairCount atomic.Int64
 	waitingBytes       atomic.Int64 // of waitingSubscriptions
 }
@@ -84,7 +84,7 @@ func (h *Handler) reserveRequest(r *http.Request, account caller, kind requestKi
 	if usage == nil {
 		usage = &accountUsage{
 			unansweredLines: semaphore.NewWeighted(windowsPerAccount * h.getWindowSize()),
-			queuedBatches:   semaphore.NewWeighted(int64(queuedBatchesPerShard * h.backend.ShardCount())),
+			queuedBytes:     semaphore.NewWeighted(int64(queuedBytesPerShard * h.backend.ShardCount())),
 		}
 	}
 	if kind.isStream && usage.streamCount >= maxStreamsPerAccount {
