@@ -8,8 +8,8 @@ import (
 
 // flushLink sends everything that the link may send now, in as few datagrams as possible.
 func (t *Transport) flushLink(now clock.Instant, s *session) {
-	if s.waitingSince == 0 && now.Sub(s.lastEliciter.at) > windowLifetime {
-		s.congestion.Restart()
+	if s.waitingSince == 0 {
+		s.congestion.RestartIfIdle(now)
 	}
 	s.congestion.RefillPacer(now, s.roundTrip.Smoothed())
 	hasMore := s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames()

@@ -23,8 +23,6 @@ const (
 	idleTimeout     = time.Minute
 	heldIdleTimeout = 30 * time.Minute
 
-	// windowLifetime is the idle time after which a congestion window is out of date.
-	windowLifetime = 2 * time.Second
 	minTimerMargin = 10 * time.Millisecond
 
 	// keepaliveDeferral lets the initiator's keepalive, rounded up to a second, arrive before the

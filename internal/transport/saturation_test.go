@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
@@ -16,9 +18,14 @@ import (
 // saturatedRelay takes its datagrams and the results of its workers only once in each stepDuration.
 type saturatedRelay struct {
 	*transport.Transport
-	stepDuration time.Duration
-	nextStepAt   clock.Instant
-	inputs       []func(now clock.Instant)
+	host          *simnet.Host
+	id            identity.RelayID
+	counters      *counter.Set
+	stepDuration  time.Duration
+	random        *rand.Rand // if set, a step takes from a fifth to twice stepDuration
+	beforeAdvance func(now clock.Instant)
+	nextStepAt    clock.Instant
+	inputs        []func(now clock.Instant)
 }
 
 func (r *saturatedRelay) HandleDatagram(_ clock.Instant, from netip.AddrPort, datagram []byte) {
@@ -36,10 +43,68 @@ func (r *saturatedRelay) Deadline() clock.Instant { return r.nextStepAt }
 func (r *saturatedRelay) Advance(now clock.Instant) {
 	inputs := r.inputs
 	r.inputs, r.nextStepAt = nil, now.Add(r.stepDuration)
+	if r.random != nil {
+		r.nextStepAt = now.Add(r.stepDuration/5 + time.Duration(r.random.Float64()*1.8*float64(r.stepDuration)))
+	}
 	for _, input := range inputs {
 		input(now)
 	}
+	if r.beforeAdvance != nil {
+		r.beforeAdvance(now)
+	}
 	r.Transport.Advance(now)
+}
+
+func startSaturatedRelay(network *simnet.Network, stepDuration time.Duration) *saturatedRelay {
+	relay, limits := &saturatedRelay{host: network.AddHost(), counters: new(counter.Set), stepDuration: stepDuration}, transport.DefaultLimits()
+	key := identity.NewPrivateKey(identity.Seed{byte(relay.host.Index)})
+	limits.MaxHandshakes, limits.HandshakesPerSecond = 2048, 4000 // as for a large relay
+	relay.id, relay.Transport = identity.RelayID(key.Public()), transport.New(transport.Config{
+		Key: key, Limits: limits, Random: network.NewRandom(), Counters: relay.counters, Output: relay.host, Offload: relay.offload,
+	})
+	relay.host.Start(relay)
+	return relay
+}
+
+// Commits wait for the bulk stream, so it must not stop when either relay is short of CPU time, its
+// socket drops datagrams, and messages fill the control stream.
+func TestBulkStreamKeepsFlowingBetweenSaturatedRelays(t *testing.T) {
+	const duration = 60 * time.Second
+	for _, steps := range [][2]time.Duration{{1000, 7}, {7, 1000}, {1500, 1500}, {100, 100}} {
+		for _, lossRate := range []float64{0, 0.03} {
+			for _, controlBytesPerSecond := range []int{0, 2e6} {
+				network := simnet.New(1)
+				network.Conditions.Latency = 40 * time.Millisecond
+				sender, receiver := startSaturatedRelay(network, steps[0]*time.Millisecond), startSaturatedRelay(network, steps[1]*time.Millisecond)
+				sender.random, receiver.random = network.Random, network.Random
+				bulkFrame, controlFrame, bulkBytes := makeFrame(0, 16000), makeFrame(0, 500), 0
+				receiver.Register(link.ProtocolForward, &testRelay{onFrame: func(_ link.Peer, frame []byte) {
+					if len(frame) == len(bulkFrame) {
+						bulkBytes += len(frame)
+					}
+				}})
+				sender.Connect(network.Now(), receiver.host.Endpoint, receiver.id)
+				network.RunFor(10 * time.Second)
+				network.Conditions.LossRate = lossRate
+				lastStepAt := network.Now()
+				sender.beforeAdvance = func(now clock.Instant) {
+					for sender.SendBulk(now, 1, bulkFrame) {
+					}
+					for range int(now.Sub(lastStepAt).Seconds() * float64(controlBytesPerSecond/len(controlFrame))) {
+						sender.Send(now, 1, controlFrame)
+					}
+					lastStepAt = now
+				}
+				network.RunFor(duration)
+				goodput := bulkBytes / int(duration.Seconds())
+				t.Logf("steps of %d and %d ms, loss %v, control %d bytes/s: bulk %d kB/s after %d reductions", steps[0], steps[1], lossRate,
+					controlBytesPerSecond, goodput/1000, sender.counters.Values()["link_congestion_events"])
+				if goodput < 100e3 {
+					t.Error("expected at least 100 kB/s")
+				}
+			}
+		}
+	}
 }
 
 // Peers dial again whenever they have no link, as the overlay does after a pause, and the relay dials half of them.
@@ -48,13 +113,7 @@ func TestSaturatedRelayLinksToAllReturningPeers(t *testing.T) {
 	for stepDuration, timeout := range map[time.Duration]time.Duration{300 * time.Millisecond: 8 * time.Second, 2500 * time.Millisecond: time.Minute} {
 		network := simnet.New(1)
 		network.Conditions.Latency = 40 * time.Millisecond
-		host, key, counters := network.AddHost(), identity.NewPrivateKey(identity.Seed{1}), new(counter.Set)
-		hub, limits := &saturatedRelay{stepDuration: stepDuration}, transport.DefaultLimits()
-		limits.MaxHandshakes, limits.HandshakesPerSecond = 2048, 4000 // as for a large relay
-		hub.Transport = transport.New(transport.Config{
-			Key: key, Limits: limits, Random: network.NewRandom(), Counters: counters, Output: host, Offload: hub.offload,
-		})
-		host.Start(hub)
+		hub := startSaturatedRelay(network, stepDuration)
 		var peers []*testRelay
 		for range peerCount {
 			peers = append(peers, addRelay(network))
@@ -62,14 +121,14 @@ func TestSaturatedRelayLinksToAllReturningPeers(t *testing.T) {
 		start := network.Now()
 		for hub.PeerCount() < peerCount && network.Now().Sub(start) < timeout {
 			for index, peer := range peers {
-				peer.Transport.Connect(network.Now(), host.Endpoint, identity.RelayID(key.Public()))
+				peer.Transport.Connect(network.Now(), hub.host.Endpoint, hub.id)
 				if index%2 == 0 {
 					hub.Connect(network.Now(), peer.Endpoint, peer.ID)
 				}
 			}
 			network.RunFor(time.Second)
 		}
-		counts := counters.Values()
+		counts := hub.counters.Values()
 		t.Logf("steps of %v: %d links after %v, %d dials, %d abandoned", stepDuration, hub.PeerCount(), network.Now().Sub(start),
 			counts["link_handshakes_started"], counts["link_handshakes_abandoned"])
 		if hub.PeerCount() < peerCount {

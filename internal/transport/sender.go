@@ -33,11 +33,13 @@ func (w *sender) queueProbe() {
 }
 
 // hasSendableBytes reports whether a stream has bytes to send and room in the congestion window.
-// The bulk stream's bytes in flight do not count against the control stream.
+// The bulk stream's bytes in flight do not count against the control stream, and the control
+// stream's take at most half of the window from the bulk stream, which carries commits.
 func (w *sender) hasSendableBytes(id streamID, window int) bool {
-	queue, flightBytes := &w.queues[id], w.getFlightBytes()
-	if id == streamControl {
-		flightBytes = queue.flightBytes
+	queue := &w.queues[id]
+	flightBytes := queue.flightBytes
+	if id == streamBulk {
+		flightBytes += min(w.queues[streamControl].flightBytes, window/2)
 	}
 	if flightBytes >= window {
 		return queue.lostCount > 0 && w.isProbeQueued

@@ -21,6 +21,8 @@ const (
 	initialWindow = 16 * SegmentSize
 	minWindow     = 4 * SegmentSize
 	maxWindow     = 4 << 20
+	// windowLifetime is the idle time after which a window is out of date.
+	windowLifetime = 2 * time.Second
 
 	// While the path shows no queue, the window grows by 1/refillDivisor a round, as in the conservative
 	// slow start of RFC 9406. After a loss only a window above lowWindow does, so that TCP keeps its
@@ -63,6 +65,14 @@ type Controller struct {
 // Restart forgets the capacity of the path, after an idle period or a change of path.
 func (c *Controller) Restart() {
 	*c = Controller{window: initialWindow, slowStartLimit: maxWindow, recoveryNumber: c.recoveryNumber}
+}
+
+// RestartIfIdle is called while nothing is in flight. The idle time runs from the last acknowledgement
+// and not the last send, because between saturated relays a round trip alone can be that long.
+func (c *Controller) RestartIfIdle(now clock.Instant) {
+	if c.lastAckAt != 0 && now.Sub(c.lastAckAt) > windowLifetime+c.detector.batchInterval {
+		c.Restart()
+	}
 }
 
 // HandleOutage starts again from the least window, as after persistent congestion in RFC 9002. A

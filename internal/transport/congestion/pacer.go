@@ -10,7 +10,8 @@ const (
 	// The rate is this many windows a round trip. It exceeds 1 so that the window stays the limit.
 	pacingGain, slowStartPacingGain = 1.25, 2
 	// A link sends at most burstDuration of its rate at once, or the initial window if that is more.
-	// That covers one batch interval of a busy relay.
+	// That covers one batch interval of a busy relay. Half of a longer one that the detector has seen
+	// replaces it; the whole would let bursts and the batches that they cause grow without end.
 	burstDuration = 10 * time.Millisecond
 	// wakeInterval is the least wait for the pacer, because each wake-up costs more than a datagram.
 	wakeInterval = 2 * time.Millisecond
@@ -35,7 +36,7 @@ func (c *Controller) getRate(roundTrip time.Duration) float64 {
 // RefillPacer starts a flush. A link that was waiting for the pacer loses no credit to a late timer.
 func (c *Controller) RefillPacer(now clock.Instant, roundTrip time.Duration) {
 	p, rate := &c.pacer, c.getRate(roundTrip)
-	limit := max(rate*burstDuration.Seconds(), initialWindow)
+	limit := max(rate*max(burstDuration, c.detector.batchInterval/2).Seconds(), initialWindow)
 	if p.isBlocking {
 		limit = max(limit, float64(c.window))
 	}
