@@ -74,6 +74,13 @@ func (e *eventReader) followStream(ctx context.Context) {
 	e.unsubscribed = slices.Collect(maps.Values(e.byHandle))
 	var writer sync.WaitGroup
 	writer.Go(func() { e.writeCommands(ctx, stream) })
+	// A write can block, and reading must not wait for it. The periodic acknowledgement covers a dropped one.
+	earlyCursors := make(chan client.AccountCursor, maxBatchSize)
+	writer.Go(func() {
+		for cursor := range earlyCursors {
+			_ = stream.Acknowledge(cursor) // Receive reports a failure
+		}
+	})
 	var event client.Event
 	var converted message.Event
 	for stream.Receive(&event) == nil {
@@ -81,10 +88,11 @@ func (e *eventReader) followStream(ctx context.Context) {
 			clock.Sleep(ctx, reconnectDelay)
 		}
 		isAcknowledgementDue := e.handleEvent(&event, &converted)
-		if isAcknowledgementDue {
-			_ = stream.Acknowledge(client.AccountCursor{Account: event.Account, Cursor: event.Cursor}) // Receive reports a failure
+		if isAcknowledgementDue && len(earlyCursors) < cap(earlyCursors) {
+			earlyCursors <- client.AccountCursor{Account: event.Account, Cursor: event.Cursor}
 		}
 	}
+	close(earlyCursors)
 	cancel()
 	stream.Close()
 	writer.Wait()
