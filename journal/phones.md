@@ -79,16 +79,16 @@ From a profile with the 7 ms interval, 208 µs a message in the home relay on a 
 | Two `write` calls: the result and the event, with loopback delivery | 44 |
 | Four `read` calls: the send, the acknowledgement, and one `EAGAIN` after each | 10 |
 | TLS, framing and JSON | about 55 |
-| The node: engine, log write and replication | 70 |
-| Scheduler, poller and collector | about 30 |
+| The node: engine, event reads, log write and replication | 87 |
+| Scheduler, poller and collector | 13 |
 
-The system calls on client sockets and the node are a floor of about 125 µs, and 10,000 a second reach 148 to 160 with the replica
-included. At 2,000 a second the rest is wake-ups. Half of Centrifugo's CPU (255 µs) needs the long interval, and its median needs the short
-one; the default takes the median, at 0.57 to 0.64 of its CPU.
+The system calls on client sockets and the node are a floor of about 140 µs, and 10,000 a second reach 148 to 160 with the replica
+included. At 2,000 a second the rest is wake-ups. The long interval reached 0.51 to 0.57 of Centrifugo's CPU in three runs. The default
+reaches about its median instead, at 0.57 to 0.63 of its CPU.
 
 ## Reconnection
 
 `meshlab bench --phones`, 16,000 accounts on 8 relays 80 ms apart, 2,000 messages a second, plain HTTP, one run each: p99 139 ms;
-133 ms with 5% slow and 5% sleeping second devices. With all relays killed for 2 s, 99.8% of the sends of the second second after
+133 ms with 5% slow and 5% sleeping second devices. With all relays killed for 2 s, 99.8% of the sends from 1 to 2 s after
 the restart were delivered, and the worst window's p99 was 360 ms. That figure leaves out the 5 to 7 s until the benchmark counted a
 relay as ready. A TLS connection costs the relay 0.7 ms, so 8,000 of them take 3 s of two cores.
