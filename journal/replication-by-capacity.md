@@ -49,6 +49,10 @@ made 96 recruitments and marked 30 members slow, and each whole copy of 100 MB a
 - An owner whose writes take over 150 ms, or whose timer is a second late, now marks no member slow, moves no copy and multiplies its timeouts by up to six. In simulation it then makes no recruitment in a minute.
 - The suffix now comes first, and the whole copy only after the usual 10 s, since replicas mostly return. In simulation that also cut the slowest commit from 1.5 s to 0.9 s. The table above predates this.
 
+A rehearsal with 160 relays on each machine, 80 to 90% busy, had 150 to 460 failovers in 10 s on one machine without any fault. The timeout followed the mean latency, and scheduling delay is all variance.
+Raising the timeout itself would also slow the repair of a lost acknowledgement, and each loss would raise it again. So the probe keeps its time, and only the failover waits: twice as long as recent false alarms lasted.
+In simulation, 100 pauses of 100 to 500 ms cause 1 failover instead of 33. The price is up to a second more when a primary really dies just after such a delay.
+
 ## Bytes
 
 Real processes at 80 ms, without faults, for a message of about 300 bytes:

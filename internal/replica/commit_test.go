@@ -77,3 +77,31 @@ func TestBacklogFollowsTheThroughput(t *testing.T) {
 		owner.commitRecords(1)
 	}
 }
+
+func TestSchedulingDelaysCauseFewFailovers(t *testing.T) {
+	c := newCluster(t, 1)
+	c.Conditions.Latency = 40 * time.Millisecond
+	c.addNodes(6)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	owner.writeInterval = 100 * time.Millisecond
+	for range 100 {
+		delayed := c.nodes[c.Random.IntN(len(c.nodes))]
+		if c.Random.IntN(2) == 0 {
+			delayed = owner.listMembers()[0]
+		}
+		delayed.Pause()
+		c.RunFor(time.Duration(100+c.Random.IntN(400)) * time.Millisecond)
+		delayed.Resume()
+		c.RunFor(time.Second)
+	}
+	if count := owner.replicator.counters.failovers.Value; count > 5 {
+		t.Errorf("100 delays caused %d failovers, expected at most 5", count)
+	}
+
+	owner.latencies = nil
+	owner.listMembers()[0].stop()
+	if c.RunFor(5 * time.Second); slices.Max(owner.latencies) > maxFailoverDelay+500*time.Millisecond {
+		t.Errorf("the slowest commit after a crash of the primary took %v", slices.Max(owner.latencies))
+	}
+}

@@ -34,3 +34,30 @@ func (o *owner) isOverloaded(now clock.Instant) bool { return now < o.overloaded
 func (o *owner) hasTimedOut(now, start clock.Instant, timeout time.Duration) bool {
 	return o.hasPassed(now, max(start.Add(timeout), min(start.Add(overloadFactor*timeout), o.overloadedUntil)))
 }
+
+const (
+	maxFailoverDelay    = time.Second
+	failoverDelayMemory = 30 * time.Second
+)
+
+// failoverDelay is how long a member must be late or silent before it counts as failed, beyond the usual
+// timeout. A failover costs about thirty syncs on eleven relays. So a member that was late and then answered
+// raises it, as a spurious retransmission raises the timeout in RFC 4015.
+type failoverDelay struct {
+	duration  time.Duration
+	expiresAt clock.Instant
+}
+
+func (d *failoverDelay) getDuration(now clock.Instant) time.Duration {
+	if now >= d.expiresAt {
+		return 0
+	}
+	return d.duration
+}
+
+// recordFalseAlarm ignores a lateness that justified a failover.
+func (d *failoverDelay) recordFalseAlarm(now clock.Instant, lateness time.Duration) {
+	if duration := min(2*lateness, maxFailoverDelay); lateness < 2*maxFailoverDelay && 2*duration >= d.getDuration(now) {
+		d.duration, d.expiresAt = max(duration, d.getDuration(now)), now.Add(failoverDelayMemory)
+	}
+}

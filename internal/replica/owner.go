@@ -66,7 +66,8 @@ type owner struct {
 	areReplicasFull  bool
 
 	overloadedUntil clock.Instant
-	expectedAt      clock.Instant  // of the next advance
+	expectedAt      clock.Instant // of the next advance
+	failoverDelay   failoverDelay
 	observedSynced  store.Position // by detectOverload
 
 	nextCommitAt clock.Instant // see Limits.MinCommitInterval
@@ -128,6 +129,11 @@ func (o *owner) advance(now clock.Instant) {
 
 func (o *owner) review(now clock.Instant) {
 	o.reviewAt = clock.Never
+	for _, r := range o.remotes {
+		if r.silentSince != 0 && o.hasPassed(now, r.silentSince.Add(o.failoverDelay.getDuration(now))) {
+			r.isSilent = true
+		}
+	}
 	switch {
 	case o.saving != nil:
 		if o.hasPassed(now, o.saving.retryAt) {

@@ -18,6 +18,7 @@ type remote struct {
 	isMember bool
 
 	peer         link.Peer
+	silentSince  clock.Instant // zero while the link answers
 	isSilent     bool
 	minRoundTrip time.Duration
 	verifiedEnd  store.Position // its last acknowledgement, on any link
@@ -94,7 +95,7 @@ func (o *owner) ensureRemote(now clock.Instant, m member) *remote {
 func (o *owner) attachLink(r *remote, peer link.Peer) {
 	info := o.Links.Info(peer)
 	r.peer, r.member, r.isSilent, r.minRoundTrip = peer, newMember(info), info.Silent, info.RoundTrip
-	r.connectAt, r.connectInterval, r.firstMembership = 0, 0, nil
+	r.connectAt, r.connectInterval, r.firstMembership, r.silentSince = 0, 0, nil, 0
 	o.requestReview()
 }
 
@@ -115,10 +116,17 @@ func (o *owner) handlePeerUp(now clock.Instant, peer link.Peer) {
 	o.considerPeer(now, peer)
 }
 
-func (o *owner) handlePeerSilent(peer link.Peer, isSilent bool) {
+func (o *owner) handlePeerSilent(now clock.Instant, peer link.Peer, isSilent bool) {
 	r := o.findRemote(peer)
-	if r != nil {
-		r.isSilent = isSilent
+	switch {
+	case r == nil:
+	case isSilent:
+		r.silentSince = now
+	case r.silentSince != 0:
+		o.failoverDelay.recordFalseAlarm(now, now.Sub(r.silentSince))
+		fallthrough
+	default:
+		r.silentSince, r.isSilent, o.streamAt = 0, false, 0
 	}
 	if r != nil || !isSilent && o.needsPeers() {
 		o.requestReview()

@@ -121,9 +121,9 @@ func (r *Replicator) holdIfNeeded(now clock.Instant, peer link.Peer) {
 }
 
 // HandlePeerSilent implements link.Handler.
-func (r *Replicator) HandlePeerSilent(_ clock.Instant, peer link.Peer, silent bool) {
+func (r *Replicator) HandlePeerSilent(now clock.Instant, peer link.Peer, silent bool) {
 	if r.isOwnLogOpen() {
-		r.owner.handlePeerSilent(peer, silent)
+		r.owner.handlePeerSilent(now, peer, silent)
 	}
 }
 

@@ -25,6 +25,7 @@ type stream struct {
 
 	waitingSince clock.Instant // for any progress towards requested; zero if that is reached
 	latency      time.Duration // smoothed time from a request to progress
+	probedAt     clock.Instant // zero unless that progress is late
 	isOverdue    bool
 	lag          lagMeter
 	throughput   throughputMeter // of acknowledgements
@@ -242,11 +243,19 @@ func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
 	if s.waitingSince == 0 {
 		s.waitingSince = now
 	}
-	if deadline := s.waitingSince.Add(minAckTimeout + 2*s.latency + o.getOverloadMargin()); now < deadline {
-		o.streamAt = min(o.streamAt, deadline)
-	} else if o.sendAppend(now, r, urgencyProbe, s.sent) {
-		s.isOverdue = true
+	probeAt := s.waitingSince.Add(minAckTimeout + 2*s.latency + o.getOverloadMargin())
+	if s.probedAt == 0 && now >= probeAt && o.sendAppend(now, r, urgencyProbe, s.sent) {
+		s.probedAt = now
 		o.counters.probes.Increment()
+	}
+	switch overdueAt := s.probedAt.Add(o.failoverDelay.getDuration(now)); {
+	case s.probedAt == 0 && now < probeAt:
+		o.streamAt = min(o.streamAt, probeAt)
+	case s.probedAt == 0: // sendAppend has scheduled another attempt
+	case now < overdueAt:
+		o.streamAt = min(o.streamAt, overdueAt)
+	default:
+		s.isOverdue = true
 		o.requestReview()
 	}
 }
@@ -270,11 +279,14 @@ func (o *owner) handleAck(now clock.Instant, peer link.Peer, id requestID, ack a
 	if s.isOverdue || s.space != ack.space || !o.placement.isSettled {
 		o.requestReview()
 	}
-	if ack.synced > s.acknowledged || s.isOverdue {
+	if s.probedAt != 0 {
+		o.failoverDelay.recordFalseAlarm(now, now.Sub(s.probedAt))
+	}
+	if ack.synced > s.acknowledged || s.isOverdue || s.probedAt != 0 {
 		if s.waitingSince != 0 {
 			s.latency += (min(now.Sub(s.waitingSince), minAckTimeout+2*s.latency) - s.latency) / 8
 		}
-		s.waitingSince, s.isOverdue = 0, false
+		s.waitingSince, s.probedAt, s.isOverdue = 0, 0, false
 	}
 	s.throughput.addBytes(now, ack.synced-s.acknowledged)
 	wasCaughtUp := r.isCaughtUp()
