@@ -18,21 +18,22 @@ const (
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 
-	// A peer's first probationClaimCount claims are all checked. After that, first uses and retries
-	// each get claimsPerSecond checks, about 0.3% of a core, which a typical relay never uses up. A busy
-	// one checks a sample, and one false claim bans the peer.
-	probationClaimCount = 8
-	claimsPerSecond     = 25
-	claimBurst          = 256
+	// A peer's first probationClaimCount nearest entries are all checked. Other entries are checked
+	// when a message uses them, as far as these budgets go. A sample is enough, because one false claim
+	// bans the peer, and a false entry that loses messages causes retries.
+	probationClaimCount     = 8
+	firstUseChecksPerSecond = 1
+	retryChecksPerSecond    = 16
+	checkBurst              = 64
 )
 
 // checkReason is why a claim would be checked although no conflict calls for it.
 type checkReason uint8
 
 const (
-	checkProbation checkReason = iota // a new nearest neighbour, whose claim must be requested
-	checkRoutine                      // the first use by a message, or a claim that is at hand
-	checkRetry                        // a use by a message whose earlier attempts were lost
+	checkNearest  checkReason = iota // a new nearest neighbour
+	checkFirstUse                    // a use by a message
+	checkRetry                       // a use by a message whose earlier attempts were lost
 )
 
 // homeProof is a hosting claim with the relay that it names.
@@ -68,9 +69,9 @@ type claimChecker struct {
 	// handleDistrust reports that the unverified entries of a peer must go.
 	handleDistrust func()
 
-	routineBudget, retryBudget ratelimit.Bucket
-	requested                  map[claimKey]struct{}
-	timeouts                   deque.Deque[claimTimer]
+	firstUseBudget, retryBudget ratelimit.Bucket
+	requested                   map[claimKey]struct{}
+	timeouts                    deque.Deque[claimTimer]
 
 	checking map[claimKey]struct{}
 }
@@ -83,8 +84,10 @@ func (c *claimChecker) isPending(key claimKey) bool {
 
 // admitCheck reports whether a claim of peer may be checked for reason, and takes that check from its budget.
 func (c *claimChecker) admitCheck(peer *peerState, reason checkReason) bool {
-	return int(peer.host.verifiedCount)+int(peer.pendingClaimCount) < probationClaimCount ||
-		reason == checkRetry && c.retryBudget.Take(c.now, 1) || reason != checkProbation && c.routineBudget.Take(c.now, 1)
+	if reason == checkNearest {
+		return int(peer.host.verifiedCount)+int(peer.pendingClaimCount) < probationClaimCount
+	}
+	return reason == checkRetry && c.retryBudget.Take(c.now, 1) || c.firstUseBudget.Take(c.now, 1)
 }
 
 // requestClaim asks for the claim behind key, unless it is pending or too many are.

@@ -21,9 +21,12 @@ const (
 	maxUnreachable         = 4096
 
 	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
-	redialInterval  = 6 * time.Second
-	maxLostRelays   = 32
-	lostRelayExpiry = time.Hour
+	// A relay with many peers extends it, since those redial too.
+	redialInterval         = 6 * time.Second
+	peersPerRedialInterval = 128
+	maxRedialFactor        = 8
+	maxLostRelays          = 32
+	lostRelayExpiry        = time.Hour
 	// redialsPerReturn lets the end of a partition reach all former neighbours in a few round trips.
 	redialsPerReturn = 8
 )
@@ -161,6 +164,6 @@ func (d *dialer) advance() {
 	if len(d.lost) > 0 && d.pollTimer(d.redialAt) {
 		lost := d.lost[d.random.IntN(len(d.lost))]
 		d.links.Connect(d.now, lost.endpoint, lost.relay)
-		d.redialAt = d.startTimer(d.addJitter(redialInterval))
+		d.redialAt = d.startTimer(d.addJitter(redialInterval * time.Duration(min(1+d.peers.count/peersPerRedialInterval, maxRedialFactor))))
 	}
 }

@@ -145,7 +145,7 @@ func (s *viewSet) activateView(v *view) {
 	s.active = v
 	s.rankViews()
 	v.slots.endDeferrals()
-	s.audits.restartAudits()
+	s.auditIfRebuilt(v)
 	s.holder.reviewAllHolds()
 	// A late relay learns from these hellos that it is late, and then tells all of its peers.
 	for peer := range s.peers.listAll() {
@@ -274,10 +274,15 @@ func (s *viewSet) handleProbeSuccess() {
 
 func (s *viewSet) handleRoundEnd() { s.handleNewMembers() }
 
-func (s *viewSet) handleBuilt(v *view) {
-	if !v.isReduced {
+// auditIfRebuilt probes a ring often at first, unless most of it was carried over from a correct one.
+func (s *viewSet) auditIfRebuilt(v *view) {
+	if !v.isReduced && v.exchanger.missingShare > 0.5 {
 		s.audits.restartAudits()
 	}
+}
+
+func (s *viewSet) handleBuilt(v *view) {
+	s.auditIfRebuilt(v)
 	if !s.holder.isJoined {
 		s.holder.isJoined = true
 		s.holder.scheduleRebalancing()

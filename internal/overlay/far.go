@@ -203,8 +203,9 @@ func (f *farLinker) claimBackup(id slotID) bool {
 	}
 	for second := range f.table.walkStored(nearest.Account, id.getSide()) {
 		if !f.table.isLive(second) {
-			if second.Flags&route.Ring != 0 { // the backup that an earlier search found has failed
+			if getEntryKind(second) == entryFar && !f.members.isBulk() { // the backup that an earlier search found has failed
 				f.slots.slots[id].searchedLevels &^= backupLevelBit
+				f.table.setFlags(second, second.Flags&^route.Ring)
 			}
 			continue
 		}

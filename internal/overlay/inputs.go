@@ -148,7 +148,7 @@ func (o *Overlay) Table(held *epoch.Epoch) *route.Table {
 // VerifyEntry implements forward.Topology.
 func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool) {
 	o.now = now
-	v, reason := o.views.findView(held.Tag), checkRoutine
+	v, reason := o.views.findView(held.Tag), checkFirstUse
 	if isRetry {
 		reason = checkRetry
 	}

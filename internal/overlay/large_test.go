@@ -130,11 +130,11 @@ func TestSignatureChecksOfALargeRelayAreBounded(t *testing.T) {
 	before := large.overlay.counters.claimsVerified.Value
 	for range duration / (100 * time.Millisecond) {
 		for entry := range large.overlay.Table(m.active).All() {
-			large.overlay.VerifyEntry(m.Now(), m.active, entry, false)
+			large.overlay.VerifyEntry(m.Now(), m.active, entry, true)
 		}
 		m.RunFor(100 * time.Millisecond)
 	}
-	if count, limit := large.overlay.counters.claimsVerified.Value-before, uint64(claimBurst+claimsPerSecond*int(duration/time.Second)+probationClaimCount*len(m.relays)); count < limit/16 || count > limit {
+	if count, limit := large.overlay.counters.claimsVerified.Value-before, uint64(2*checkBurst+(firstUseChecksPerSecond+retryChecksPerSecond)*duration/time.Second); count < limit/16 || count > limit {
 		t.Errorf("%d signatures were checked, expected %d to %d", count, limit/16, limit)
 	}
 }
@@ -204,7 +204,9 @@ func TestRelayWhoseWorkerStallsStillProvesItsClaims(t *testing.T) {
 	large.overlay.worker.isRunning = true // its signatures never finish
 	peer := subject.overlay.peers.findPeer(subject.FindPeer(large.Relay))
 	for entry := range subject.overlay.Table(m.active).All() {
-		subject.overlay.VerifyEntry(m.Now(), m.active, entry, false)
+		if entry.Peer == peer.handle {
+			subject.overlay.VerifyEntry(m.Now(), m.active, entry, true)
+		}
 	}
 	before := subject.overlay.counters.claimsVerified.Value
 	m.RunFor(time.Minute)

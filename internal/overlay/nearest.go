@@ -55,7 +55,7 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	former := current.account
 	current.account, current.host = neighbour.Account, neighbour.Host
 	current.searchedLevels &^= backupLevelBit
-	n.verifyEntry(neighbour, checkProbation)
+	n.verifyEntry(neighbour, checkNearest)
 	n.counters.neighbourChanges.Increment()
 	n.ringRevision++
 	n.changedAt = n.now
@@ -101,7 +101,7 @@ func (n *nearestLinker) adoptSender(peer *peerState, id slotID, fields linkField
 	isContested := exists && !isKnown || peer.host.isDistrusted() || n.members.isMember(remote)
 	switch key := n.makeClaimKey(peer, remote); {
 	case isKnown && isVerified(existing):
-	case fields.hasClaim() && (isContested || n.claims.admitCheck(peer, checkRoutine)):
+	case fields.hasClaim() && (isContested || n.claims.admitCheck(peer, checkNearest)):
 		n.claims.checkClaim(key, fields.claim)
 	case peer.host.isDistrusted():
 		n.claims.requestClaim(key)

@@ -75,8 +75,9 @@ func newServices(env *environment, config Config) *services {
 	s.worker = &signatureWorker{environment: env, offload: config.Offload}
 	s.claims = &claimChecker{
 		environment: env, peers: s.peers, announcer: s.announcer, worker: s.worker,
-		routineBudget: ratelimit.NewBucket(claimsPerSecond, claimBurst), retryBudget: ratelimit.NewBucket(claimsPerSecond, claimBurst),
-		requested: map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
+		firstUseBudget: ratelimit.NewBucket(firstUseChecksPerSecond, checkBurst),
+		retryBudget:    ratelimit.NewBucket(retryChecksPerSecond, checkBurst),
+		requested:      map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
 	}
 	return s
 }
