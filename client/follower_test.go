@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -82,5 +83,26 @@ func TestFollowerRaisesFailureWhileRelayIsDown(t *testing.T) {
 	event := receiveEvent(t, follower)
 	if event.Type != client.EventFailed || event.ID != saved.ID || event.To != "bob" || event.Delivery != client.DeliveryUnknown || time.Now().Before(saved.Deadline) {
 		t.Errorf("event is %+v, expected the failure of %+v after its deadline", event, saved)
+	}
+}
+
+// The subscriptions take 58 MB, and the open requests of one account may hold 48 MiB.
+func TestFollowerServesMoreAccountsThanOpenRequestsCanHold(t *testing.T) {
+	const accountCount, sampleInterval = 70000, 500
+	server := apitest.StartServer(t, api.Config{})
+	var options client.FollowOptions
+	for index := range accountCount {
+		handle := fmt.Sprintf("%0400d", index)
+		options.Accounts = append(options.Accounts, client.AccountCursor{Account: handle, Token: apitest.DeriveToken(handle)})
+		if index%sampleInterval == 0 {
+			server.AddMessages(handle, 1, "text")
+		}
+	}
+	follower := server.OpenAccount("alice").Follow(options)
+	defer follower.Close()
+	for range accountCount / sampleInterval {
+		if event := receiveEvent(t, follower); event.Type != client.EventMessage {
+			t.Fatalf("event is %+v, expected a message", event)
+		}
 	}
 }

@@ -11,10 +11,10 @@ import (
 
 // caller is the account that made a request.
 type caller struct {
-	handle  string
-	session message.Session
-	shard   *shardQueue
-	usage   *accountUsage
+	handle       string
+	session      message.Session
+	shard        *shardQueue
+	*reservation // nil until the request is admitted
 }
 
 type accountHandlerFunc func(http.ResponseWriter, *http.Request, caller) error
@@ -84,7 +84,7 @@ func (h *Handler) serveAccount(w http.ResponseWriter, r *http.Request, account c
 		return err
 	}
 	defer reserved.release()
-	account.usage = reserved.usage
+	account.reservation = &reserved
 	return handle(w, r, account)
 }
 

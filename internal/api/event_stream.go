@@ -74,6 +74,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	if err := s.serveCommands(ndjson.NewReader(body)); !errors.Is(err, io.EOF) {
 		response.end(err)
 	}
+	opener.releaseBody()
 	<-response.ctx.Done()
 	return nil
 }

@@ -73,7 +73,7 @@ func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
 		s.reserved.release()
 		return nil
 	}
-	account.handle, account.usage = strings.Clone(account.handle), s.reserved.usage
+	account.handle, account.reservation = strings.Clone(account.handle), &s.reserved
 	s.output.stream = h.openStream(s, socketLines)
 	s.lines = h.newSubmitter(account, &s.output, backlogDetector{})
 	s.output.attachFeed(account.shard.shard, filter)

@@ -112,6 +112,14 @@ func (r *reservation) applyLocked(sign int) {
 	}
 }
 
+// releaseBody ends the charge for a request body that is no longer held.
+func (r *reservation) releaseBody() {
+	r.table.mutex.Lock()
+	defer r.table.mutex.Unlock()
+	r.usage.requestBytes -= r.charge - requestOverhead
+	r.charge = requestOverhead
+}
+
 func (r *reservation) release() {
 	r.connection.unpin()
 	r.table.mutex.Lock()
