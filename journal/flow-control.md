@@ -108,3 +108,26 @@ A destination now remembers that it was reported as queued, and a relay with a s
 with 12,000 messages for 2,000 accounts took 16,009 requests before and 10,479 after.
 
 Checking the watches took 6.6% of one saturated relay, in scans of the whole list. A pass now takes 256 targets every 20 ms.
+
+## Probes of offline recipients
+
+In a run of 2,560 relays on real machines, with a tenth offline, half of all packets were probes. Each offline destination got a retry and three quick probes against a false
+report, and every later probe was deflected, which takes 14 to 18 hops if the target is really absent.
+
+| Option | Result |
+|---|---|
+| A token bucket for the quick probes | Not built. A burst that covers a lying relay's victims would last a typical relay seven minutes. |
+| No retry after the first report | Not built. That retry repairs holes in the ring next to a silent hub. |
+| Audit a share of the outages, which adapts to how many reports prove false | Little gain by itself. Popular offline accounts were all found before the first confirmation, and stayed audited. |
+| **That, with each late probe drawn by itself, the others on the shortest path, and at least 25 s apart** | Chosen |
+
+Simulated: 300 relays, a tenth killed at the start, 49,268 messages in 50 s, and three hubs paused for 15 s. One run each.
+
+| | Retransmissions | Deflections | Transits | p99; p99.9, ms |
+|---|---|---|---|---|
+| Before | 16,838 | 9,828 | 140,287 | 283; 655 |
+| Audits by outage | 15,079 | 7,487 | 121,945 | 283; 614 |
+| **Audits by probe** | 9,994 | 2,160 | 74,025 | 283; 623 |
+
+About 35,000 of those transits are first attempts (calculated). The cost: behind a relay that lies about a few destinations, while other reports are true, a message can now wait for 16 s
+or more instead of 2 s, and can fail if only a deflected path leads around that relay.

@@ -69,3 +69,11 @@ sleep and the 7 ms interval. Since a98db54, a relay that batches waits for 200 m
 |---|---|---|
 | 10 ms | 154, 148, 141 | 352, 117, 72 |
 | **200 ms** | 130, 130, 129 | 57, 45, 44 |
+
+## Fewer rules, and batches that follow the turnaround
+
+The exclusion of a hot account and the two thresholds for further workers were deleted (`d93118c`). A relay with over 200 agreements a second runs none inline. In the profile of a large relay,
+inline agreements had been 8% of the time under its mutex.
+
+A worker gets its next batch only when the state machine runs. On saturated real machines a step took 0.5 to 2 s, which limits four workers with 32 agreements each to 256 a second (calculated).
+Batches that grow with the backlog had been dropped above, and they delay a quiet account behind a hot one. So a batch now grows with the time that the previous one took to return. Only a unit test shows its gain.

@@ -101,3 +101,32 @@ func TestNewMessageIsTheProbeOfASilentDestination(t *testing.T) {
 	w.runFor(50 * time.Millisecond)
 	recipient.expectBodies("old", "new")
 }
+
+// Each destination is new, and the reports are true until isLying.
+func TestConfirmedReportsOfAbsenceAreRarelyAuditedUntilOneIsFalse(t *testing.T) {
+	const destinationCount = 400
+	w := newWorld(t, 1, 2, 4*destinationCount, nil)
+	isLying, deflectedCount, attemptCounts := false, 0, map[uint64]int{}
+	w.reportAbsence(func(request forward.Request) bool {
+		attemptCounts[request.Token]++
+		if request.Variation&forward.VariationDeflects != 0 {
+			deflectedCount++
+		}
+		return !isLying || attemptCounts[request.Token] <= 2
+	})
+	sendToNext := func(first int) {
+		for number := range destinationCount {
+			w.users[0].send(w.users[2*(first+number)+1], strconv.Itoa(first+number))
+			w.runFor(250 * time.Millisecond)
+		}
+	}
+	sendToNext(0)
+	expectBetween(t, "attempts", w.requestCount, 2*destinationCount, 7*destinationCount/2)
+	expectBetween(t, "deflected attempts", deflectedCount, 0, destinationCount/8)
+
+	isLying = true
+	w.runFor(140 * time.Second)
+	sendToNext(destinationCount)
+	w.runFor(time.Second)
+	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
+}

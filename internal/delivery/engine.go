@@ -173,7 +173,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
-	e.keyring.StartBatches()
+	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
 	if now >= e.compactor.stepAt {

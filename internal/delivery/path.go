@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
@@ -54,12 +55,14 @@ func (p *pathChoice) recordReturnHint(now clock.Instant) {
 }
 
 // chooseVariation returns the path of the next attempt.
-func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRetry, isReportedAbsent bool) variation {
+func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRetry bool, target *flow.Destination) variation {
 	switch {
 	case now < p.shortestUntil:
 		return shortestPath
+	case target.IsBelievedAbsent() && p.drawCount >= 2: // it only renews the watch, or finds that the hint was lost
+		return p.current
 	case isRetry && p.lossScore >= failedScore:
-		return p.drawVariation(random, isReportedAbsent)
+		return p.drawVariation(random, target.State() == flow.StateAbsent)
 	case !isRetry && p.current != shortestPath && now >= p.trialAt:
 		p.scheduleTrial(now)
 		return shortestPath
@@ -68,14 +71,15 @@ func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRet
 	}
 }
 
-// drawVariation returns a path that has not been tried. Deflected ones can be long, and an absent
-// destination is probed in vain, so they follow one pair of plain ones, or two if it isReportedAbsent.
+// drawVariation returns a path that has not been tried. Deflected ones can be long, and take the most hops
+// if the destination is really absent. So they follow one pair of plain ones, or two if it isReportedAbsent.
 func (p *pathChoice) drawVariation(random *rand.Rand, isReportedAbsent bool) variation {
+	isDeflected := p.drawCount >= maxPlainDraws || p.drawCount >= 2 && !isReportedAbsent
 	if p.latest == shortestPath {
 		p.latest = variation(random.Uint64())>>2 | 1
 	}
 	p.latest++
-	if p.latest%2 == 0 && (p.drawCount >= maxPlainDraws || p.drawCount >= 2 && !isReportedAbsent) {
+	if p.latest%2 == 0 && isDeflected {
 		p.latest |= forward.VariationDeflects
 	}
 	p.drawCount = min(p.drawCount+1, maxPlainDraws)

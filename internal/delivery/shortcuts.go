@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -37,7 +36,7 @@ func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *ou
 		subject.variation = shortcutPath
 		return home, shortestPath
 	}
-	subject.variation = c.destination.path.chooseVariation(now, t.random, isRetry, c.destination.flow.State() == flow.StateAbsent)
+	subject.variation = c.destination.path.chooseVariation(now, t.random, isRetry, &c.destination.flow)
 	return link.NoPeer, subject.variation
 }
 

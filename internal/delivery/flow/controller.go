@@ -199,9 +199,7 @@ func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64)
 		c.addBytes(f, 0, byteCount)
 	}
 	if d.state != StateOpen {
-		d.outage.probedAt, d.outage.isHinted = now, false
-		d.outage.probeCount++
-		c.scheduleProbe(d)
+		c.recordProbe(now, d)
 	}
 	c.updateDestination(now, d)
 	return Ticket{int32(byteCount), f.ticketSerial, grant.isUrgent}

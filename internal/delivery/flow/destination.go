@@ -47,6 +47,8 @@ type Destination struct {
 type outage struct {
 	startedAt         clock.Instant
 	probedAt, probeAt clock.Instant // of the latest and the next probe
+	absentAt          clock.Instant // of the latest report of absence
+	isAudited         bool          // see maxAuditHalvings
 	isHinted          bool          // a return hint has come since probedAt
 	probeCount        int
 	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
@@ -55,6 +57,9 @@ type outage struct {
 
 // State returns the destination's state.
 func (d *Destination) State() State { return d.state }
+
+// IsBelievedAbsent reports whether d is in StateAbsent, and is not probed as if that were a lie.
+func (d *Destination) IsBelievedAbsent() bool { return d.state == StateAbsent && !d.outage.isAudited }
 
 // ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
 func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {

@@ -119,10 +119,10 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	}
 	switch {
 	case d.state != StateOpen:
-		c.recordProbeFailure(d, failure)
+		c.recordProbeFailure(now, d, failure)
 	case d.answeredSentAt > sentAt: // a later request has been answered, so only this one was lost
 	case f.failureCount >= maxFailureCount || f.failureCount == maxFailureCount-1 && failure != FailureNoRoute:
-		c.startOutage(d, sentAt, failure)
+		c.startOutage(now, d, sentAt, failure)
 	case failure == FailureTimeout:
 		d.window.shrink(f.scheduledBytes/2, minWindowBytes)
 	}

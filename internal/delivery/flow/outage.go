@@ -13,10 +13,16 @@ const (
 	// probes a second in all, within the bounds on the interval.
 	ProbeSpacing = 500 * time.Millisecond
 
-	// A report of absence may be false, so the first probes ignore it. With the retry before them, they
-	// take two pairs of complementary paths.
-	initialProbeCount   = 3
+	// A report of absence may be false. An audit ignores it for initialProbeCount probes, which with the retry
+	// before them take two pairs of complementary paths. Nearly all reports are true, and with a tenth of all
+	// relays offline, auditing each would take half of the network's packets. So every audit that confirms a
+	// report halves the share that is audited, and a false report restores it. Later probes are audits at
+	// the same share, each by itself.
+	initialProbeCount, maxAuditHalvings = 3, 4
+	// Probes that end elsewhere do not outdate a report of absence for absenceLifetime: its watch remains.
+	absenceLifetime     = 30 * time.Second
 	absentBackoffFactor = 8
+	absentSpacingFactor = 4
 	maxAbsentInterval   = 2 * time.Minute
 	// A busy relay has most of the earlier requests in its queues, and will answer them.
 	busyBackoffFactor = 4
@@ -31,10 +37,11 @@ const (
 
 // outageSet holds the destinations that are not in StateOpen.
 type outageSet struct {
-	destinations []*Destination
-	counts       [stateCount]int // except of StateOpen
-	timers       clock.TimerHeap[*Destination]
-	cursor       int // in destinations; see probeOthers
+	destinations  []*Destination
+	counts        [stateCount]int // except of StateOpen
+	timers        clock.TimerHeap[*Destination]
+	auditHalvings int
+	cursor        int // in destinations; see probeOthers
 }
 
 func (s *outageSet) setState(d *Destination, state State) {
@@ -57,14 +64,19 @@ func (s *outageSet) setState(d *Destination, state State) {
 	d.state = state
 }
 
-func (c *Controller) startOutage(d *Destination, sentAt clock.Instant, failure Failure) {
-	d.outage = outage{startedAt: sentAt, probedAt: sentAt}
+func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock.Instant, failure Failure) {
+	d.outage = outage{startedAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
+	if failure == FailureAbsent {
+		d.outage.absentAt = now
+	}
 	c.outages.setState(d, selectState(failure))
 	c.scheduleProbe(d)
 	if failure == FailureTimeout { // a quick probe would join whatever queue delays the others
 		d.outage.probeAt = sentAt.Add(c.AddJitter(c.config.ProbeInterval))
 	}
 }
+
+func (c *Controller) drawAudit() bool { return c.config.Random.IntN(1<<c.outages.auditHalvings) == 0 }
 
 func selectState(failure Failure) State {
 	if failure == FailureAbsent {
@@ -75,8 +87,15 @@ func selectState(failure Failure) State {
 
 // recordProbeFailure keeps an early probe that advanceProbe has scheduled, unless the state changes.
 // A hint can overtake the failure of an earlier probe, and no second hint would follow.
-func (c *Controller) recordProbeFailure(d *Destination, failure Failure) {
-	if state := selectState(failure); state != d.state && !d.outage.isHinted {
+func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failure Failure) {
+	if failure == FailureAbsent {
+		d.outage.absentAt = now
+		if d.outage.isAudited && d.outage.probeCount == initialProbeCount && !c.isLongOutage(now, d) {
+			c.outages.auditHalvings = min(c.outages.auditHalvings+1, maxAuditHalvings)
+		}
+	}
+	isStillAbsent := d.state == StateAbsent && (!d.outage.isAudited || c.isLongOutage(now, d)) && !d.isBusy() && now.Sub(d.outage.absentAt) < absenceLifetime
+	if state := selectState(failure); state != d.state && !d.outage.isHinted && !isStillAbsent {
 		c.outages.setState(d, state)
 		c.scheduleProbe(d)
 	}
@@ -90,10 +109,24 @@ func (c *Controller) scheduleProbe(d *Destination) {
 		age *= busyBackoffFactor
 	}
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
-	if d.state == StateAbsent && d.outage.probeCount >= initialProbeCount {
-		interval = min(absentBackoffFactor*max(age, urgentDuration), max(2*spacing, c.config.ProbeInterval), maxAbsentInterval)
+	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
+		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
 	}
 	d.outage.probeAt = d.outage.probedAt.Add(max(c.AddJitter(interval), minProbeInterval))
+}
+
+func (c *Controller) isLongOutage(now clock.Instant, d *Destination) bool {
+	return now.Sub(d.outage.startedAt) > c.config.ProbeInterval
+}
+
+// recordProbe records that a probe has been sent, and schedules the next.
+func (c *Controller) recordProbe(now clock.Instant, d *Destination) {
+	d.outage.probedAt, d.outage.isHinted = now, false
+	d.outage.probeCount++
+	if d.outage.probeCount > initialProbeCount || c.isLongOutage(now, d) {
+		d.outage.isAudited = c.drawAudit()
+	}
+	c.scheduleProbe(d)
 }
 
 // advanceProbe brings the next probe forward to interval after the latest one.
@@ -103,7 +136,7 @@ func (c *Controller) advanceProbe(now clock.Instant, d *Destination, interval ti
 }
 
 func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destination) time.Duration {
-	if (d.state == StateAbsent || d.isBusy()) && now.Sub(d.outage.startedAt) > c.config.ProbeInterval {
+	if (d.state == StateAbsent || d.isBusy()) && c.isLongOutage(now, d) {
 		return rareProbeInterval
 	}
 	return minProbeInterval
@@ -121,6 +154,9 @@ func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 // endOutage opens d, which has answered the request of sentAt. After a long outage every relay may have
 // a backlog for it, so its window starts anew.
 func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.Instant) {
+	if d.state == StateAbsent && now.Sub(d.outage.startedAt) < absenceLifetime { // no hint has announced this answer
+		c.outages.auditHalvings = 0
+	}
 	c.outages.setState(d, StateOpen)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
 		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}

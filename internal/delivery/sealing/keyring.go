@@ -18,8 +18,11 @@ const (
 	// and spends at most 1% of its time on them. A busier one runs none inline.
 	inlinePerSecond = 200
 	inlineBurst     = 8
-	// batchSize bounds the wait of one account behind the others' agreements to 2 ms.
-	batchSize = 32
+	// A batch has minBatchSize agreements, which bounds the wait of one account behind the others' to 2 ms. A
+	// worker gets its next batch only when the state machine runs, and on a saturated machine that can take a
+	// second. So a batch has one agreement for every turnaroundPerAgreement that the previous one took to return.
+	minBatchSize, maxBatchSize = 32, 2048
+	turnaroundPerAgreement     = 200 * time.Microsecond
 	// A key that is unused for one to two rotation intervals leaves the cache.
 	rotationInterval = 10 * time.Minute
 )
@@ -81,6 +84,7 @@ type Keyring struct {
 	queuedCount int // jobs that no worker has taken
 
 	workerCount, busyWorkers int
+	batchSize                int // see turnaroundPerAgreement
 }
 
 type job struct {
@@ -158,11 +162,11 @@ func (k *Keyring) AwaitKey(pair Pair, done func(now clock.Instant, key Key)) {
 
 // CanStartBatch reports whether StartBatches has work to do. A further worker starts only for a full batch.
 func (k *Keyring) CanStartBatch() bool {
-	return k.busyWorkers < k.workerCount && (k.queuedCount >= batchSize || k.queuedCount > 0 && k.busyWorkers == 0)
+	return k.busyWorkers < k.workerCount && (k.queuedCount >= minBatchSize || k.queuedCount > 0 && k.busyWorkers == 0)
 }
 
 // StartBatches hands queued agreements to idle workers.
-func (k *Keyring) StartBatches() {
+func (k *Keyring) StartBatches(now clock.Instant) {
 	for k.CanStartBatch() {
 		batch := k.takeBatch()
 		k.busyWorkers, k.queuedCount = k.busyWorkers+1, k.queuedCount-len(batch)
@@ -170,11 +174,13 @@ func (k *Keyring) StartBatches() {
 			for _, pending := range batch {
 				pending.key = pending.pair.DeriveKey()
 			}
-		}, func(now clock.Instant) { k.finishBatch(now, batch) })
+		}, func(finishedAt clock.Instant) { k.finishBatch(finishedAt, batch, finishedAt.Sub(now)) })
 	}
 }
 
 func (k *Keyring) takeBatch() []*job {
+	// The idle workers share what is queued.
+	batchSize := max(minBatchSize, min(k.batchSize, k.queuedCount/(k.workerCount-k.busyWorkers)))
 	batch := make([]*job, 0, min(batchSize, len(k.jobs)))
 	for len(batch) < batchSize && k.schedule.Len() > 0 {
 		queue := k.schedule.PopFront()
@@ -189,9 +195,10 @@ func (k *Keyring) takeBatch() []*job {
 	return batch
 }
 
-func (k *Keyring) finishBatch(now clock.Instant, batch []*job) {
+func (k *Keyring) finishBatch(now clock.Instant, batch []*job, turnaround time.Duration) {
 	k.busyWorkers--
-	k.StartBatches() // the next one overlaps the callbacks, and does not wait for a driver that batches
+	k.batchSize = int(min(turnaround/turnaroundPerAgreement, maxBatchSize))
+	k.StartBatches(now) // the next one overlaps the callbacks, and does not wait for a driver that batches
 	k.agreements.Add(len(batch))
 	for _, finished := range batch {
 		delete(k.jobs, finished.pair)

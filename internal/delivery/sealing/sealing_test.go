@@ -84,7 +84,7 @@ func FuzzOpenPacket(f *testing.F) {
 }
 
 func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
-	const pairCount, workerCount = 5*batchSize + 1, 3
+	const pairCount, workerCount = 5*minBatchSize + 1, 3
 	var agreements counter.Counter
 	var batches []func()
 	keyring := NewKeyring(2*pairCount, workerCount, func(work func(), done func(clock.Instant)) {
@@ -93,7 +93,7 @@ func TestWorkersDrainTheQueueWithoutAnotherCall(t *testing.T) {
 	for remote := range byte(pairCount) {
 		keyring.AwaitKey(newTestPair(0, remote), func(clock.Instant, Key) {})
 	}
-	for keyring.StartBatches(); len(batches) > 0; batches = batches[1:] {
+	for keyring.StartBatches(0); len(batches) > 0; batches = batches[1:] {
 		if len(batches) > workerCount {
 			t.Fatalf("%d batches are in progress, expected at most %d", len(batches), workerCount)
 		}
@@ -124,5 +124,24 @@ func TestOnlyAQuietRelayComputesAgreementsInline(t *testing.T) {
 	countInline(2*inlineBurst, inlinePerSecond/2)
 	if inlineCount := countInline(50, inlinePerSecond/2); inlineCount != 50 {
 		t.Errorf("a quiet relay computed %d of 50 agreements inline, expected all", inlineCount)
+	}
+}
+
+func TestSlowStateMachineDoesNotLimitTheRateOfAgreements(t *testing.T) {
+	const pairCount, stepInterval = 250, 300 * time.Millisecond
+	var now clock.Instant
+	var batches []func()
+	keyring := NewKeyring(2*pairCount, 1, func(work func(), done func(clock.Instant)) {
+		batches = append(batches, func() { work(); done(now) })
+	}, &counter.Counter{})
+	for remote := range byte(pairCount) {
+		keyring.AwaitKey(newTestPair(0, remote), func(clock.Instant, Key) {})
+	}
+	for keyring.StartBatches(now); len(batches) > 0; batches = batches[1:] {
+		now = now.Add(stepInterval)
+		batches[0]()
+	}
+	if stepCount := time.Duration(now) / stepInterval; stepCount != 2 {
+		t.Errorf("%d agreements took %d steps, expected 2", pairCount, stepCount)
 	}
 }
