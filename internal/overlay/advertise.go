@@ -86,15 +86,6 @@ func (a *advertiser) advertiseAccounts(peer *peerState) {
 	}
 }
 
-// checkAddress bans a peer that claims another address than the table whose digest it announced.
-func (e *epochState) checkAddress(peer *peerState, claimed accountAddress) bool {
-	if !e.hasAccount(claimed.account) || e.describeAccount(claimed.account) != claimed {
-		e.peers.banPeer(peer, e.counters.wrongAddress)
-		return false
-	}
-	return true
-}
-
 // handleAdvertise offers the accounts to the frame's view and to every other full one.
 func (a *advertiser) handleAdvertise(peer *peerState, message advertiseFrame) {
 	source := a.views.findSharedView(peer, message.tag)

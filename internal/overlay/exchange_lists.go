@@ -2,12 +2,10 @@ package overlay
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
 
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -20,10 +18,6 @@ const (
 
 	// joinerGracePeriod is the time in which a relay that joins links its accounts.
 	joinerGracePeriod = 10 * time.Second
-
-	// maxBulkBacklog keeps lists from delaying the messages on their link.
-	maxBulkBacklog   = 64 << 10
-	bulkPollInterval = 20 * time.Millisecond
 )
 
 // listMatcher turns received account lists into ring entries and replies, a few ranks at a time.
@@ -206,51 +200,5 @@ func (m *listMatcher) offerRank(peer *peerState, rank int) {
 		default: // a joining relay sends the request itself
 			m.repairer.scheduleRecheck(m.now.Add(joinerGracePeriod))
 		}
-	}
-}
-
-// bulkOutbox sends the frames of exchanges in order, as fast as each link drains.
-type bulkOutbox struct {
-	*services
-	unsent  map[*peerState][]frame
-	blocked []*peerState // the keys of unsent
-	pollAt  clock.Instant
-}
-
-func (b *bulkOutbox) sendFrame(peer *peerState, message frame) {
-	if b.unsent[peer] == nil {
-		if b.transmitIfDrained(peer, message) {
-			return
-		}
-		if b.unsent == nil {
-			b.unsent = map[*peerState][]frame{}
-		}
-		b.blocked = append(b.blocked, peer)
-		b.wakeAt(b.now.Add(bulkPollInterval))
-	}
-	b.unsent[peer] = append(b.unsent[peer], message)
-}
-
-func (b *bulkOutbox) transmitIfDrained(peer *peerState, message frame) bool {
-	return peer.isClosed || b.links.Backlog(peer.handle) < maxBulkBacklog && b.announcer.sendFrame(peer, message)
-}
-
-func (b *bulkOutbox) advance() {
-	if len(b.blocked) == 0 || !b.pollTimer(b.pollAt) {
-		return
-	}
-	b.blocked = slices.DeleteFunc(b.blocked, func(peer *peerState) bool {
-		frames := b.unsent[peer]
-		for len(frames) > 0 && b.hasBudget() && b.transmitIfDrained(peer, frames[0]) {
-			frames = frames[1:]
-		}
-		b.unsent[peer] = frames
-		if len(frames) == 0 {
-			delete(b.unsent, peer)
-		}
-		return len(frames) == 0
-	})
-	if len(b.blocked) > 0 && b.hasBudget() {
-		b.pollAt = b.startTimer(bulkPollInterval)
 	}
 }

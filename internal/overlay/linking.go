@@ -3,7 +3,6 @@ package overlay
 import (
 	"math"
 
-	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -86,17 +85,6 @@ func (r *linkResponder) applyReply(peer *peerState, reply linkReply, isRequested
 		v.offerEntry(peer, remote, 0, false)
 		r.views.shareEntry(v, peer, route.Entry{Account: remote})
 	}
-	return true
-}
-
-// handleDenial removes the entry of an account that peer says it does not host, if there is one.
-// An unordered denial may be older than a claim, so it leaves a verified entry.
-func (v *view) handleDenial(peer *peerState, account graph.Index, isOrdered bool) bool {
-	if entry, _ := v.table.getEntry(account); !isOrdered && isVerified(entry) || !v.removeOwnedEntry(peer, account) {
-		return false
-	}
-	v.counters.deniedClaim.Increment()
-	v.claims.addStrikes(peer, 1)
 	return true
 }
 

@@ -141,6 +141,17 @@ func (t *slotTable) listFacingSlots(account graph.Index) iter.Seq[slotID] {
 	}
 }
 
+// isKnownAbsent reports whether account lies between a member and its agreed neighbour, and so is
+// hosted by no live relay.
+func (t *slotTable) isKnownAbsent(account graph.Index) bool {
+	for id := range t.listFacingSlots(account) {
+		if t.slots[id].flags == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *slotTable) isPassive(id slotID) bool { return t.slots[id].flags&slotPassive != 0 }
 
 // reviewFacingSlots queues the active slots that the arrival or removal of account's entry has unsettled.

@@ -57,6 +57,15 @@ func (e *epochState) findHosted(account graph.Index) *hostedAccount {
 	return e.accounts.findAccount(e.getAccountKey(account))
 }
 
+// checkAddress bans a peer that claims another address than the table whose digest it announced.
+func (e *epochState) checkAddress(peer *peerState, claimed accountAddress) bool {
+	if !e.hasAccount(claimed.account) || e.describeAccount(claimed.account) != claimed {
+		e.peers.banPeer(peer, e.counters.wrongAddress)
+		return false
+	}
+	return true
+}
+
 // publishMember gives a member its entry, unless it has one or has been removed.
 func (e *epochState) publishMember(account graph.Index) {
 	if account == noAccount {

@@ -15,11 +15,10 @@ import (
 // Flags say why an entry is in the table and whether its hosting claim was checked.
 type Flags uint8
 
-// The flags of an Entry.
+// The flags of an Entry. One with neither Ring nor Follow was advertised.
 const (
 	Ring Flags = 1 << iota
 	Follow
-	Advertised
 	Verified
 	Nearest // with Ring: the first live account on one side of a hosted account
 )
