@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
@@ -176,12 +177,29 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 		return true
 	}
 	entry, gap := f.selector.findBandEntry(own, direction, f.selector.bands[level])
+	if gap == 0 && f.members.isBulk() {
+		return f.awaitsReturn(own, direction, f.selector.bands[level])
+	}
 	// A join leaves former nearest entries at random gaps, which a small relay can afford to replace.
 	if gap == 0 || f.isFirstPassOfJoin() && !f.members.isBulk() && !f.selector.bands[level].isWithinTolerance(gap) {
 		return false
 	}
 	f.table.addFlags(entry, route.Ring)
 	return true
+}
+
+// awaitsReturn reports whether a band has a ring entry of a failed host that is still remembered. A bulk
+// relay has too many of those to replace them for an outage that is usually short.
+func (f *farLinker) awaitsReturn(own graph.Index, direction side, searched band) bool {
+	for entry := range f.table.walkStored(f.getAccountAtGap(own, searched.minGap-1, direction), direction) {
+		if gap := f.measureGap(own, entry.Account, direction); gap < searched.minGap || gap > searched.maxGap {
+			break
+		}
+		if entry.Flags&route.Ring != 0 && !f.table.getHost(entry).isForgotten {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *farLinker) isFirstPassOfJoin() bool { return !f.hasFinished && f.schedule == period{} }

@@ -25,8 +25,8 @@ type sweeper struct {
 	selector *ringSelector
 	slots    *slotTable
 	follows  *followSelection
-	// handleMassLoss reports that a sweep has deleted more far entries of departed hosts than lookups should replace.
-	handleMassLoss func()
+	// handleLoss reports that a sweep has deleted entryCount far entries of forgotten hosts.
+	handleLoss func(entryCount int)
 
 	startAt      clock.Instant
 	endedAt      clock.Instant // of the last sweep
@@ -182,9 +182,8 @@ func (s *sweeper) deleteEntry(entry route.Entry) {
 }
 
 func (s *sweeper) finishSweep() {
-	if s.members.isBulk() && s.lostCount > s.members.countMembers()/2 {
-		s.handleMassLoss()
-		s.wakeAt(s.now)
+	if s.lostCount > 0 {
+		s.handleLoss(s.lostCount)
 	}
 	s.isRunning, s.endedAt, s.quotas, s.lostCount = false, s.now, nil, 0
 	if routes := &s.table.routes; s.deletedCount > routes.Len()/4 && routes.Len() <= maxCompactedEntries {

@@ -75,7 +75,7 @@ func newView(shared *services, listener viewListener, held *epoch.Epoch) *view {
 		matcher: &listMatcher{epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, repairer: v.repairer, outbox: outbox},
 	}
 	v.follows = &followSelection{epochState: state}
-	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleMassLoss: v.exchanger.repeatExchanges, startAt: clock.Never}
+	v.sweeper = &sweeper{epochState: state, selector: v.selector, slots: v.slots, follows: v.follows, handleLoss: v.replaceFarEntries, startAt: clock.Never}
 	v.far = &farLinker{
 		epochState: state, selector: v.selector, slots: v.slots, nearest: v.nearest, sweeper: v.sweeper,
 		group: taskGroup{ring: ring}, startAt: clock.Never,

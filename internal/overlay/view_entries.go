@@ -35,6 +35,18 @@ func (v *view) handleLivenessChange(changed *host, isLive bool) {
 	}
 }
 
+// replaceFarEntries follows the expiry of far entries, which only a bulk relay has waited for.
+func (v *view) replaceFarEntries(entryCount int) {
+	if !v.members.isBulk() {
+		return
+	}
+	if entryCount > v.members.countMembers()/2 {
+		v.exchanger.repeatExchanges()
+		v.wakeAt(v.now)
+	}
+	v.far.schedulePass(farRefreshDelay)
+}
+
 // removeEntry deletes an entry, and schedules the repair of the ring where it was.
 func (v *view) removeEntry(entry route.Entry) {
 	v.table.deleteEntry(entry)
