@@ -19,10 +19,11 @@ const (
 	// A node that resumes from a pause reads old datagrams for at most maxCatchUpDuration before it advances.
 	maxCatchUpDuration  = 500 * time.Millisecond
 	backlogPollInterval = time.Millisecond
-	// A step reads the inbox for at most inboxTimeSlice. Acknowledgements, commits, clients and the results of
-	// workers then get their turn, however much arrives; otherwise an overloaded node would only receive.
-	inboxTimeSlice         = 8 * time.Millisecond
-	datagramsPerClockCheck = 16
+	// A step reads the inbox for as long as it has gone unread, within these bounds. So an overloaded node
+	// divides its time evenly. It neither starves its clients, commits and workers, nor takes new sends
+	// while the receipts for earlier ones wait.
+	minInboxSlice, maxInboxSlice = 8 * time.Millisecond, 64 * time.Millisecond
+	datagramsPerClockCheck       = 16
 )
 
 // driver runs a node in real time. A step is one hold of its mutex: some input, and then Advance
@@ -43,6 +44,7 @@ type driver struct {
 	timer        *rawio.Timer
 	deadline     clock.Instant // that timer is set to
 	catchUpUntil clock.Instant // see updateCatchUp
+	inboxReadAt  clock.Instant
 	stopped      bool
 	hasSiblings  bool
 	processors   processorScaler
@@ -133,12 +135,15 @@ func (d *driver) readInbox(now clock.Instant) (hasMore bool) {
 		return false
 	}
 	d.inboxDrops.Add(d.inbox.takeDroppedCount())
-	count := 0
-	return d.inbox.drain(func(source netip.AddrPort, payload []byte) bool {
+	start, count := d.readClock(), 0
+	end := start.Add(min(max(start.Sub(d.inboxReadAt), minInboxSlice), maxInboxSlice))
+	hasMore = d.inbox.drain(func(source netip.AddrPort, payload []byte) bool {
 		d.handleDatagram(now, source, payload)
 		count++
-		return count%datagramsPerClockCheck != 0 || d.readClock().Sub(now) < inboxTimeSlice
+		return count%datagramsPerClockCheck != 0 || d.readClock() < end
 	})
+	d.inboxReadAt = d.readClock()
+	return hasMore
 }
 
 // updateCatchUp reports whether the node must not advance yet, because datagrams that arrived during a
