@@ -44,6 +44,15 @@ type publication struct {
 var errCommitTimeout = refuseTemporarily(message.CodeUnavailable,
 	"the write was not committed in time and its outcome is unknown; repeat the same request")
 
+// postponeExpiry gives every waiter until expiresAt, because a pause says nothing about the log.
+func (q *commitQueues) postponeExpiry(expiresAt clock.Instant) {
+	for index := range q.completions.Len() {
+		waiter := q.completions.At(index)
+		waiter.expiresAt = max(waiter.expiresAt, expiresAt)
+		q.completions.Set(index, waiter)
+	}
+}
+
 func (q *commitQueues) getDeadline() clock.Instant {
 	deadline := clock.Never
 	if q.completions.Len() > 0 {

@@ -70,6 +70,18 @@ func TestInvalidSubmissionsAreRefusedDuringTheCall(t *testing.T) {
 	expectEqual(t, "log size", sender.home.log.End(), 0)
 }
 
+func TestPauseDoesNotTimeOutACommit(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.log.isReplicaStalled = true
+	saved := sender.send(recipient, "a")
+	w.runFor(9 * time.Second)
+	sender.home.engine.HandleResume(w.now)
+	w.runFor(9 * time.Second)
+	sender.home.log.resumeReplica()
+	w.runFor(time.Second)
+	expectEqual(t, "success", saved.isDone && saved.err == nil, true)
+}
+
 func TestNothingIsVisibleBeforeItIsCommitted(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	sender.home.log.isReplicaStalled, recipient.home.log.isReplicaStalled = true, true

@@ -76,4 +76,7 @@ func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipie
 }
 
 // HandleResume must be called when the relay runs again after a long pause.
-func (e *Engine) HandleResume(now clock.Instant) { e.scheduler.admission.RecordResume(now) }
+func (e *Engine) HandleResume(now clock.Instant) {
+	e.scheduler.admission.RecordResume(now)
+	e.events.commits.postponeExpiry(now.Add(e.limits.CommitTimeout.Duration))
+}
