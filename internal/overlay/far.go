@@ -47,10 +47,11 @@ const (
 // level, and the second side is mostly filled by the requests of other relays.
 type farLinker struct {
 	*epochState
-	selector *ringSelector
-	slots    *slotTable
-	nearest  *nearestLinker
-	sweeper  *sweeper
+	selector        *ringSelector
+	slots           *slotTable
+	nearest         *nearestLinker
+	sweeper         *sweeper
+	repeatExchanges func()
 
 	group       taskGroup
 	stage       farStage
@@ -95,11 +96,21 @@ func (f *farLinker) pollStableRing() bool {
 	return f.pollTimer(min(stableAt, f.startedAt.Add(maxStableRingWait)))
 }
 
+// beginPass first adopts the measured spacing. A bulk relay does that once for each epoch, since it
+// then needs new exchanges, for which the pass waits.
 func (f *farLinker) beginPass() {
-	formerBands := f.selector.bands
-	f.selector.updateBands(f.slots.measureSpacing())
+	formerBands, formerSpacing, measuredSpacing := f.selector.bands, f.selector.spacing, f.slots.measureSpacing()
+	if f.hasFinished && f.members.isBulk() {
+		measuredSpacing = formerSpacing
+	}
+	f.selector.updateBands(measuredSpacing)
 	if !slices.Equal(formerBands, f.selector.bands) {
 		f.sweeper.scheduleSweep(trimDelay)
+	}
+	if f.selector.spacing != formerSpacing && f.members.isBulk() && !f.isReduced {
+		f.repeatExchanges()
+		f.wakeAt(f.now)
+		return
 	}
 	f.stage, f.level, f.direction, f.rank = farFilling, 1, clockwise, 0
 }

@@ -215,3 +215,22 @@ func TestRelayWhoseWorkerStallsStillProvesItsClaims(t *testing.T) {
 	}
 	m.waitForRing(m.active, 0)
 }
+
+func TestBulkRelaysFillTheirBandsByExchangesWhenMostAccountsAreAbsent(t *testing.T) {
+	t.Parallel()
+	const relayCount = 8
+	m := newConvergedMesh(t, meshOptions{
+		relayCount: relayCount, accountCount: 15_000, limits: getSmallLimits(), latency: 40 * time.Millisecond,
+		chooseHome: func(m *mesh) int { return max(m.Random.IntN(3*relayCount)-2*relayCount, -1) },
+	})
+	for _, relay := range m.relays {
+		v := relay.overlay.views.active
+		if count := int(relay.overlay.counters.exchanges.Value); !v.far.hasFinished || v.selector.estimateGap(1) != 3 || count < 2*(relayCount-1) {
+			t.Errorf("relay %d made %d exchanges and estimates a gap of %d, expected two with each peer, 3 and a finished pass",
+				relay.Index, count, v.selector.estimateGap(1))
+		}
+	}
+	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
+	}
+}
