@@ -131,3 +131,27 @@ Simulated: 300 relays, a tenth killed at the start, 49,268 messages in 50 s, and
 
 About 35,000 of those transits are first attempts (calculated). The cost: behind a relay that lies about a few destinations, while other reports are true, a message can now wait for 16 s
 or more instead of 2 s, and can fail if only a deflected path leads around that relay.
+
+The worst window after a healed partition also rose from 0.9 to 1.1 s to 1.1 to 4.0 s: a message that meets the unmerged ring now waits for its hint. A longer plan, of 100 s with an epoch change and six silent
+hubs, showed no such cost. Its transits fell from 480,823 to 232,018, with a p99 of 324 ms both times and a worst window of 500 and 492 ms.
+
+## Unit tests that changed
+
+These tests of `2d12b00` fail on the new design in their old form. Each describes a real change of behaviour.
+
+| Test | Why | Now |
+|---|---|---|
+| `TestLostWindowIsResentAfterOneTimeout` | It dropped the first 2,000 requests, but a flow now has about 880 in flight at first. | A lost burst of 500 has the old limit of 700 ms. Of 2,000, only 820 have arrived by then, so a second test gives them 800 ms. That is weaker than before. |
+| `TestNewMessagePrecedesTheBacklogOnTheShortestPath` | A hint releases one probe, the new message, instead of it and the backlog's first. | The new message has the same limit. The backlog's first comes one round trip later. |
+| `TestBacklogStopsGrowingOnceItQueues` | The window starts at one request, so the old timing froze it at 2 instead of 8. | The queue starts three round trips later; same bounds. |
+| `TestCongestionSlowsTheBacklogButNotANewMessage` | Congestion allows one request in each round trip instead of a rate. That is 600 in 20 s at 25 ms, where the pacer sent under 150. | The same bounds at 200 ms. On short paths a congested relay is less throttled than before. |
+| `TestStandingQueuesOfSeveralRecipientsRefuseNoOtherConversation`, `TestSendsOfALongPauseCauseNoRefusalAtFirst` | They used congestion to end a burst at once. | They wait for the burst's second, or five, to pass. |
+
+Deleted with their mechanisms: the tests of commit delays, the hot recipient detector, the pacer, the preference for cached keys, the halving of limits, the limit on stalled messages during congestion, and the
+hot account's exclusion from inline agreements.
+
+## The engine's CPU
+
+`BenchmarkMessage`, changed to 75,000 accounts a side, took 25 µs for both ends at `2d12b00` and 29 µs near `8be3340`, with the profiler on. That is one run each on a busy machine, and the later engine does more. The profile
+is flat: cache misses in the session check (12%), the key cache (8%), the handle index (5%) and the mailboxes, and 8% of ciphers. Flow control and admission are not in its first 80 entries. I estimated 2 to 3% each for
+an open-addressing key cache, a cached key prefix and a cached last channel for each sender, and built none.

@@ -25,11 +25,13 @@ func (w *world) reportRouteChange(recipient *user) {
 }
 
 func TestNewMessagePrecedesTheBacklogOnTheShortestPath(t *testing.T) {
-	w, recipient, _ := newOutage(t)
+	w, recipient, backlog := newOutage(t)
 	w.dropRequest = func(request forward.Request) bool { return request.VaryPath }
 	w.reportRouteChange(recipient)
 	w.runFor(190 * time.Millisecond) // less than a round trip
 	recipient.expectBodies("new")
+	w.runFor(200 * time.Millisecond)
+	recipient.expectBodies(backlog[0])
 }
 
 func TestMessagesReleasedByAFalseRouteChangeArriveLater(t *testing.T) {

@@ -160,6 +160,16 @@ func TestLostWindowIsResentAfterOneTimeout(t *testing.T) {
 	recipient.expectBodies(bodies...)
 }
 
+func TestBurstAboveItsLostWindowFollowsWithinFourRoundTrips(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropRequest = func(forward.Request) bool { return true }
+	bodies := sender.sendNumbered(recipient, "m", 2000)
+	w.runFor(100 * time.Millisecond)
+	w.dropRequest = nil
+	w.runFor(700 * time.Millisecond)
+	recipient.expectBodies(bodies...)
+}
+
 func TestOneLongPauseDoesNotInflateTheRetryTimeout(t *testing.T) {
 	w := newWorld(t, 1, 2, 40, nil)
 	for _, latency := range []time.Duration{10 * time.Millisecond, 6 * time.Second} {
