@@ -49,7 +49,7 @@ func Compute(ctx context.Context, snapshot *graph.Snapshot, options Options) (*T
 		return table, err
 	}
 	updater := NewUpdater(table, ComputeTotals(snapshot.Base(), table))
-	err = snapshot.ReplayRevisions(func(_, after *graph.Snapshot, revision *graph.Revision) error {
+	err = snapshot.ReplayRevisions(func(after *graph.Snapshot, revision *graph.Revision) error {
 		updater.ApplyRevision(after, revision)
 		return ctx.Err()
 	})

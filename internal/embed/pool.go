@@ -67,7 +67,11 @@ func (p *workerPool) sumBlocks(count int, body func(start, end int) uint64) (pre
 // snapshot's pages as it advances, because the follows and the network's copy of them would double
 // the peak memory if both were resident.
 func (p *workerPool) forEachAccountChunk(snapshot *graph.Snapshot, body func(worker int, start, end graph.Index)) {
-	const releaseInterval, chunkSize = 1 << 17, 512
+	const chunkSize = 512
+	releaseInterval := 1 << 17
+	if snapshot.RevisionCount() > 0 { // layers can be several times as large as their base
+		releaseInterval = 1 << 15
+	}
 	p.ForEachChunk(snapshot.AccountCount(), chunkSize, func(worker, start, end int) {
 		if p.isCancelled() {
 			return

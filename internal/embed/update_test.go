@@ -117,7 +117,7 @@ func TestUpdaterResumesFromAnyTableAndAnyOlderTotals(t *testing.T) {
 		}
 	}
 	checkError(storeTotals(base.snapshot.Hash()))
-	checkError(snapshot.ReplayRevisions(func(_, after *graph.Snapshot, revision *graph.Revision) error {
+	checkError(snapshot.ReplayRevisions(func(after *graph.Snapshot, revision *graph.Revision) error {
 		updater.ApplyRevision(after, revision)
 		snapshots, tables = append(snapshots, after), append(tables, updater.BuildTable())
 		return storeTotals(after.Hash())

@@ -1,11 +1,15 @@
 package graph
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -13,7 +17,8 @@ import (
 )
 
 // Open maps the snapshot file at path. For a base it takes constant time, and checks only the header
-// and the size: call Validate before reading a file from an untrusted source.
+// and the size: call Validate before reading a file from an untrusted source. Revisions are checked
+// and indexed here, in time proportional to their size.
 func Open(path string) (*Snapshot, error) {
 	mapping, err := mmap.Open(path)
 	if err != nil {
@@ -46,17 +51,40 @@ func FromBytes(data []byte) (*Snapshot, error) {
 		data = copyAligned(data)
 	}
 	snapshot := mapBase(header, data[:baseSize])
-	for snapshot.Size() < int64(len(data)) {
-		revision, err := ParseRevision(data[snapshot.Size():])
-		if err == nil {
-			snapshot, err = snapshot.Extend(revision)
-		}
-		if err != nil {
+	if baseSize < int64(len(data)) {
+		if snapshot, err = snapshot.readRevisions(data[baseSize:]); err != nil {
 			return nil, err
 		}
 	}
 	snapshot.data = data
 	return snapshot, nil
+}
+
+// readRevisions returns the snapshot that the revisions in data make of the base s. It checks each
+// while it indexes the next, because only then are the snapshots before and after it at hand.
+func (s *Snapshot) readRevisions(data []byte) (*Snapshot, error) {
+	if err := s.checkStructure(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for len(data) > 0 {
+		var after *Snapshot
+		before := s
+		revision, err := ParseRevision(data)
+		if err == nil {
+			after, err = before.Extend(revision)
+		}
+		if err != nil {
+			return nil, cmp.Or(checks.Wait(), err)
+		}
+		checks.Go(func() error { return checkRevision(before, after, revision) })
+		s, data = after, data[revision.Size():]
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 func copyAligned(data []byte) []byte {

@@ -130,7 +130,7 @@ type Revision struct {
 }
 
 // ParseRevision decodes the revision at the start of data, and checks its hash and its syntax.
-// Snapshot.Validate checks that it makes sense for the previous snapshot.
+// Open checks that each revision of a file makes sense for the snapshot before it.
 func ParseRevision(data []byte) (*Revision, error) {
 	info, err := ReadRevisionInfo(data)
 	if err != nil {

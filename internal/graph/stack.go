@@ -36,7 +36,7 @@ func (s *Snapshot) RevisionCount() int {
 }
 
 // Revisions returns the revisions since the base. A snapshot that WithLayers returned has none of
-// them: it answers queries, but cannot be written, validated or embedded.
+// them: it answers queries, but cannot be written or embedded.
 func (s *Snapshot) Revisions() []*Revision {
 	if s.stack == nil {
 		return nil
@@ -71,8 +71,8 @@ func (s *Snapshot) WithLayers(layers ...*Layer) (*Snapshot, error) {
 	return &Snapshot{stack: result}, nil
 }
 
-// ReplayRevisions calls visit with each revision in order, and the snapshots before and after it.
-func (s *Snapshot) ReplayRevisions(visit func(before, after *Snapshot, revision *Revision) error) error {
+// ReplayRevisions calls visit with each revision in order, and the snapshot that it produces.
+func (s *Snapshot) ReplayRevisions(visit func(after *Snapshot, revision *Revision) error) error {
 	if err := s.requireRevisions(); err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s *Snapshot) ReplayRevisions(visit func(before, after *Snapshot, revision 
 			after, err = before.Extend(revision)
 		}
 		if err == nil {
-			err = visit(before, after, revision)
+			err = visit(after, revision)
 		}
 		if err != nil {
 			return err

@@ -44,8 +44,8 @@ func (s *Snapshot) VerifyHash() error {
 	return nil
 }
 
-// Validate checks that the bytes, hash included, are a base exactly as a Builder writes it, and
-// revisions that are consistent with it. After it succeeds, no method panics for an Index below AccountCount.
+// Validate checks that the bytes of the base, hash included, are exactly those that a Builder writes
+// for some graph. After it succeeds, no method panics for an Index below AccountCount.
 // One check is probabilistic: see fingerprintPrime.
 func (s *Snapshot) Validate() error { return s.ValidateAndRead(func() {}) }
 
@@ -57,8 +57,6 @@ func (s *Snapshot) ValidateAndRead(read func()) error {
 	err := s.Base().checkStructure()
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	} else {
-		err = s.ReplayRevisions(checkRevision)
 	}
 	s.ReleasePages()
 	if err == nil {

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// checkRevision checks that revision turns the valid snapshot before into a valid snapshot after.
+// checkRevision checks that revision turns the snapshot before into a valid snapshot after. If before is
+// the result of an invalid revision, the outcome is arbitrary, but there is no panic.
 func checkRevision(before, after *Snapshot, revision *Revision) error {
 	c := revisionCheck{before, after, revision}
 	if err := cmp.Or(c.checkIDs(), c.checkHandles(), c.checkRemovedAccounts(), c.checkFollows()); err != nil {
