@@ -88,6 +88,7 @@ func TestRevisedSnapshotMatchesModel(t *testing.T) {
 			t.Fatalf("seed %d: got %d revisions, %d layers and error %v", seed, reopened.RevisionCount(), len(reopened.Layers()), err)
 		}
 		checkQueries(t, reopened, m.buildSnapshot(t))
+		checkQueries(t, reopened.WithMergedRows(), m.buildSnapshot(t))
 	}
 }
 

@@ -37,7 +37,7 @@ type Snapshot struct {
 	idBuckets     []uint32  // index of the first account in each bucket
 	handleBuckets adjacency // the accounts of each bucket, sorted by handle
 
-	follows, followers adjacency
+	follows, followers adjacency // also set by WithMergedRows
 }
 
 // AccountCount returns the number of indexes, which includes those of removed accounts.
@@ -130,7 +130,7 @@ func (s *Snapshot) Account(account Index) Account {
 // Follows returns the accounts that account follows, in ascending order. If revisions have changed
 // them, each call allocates the list; RowReader avoids that.
 func (s *Snapshot) Follows(account Index) []Index {
-	if s.stack != nil {
+	if s.follows.offsets == nil {
 		return new(RowReader).ReadFollows(s, account)
 	}
 	return s.follows.getRow(account)
@@ -138,7 +138,7 @@ func (s *Snapshot) Follows(account Index) []Index {
 
 // Followers returns the accounts that follow account, in ascending order. It allocates as Follows does.
 func (s *Snapshot) Followers(account Index) []Index {
-	if s.stack != nil {
+	if s.followers.offsets == nil {
 		return new(RowReader).ReadFollowers(s, account)
 	}
 	return s.followers.getRow(account)

@@ -71,6 +71,21 @@ func (s *Snapshot) WithLayers(layers ...*Layer) (*Snapshot, error) {
 	return &Snapshot{stack: result}, nil
 }
 
+// WithMergedRows returns s with every row of follows and followers in memory, for a caller that reads
+// them many times. The result is valid as long as s is.
+func (s *Snapshot) WithMergedRows() *Snapshot {
+	if s.stack == nil {
+		return s
+	}
+	follows := adjacency{make([]uint32, 1, s.AccountCount()+1), make([]Index, 0, s.FollowCount())}
+	var rows RowReader
+	for account := range Index(s.AccountCount()) {
+		follows.targets = append(follows.targets, rows.ReadFollows(s, account)...)
+		follows.offsets = append(follows.offsets, uint32(len(follows.targets)))
+	}
+	return &Snapshot{stack: s.stack, follows: follows, followers: follows.transpose()}
+}
+
 // ReplayRevisions calls visit with each revision in order, and the snapshot that it produces.
 func (s *Snapshot) ReplayRevisions(visit func(after *Snapshot, revision *Revision) error) error {
 	if err := s.requireRevisions(); err != nil {

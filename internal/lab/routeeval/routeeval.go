@@ -77,6 +77,7 @@ func Evaluate(ctx context.Context, snapshot *graph.Snapshot, addresses *embed.Ta
 	if err := config.Validate(); err != nil {
 		return Result{}, err
 	}
+	snapshot = snapshot.WithMergedRows()
 	addresses, err := transformAddresses(addresses, config)
 	if err != nil {
 		return Result{}, err
