@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 const (
@@ -39,7 +40,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		ErrorLog: slog.NewLogLogger(handler.config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	listener = clientListener{listener, &handler.connections}
+	listener = clientListener{rawio.WrapListener(listener), &handler.connections}
 	serve := func() error { return server.Serve(listener) }
 	if config.TLSCertificateFile != "" {
 		loader := &certificateLoader{config: handler.config}

@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/aio"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 // Post runs completion under the driver's mutex, and then advances the state machines that are
@@ -99,7 +100,7 @@ func (d *OS) Remove(name string) error { return os.Remove(filepath.Join(d.path, 
 // FreeBytes implements Directory.
 func (d *OS) FreeBytes() (int64, error) {
 	var status unix.Statfs_t
-	if err := unix.Statfs(d.path, &status); err != nil {
+	if err := rawio.ReadFileSystemStatus(d.path, &status); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
 	return int64(status.Bavail * uint64(status.Bsize)), nil

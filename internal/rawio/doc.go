@@ -1,4 +1,4 @@
-// Package rawio provides a timer and system queries that wake one thread and no other.
+// Package rawio provides a timer, TCP connections and system queries that wake one thread and no other.
 //
 // In an idle Go process, every ordinary system call and every runtime timer also wakes the
 // runtime's monitor thread, which then polls until the process is idle again. On a relay that

@@ -3,6 +3,7 @@ package rawio
 import (
 	"crypto/rand"
 	"math"
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,9 @@ func ReadSeed() (seed [32]byte) {
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	return seed
 }
+
+// WrapListener returns listener.
+func WrapListener(listener net.Listener) net.Listener { return listener }
 
 // Timer calls a function on its own goroutine after a delay. Reset and Close must be serialised.
 type Timer struct{ timer *time.Timer }

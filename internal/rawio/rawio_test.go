@@ -1,9 +1,27 @@
 package rawio
 
 import (
+	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/net/nettest"
 )
+
+func TestConnectionMeetsTheContractOfNetConn(t *testing.T) {
+	nettest.TestConn(t, func() (accepted, dialled net.Conn, stop func(), err error) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		defer listener.Close()
+		if dialled, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+			return nil, nil, nil, err
+		}
+		accepted, err = WrapListener(listener).Accept()
+		return accepted, dialled, func() { accepted.Close(); dialled.Close() }, err
+	})
+}
 
 func TestTimerExpiresOnceForTheLatestReset(t *testing.T) {
 	expirations := make(chan time.Time, 8)
