@@ -23,6 +23,7 @@ type Handler struct {
 	mux        *http.ServeMux
 	refusals   refusalCounts
 	tickets    ticketSealer
+	pumps      pumpRunner
 
 	connections         connectionTable
 	backlogRefusalCount atomic.Uint64
@@ -96,6 +97,7 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())
 	draining, stopDraining := context.WithCancel(context.Background())
+	h.pumps.handoff, h.pumps.closing = make(chan *pump), h.running.Done()
 	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, stopDraining) })
 	h.draining = draining
 	h.connections.pinnedCount = cmp.Or(config.ConnectionCount, new(atomic.Int32))

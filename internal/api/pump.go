@@ -15,7 +15,7 @@ const (
 	flushSize = 64 << 10
 )
 
-// pump encodes results and events, and writes them to a stream. Its goroutine and buffers exist
+// pump encodes results and events, and writes them to a stream. It has a goroutine and buffers
 // only while there is output, so an idle client costs neither.
 type pump struct {
 	stream  *stream
@@ -29,7 +29,7 @@ type pump struct {
 // notify does not block, so it can be called under a shard's mutex.
 func (p *pump) notify() {
 	if p.notificationCount.Add(1) == 1 {
-		go p.run()
+		p.stream.handler.pumps.startPump(p)
 	}
 }
 
