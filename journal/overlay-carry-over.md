@@ -25,7 +25,7 @@ that a relay gets the next epoch, and a late relay corrects them. It learns that
 The second row misses the target, and is the shape of a full-size network without follow entries. It is near its floor: an account that moves needs 14 new links, and its old
 neighbours lose as many, so 10% of movers replace about a fifth of all links, and each is a handshake. Before, many new entries were on existing links. Leaving lost far entries unfilled would halve it, at the cost of greedy success that decays with every epoch.
 
-These rows predate one more cut. Audits restarted at 0.5 s when a ring was built and again when it was activated, which cost about 15 lookups. They now restart only if most slots were not carried over.
+Audits restarted at 0.5 s when a ring was built and again when it was activated, which cost about 15 lookups with 10% of the relays offline, and nothing in these rows, where every account is live. They now restart only if most slots were not carried over.
 
 ## Follow entries against shortcuts
 

@@ -52,7 +52,8 @@ failure of the large relay caused 600,000 link requests, each signed (about 60 Â
 and was 16 cores for 221 nodes. Bulk relays now send no claims with requests, and [claims are sampled](overlay-claims.md).
 
 **Exchanging whenever it saved datagrams made routes worse.** With 600 even relays, early exchanges filled every band from the few peers that existed: 267 peers instead of 429, 3.23 hops
-instead of 3.01, and 99.3% greedy instead of 99.7%. An exchange must now find an entry for each of its datagrams, and fills a band only at the ideal rank, or within one account on a bulk relay.
+instead of 3.01, and 99.3% greedy instead of 99.7%. An exchange must now find an entry for each of its datagrams, and fills a band only at the ideal rank, or within two accounts on a bulk relay.
+Within one left 4% of the bands empty when a third of the accounts were absent, and 150 real relays then made 3,000 to 6,000 lookups a second for a minute.
 
 **A cap of 125% on advertised entries** let the first peers fill the table, and later ones never got their share: 195 entries instead of 451 and 3.73 hops instead of 3.22 with 1,500 relays. The cap
 is now 200%. That network still has 3.31 hops and 99.4% greedy against 3.22 and 99.7%. I guessed that former nearest entries at random gaps were the cause; replacing them changed nothing, and the cause is not known.

@@ -166,7 +166,7 @@ func (m *listMatcher) getMaxDeviation() int {
 	if !m.members.isBulk() {
 		return 0
 	}
-	return m.selector.estimateGap(1)
+	return m.selector.estimateGap(2)
 }
 
 // offerRank keeps a listed account if it is a ring entry. A member at the adjacent rank is named to

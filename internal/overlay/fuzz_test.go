@@ -132,7 +132,7 @@ func FuzzStateMachines(f *testing.F) {
 		options := meshOptions{seed: seed, relayCount: 6, accountCount: 400, limits: getSmallLimits(), latency: 10 * time.Millisecond}
 		options.chooseHome = [...]func(*mesh) int{chooseSparseHome, makeZipfChooser(options.relayCount, 0.7)}[seed%2]
 		m := newMesh(t, options)
-		m.leadTime = 4 * time.Second
+		m.leadTime, m.hasRevisions = 4*time.Second, true
 		for step := range 600 {
 			if step%30 == 29 {
 				m.applyRandomFault()

@@ -39,6 +39,7 @@ type mesh struct {
 	epochs        []*epoch.Epoch // held by every relay that starts
 	active        *epoch.Epoch
 	queueDelay    time.Duration  // reported to every overlay
+	hasRevisions  bool           // applyRandomFault also adds epochs in which few accounts move
 	leadTime      time.Duration  // from the addition of an epoch to its expected activation
 	batchInterval time.Duration  // the least time between calls of an overlay's Advance
 	arrived       map[uint64]int // hops by request number

@@ -67,6 +67,9 @@ func (v *view) checkEntries(totalHostCounts []entryCounts) error {
 		hostCounts[entry.Host][kind]++
 		totalHostCounts[entry.Host][kind]++
 	}
+	if int(counts[entryFollow]) > v.limits.FollowEntries {
+		return fmt.Errorf("there are %d follow entries, expected at most %d", counts[entryFollow], v.limits.FollowEntries)
+	}
 	if counts != v.table.counts || !slices.Equal(hostCounts, v.table.hostCounts) || int(counts[entryHosted]) != v.members.published.Len() {
 		return fmt.Errorf("entry counts are %v, recorded as %v, or differ for a host", counts, v.table.counts)
 	}

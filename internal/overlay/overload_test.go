@@ -20,7 +20,7 @@ func TestFarLookupsYieldToQueueDelayOnlyWhileItLasts(t *testing.T) {
 func checkFarLookupsYield(t *testing.T, queueDelay time.Duration) {
 	const leadTime, overloadDuration = 8 * time.Second, 10 * time.Second
 	// The relays are too small for exchanges.
-	m := newConvergedMesh(t, meshOptions{relayCount: 120, accountCount: 360, limits: getSmallLimits()})
+	m := newConvergedMesh(t, meshOptions{relayCount: 100, accountCount: 1000, limits: getSmallLimits()})
 	m.queueDelay = queueDelay
 	next := m.addShuffledEpoch(leadTime)
 	m.RunFor(leadTime)
@@ -34,9 +34,12 @@ func checkFarLookupsYield(t *testing.T, queueDelay time.Duration) {
 	}
 	before := m.sumCounters()["overlay_lookups"]
 	m.RunFor(overloadDuration)
-	lookupCount, limit := m.sumCounters()["overlay_lookups"]-before, uint64(len(m.relays))*uint64(overloadDuration/overloadedFarInterval)
+	lookupCount, limit := m.sumCounters()["overlay_lookups"]-before, uint64(len(m.relays))*uint64(overloadDuration/time.Second)
 	if lookupCount > limit {
 		t.Errorf("the relays made %d lookups under overload, expected at most %d", lookupCount, limit)
+	}
+	if count := countFinished(); count > 0 {
+		t.Errorf("%d relays linked all far entries under overload, expected none", count)
 	}
 	m.queueDelay = 0
 	if m.RunFor(leadTime); countFinished() < len(m.relays) {

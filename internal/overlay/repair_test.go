@@ -204,6 +204,7 @@ func TestRingConvergesAfterRandomFaults(t *testing.T) {
 				options.chooseHome = func(m *mesh) int { return max(chooseZipfHome(m)-m.Random.IntN(5)/4*options.relayCount, -1) }
 			}
 			m := newMesh(t, options)
+			m.hasRevisions = seed >= 4
 			m.Conditions.LossRate, m.Conditions.ReorderRate = 0.02, [...]float64{0.1, 0}[seed/2%2]
 			for range 60 {
 				m.applyRandomFault()
@@ -250,7 +251,11 @@ func (m *mesh) applyRandomFault() {
 		m.Heal()
 	case choice == 5:
 		m.activateNewestEpoch()
-		m.addEpoch(makeRevisedEpoch(m.tb, m.active, [...]float64{0, 0.1, 1}[m.Random.IntN(3)]))
+		if m.hasRevisions {
+			m.addEpoch(makeRevisedEpoch(m.tb, m.active, [...]float64{0, 0.1, 1}[m.Random.IntN(3)]))
+		} else {
+			m.addEpoch(makeShuffledEpoch(m.tb, m.active, m.active.Snapshot))
+		}
 	case choice == 6 && m.epochs[0] != m.active:
 		m.removeOldestEpoch()
 	case choice == 7 && len(relay.accounts) > 0:
