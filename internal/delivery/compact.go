@@ -98,9 +98,6 @@ func (c *compactor) getCompactionSlack() int64 {
 // checkCompaction ends a pass whose copies are committed, and starts one if more than half of the
 // log is dead. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
-	if c.limits.CompactionSlackBytes >= 1<<50 { // PROTOTYPE
-		return
-	}
 	if c.phase == phaseCommit && c.log.Committed() >= c.end {
 		c.log.Trim(now, c.mark)
 		c.phase, c.trimmed = phaseIdle, c.mark

@@ -46,12 +46,8 @@ func (n *Node) Advance(now clock.Instant) {
 	n.DetectResume(now)
 	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	for range maxRounds {
-		hasForwarded := advanceDue(now, n.Forwarder)
-		n.LogMutex.Lock()
 		n.reportLogProgress(now)
-		hasAdvanced := advanceDue(now, n.Delivery, n.Replicator)
-		n.LogMutex.Unlock()
-		if !hasAdvanced && !hasForwarded {
+		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
 			break
 		}
 	}

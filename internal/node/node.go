@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 
 	"github.com/flynn/noise"
 
@@ -82,7 +81,6 @@ type Node struct {
 	Epochs     *epoch.Manager
 	Clock      *peerclock.Clock
 
-	LogMutex               *sync.Mutex // PROTOTYPE
 	handleOutdatedAccounts func([]identity.AccountID)
 	siblings               siblings
 	initialAccounts        []identity.AccountID // until recovery
@@ -99,7 +97,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	if err := config.Limits.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{LogMutex: new(sync.Mutex), refusal: refusalRecovering, handleOutdatedAccounts: config.HandleOutdatedAccounts}
+	n := &Node{refusal: refusalRecovering, handleOutdatedAccounts: config.HandleOutdatedAccounts}
 	n.buildMesh(config)
 	if err := n.buildDelivery(now, config); err != nil {
 		return nil, err
@@ -120,7 +118,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	}
 	n.Transport.Register(link.ProtocolForward, n.Forwarder)
 	n.Transport.Register(link.ProtocolOverlay, n.Overlay)
-	n.Transport.Register(link.ProtocolReplica, lockedHandler{externalHandler{n.Replicator, n.Transport}, n})
+	n.Transport.Register(link.ProtocolReplica, externalHandler{n.Replicator, n.Transport})
 	n.Transport.Register(link.ProtocolEpoch, externalHandler{n.Epochs, n.Transport})
 	n.Transport.Register(link.ProtocolShortcut, n.Shortcuts)
 	n.Transport.Register(link.ProtocolClock, n.Clock)
@@ -219,17 +217,3 @@ func (n *Node) Err() error {
 	}
 	return n.err
 }
-
-type lockedHandler struct {
-	link.Handler
-	node *Node
-}
-
-func (h lockedHandler) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
-	h.node.LogMutex.Lock()
-	defer h.node.LogMutex.Unlock()
-	h.Handler.HandleFrame(now, peer, frame)
-}
-
-// GetRefusal is part of the prototype.
-func (n *Node) GetRefusal() *message.Refusal { return n.refusal }

@@ -36,7 +36,6 @@ type driver struct {
 	fail             context.CancelCauseFunc // stops the relay
 	hasSocketBacklog *atomic.Bool            // the latest read did not empty the socket
 	inbox            *inbox
-	lanes            *laneSet
 
 	mutex        sync.Mutex
 	node         *node.Node
@@ -167,14 +166,7 @@ func (d *driver) advance(now clock.Instant) {
 		d.setDeadline(now.Add(backlogPollInterval))
 		return
 	}
-	if d.lanes != nil {
-		d.lanes.exchange(now)
-	}
 	d.node.Advance(now)
-	if d.lanes != nil {
-		d.lanes.exchange(now)
-		d.node.Transport.Advance(now)
-	}
 	d.output.flush()
 	if err := d.node.Err(); err != nil {
 		d.stopped = true
@@ -183,7 +175,6 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	d.batcher.updateMode(now)
-	d.batcher.active = d.batcher.active || d.lanes != nil
 	deadline := min(d.node.Deadline(), d.output.getDeadline())
 	if hasInboxBacklog {
 		deadline = now

@@ -11,7 +11,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
-	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
@@ -81,18 +80,8 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	}
 	// Each worker that has no processor of its own delays every step of a commit by a time slice.
 	config.Limits.Delivery.AgreementWorkers = min(config.Limits.Delivery.AgreementWorkers, runtime.NumCPU())
-	if laneCount > 0 && len(accounts) > 10000 {
-		config.Limits.Delivery.CompactionSlackBytes = 1 << 50
-		s.lanes = newLaneSet(s, config)
-		config.EpochObserver = laneObserver{s.lanes, &r.placement}
-	}
 	if s.node, err = node.New(s.beginStep(), config); err != nil {
 		return err
-	}
-	if s.lanes != nil {
-		s.node.LogMutex = &s.lanes.logMutex
-		s.node.Forwarder.Register(forward.ServiceDelivery, s.lanes)
-		s.processors.useAll()
 	}
 	s.timer.Reset(0)
 	return nil
@@ -102,13 +91,7 @@ func (s *shard) openDirectory(path string) (disk.Directory, error) {
 	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
-	directory, err := disk.OpenOS(path, func(completion func(clock.Instant)) {
-		s.post(func(now clock.Instant) {
-			s.node.LogMutex.Lock()
-			defer s.node.LogMutex.Unlock()
-			completion(now)
-		})
-	})
+	directory, err := disk.OpenOS(path, s.post)
 	if err == nil {
 		s.cleanups = append(s.cleanups, directory.Close)
 	}

@@ -8,26 +8,13 @@ import (
 )
 
 // ShardCount implements api.Backend.
-func (r *Relay) ShardCount() int {
-	if r.primary.lanes != nil {
-		return laneCount
-	}
-	return len(r.listShards())
-}
+func (r *Relay) ShardCount() int { return len(r.listShards()) }
 
 // GetShard implements api.Backend.
-func (r *Relay) GetShard(index int) api.Shard {
-	if r.primary.lanes != nil {
-		return r.primary.lanes.lanes[index]
-	}
-	return r.listShards()[index]
-}
+func (r *Relay) GetShard(index int) api.Shard { return r.listShards()[index] }
 
 // FindShard implements api.Backend.
 func (r *Relay) FindShard(handle string) int {
-	if r.primary.lanes != nil {
-		return r.findLaneIndex(handle)
-	}
 	if r.ShardCount() == 1 {
 		return 0
 	}

@@ -47,17 +47,6 @@ func (r *Relay) GetStatus() client.RelayStatus {
 			}
 		})
 	}
-	if r.primary.lanes != nil {
-		for _, l := range r.primary.lanes.lanes {
-			l.mutex.Lock()
-			status.PendingMessages += l.engine.Status().PendingMessages
-			status.Shards = append(status.Shards, client.Shard{BusySeconds: l.busyTime.Seconds()})
-			for count := range l.counters.All() {
-				status.Counters[count.Key()] += count.Value
-			}
-			l.mutex.Unlock()
-		}
-	}
 	r.pusher.AddCounters(status.Counters)
 	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
 	if problem := r.administration.describeBalance(); problem != "" {
