@@ -149,3 +149,19 @@ func TestLookupsForAccountsHostedNowhereBackOff(t *testing.T) {
 		t.Errorf("a relay makes %.2f lookups a second, expected at most 0.2", rate)
 	}
 }
+
+func TestAdvertisedEntriesCoverTheRingEvenly(t *testing.T) {
+	t.Parallel()
+	const sectorCount = 8
+	m := newConvergedMesh(t, meshOptions{relayCount: 60, accountCount: 1200, limits: &Limits{RingOffsets: []int{1}, AdvertisedEntries: 40}})
+	m.RunFor(3 * trimDelay)
+	counts := make([]int, sectorCount)
+	for _, relay := range m.relays {
+		for entry := range relay.overlay.Table(m.active).All() {
+			counts[m.active.Addresses.Rank(entry.Account)*sectorCount/m.active.Addresses.Len()] += countTrue(getEntryKind(entry) == entryAdvertised)
+		}
+	}
+	if slices.Max(counts) > 3*slices.Min(counts)/2 {
+		t.Errorf("the sectors of the ring have %v advertised entries, expected a ratio of at most 1.5", counts)
+	}
+}

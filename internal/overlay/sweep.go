@@ -38,6 +38,7 @@ type sweeper struct {
 }
 
 // thinQuota keeps keptCount of a host's totalCount advertised entries, spread evenly over the ring.
+// credit starts at random, or every host would keep its entry with the largest angle.
 type thinQuota struct{ keptCount, totalCount, credit int32 }
 
 // scheduleSweep starts a routine sweep after delay, or later in a large table.
@@ -88,6 +89,11 @@ func (s *sweeper) computeQuotas() {
 	for id := 0; id < len(s.quotas) && keptSum > int64(s.getAdvertisedLimit()); id++ {
 		remainder += int64(s.quotas[id].keptCount) * int64(s.getAdvertisedLimit())
 		s.quotas[id].keptCount, remainder = int32(remainder/keptSum), remainder%keptSum
+	}
+	for id, quota := range s.quotas {
+		if quota.keptCount < quota.totalCount {
+			s.quotas[id].credit = s.random.Int32N(quota.totalCount)
+		}
 	}
 	s.spendBudget(len(s.quotas) / 4)
 }
