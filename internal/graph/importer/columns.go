@@ -29,15 +29,20 @@ func (o Options) buildFollowSchema() (schema, error) {
 	if normalizeName(o.FollowerColumn) == "" || normalizeName(o.FolloweeColumn) == "" || normalizeName(o.FollowerColumn) == normalizeName(o.FolloweeColumn) {
 		return schema{}, errors.New("--follower-column and --followee-column must both be given, and differ")
 	}
-	follower, followerErr := strconv.Atoi(o.FollowerColumn)
-	followee, followeeErr := strconv.Atoi(o.FolloweeColumn)
+	follower, isFollowerNumber := parseColumnNumber(o.FollowerColumn)
+	followee, isFolloweeNumber := parseColumnNumber(o.FolloweeColumn)
 	switch {
-	case followerErr != nil && followeeErr != nil:
+	case !isFollowerNumber && !isFolloweeNumber:
 		return schema{columns: []column{{name: o.FollowerColumn}, {name: o.FolloweeColumn}}, requiredCount: 2}, nil
-	case followerErr != nil || followeeErr != nil || min(follower, followee) < 1 || max(follower, followee) > maxColumnNumber:
+	case isFollowerNumber != isFolloweeNumber || min(follower, followee) < 1 || max(follower, followee) > maxColumnNumber:
 		return schema{}, fmt.Errorf("columns %q and %q are not two names or two numbers from 1 to %d", o.FollowerColumn, o.FolloweeColumn, maxColumnNumber)
 	}
 	numbered := followSchema
 	numbered.positions = []int{follower - 1, followee - 1}
 	return numbered, nil
+}
+
+func parseColumnNumber(text string) (number int, isNumber bool) {
+	number, err := strconv.Atoi(text)
+	return number, err == nil
 }
