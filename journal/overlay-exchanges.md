@@ -56,7 +56,8 @@ instead of 3.01, and 99.3% greedy instead of 99.7%. An exchange must now find an
 Within one left 4% of the bands empty when a third of the accounts were absent, and 150 real relays then made 3,000 to 6,000 lookups a second for a minute.
 
 **A cap of 125% on advertised entries** let the first peers fill the table, and later ones never got their share: 195 entries instead of 451 and 3.73 hops instead of 3.22 with 1,500 relays. The cap
-is now 200%. That network still has 3.31 hops and 99.4% greedy against 3.22 and 99.7%. I guessed that former nearest entries at random gaps were the cause; replacing them changed nothing, and the cause is not known.
+is now 200%. That network then still had 3.31 hops and 99.4% greedy against 3.22 and 99.7%. I guessed that former nearest entries at random gaps were the cause; replacing them changed nothing.
+The sweep thinned each peer's entries from the same phase, so all kept their largest angle. With a random phase it has 3.21 hops and 99.7%.
 
 **Settling without a request is easy to get wrong.** Random fault schedules found three cases in which only one end knew of the other: a restarted relay carried neighbours into an epoch that its peer had
 already built, a distrusted peer's list was dropped, and an account with a new key was carried. A slot now settles silently only within an exchange, in a punctual relink, or when a bulk peer returns.
