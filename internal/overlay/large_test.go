@@ -24,7 +24,7 @@ func (r *testRelay) countRequests() int {
 func TestGreedyRoutesSucceedWithZipfPlacement(t *testing.T) {
 	t.Parallel()
 	m, _ := newZipfMesh(t)
-	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+	if _, _, greedyShare := m.measureRoutes(); greedyShare < 0.995 {
 		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
 	}
 }
@@ -168,7 +168,7 @@ func TestLargeRelaysReplaceALostPeerByExchanges(t *testing.T) {
 	if count := int(second.overlay.counters.exchanges.Value - before); count < len(m.relays)/2 {
 		t.Errorf("the second largest relay made %d exchanges, expected one with most of the %d relays", count, len(m.relays))
 	}
-	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+	if _, _, greedyShare := m.measureRoutes(); greedyShare < 0.995 {
 		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
 	}
 }
@@ -230,7 +230,7 @@ func TestBulkRelaysFillTheirBandsByExchangesWhenMostAccountsAreAbsent(t *testing
 				relay.Index, count, v.selector.estimateGap(1))
 		}
 	}
-	if _, _, greedyShare := m.measureRoutes(10_000); greedyShare < 0.995 {
+	if _, _, greedyShare := m.measureRoutes(); greedyShare < 0.995 {
 		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
 	}
 }

@@ -127,7 +127,7 @@ func BenchmarkLifecycle(b *testing.B) {
 			elapsed := phase.run(m)
 			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(start), m.formatCosts())
 			fmt.Printf("    %s\n", m.formatTables())
-			share, hops, greedyShare := m.measureRoutes(10_000)
+			share, hops, greedyShare := m.measureRoutes()
 			last := m.relays[len(m.relays)-1].advances
 			fmt.Printf("    delivered %.4f in %.2f hops, %.4f greedily; the last relay advanced for %v, at most %v at once\n",
 				share, hops, greedyShare, last.total, last.longest)
@@ -136,11 +136,12 @@ func BenchmarkLifecycle(b *testing.B) {
 }
 
 // measureRoutes is measureDelivery in the active epoch, with the share of arrivals in greedy mode.
-func (m *mesh) measureRoutes(requestCount int) (deliveredShare, meanHops, greedyShare float64) {
+func (m *mesh) measureRoutes() (deliveredShare, meanHops, greedyShare float64) {
+	const requestCount = 10_000
 	before := m.sumCounters()
 	deliveredShare, meanHops = m.measureDelivery(m.active, m.listRunning(), requestCount)
 	recoveredCount := m.sumCounters()["forward_arrivals.recovery"] - before["forward_arrivals.recovery"]
-	return deliveredShare, meanHops, deliveredShare - float64(recoveredCount)/float64(requestCount)
+	return deliveredShare, meanHops, deliveredShare - float64(recoveredCount)/requestCount
 }
 
 // makeZipfChooser gives the last relay largestShare of the accounts, and the others sizes in the ratio 1/2, 1/3 and so on.
