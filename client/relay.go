@@ -5,6 +5,7 @@ type RelayStatus struct {
 	RelayID       string  `json:"relay_id"`
 	Version       string  `json:"version"`
 	Endpoint      string  `json:"endpoint"` // the address that peers connect to
+	Reached       string  `json:"reached"`  // "directly", or through which tunnel and why
 	UptimeSeconds float64 `json:"uptime_seconds"`
 
 	Ready    bool     `json:"ready"`    // whether the relay accepts sends

@@ -52,6 +52,7 @@ func writeRelayStatus(output io.Writer, status client.RelayStatus) {
 	defer table.Flush()
 	table.AddRow()
 	table.AddRow("relay", fmt.Sprintf("%s at %s", abbreviateID(status.RelayID), status.Endpoint))
+	table.AddRow("reached", status.Reached)
 	table.AddRow("version", fmt.Sprintf("%s, up %s", status.Version, time.Duration(status.UptimeSeconds)*time.Second))
 	for _, held := range status.HeldEpochs {
 		state := "held"

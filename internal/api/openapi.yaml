@@ -1022,6 +1022,7 @@ components:
         relay_id: {type: string}
         version: {type: string}
         endpoint: {type: string}
+        reached: {type: string, description: '"directly", or through which tunnel and why.'}
         uptime_seconds: {type: number, format: double}
         ready: {type: boolean}
         problems: {type: array, items: {type: string}}

@@ -92,7 +92,10 @@ func (m *Manager) listBases(target *record) []graph.Hash {
 
 func (m *Manager) addSource(now clock.Instant, r *record, peer link.Peer) {
 	info := m.config.Links.Info(peer)
-	source := Source{info.Relay, info.Advertised}
+	if !info.Server.IsValid() {
+		return
+	}
+	source := Source{info.Relay, info.Server}
 	if len(r.sources) < maxSources && !slices.Contains(r.sources, source) {
 		r.sources = append(r.sources, source)
 	}

@@ -47,6 +47,11 @@ func (f *Forwarder) admitTransit(now clock.Instant, peer link.Peer, payloadSize 
 	return f.transitBudget.Take(now, float64(max(payloadSize, minRequestCost)))
 }
 
+// AdmitTunnelled charges a datagram of size bytes, which the relay passes on as a gateway, to the transit budget.
+func (f *Forwarder) AdmitTunnelled(now clock.Instant, size int) bool {
+	return f.transitBudget.Take(now, float64(size))
+}
+
 // admitResponse charges a response to the transit budget. Dropping one wastes the work already
 // done for its request, so responses may overdraw the budget by one burst.
 func (f *Forwarder) admitResponse(now clock.Instant, size int) bool {

@@ -18,12 +18,21 @@ const (
 	proximityMargin = 10 * time.Millisecond
 )
 
+// computeNearRoundTrip returns the round trip below which another peer is preferred to closest: half of
+// its own. A gateway at most doubles a round trip, so a tunnelled peer yields to any that is clearly nearer.
+func computeNearRoundTrip(closest link.Info) time.Duration {
+	if !closest.Server.IsValid() {
+		return closest.RoundTrip - 2*proximityMargin
+	}
+	return closest.RoundTrip/2 - proximityMargin
+}
+
 // findNearAlternative returns a greedy next hop for a delivery that is almost as close to the
-// target as closest, and has under half its round trip.
+// target as closest, and has a much shorter round trip.
 func (f *Forwarder) findNearAlternative(
 	now clock.Instant, held *epoch.Epoch, packet *requestPacket, closest route.Entry, progress route.Progress,
 ) (route.Entry, route.Progress, bool) {
-	maxRoundTrip := f.links.Info(closest.Peer).RoundTrip/2 - proximityMargin
+	maxRoundTrip := computeNearRoundTrip(f.links.Info(closest.Peer))
 	if maxRoundTrip <= 0 || packet.service == ServiceLookup || progress.Mode != route.Greedy || closest.Account == packet.target {
 		return route.Entry{}, progress, false
 	}

@@ -52,9 +52,11 @@ type Info struct {
 	Relay identity.RelayID
 	// Endpoint is where the peer's authenticated datagrams last came from. Several peers can share one.
 	Endpoint netip.AddrPort
-	// Advertised is where to dial the peer, over UDP or TCP: the endpoint that it advertises, or else
-	// Endpoint. Its Scope is at least that of Endpoint.
+	// Advertised is where to dial the peer with Connect: the endpoint that it advertises, which is its
+	// gateway's if it has a tunnel, or else Endpoint. Its Scope is at least that of Endpoint.
 	Advertised netip.AddrPort
+	// Server is where this relay can open a TCP connection to the peer. It is zero if there is no such endpoint.
+	Server netip.AddrPort
 
 	RoundTrip time.Duration // smoothed; measured from the handshake onwards
 	LastHeard clock.Instant

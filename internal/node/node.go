@@ -52,7 +52,9 @@ type Config struct {
 	EpochObserver  epoch.Observer
 	IsOnOtherShard func(identity.AccountID) bool // see delivery.Dependencies
 
+	LocalEndpoints []netip.AddrPort // see transport.Config
 	Output         transport.Output
+	Streams        transport.StreamOutput
 	KeyAgreement   noise.DHFunc // see transport.Config
 	Keys, Data     disk.Directory
 	Loader         epoch.Loader
@@ -131,7 +133,9 @@ func (n *Node) buildMesh(config Config) {
 	self := identity.RelayID(config.Key.Public())
 	n.Transport = transport.New(transport.Config{
 		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
-		Output: config.Output, Offload: config.Offload, KeyAgreement: config.KeyAgreement,
+		LocalEndpoints: config.LocalEndpoints, Streams: config.Streams,
+		AdmitTransit: func(now clock.Instant, size int) bool { return n.Forwarder.AdmitTunnelled(now, size) },
+		Output:       config.Output, Offload: config.Offload, KeyAgreement: config.KeyAgreement,
 		Limits: scaleLinkLimits(config.Limits.Transport, len(config.Accounts)), Random: config.Random, Counters: config.Counters,
 	})
 	n.Forwarder = forward.New(forward.Config{

@@ -14,10 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/smallfile"
+	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -48,11 +50,59 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 	}
 }
 
+// checkReachability has peers dial back. A relay leaves its tunnel only if TCP works too, because some
+// routers let in any UDP datagram from the address of a linked peer.
 func (r *Relay) checkReachability(ctx context.Context) {
 	_, port := splitEndpoint(cmp.Or(r.settings.Advertise, r.settings.Listen))
-	if reachability, err := r.distribution.CheckReachability(ctx, port); err == nil {
-		r.primary.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
+	reachability, err := r.distribution.CheckReachability(ctx, port)
+	if err != nil {
+		return
 	}
+	verdict := transport.VerdictNone
+	if !reachability.UDP {
+		verdict = transport.VerdictUnreachable
+	} else if reachability.TCP {
+		verdict = transport.VerdictReachable
+	}
+	r.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetVerdict(now, verdict) })
+	r.primary.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
+}
+
+// addReachability says how the relay is reached. A closed port is a problem unless a tunnel replaces it.
+// The caller holds the mutex of the first shard.
+func (r *Relay) addReachability(status *client.RelayStatus) {
+	reachability := r.primary.node.Transport.GetReachability()
+	status.Reached = reachability.String()
+	if r.reachabilityProblem != "" && !reachability.Gateway.IsValid() {
+		status.Problems = append(status.Problems, r.reachabilityProblem)
+	}
+}
+
+func (r *Relay) listLocalAddresses() (local []netip.Addr) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		r.logger.Warn("the addresses of this machine are unknown", "error", err)
+	}
+	for _, address := range addresses {
+		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+			local = append(local, prefix.Addr().Unmap())
+		}
+	}
+	return local
+}
+
+// listLocalEndpoints returns transport.Config.LocalEndpoints.
+func (r *Relay) listLocalEndpoints() (endpoints []netip.AddrPort) {
+	bound := r.socket.LocalEndpoint()
+	if !bound.Addr().IsUnspecified() {
+		return []netip.AddrPort{bound}
+	}
+	for _, address := range r.listLocalAddresses() {
+		if address.Is4() || bound.Addr().Is6() {
+			endpoints = append(endpoints, netip.AddrPortFrom(address, bound.Port()))
+		}
+	}
+	return endpoints
 }
 
 // splitEndpoint splits a HOST:PORT that has been validated.

@@ -2,8 +2,6 @@ package relay
 
 import (
 	"math/rand/v2"
-	"net"
-	"net/netip"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -13,18 +11,9 @@ import (
 // identifyMachine returns what shows that a peer runs on this machine. Where the platform has no
 // boot ID, only the addresses do.
 func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
-	machine := replica.Machine{MachineID: data.BootID()}
+	machine := replica.Machine{MachineID: data.BootID(), LocalAddresses: r.listLocalAddresses()}
 	if machine.MachineID == 0 {
 		machine.MachineID = rand.Uint64()
-	}
-	addresses, err := net.InterfaceAddrs()
-	if err != nil {
-		r.logger.Warn("the addresses of this machine are unknown", "error", err)
-	}
-	for _, address := range addresses {
-		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-			machine.LocalAddresses = append(machine.LocalAddresses, prefix.Addr().Unmap())
-		}
 	}
 	return machine
 }

@@ -11,9 +11,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
+	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
 	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
@@ -23,6 +25,7 @@ type shard struct {
 	driver
 	index    int
 	relayID  identity.RelayID
+	streams  *tcpcarrier.Carrier
 	counters counter.Set // guarded by the driver's mutex
 	cleanups []func()    // run in reverse order
 }
@@ -38,6 +41,9 @@ func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
 	s.hasSocketBacklog, s.inbox = &r.hasSocketBacklog, newInbox()
+	s.streams = tcpcarrier.New(r.running, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
+		s.post(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
+	})
 	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
 	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, connectionCount: &r.connectionCount}
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
@@ -65,6 +71,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered,
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
+		LocalEndpoints: r.listLocalEndpoints(), Streams: s.streams,
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
 		IsOnOtherShard: func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },

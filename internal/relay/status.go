@@ -54,9 +54,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	r.primary.query(func(*node.Node) {
 		status.Problems = append(status.Problems, r.names.listProblems()...)
-		if r.reachabilityProblem != "" {
-			status.Problems = append(status.Problems, r.reachabilityProblem)
-		}
+		r.addReachability(&status)
 	})
 	return status
 }

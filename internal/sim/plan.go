@@ -61,6 +61,7 @@ type RelayProfile struct {
 	DiskLatency time.Duration // 0 selects 1 ms
 	Latency     time.Duration // added to the paths from and to the relay
 	Uplink      simnet.Uplink
+	Access      simnet.Access
 }
 
 // ClientProfile describes how an account's client behaves. The zero value submits each message

@@ -73,6 +73,7 @@ func newRelay(w *world) *relay {
 	profile := getProfile(w.plan.Relays, r.Index)
 	r.key, r.ClockSkew = identity.NewPrivateKey(seed), profile.ClockSkew
 	r.Uplink = profile.Uplink
+	r.SetAccess(profile.Access)
 	for _, directory := range []**disk.Memory{&r.keys, &r.data} {
 		*directory = disk.NewMemory(w.network.Random.Uint64(), r.scheduleInput)
 		(*directory).Latency = cmp.Or(profile.DiskLatency, time.Millisecond)
@@ -97,7 +98,7 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 }
 
 func (r *relay) canDownloadFrom(source epoch.Source) bool {
-	return r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
+	return r.CanDial(source.Endpoint) && r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
 }
 
 func (r *relay) canExchangeWith(host *simnet.Host) bool {
@@ -128,8 +129,9 @@ func (r *relay) startProcess() {
 	r.counters = new(counter.Set)
 	config := node.Config{
 		Key: r.key, Network: w.publisher.Network, Accounts: r.accounts, Limits: w.plan.Limits, Remembered: r.files.remembered,
-		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return endpoint == r.Endpoint }),
+		Bootstrap: slices.DeleteFunc(slices.Clone(w.bootstrap), func(endpoint netip.AddrPort) bool { return w.network.FindHost(endpoint) == r.Host }),
 		Output:    r.Host, Keys: r.keys, Data: r.data, Loader: &r.loader, Offload: r.Offload,
+		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(),
 		EpochState: r.files.epochState, SaveEpochState: func(state []byte) { r.files.epochState = state },
 		Wall: r.Wall, Random: r.NewRandom(), Counters: r.counters, Logger: r.logger,
 	}
@@ -177,6 +179,11 @@ func (r *relay) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram 
 	r.hasInput = true
 	r.fingerprint = crc32.Update(r.fingerprint^uint32(now), fingerprintTable, datagram)
 	r.node.HandleDatagram(now, from, datagram)
+}
+
+func (r *relay) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
+	r.hasInput = true
+	r.node.Transport.HandleStreamDatagram(now, from, datagram)
 }
 
 var fingerprintTable = crc32.MakeTable(crc32.Castagnoli)

@@ -94,6 +94,9 @@ func newWorld(plan *Plan, options Options) (*world, error) {
 		if index < bootstrapCount {
 			w.bootstrap = append(w.bootstrap, w.relays[index].Endpoint)
 		}
+		if index < bootstrapCount && getProfile(plan.Relays, index).Access == simnet.DualStack {
+			w.bootstrap = append(w.bootstrap, w.relays[index].GetIPv6Endpoint())
+		}
 	}
 	if plan.RelaysPerMachine > 0 {
 		for hosts := range slices.Chunk(w.network.Hosts(), plan.RelaysPerMachine) {

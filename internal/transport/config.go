@@ -17,13 +17,22 @@ import (
 )
 
 // Output takes the datagrams that HandleDatagram, Advance and CloseAll produce. Advance commits a
-// link's datagrams consecutively, all but the last of exactly MaxDatagramSize bytes, so a driver
+// link's datagrams consecutively, all but the last of the same size, so a driver
 // can pass them to the kernel as one segmented write.
 type Output interface {
-	// Reserve returns at least MaxDatagramSize bytes in which to build the next datagram.
+	// Reserve returns at least MaxDatagramSize bytes in which to build the next datagram. Until
+	// Commit, it returns the same bytes.
 	Reserve() []byte
 	// Commit sends the first size bytes of the last reservation.
 	Commit(to netip.AddrPort, size int)
+}
+
+// StreamOutput carries datagrams over TCP, for a relay whose UDP is blocked and for its gateway.
+// Those that arrive go to HandleStreamDatagram.
+type StreamOutput interface {
+	// SendDatagram copies datagram to the connection with endpoint. It opens one if there is none and
+	// mayDial is set, and drops datagram if it would have to wait.
+	SendDatagram(endpoint netip.AddrPort, datagram []byte, mayDial bool)
 }
 
 // Config holds a Transport's identity and dependencies.
@@ -32,12 +41,18 @@ type Config struct {
 	NetworkID [32]byte // relays of different networks cannot link
 	// Advertise is where peers should dial this relay. If it is zero, they use the source of its datagrams.
 	Advertise netip.AddrPort
-	Instance  Instance
-	Limits    Limits
-	Logger    *slog.Logger // nil discards
-	Random    *rand.ChaCha8
-	Counters  *counter.Set
-	Output    Output
+	// LocalEndpoints are those at which the socket receives. If peers observe another one, the relay
+	// presumes that it is behind NAT. Without any, it never does.
+	LocalEndpoints []netip.AddrPort
+	// AdmitTransit, if set, charges a datagram that the relay passes on as a gateway, or refuses it.
+	AdmitTransit func(now clock.Instant, size int) bool
+	Streams      StreamOutput // optional
+	Instance     Instance
+	Limits       Limits
+	Logger       *slog.Logger // nil discards
+	Random       *rand.ChaCha8
+	Counters     *counter.Set
+	Output       Output
 	// Offload, if set, runs work on another goroutine and then done under the driver's serialisation.
 	Offload func(work func(), done func(now clock.Instant))
 	// KeyAgreement replaces X25519 in simulations, where it would take most of the run time.
@@ -53,6 +68,7 @@ type Limits struct {
 	HandshakesPerSecond int `json:"handshakes_per_second"` // in each direction
 	MaxQueuedConnects   int `json:"max_queued_connects"`
 	MaxBans             int `json:"max_bans"`
+	MaxTunnels          int `json:"max_tunnels"`         // relays that this one is the gateway of
 	LinkSendBytes       int `json:"link_send_bytes"`     // unacknowledged bytes of one stream of a link
 	TotalSendBytes      int `json:"total_send_bytes"`    // the same for all links together
 	TotalReceiveBytes   int `json:"total_receive_bytes"` // reassembly buffers of all links
@@ -70,6 +86,7 @@ func DefaultLimits() Limits {
 		HandshakesPerSecond: 1000,
 		MaxQueuedConnects:   4096,
 		MaxBans:             4096,
+		MaxTunnels:          16,
 		LinkSendBytes:       4 << 20,
 		TotalSendBytes:      64 << 20,
 		TotalReceiveBytes:   32 << 20,
@@ -89,6 +106,7 @@ func (l Limits) Validate() error {
 		{"handshakes_per_second", l.HandshakesPerSecond, 1},
 		{"max_queued_connects", l.MaxQueuedConnects, 1},
 		{"max_bans", l.MaxBans, 1},
+		{"max_tunnels", l.MaxTunnels, 0},
 		{"link_send_bytes", l.LinkSendBytes, link.MaxFrameSize},
 		{"total_send_bytes", l.TotalSendBytes, link.MaxFrameSize},
 		{"total_receive_bytes", l.TotalReceiveBytes, 4 * link.MaxFrameSize},

@@ -12,11 +12,14 @@ type counters struct {
 	congestionEvents    *counter.Counter
 	probesSent          *counter.Counter
 	keepalivesSent      *counter.Counter
+	refreshesSent       *counter.Counter
 	silences            *counter.Counter
 	handshakesStarted   *counter.Counter
 	handshakesAbandoned *counter.Counter
 	cookiesSent         *counter.Counter
 	endpointChanges     *counter.Counter
+	tunnelsOpened       *counter.Counter
+	datagramsTunnelled  *counter.Counter
 	opened              *counter.Counter
 
 	rejectedMalformed      *counter.Counter
@@ -32,6 +35,8 @@ type counters struct {
 	rejectedIdentity       *counter.Counter
 	rejectedSuperseded     *counter.Counter
 	rejectedFalseHint      *counter.Counter
+	rejectedTunnel         *counter.Counter
+	rejectedTunnelBudget   *counter.Counter
 	rejectedReceiveBuffer  *counter.Counter
 
 	refusedSendBuffer   *counter.Counter
@@ -65,11 +70,14 @@ func registerCounters(set *counter.Set) counters {
 		congestionEvents:    set.Register("link_congestion_events"),
 		probesSent:          set.Register("link_probes_sent"),
 		keepalivesSent:      set.Register("link_keepalives_sent"),
+		refreshesSent:       set.Register("link_refreshes_sent"),
 		silences:            set.Register("link_silences"),
 		handshakesStarted:   set.Register("link_handshakes_started"),
 		handshakesAbandoned: set.Register("link_handshakes_abandoned"),
 		cookiesSent:         set.Register("link_cookies_sent"),
 		endpointChanges:     set.Register("link_endpoint_changes"),
+		tunnelsOpened:       set.Register("link_tunnels_opened"),
+		datagramsTunnelled:  set.Register("link_datagrams_tunnelled"),
 		opened:              set.Register("link_opened"),
 
 		rejectedMalformed:      set.RegisterCause(rejected, "malformed"),
@@ -85,6 +93,8 @@ func registerCounters(set *counter.Set) counters {
 		rejectedIdentity:       set.RegisterCause(rejected, "identity"),
 		rejectedSuperseded:     set.RegisterCause(rejected, "superseded"),
 		rejectedFalseHint:      set.RegisterCause(rejected, "false_hint"),
+		rejectedTunnel:         set.RegisterCause(rejected, "tunnel"),
+		rejectedTunnelBudget:   set.RegisterCause(rejected, "tunnel_budget"),
 		rejectedReceiveBuffer:  set.RegisterCause(rejected, "receive_buffer"),
 
 		refusedSendBuffer:   set.RegisterCause(refused, "send_buffer"),

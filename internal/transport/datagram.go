@@ -2,8 +2,12 @@ package transport
 
 import "encoding/binary"
 
-// MaxDatagramSize is the size limit of a UDP payload, in bytes. It fits every IPv6 path.
-const MaxDatagramSize = 1200
+const (
+	// MaxDatagramSize is the size limit of a UDP payload, in bytes. It fits every IPv6 path.
+	MaxDatagramSize = 1232
+	// FullDatagramSize is that limit without the header of a tunnel.
+	FullDatagramSize = 1200
+)
 
 // The first byte of a datagram holds the wire version in its high half and the kind in its low
 // half. The next four are a session index. Field sizes in bytes:
@@ -15,23 +19,32 @@ const MaxDatagramSize = 1200
 //	data        kind, receiver's index, packet number 8, sealed packet
 //	unknown     kind, the index that named no session
 //
+// A tunnel puts one of these headers before any of them. A tag of 0 means the relay at the endpoint.
+//
+//	transit       kind, tag of the receiver's client 8, tag of the sender's client 8
+//	to gateway    kind, gateway's index of the client's link, destination endpoint 18, tag of its client 8
+//	from gateway  kind, client's index of that link, source endpoint 18, tag of its client 8
+//
 // No reply to an unauthenticated datagram is larger than that datagram. A hello has the same first
 // byte in every version, so that relays of different versions can tell their operators.
 const (
 	wireVersion = 2
 	kindMask    = 0x0f
 
-	kindHello      = 0x11
-	kindCookie     = wireVersion<<4 | 2
-	kindInitiation = wireVersion<<4 | 3
-	kindResponse   = wireVersion<<4 | 4
-	kindData       = wireVersion<<4 | 5
-	kindUnknown    = wireVersion<<4 | 6
+	kindHello       = 0x11
+	kindCookie      = wireVersion<<4 | 2
+	kindInitiation  = wireVersion<<4 | 3
+	kindResponse    = wireVersion<<4 | 4
+	kindData        = wireVersion<<4 | 5
+	kindUnknown     = wireVersion<<4 | 6
+	kindTransit     = wireVersion<<4 | 7
+	kindToGateway   = wireVersion<<4 | 8
+	kindFromGateway = wireVersion<<4 | 9
 
 	keySize            = 32
 	tagSize            = 16
 	cookieSize         = 16
-	endpointsSize      = 2 * len(packedEndpoint{}) // see appendEndpoints
+	endpointsSize      = advertisementSize + len(packedEndpoint{}) // see appendEndpoints
 	prefixSize         = 1 + 4
 	helloSize          = prefixSize + keySize + cookieSize
 	responderTagOffset = prefixSize + 8
@@ -39,7 +52,10 @@ const (
 	responseSize       = prefixSize + 1 + keySize + (3*4 + endpointsSize + tagSize)
 	dataHeaderSize     = prefixSize + 8
 	minDataSize        = dataHeaderSize + 1 + tagSize
-	maxPacketSize      = MaxDatagramSize - dataHeaderSize - tagSize
+	maxPacketSize      = FullDatagramSize - dataHeaderSize - tagSize
+
+	transitHeaderSize   = 1 + 8 + 8
+	maxTunnelHeaderSize = prefixSize + len(packedEndpoint{}) + 8
 )
 
 // sessionIndex names a session at one of its ends. It is random and never zero.
@@ -68,10 +84,21 @@ const (
 	maxStreamRecordOverhead = 1 + binary.MaxVarintLen64 + 2
 )
 
+// hasTunnelHeader reports whether datagram starts with a whole header of a tunnel.
+func hasTunnelHeader(datagram []byte) bool {
+	switch {
+	case len(datagram) <= transitHeaderSize:
+		return false
+	case datagram[0] == kindTransit:
+		return true
+	}
+	return len(datagram) > maxTunnelHeaderSize && (datagram[0] == kindToGateway || datagram[0] == kindFromGateway)
+}
+
 func hasValidSize(kind byte, size int) bool {
 	switch kind {
 	case kindData:
-		return size >= minDataSize && size <= MaxDatagramSize
+		return size >= minDataSize && size <= FullDatagramSize
 	case kindHello, kindCookie:
 		return size == helloSize
 	case kindInitiation:

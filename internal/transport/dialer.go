@@ -31,6 +31,7 @@ type dialer struct {
 	queue        []dialTarget
 	targets      map[dialTarget]struct{} // queued or running
 	runningCount int
+	hasAbandoned bool                            // a handshake, at any time
 	byRelay      map[identity.RelayID][]*session // the running ones whose responder is known
 	byEndpoint   map[netip.AddrPort]int          // counts the running ones
 	rate         ratelimit.Bucket
@@ -163,7 +164,7 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 			t.removeSession(s)
 		default:
 			s.dial.message, s.dial.isComputing = message, false
-			t.sendInitiation(now, s, s.endpoint)
+			t.sendOnDialPaths(now, s)
 		}
 	})
 	return true
@@ -172,20 +173,38 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 	if s.dial.timeoutCount == maxDeferredTimeouts || s.dial.timeoutCount == maxHandshakeTimeouts && !s.dial.wasDeferred {
 		t.counters.handshakesAbandoned.Increment()
+		t.dialer.hasAbandoned = true
 		t.removeSession(s)
 		return
 	}
 	s.dial.timeoutCount++
 	t.timers.SetTimer(&s.timer, s, now.Add(time.Duration(s.dial.timeoutCount)*handshakeRetryStep))
+	t.sendOnDialPaths(now, s)
+}
+
+// sendOnDialPaths sends a hello or an initiation directly. Unless UDP is known to work in that family,
+// it sends it through the gateway or over TCP as well, and the first response decides.
+func (t *Transport) sendOnDialPaths(now clock.Instant, s *session) {
+	t.sendOpening(now, s, path{endpoint: s.endpoint})
+	switch {
+	case t.canSendTo(s.endpoint) || s.endpoint == link.SiblingEndpoint:
+	case t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent:
+		t.sendOpening(now, s, path{endpoint: s.endpoint, isViaGateway: true})
+	case t.usesStreams():
+		t.sendOpening(now, s, path{endpoint: s.endpoint, isStream: true})
+	}
+}
+
+func (t *Transport) sendOpening(now clock.Instant, s *session, to path) {
 	if s.dial.handshake != nil {
-		t.sendInitiation(now, s, s.endpoint)
+		t.sendInitiation(now, s, to)
 		return
 	}
 	hello := binary.LittleEndian.AppendUint64(t.beginDatagram(kindHello, s.localIndex), t.noise.networkTag)
-	t.commitDatagram(s.endpoint, padWithZeros(append(hello, wireVersion), helloSize))
+	t.commitDatagram(to, padWithZeros(append(hello, wireVersion), helloSize))
 }
 
-func (t *Transport) sendInitiation(now clock.Instant, s *session, to netip.AddrPort) {
+func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 	attempt := len(s.dial.sentAt)
 	if s.dial.isComputing || attempt == maxHandshakeDatagrams {
 		return
@@ -198,7 +217,7 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to netip.AddrP
 }
 
 // handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
-func (t *Transport) handleCookie(now clock.Instant, index sessionIndex, reader *wire.Reader) {
+func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
 	if s == nil || s.state != stateDialing {
 		t.counters.rejectedUnknownSession.Increment()
@@ -217,11 +236,11 @@ func (t *Transport) handleCookie(now clock.Instant, index sessionIndex, reader *
 	}
 	if cookie != s.dial.cookie {
 		s.dial.cookie = cookie
-		t.sendInitiation(now, s, s.endpoint)
+		t.sendInitiation(now, s, from)
 	}
 }
 
-func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+func (t *Transport) handleResponse(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s, attempt := t.sessions[index], int(reader.Uint8())
 	if s == nil || s.state != stateDialing || s.dial.isComputing || attempt >= len(s.dial.sentAt) {
 		t.counters.rejectedUnknownSession.Increment()
@@ -239,14 +258,14 @@ func (t *Transport) handleResponse(now clock.Instant, from netip.AddrPort, index
 			t.counters.rejectedAuthentication.Increment()
 			s.dial.isComputing = false
 		default:
-			s.keys.send.secret, s.keys.receive.secret, s.endpoint = send.UnsafeKey(), receive.UnsafeKey(), from
-			t.acceptResponse(now, s, payload, roundTrip)
+			s.keys.send.secret, s.keys.receive.secret, s.endpoint = send.UnsafeKey(), receive.UnsafeKey(), from.endpoint
+			t.acceptResponse(now, s, from, payload, roundTrip)
 		}
 	})
 }
 
 // acceptResponse opens the link of an authenticated response, or removes s.
-func (t *Transport) acceptResponse(now clock.Instant, s *session, payload []byte, roundTrip time.Duration) {
+func (t *Transport) acceptResponse(now clock.Instant, s *session, from path, payload []byte, roundTrip time.Duration) {
 	fields := wire.NewReader(payload)
 	s.remoteIndex = sessionIndex(fields.Uint32())
 	if t.isSuperseded(s, sessionIndex(fields.Uint32()), sessionIndex(fields.Uint32())) {
@@ -260,7 +279,7 @@ func (t *Transport) acceptResponse(now clock.Instant, s *session, payload []byte
 	}
 	s.readEndpoints(&fields)
 	s.pendingFlags = flagPing // confirms the session to the responder
-	t.openLink(now, s, roundTrip)
+	t.openLink(now, s, from, roundTrip)
 }
 
 // isSuperseded reports whether both ends already share another session, after a false hint or a
@@ -273,16 +292,16 @@ func (t *Transport) isSuperseded(s *session, openIndex, dialingIndex sessionInde
 
 // handleUnknownSession takes the unauthenticated hint that a peer has lost a session. Only the
 // handshake that it starts can replace the link.
-func (t *Transport) handleUnknownSession(now clock.Instant, from netip.AddrPort, index sessionIndex) {
-	s := t.byEndpoint[from]
-	for s != nil && s.remoteIndex != index {
-		s = s.nextAtEndpoint
+func (t *Transport) handleUnknownSession(now clock.Instant, from path, index sessionIndex) {
+	s := t.peers[t.byTag[from.client]]
+	if from.client == 0 {
+		s = t.byEndpoint.findRemoteIndex(from.endpoint, index)
 	}
-	if s == nil {
+	if s == nil || s.remoteIndex != index || from.client != 0 && from.endpoint != s.advertised {
 		t.counters.rejectedFalseHint.Increment()
 		return
 	}
-	target := dialTarget{from, s.relay}
+	target := dialTarget{from.endpoint, s.relay}
 	if _, exists := t.dialer.targets[target]; !exists && now >= s.nextHintAt && t.dialer.runningCount < t.limits.MaxHandshakes {
 		s.nextHintAt = now.Add(hintInterval)
 		t.startHandshake(now, target)

@@ -6,8 +6,6 @@ import (
 	"net/netip"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/link"
-	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // maxLinksPerEndpoint bounds the relays behind one socket that may link to this one.
@@ -41,6 +39,16 @@ func (x endpointIndex) listLinks(endpoint netip.AddrPort) iter.Seq[*session] {
 	}
 }
 
+// findRemoteIndex returns the link that the peer at endpoint calls index, or nil.
+func (x endpointIndex) findRemoteIndex(endpoint netip.AddrPort, index sessionIndex) *session {
+	for s := range x.listLinks(endpoint) {
+		if s.remoteIndex == index {
+			return s
+		}
+	}
+	return nil
+}
+
 func (x endpointIndex) isFull(endpoint netip.AddrPort) bool {
 	count := 0
 	for range x.listLinks(endpoint) {
@@ -50,17 +58,18 @@ func (x endpointIndex) isFull(endpoint netip.AddrPort) bool {
 }
 
 // changeEndpoint follows a peer to a new address. The capacity of the new path is unknown.
-func (t *Transport) changeEndpoint(s *session, endpoint netip.AddrPort) {
-	if t.byEndpoint.isFull(endpoint) {
+func (t *Transport) changeEndpoint(now clock.Instant, s *session, endpoint netip.AddrPort) {
+	if endpoint == s.endpoint || t.byEndpoint.isFull(endpoint) {
 		return
 	}
 	t.counters.endpointChanges.Increment()
 	t.byEndpoint.removeLink(s)
-	s.endpoint = endpoint
-	s.dialEndpoint = s.getAdvertised()
+	s.endpoint, s.directAt, s.isStream = endpoint, 0, false
+	s.updateAdvertised()
 	t.byEndpoint.addLink(s)
 	s.congestion.Restart()
 	s.hasRoundTripSample = false
+	t.noteLinkChange(now, s)
 }
 
 // packedEndpoint is an IPv6 or IPv4-mapped address and a port, all zero for no endpoint.
@@ -74,91 +83,4 @@ func packEndpoint(endpoint netip.AddrPort) (packed packedEndpoint) {
 
 func (p packedEndpoint) unpack() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(p[:])).Unmap(), binary.LittleEndian.Uint16(p[16:]))
-}
-
-// getAdvertised returns where the peer can be dialled. An advertised address that is more local than
-// the peer's own would direct connections into this relay's host or network, so it is ignored.
-func (s *session) getAdvertised() netip.AddrPort {
-	advertised := s.advertised.unpack()
-	minScope := max(link.GetScope(s.endpoint), link.ScopeHost)
-	if s.isSibling {
-		minScope = link.ScopeHost
-	}
-	if link.GetScope(advertised) < minScope {
-		return s.endpoint
-	}
-	return advertised
-}
-
-// SetAdvertised replaces Config.Advertise, and tells the linked peers.
-func (t *Transport) SetAdvertised(now clock.Instant, endpoint netip.AddrPort) {
-	packed := packEndpoint(wire.UnmapEndpoint(endpoint))
-	if packed == t.advertised {
-		return
-	}
-	t.advertised, t.advertisedAt = packed, now
-	for peer := range t.Peers() {
-		t.sendAdvertised(now, peer)
-	}
-}
-
-// protocolLink is the protocol of the transport's own frames. Their second byte is a kind.
-const protocolLink link.Protocol = 0
-
-const frameAdvertised = 1 // packedEndpoint
-
-func (t *Transport) sendAdvertised(now clock.Instant, peer link.Peer) {
-	t.Send(now, peer, append([]byte{byte(protocolLink), frameAdvertised}, t.advertised[:]...))
-}
-
-func (t *Transport) handleLinkFrame(s *session, frame []byte) {
-	if len(frame) != 2+len(s.advertised) || frame[1] != frameAdvertised {
-		t.counters.rejectedMalformed.Increment()
-		return
-	}
-	s.advertised = packedEndpoint(frame[2:])
-	s.dialEndpoint = s.getAdvertised()
-}
-
-// appendEndpoints ends a handshake's payload with this relay's advertised endpoint, and the one at
-// which it reaches the peer.
-func (t *Transport) appendEndpoints(payload []byte, s *session) []byte {
-	observed := packEndpoint(s.endpoint)
-	return append(append(payload, t.advertised[:]...), observed[:]...)
-}
-
-func (s *session) readEndpoints(reader *wire.Reader) {
-	reader.Fill(s.advertised[:])
-	reader.Fill(s.observed[:])
-}
-
-// endpointVote finds the endpoint that most of the latest peers have observed, by the majority vote
-// of Boyer and Moore.
-type endpointVote struct {
-	endpoint netip.AddrPort
-	lead     int
-}
-
-const maxEndpointLead = 4
-
-// addVote counts an inbound link only while no other has voted, because anyone can open one.
-func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
-	if v.lead == 0 {
-		v.endpoint = observed
-	}
-	switch {
-	case isInbound:
-	case observed == v.endpoint:
-		v.lead = min(v.lead+1, maxEndpointLead)
-	default:
-		v.lead--
-	}
-}
-
-// GetOwnEndpoint implements link.Links.
-func (t *Transport) GetOwnEndpoint() netip.AddrPort {
-	if advertised := t.advertised.unpack(); advertised.Port() != 0 {
-		return advertised
-	}
-	return t.observed.endpoint
 }

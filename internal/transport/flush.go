@@ -12,14 +12,28 @@ func (t *Transport) flushLink(now clock.Instant, s *session) {
 		s.congestion.RestartIfIdle(now)
 	}
 	s.congestion.RefillPacer(now, s.roundTrip.Smoothed())
-	hasMore := s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames()
-	for hasMore {
-		hasMore = t.sendPacket(now, s)
+	if s.pendingFlags != 0 || s.isAckDue(now) || s.canSendFrames() {
+		t.sendPackets(now, s)
 	}
 	s.congestion.EndFlush(s.hasSendableBytes(streamControl) || s.hasSendableBytes(streamBulk))
 	if w := s.sender; w != nil {
 		w.peakFlightBytes = max(w.peakFlightBytes, w.getFlightBytes())
 		t.releaseSenderIfEmpty(s)
+	}
+}
+
+func (t *Transport) sendPackets(now clock.Instant, s *session) {
+	chosen := t.choosePath(now, s)
+	s.gatewayCounts.sent = chosen.countGateways()
+	for hasMore := true; hasMore; {
+		hasMore = t.sendPacket(now, s, chosen)
+	}
+	if !chosen.isDirect() {
+		s.indirectCount++
+	}
+	t.scheduleRefresh(now, s, chosen)
+	if s.state == stateOpen && t.shouldPunch(s, chosen) {
+		t.sendPacket(now, s, path{endpoint: s.endpoint}) // nothing is left to send, so it is empty
 	}
 }
 
@@ -39,8 +53,8 @@ func (s *session) canSendFrames() bool {
 }
 
 // sendPacket builds and seals one datagram in the output buffer. It reports whether another
-// follows, in which case this one is padded to MaxDatagramSize.
-func (t *Transport) sendPacket(now clock.Instant, s *session) (hasMore bool) {
+// follows, in which case this one is padded to FullDatagramSize.
+func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore bool) {
 	s.sentNumber++
 	stamp := packetStamp{s.sentNumber, now}
 	header := binary.LittleEndian.AppendUint64(t.beginDatagram(kindData, s.remoteIndex), stamp.number)
@@ -77,7 +91,7 @@ func (t *Transport) sendPacket(now clock.Instant, s *session) (hasMore bool) {
 		flags |= t.awaitAcknowledgement(s, stamp, hasMore || flags&flagPing != 0)
 	}
 	packet[0] = byte(flags)
-	t.commitDatagram(s.endpoint, t.ciphers.seal(&s.keys.send, stamp.number, header, packet))
+	t.commitDatagram(to, t.ciphers.seal(&s.keys.send, stamp.number, header, packet))
 	return hasMore
 }
 

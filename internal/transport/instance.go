@@ -27,6 +27,15 @@ func (i Instance) ownsIndex(index sessionIndex) bool {
 // SelectInstance returns the Instance.Index of the Transport that a datagram is for, or AllInstances.
 // relays is Instance.Relays. Instance 0 answers hellos and rejects what is for none.
 func SelectInstance(datagram []byte, relays []identity.RelayID) int {
+	switch {
+	case !hasTunnelHeader(datagram):
+	case datagram[0] != kindTransit:
+		return int(datagram[1]) % len(relays)
+	case binary.LittleEndian.Uint64(datagram[1:]) != 0: // only instance 0 is a gateway
+		return 0
+	default:
+		datagram = datagram[transitHeaderSize:]
+	}
 	if len(datagram) == 0 || !hasValidSize(datagram[0], len(datagram)) {
 		return 0
 	}

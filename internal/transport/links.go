@@ -162,7 +162,8 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		return link.Info{}
 	}
 	return link.Info{
-		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.dialEndpoint, RoundTrip: s.roundTrip.Smoothed(),
+		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Server: t.findServer(s),
+		RoundTrip: s.roundTrip.Smoothed(),
 		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
 }
@@ -191,3 +192,15 @@ func (t *Transport) Peers() iter.Seq[link.Peer] {
 
 // PeerCount returns the number of established links.
 func (t *Transport) PeerCount() int { return len(t.byTag) }
+
+// listLinksFromRandom yields every open link, starting at a random one.
+func (t *Transport) listLinksFromRandom() iter.Seq[*session] {
+	return func(yield func(*session) bool) {
+		start := int(t.random.Uint64() % uint64(len(t.peers)))
+		for offset := range t.peers {
+			if s := t.peers[(start+offset)%len(t.peers)]; s != nil && s.state == stateOpen && !yield(s) {
+				return
+			}
+		}
+	}
+}

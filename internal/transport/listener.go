@@ -32,7 +32,7 @@ type listener struct {
 
 // initiationKey identifies the retransmissions of one initiation.
 type initiationKey struct {
-	from      netip.AddrPort
+	from      path
 	ephemeral [keySize]byte
 }
 
@@ -71,36 +71,39 @@ func (l *listener) hasAnswered(relay identity.RelayID, index sessionIndex) bool 
 	return false
 }
 
-func (t *Transport) handleHello(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+func (t *Transport) handleHello(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	if reader.Uint64() != t.noise.networkTag {
 		t.counters.rejectedNetwork.Increment()
 		return
 	}
 	if version := max(reader.Uint8(), 1); version != wireVersion { // version 1 sent 0
-		t.warnOfVersion(now, VersionMismatch{from, version})
+		t.warnOfVersion(now, VersionMismatch{from.endpoint, version})
 	}
 	t.sendCookie(now, from, index)
 }
 
-func (t *Transport) sendCookie(now clock.Instant, to netip.AddrPort, index sessionIndex) {
+func (t *Transport) sendCookie(now clock.Instant, to path, index sessionIndex) {
 	t.counters.cookiesSent.Increment()
 	datagram := append(t.beginDatagram(kindCookie, index), t.self[:]...)
-	t.commitDatagram(to, append(datagram, t.listener.computeCookie(now, to)...))
+	t.commitDatagram(to, append(datagram, t.listener.computeCookie(now, to.endpoint)...))
 }
 
 // handleInitiation makes the checks that need no key agreement. Initiations without a cookie can
 // use only half of the handshake budget, so forged source addresses cannot exhaust it.
-func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, index sessionIndex, reader *wire.Reader) {
+func (t *Transport) handleInitiation(now clock.Instant, from path, index sessionIndex, datagram []byte) {
+	reader := wire.NewReader(datagram[prefixSize:])
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	isUnexpected := t.IsResuming(now) && t.dialer.byEndpoint[from] == 0
+	isUnexpected := t.IsResuming(now) && t.dialer.byEndpoint[from.endpoint] == 0
 	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1 ||
 		isUnexpected
 	answered, isRepeated := l.unconfirmed[key]
 	switch {
 	case network != t.noise.networkTag:
 		t.counters.rejectedNetwork.Increment()
+	case recipient != t.self.Tag() && t.findClient(recipient) != nil:
+		t.forwardToClient(now, t.findClient(recipient), from, datagram)
 	case recipient != t.self.Tag():
 		t.counters.rejectedRecipient.Increment()
 	case isRepeated:
@@ -109,7 +112,7 @@ func (t *Transport) handleInitiation(now clock.Instant, from netip.AddrPort, ind
 		}
 	case isUnexpected && now < t.redialingUntil:
 		t.counters.rejectedHandshakeLimit.Increment()
-	case isLoaded && !l.isValidCookie(now, from, cookie):
+	case isLoaded && !l.isValidCookie(now, from.endpoint, cookie):
 		t.sendCookie(now, from, index)
 	case len(l.unconfirmed) >= t.limits.MaxHandshakes || !l.rate.Take(now, 1):
 		t.counters.rejectedHandshakeLimit.Increment()
@@ -150,7 +153,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 		return
 	}
 	s := t.addSession(&session{
-		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from, openedAt: now,
+		state: stateUnconfirmed, isInbound: true, relay: relay, endpoint: key.from.endpoint, openedAt: now,
 		remoteIndex: sessionIndex(fields.Uint32()), accept: &acceptState{key: key},
 	})
 	s.readEndpoints(&fields)
@@ -190,7 +193,7 @@ func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *noise.
 func (t *Transport) sendResponse(now clock.Instant, s *session, attempt uint8) {
 	s.accept.respondedAt = now
 	datagram := append(t.beginDatagram(kindResponse, s.remoteIndex), attempt)
-	t.commitDatagram(s.endpoint, append(datagram, s.accept.message...))
+	t.commitDatagram(s.accept.key.from, append(datagram, s.accept.message...))
 }
 
 // confirmSession opens the link of an unconfirmed session whose first packet arrived, or removes
@@ -206,7 +209,7 @@ func (t *Transport) confirmSession(now clock.Instant, s *session) {
 		t.counters.rejectedLinkLimit.Increment()
 		t.removeSession(s)
 	case t.admitLink(now, s.relay, t.dialer.find(s.relay) == nil):
-		t.openLink(now, s, now.Sub(s.accept.respondedAt))
+		t.openLink(now, s, s.accept.key.from, now.Sub(s.accept.respondedAt))
 	default:
 		t.removeSession(s)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -59,15 +60,16 @@ func (t *Transport) scheduleLink(s *session) {
 	} else {
 		deadline = min(s.getKeepaliveDeadline(), s.getIdleDeadline())
 	}
-	if s.ackAt != 0 {
-		deadline = min(deadline, s.ackAt)
-	}
+	deadline = min(deadline, cmp.Or(s.ackAt, clock.Never), cmp.Or(s.refreshAt, clock.Never))
 	t.timers.SetTimer(&s.timer, s, min(deadline, s.congestion.GetPacerDeadline(s.roundTrip.Smoothed())))
 }
 
 // runLinkTimers acts on the deadlines that have passed. The flush that follows sets the next timer.
 func (t *Transport) runLinkTimers(now clock.Instant, s *session) {
 	t.queueFlush(s)
+	if s.refreshAt != 0 && now >= s.refreshAt {
+		t.refreshPath(now, s)
+	}
 	switch {
 	case s.waitingSince != 0:
 		if now >= t.getSilenceDeadline(s) {
@@ -104,6 +106,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		t.monitor.PostponeDecay(now)
 	}
 	s.probeCount++
+	s.suspectPath()
 	if s.probeCount == minProbeCount {
 		s.congestion.HandleOutage()
 	}
@@ -120,11 +123,16 @@ func (t *Transport) startWaiting(now clock.Instant, s *session) {
 
 func (t *Transport) setSilent(now clock.Instant, s *session, isSilent bool) {
 	s.isSilent = isSilent
+	t.noteLinkChange(now, s)
 	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerSilent(now, s.peer, isSilent) })
 }
 
 func (t *Transport) getProbeTimeout(s *session) time.Duration {
-	return max(s.roundTrip.ComputeTimeout(minTimerMargin)+maxAckDelay, t.limits.MinSilence.Duration/2) + t.monitor.GetTimeoutMargin()
+	timeout := s.roundTrip.ComputeTimeout(minTimerMargin)
+	if s.gatewayCounts.sent > s.gatewayCounts.sampledSent { // the reply may pass a gateway too
+		timeout *= 2
+	}
+	return max(timeout+maxAckDelay, t.limits.MinSilence.Duration/2) + t.monitor.GetTimeoutMargin()
 }
 
 // getSilenceDeadline leaves the first probe one round trip, so one lost datagram is not silence.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"net/netip"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -12,7 +11,7 @@ import (
 )
 
 // handleData authenticates a data datagram and processes its packet.
-func (t *Transport) handleData(now clock.Instant, from netip.AddrPort, index sessionIndex, number uint64, datagram []byte) {
+func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex, number uint64, datagram []byte) {
 	s := t.sessions[index]
 	if s == nil || s.state == stateDialing || !s.hasKeys() {
 		t.counters.rejectedUnknownSession.Increment()
@@ -39,9 +38,7 @@ func (t *Transport) handleData(now clock.Instant, from netip.AddrPort, index ses
 	s.lastHeard = now
 	if number == s.replay.highest {
 		s.isHeldByPeer, s.wasPinged = flags&flagHeld != 0, flags&flagPing != 0
-		if from != s.endpoint {
-			t.changeEndpoint(s, from)
-		}
+		t.followPath(now, s, from)
 	}
 	t.handlePacket(packetStamp{number, now}, s, flags, &reader)
 }
@@ -174,7 +171,7 @@ func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *ackno
 // later version can add one.
 func (t *Transport) deliverFrame(now clock.Instant, s *session, frame []byte) {
 	if len(frame) > 0 && link.Protocol(frame[0]) == protocolLink {
-		t.handleLinkFrame(s, frame)
+		t.handleLinkFrame(now, s, frame)
 		return
 	}
 	if len(frame) == 0 || link.Protocol(frame[0]) >= link.ProtocolLimit || t.handlers[frame[0]] == nil {

@@ -19,6 +19,10 @@ func newRoundTripEstimator(sample time.Duration) rtt.Estimator {
 	return rtt.New(sample, sample/16)
 }
 
+// gatewayCounts holds the number of gateways on the latest paths in each direction, and on those that
+// the link's round trip describes. Another path has another round trip, which is not a queue.
+type gatewayCounts struct{ sent, received, sampledSent, sampledReceived uint8 }
+
 // sampleDelay updates the estimators from the acknowledgement of a new packet, and returns its round
 // trip or 0. Its sentAt is 0 if a probe has replaced that packet. Every acknowledgement is like that
 // once the delay exceeds the timeout, so the length of the wait stands in for the round trip.
@@ -33,6 +37,10 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 	sample := now.Sub(sentAt) - ackDelay
 	if sentAt == 0 || sample < 0 {
 		return 0
+	}
+	if counts := &s.gatewayCounts; counts.sent != counts.sampledSent || counts.received != counts.sampledReceived {
+		counts.sampledSent, counts.sampledReceived = counts.sent, counts.received
+		s.roundTrip, s.hasRoundTripSample = newRoundTripEstimator(sample), false
 	}
 	t.monitor.AddQueueDelay(now, sample-s.roundTrip.Minimum())
 	if s.hasRoundTripSample {

@@ -27,10 +27,10 @@ const (
 // is behind pointers that are nil while the link is idle.
 type session struct {
 	relay          identity.RelayID
-	endpoint       netip.AddrPort
+	endpoint       netip.AddrPort // the peer's source if that is known, and otherwise its gateway
 	nextAtEndpoint *session
-	advertised     packedEndpoint
-	dialEndpoint   netip.AddrPort // the result of getAdvertised, which Info needs for every routing decision
+	advertised     netip.AddrPort // where the peer can be dialled
+	advertisement  advertisement
 	observed       packedEndpoint // where the peer reached this relay in the handshake
 	localIndex     sessionIndex
 	remoteIndex    sessionIndex
@@ -38,10 +38,15 @@ type session struct {
 	timer          clock.Timer
 
 	state              sessionState
+	role               tunnelRole
+	indirectCount      uint8 // flushes through a gateway since the last direct datagram
+	gatewayCounts      gatewayCounts
 	holders            uint8       // bit set of link.Protocol
 	pendingFlags       packetFlags // force a packet in the next flush
 	probeCount         uint8       // timeouts since the last acknowledgement
 	isSibling          bool
+	isStream           bool // the direct path is over TCP
+	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
 	isHeldByPeer       bool
@@ -63,6 +68,8 @@ type session struct {
 
 	openedAt     clock.Instant // before that, when the handshake began
 	lastHeard    clock.Instant
+	directAt     clock.Instant // when a datagram last came straight from endpoint; 0 if none has
+	refreshAt    clock.Instant // of the direct path; 0 unless this relay has a tunnel
 	lastUsed     clock.Instant // the idle timeout starts here
 	nextHintAt   clock.Instant // unknown-session hints are ignored until then
 	ackAt        clock.Instant // when the delayed acknowledgement is due; 0 if none is owed
@@ -138,7 +145,8 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 }
 
 // openLink makes an authenticated session the link to its relay, in place of any earlier one.
-func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Duration) {
+// used is the path of the handshake.
+func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip time.Duration) {
 	if previous := t.findLink(s.relay); previous != nil {
 		t.closeLink(previous, t.counters.closedReplaced)
 	}
@@ -163,17 +171,21 @@ func (t *Transport) openLink(now clock.Instant, s *session, roundTrip time.Durat
 	if s.isInbound {
 		t.inboundCount++
 	}
-	isAdvertisedStale := t.advertisedAt >= s.openedAt
+	isAdvertisedStale := t.own.advertisedAt >= s.openedAt
 	s.state, s.openedAt, s.lastHeard, s.lastUsed = stateOpen, now, now, now
 	s.roundTrip = newRoundTripEstimator(roundTrip)
 	s.congestion.Restart()
 	s.isSibling = t.instance.isSibling(s.relay)
-	s.dialEndpoint = s.getAdvertised()
-	if observed := s.observed.unpack(); !s.isSibling && link.GetScope(observed) != link.ScopeNone {
-		t.observed.addVote(observed, s.isInbound)
+	s.updateAdvertised()
+	if used.isDirect() {
+		t.recordDirectPath(now, s, used)
+	}
+	t.own.countVote(s, used)
+	if hasTunnel := t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent; hasTunnel != t.needsTunnel() || t.makeAdvertisement() != t.own.advertisement {
+		t.scheduleTunnelCheck(now)
 	}
 	if isAdvertisedStale {
-		t.sendAdvertised(now, s.peer)
+		t.sendAdvertisement(now, s)
 	}
 	t.counters.opened.Increment()
 	t.queueFlush(s)
@@ -199,10 +211,12 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 // removeLink reports the end of a closing link and frees its handle and buffers.
 func (t *Transport) removeLink(now clock.Instant, s *session) {
 	t.notifyHandlers(func(handler link.Handler) { handler.HandlePeerDown(now, s.peer) })
+	t.noteLinkChange(now, s)
 	t.releaseSender(s)
 	for id := range s.streams {
 		t.releaseReassembly(&s.streams[id])
 	}
+	t.removeClient(s)
 	t.peers[s.peer] = nil
 	t.freePeers = append(t.freePeers, s.peer)
 	t.removeSession(s)

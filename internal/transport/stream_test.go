@@ -67,7 +67,7 @@ func TestFlushFillsEveryDatagramButTheLast(t *testing.T) {
 		a.Transport.SendUnreliable(a.Now(), 1, makeFrame(number, 170))
 	}
 	network.RunFor(0)
-	if len(sizes) != 10 || slices.Min(sizes[:9]) != transport.MaxDatagramSize {
+	if len(sizes) != 10 || slices.Min(sizes[:9]) != transport.FullDatagramSize {
 		t.Fatalf("datagram sizes = %v, expected 9 full datagrams and one more", sizes)
 	}
 	network.RunFor(time.Second)

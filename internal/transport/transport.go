@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/transport/congestion"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -25,6 +26,7 @@ type Transport struct {
 	logger   *slog.Logger
 	random   *rand.ChaCha8
 	output   Output
+	streams  StreamOutput
 	counters counters
 	handlers [link.ProtocolLimit]link.Handler
 
@@ -36,10 +38,12 @@ type Transport struct {
 	inboundCount int
 	bans         map[identity.RelayID]clock.Instant // expiry
 
-	advertised   packedEndpoint
-	advertisedAt clock.Instant // of its last change
-	observed     endpointVote
-	versions     versionMonitor
+	own             ownAddress
+	workingFamilies families // in which a direct datagram has been authenticated
+	tunnel          tunnel
+	clientCount     int // of links with roleClient
+	admitTransit    func(now clock.Instant, size int) bool
+	versions        versionMonitor
 
 	noise      noiseParameters
 	agreements agreementQueue
@@ -64,25 +68,30 @@ var _ link.Links = (*Transport)(nil)
 
 // New returns a Transport without links.
 func New(config Config) *Transport {
-	return &Transport{
-		self:       identity.RelayID(config.Key.Public()),
-		instance:   config.Instance,
-		advertised: packEndpoint(config.Advertise),
-		limits:     config.Limits,
-		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		random:     config.Random,
-		output:     config.Output,
-		counters:   registerCounters(config.Counters),
-		sessions:   map[sessionIndex]*session{},
-		peers:      []*session{link.NoPeer: nil},
-		byTag:      map[identity.RelayTag]link.Peer{},
-		byEndpoint: endpointIndex{},
-		bans:       map[identity.RelayID]clock.Instant{},
-		noise:      newNoiseParameters(config),
-		agreements: agreementQueue{offload: config.Offload},
-		dialer:     newDialer(config.Limits.newHandshakeBucket()),
-		listener:   newListener(config.Random, config.Limits.newHandshakeBucket()),
+	t := &Transport{
+		self:         identity.RelayID(config.Key.Public()),
+		instance:     config.Instance,
+		own:          ownAddress{configured: wire.UnmapEndpoint(config.Advertise), local: config.LocalEndpoints},
+		tunnel:       tunnel{checkAt: clock.Never, refreshBudget: ratelimit.NewBucket(refreshesPerSecond, refreshesPerSecond*refreshInterval.Seconds())},
+		admitTransit: config.AdmitTransit,
+		streams:      config.Streams,
+		limits:       config.Limits,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		random:       config.Random,
+		output:       config.Output,
+		counters:     registerCounters(config.Counters),
+		sessions:     map[sessionIndex]*session{},
+		peers:        []*session{link.NoPeer: nil},
+		byTag:        map[identity.RelayTag]link.Peer{},
+		byEndpoint:   endpointIndex{},
+		bans:         map[identity.RelayID]clock.Instant{},
+		noise:        newNoiseParameters(config),
+		agreements:   agreementQueue{offload: config.Offload},
+		dialer:       newDialer(config.Limits.newHandshakeBucket()),
+		listener:     newListener(config.Random, config.Limits.newHandshakeBucket()),
 	}
+	t.own.advertisement = t.makeAdvertisement()
+	return t
 }
 
 // Register sets the handler of a protocol. Handlers receive peer events in protocol order.
@@ -92,14 +101,31 @@ func (t *Transport) Register(protocol link.Protocol, handler link.Handler) {
 
 // HandleDatagram processes one datagram, which it overwrites and does not retain.
 func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
+	t.receiveDatagram(now, path{endpoint: wire.UnmapEndpoint(from)}, datagram)
+}
+
+// HandleStreamDatagram is HandleDatagram for a datagram from a connection of Config.Streams.
+func (t *Transport) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
+	t.receiveDatagram(now, path{endpoint: wire.UnmapEndpoint(from), isStream: true}, datagram)
+}
+
+func (t *Transport) receiveDatagram(now clock.Instant, from path, datagram []byte) {
 	t.counters.datagramsReceived.Increment()
 	t.counters.bytesReceived.Add(len(datagram))
-	from = wire.UnmapEndpoint(from)
+	if hasTunnelHeader(datagram) {
+		t.unwrapDatagram(now, from, datagram)
+	} else {
+		t.dispatchDatagram(now, from, datagram)
+	}
+}
+
+// dispatchDatagram takes a datagram without the header of a tunnel.
+func (t *Transport) dispatchDatagram(now clock.Instant, from path, datagram []byte) {
 	reader := wire.NewReader(datagram)
 	kind, index := reader.Uint8(), sessionIndex(reader.Uint32())
 	switch {
 	case kind>>4 != wireVersion && kind != kindHello:
-		t.handleOtherVersion(now, from, kind, index, &reader)
+		t.handleOtherVersion(now, from.endpoint, kind, index, &reader)
 	case !hasValidSize(kind, len(datagram)):
 		t.counters.rejectedMalformed.Increment()
 	case kind == kindData:
@@ -107,9 +133,9 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 	case kind == kindHello:
 		t.handleHello(now, from, index, &reader)
 	case kind == kindCookie:
-		t.handleCookie(now, index, &reader)
+		t.handleCookie(now, from, index, &reader)
 	case kind == kindInitiation:
-		t.handleInitiation(now, from, index, &reader)
+		t.handleInitiation(now, from, index, datagram)
 	case kind == kindResponse:
 		t.handleResponse(now, from, index, &reader)
 	case kind == kindUnknown:
@@ -131,6 +157,9 @@ func (t *Transport) Advance(now clock.Instant) {
 		case stateOpen:
 			t.runLinkTimers(now, s)
 		}
+	}
+	if t.tunnel.checkAt <= now {
+		t.checkTunnel(now)
 	}
 	t.startQueuedHandshakes(now)
 	t.agreements.startSteps(now)
@@ -154,7 +183,7 @@ func (t *Transport) Deadline() clock.Instant {
 	if len(t.flushQueue) > 0 || t.agreements.isDue() {
 		return 0
 	}
-	return min(t.timers.Deadline(), t.getDialDeadline())
+	return min(t.timers.Deadline(), t.getDialDeadline(), t.tunnel.checkAt)
 }
 
 // CloseAll sends what the congestion windows allow, tells every peer that its link is closed and
@@ -170,16 +199,11 @@ func (t *Transport) CloseAll(now clock.Instant) {
 	for peer := range t.Peers() {
 		t.Close(now, peer, 0)
 	}
+	t.tunnel.checkAt = clock.Never // the last packets still need the gateway
 	t.Advance(now)
 }
 
 // beginDatagram reserves output space and writes the prefix that all kinds share.
 func (t *Transport) beginDatagram(kind byte, index sessionIndex) []byte {
 	return binary.LittleEndian.AppendUint32(append(t.output.Reserve()[:0], kind), uint32(index))
-}
-
-func (t *Transport) commitDatagram(to netip.AddrPort, datagram []byte) {
-	t.counters.datagramsSent.Increment()
-	t.counters.bytesSent.Add(len(datagram))
-	t.output.Commit(to, len(datagram))
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // maxSegments keeps a segmented send below the 65,507-byte limit of one UDP payload.
-const maxSegments = 54
+const maxSegments = 53
 
 // batchSender sends with sendmmsg. It joins consecutive datagrams to one endpoint into a message
 // that the kernel segments (GSO), so that they cross the network stack once.

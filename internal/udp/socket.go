@@ -13,7 +13,7 @@ import (
 
 const (
 	// MaxDatagramSize is the capacity of the buffer that Reserve returns.
-	MaxDatagramSize = 1200
+	MaxDatagramSize = 1232
 	// BufferSize is requested for each direction. The kernel caps it, and allocates only what is queued.
 	BufferSize = 4 << 20
 )

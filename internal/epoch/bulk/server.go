@@ -66,6 +66,8 @@ type ServerConfig struct {
 	MaxUploads           int
 	UploadBytesPerSecond int // over all uploads
 	Logger               *slog.Logger
+	// ServeDatagrams, if set, takes each connection from DialDatagrams, and returns when it has ended.
+	ServeDatagrams func(net.Conn)
 }
 
 type server struct {
@@ -91,6 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		Handler: routes, ReadTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
+	acceptDatagrams(httpServer, tlsConfig, config.ServeDatagrams)
 	httpServer.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
 	if err := httpServer.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), tlsConfig)); ctx.Err() == nil {

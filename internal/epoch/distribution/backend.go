@@ -27,7 +27,7 @@ func (b backend) DescribeRelay(ctx context.Context) (bulk.Probe, error) {
 		status := b.manager.Status(now)
 		probe.Active, probe.Epochs = status.Active, status.Epochs
 		for _, peer := range b.samplePeers(bulk.MaxProbePeers) {
-			probe.Peers = append(probe.Peers, peer.Advertised)
+			probe.Peers = append(probe.Peers, peer.Server)
 		}
 		return nil
 	})
@@ -117,7 +117,7 @@ func (s *Service) samplePeers(count int) []link.Info {
 	var sample []link.Info
 	for peers := slices.Collect(s.links.Peers()); len(peers) > 0 && len(sample) < count; peers = peers[1:] {
 		index := rand.IntN(len(peers))
-		if info := s.links.Info(peers[index]); !info.Silent {
+		if info := s.links.Info(peers[index]); !info.Silent && info.Server.IsValid() {
 			sample = append(sample, info)
 		}
 		peers[index] = peers[0]

@@ -58,7 +58,7 @@ func (s *Service) CheckReachability(ctx context.Context, port uint16) (Reachabil
 		}
 		request := bulk.DialBackRequest{Relay: identity.RelayID(s.config.Key.Public()), Port: port}
 		_, _ = rand.Read(request.Nonce[:]) // documented never to fail
-		result, err := bulk.Client{Endpoint: peer.Advertised.String(), Relay: peer.Relay, SourceIP: s.listenIP}.RequestDialBack(ctx, request)
+		result, err := bulk.Client{Endpoint: peer.Server.String(), Relay: peer.Relay, SourceIP: s.listenIP}.RequestDialBack(ctx, request)
 		if err != nil {
 			lastError = err
 			continue

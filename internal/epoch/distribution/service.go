@@ -42,10 +42,11 @@ type Config struct {
 	WorkerCommand  []string // see cache.Cache
 	// Post runs action under the driver's mutex and then advances the state machines. It is called
 	// from the Service's goroutines, and may drop action once the relay is stopping.
-	Post     func(action func(now clock.Instant))
-	Limits   Limits
-	Counters *counter.Set
-	Logger   *slog.Logger
+	Post           func(action func(now clock.Instant))
+	ServeDatagrams func(net.Conn) // see bulk.ServerConfig
+	Limits         Limits
+	Counters       *counter.Set
+	Logger         *slog.Logger
 }
 
 // Service is the epoch.Loader of a real relay, and the backend of its bulk server.
@@ -108,6 +109,7 @@ func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links lin
 		s.publishInstalledManifest()
 		err := bulk.Serve(s.ctx, listener, bulk.ServerConfig{
 			Keys: append([]*identity.PrivateKey{s.config.Key}, s.config.ShardKeys...), Backend: backend{s}, Logger: s.config.Logger,
+			ServeDatagrams:       s.config.ServeDatagrams,
 			UploadBytesPerSecond: limits.UploadBytesPerSecond,
 			MaxUploads:           min(limits.MaxUploads, limits.UploadBytesPerSecond/bulk.MinBytesPerSecondPerUpload),
 		})

@@ -83,7 +83,7 @@ func (p *pair) startRelay(index int, directory string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	p.checkError(err)
 	key, counters := identity.NewPrivateKey(identity.Seed{byte(index)}), new(counter.Set)
-	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Advertised: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
+	r := &testRelay{info: link.Info{Relay: identity.RelayID(key.Public()), Server: listener.Addr().(*net.TCPAddr).AddrPort()}, other: &p.relays[1-index]}
 	r.Service, err = Open(Config{
 		Network: p.publisher.Network, Key: key, CacheDirectory: directory, StatePath: filepath.Join(directory, "manifests"),
 		Post: p.postAction, Limits: DefaultLimits(), Counters: counters, Logger: slog.New(slog.DiscardHandler),
@@ -119,7 +119,7 @@ func (p *pair) postAction(action func(clock.Instant)) {
 	}
 }
 
-func (p *pair) listEndpoints() []string { return []string{p.relays[0].info.Advertised.String()} }
+func (p *pair) listEndpoints() []string { return []string{p.relays[0].info.Server.String()} }
 
 func (p *pair) newPublication(content *epoch.Epoch) publisher.Publication {
 	return publisher.Publication{Manifest: p.publisher.SignNext(content, time.Now(), 0), Snapshot: content.Snapshot}
@@ -214,7 +214,7 @@ func TestClientPinsRelayKey(t *testing.T) {
 func TestReachabilityDistinguishesProtocols(t *testing.T) {
 	p := newPair(t, true)
 	r := p.relays[0]
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(r.info.Advertised))
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(r.info.Server))
 	if err != nil {
 		t.Skipf("the UDP port with the listener's number is in use: %v", err)
 	}
@@ -229,8 +229,8 @@ func TestReachabilityDistinguishesProtocols(t *testing.T) {
 				r.HandleDatagram(buffer[:size])
 			}
 		}()
-		actual, err := r.CheckReachability(t.Context(), r.info.Advertised.Port())
-		if expected := (Reachability{r.info.Advertised, true, isReceiving}); err != nil || actual != expected || (actual.DescribeProblem() == "") != isReceiving {
+		actual, err := r.CheckReachability(t.Context(), r.info.Server.Port())
+		if expected := (Reachability{r.info.Server, true, isReceiving}); err != nil || actual != expected || (actual.DescribeProblem() == "") != isReceiving {
 			t.Fatalf("got %+v and error %v, expected %+v", actual, err, expected)
 		}
 	}
@@ -289,7 +289,7 @@ func TestRelayWithWrongAddressesRecoversAtTheNextRevision(t *testing.T) {
 	})
 	second := epochtest.Next(first, epochtest.Change{RewiredShare: 0.1})
 	// The relays exchange no manifests while they hold an epoch with different digests.
-	_, err = p.newPublication(second).Publish(t.Context(), []string{p.relays[1].info.Advertised.String()})
+	_, err = p.newPublication(second).Publish(t.Context(), []string{p.relays[1].info.Server.String()})
 	p.checkError(err)
 	p.waitUntil("the second epoch has the right digest", func(now clock.Instant) bool {
 		return slices.ContainsFunc(p.relays[1].manager.Status(now).Epochs, func(info epoch.Info) bool { return info.Digest == second.Addresses.Digest() })

@@ -65,6 +65,7 @@ const (
 
 // scenario describes a cluster and its traffic. The zero value is the default.
 type scenario struct {
+	relayCount  int              // the default depends on the form
 	hostedShare float64          // of the accounts; the default is all
 	hotShare    float64          // of the messages, to one recipient
 	phases      []workload.Phase // the default is a constant rate
@@ -72,6 +73,8 @@ type scenario struct {
 	relayCPUs   string           // see bench.Options
 	// changeSettings edits one relay's settings before its first start.
 	changeSettings func(relay int, settings *config.Settings)
+	// prepareCluster runs after that, before any relay starts.
+	prepareCluster func(*cluster.Cluster)
 	// allowsFailures accepts failure notices. Otherwise every saved message must be delivered.
 	allowsFailures bool
 }
@@ -101,6 +104,9 @@ func (s scenario) runScript(t *testing.T, script func(*mesh)) *bench.Result {
 		Prepare: func(created *cluster.Cluster) {
 			m.cluster = created
 			s.applySettings(t, created)
+			if s.prepareCluster != nil {
+				s.prepareCluster(created)
+			}
 		},
 		Run: func(controller *bench.Controller) {
 			m.Controller = controller
@@ -118,7 +124,7 @@ func (s scenario) runScript(t *testing.T, script func(*mesh)) *bench.Result {
 }
 
 func (s scenario) generateMesh(t *testing.T) *mesh {
-	relayCount := max(12, selectByForm(0, *fullRelayCount))
+	relayCount := cmp.Or(s.relayCount, max(12, selectByForm(0, *fullRelayCount)))
 	traffic := workload.NewScenario(1, relayCount, s.phases...)
 	traffic.HostedShare, traffic.HotShare = cmp.Or(s.hostedShare, 1), cmp.Or(s.hotShare, traffic.HotShare)
 	if s.phases == nil {

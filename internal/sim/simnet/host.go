@@ -47,6 +47,8 @@ type Host struct {
 	bottleneck      *Bottleneck // its hosts share one timeline
 	exchange        exchange
 	random          *rand.Rand
+	access          Access
+	mappings        map[netip.AddrPort]mapping // of its router, by remote endpoint
 	side            int
 	receivesFromAll bool // also from other sides
 	process         Process
@@ -85,7 +87,7 @@ func (h *Host) ChangeEndpoint() {
 		byEndpoint[h.Endpoint] = nil
 	}
 	number := len(byEndpoint) + 1
-	h.Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 16), byte(number >> 8), byte(number)}), 7400)
+	h.Endpoint = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(number >> 16), byte(number >> 8), byte(number)}), listenPort)
 	byEndpoint[h.Endpoint] = h
 }
 
@@ -198,10 +200,11 @@ func (h *Host) Commit(to netip.AddrPort, size int) { h.SendDatagram(to, h.reserv
 // SendDatagram sends a copy of datagram, subject to the network's conditions.
 func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 	n := h.network
-	target := n.byEndpoint[to]
+	target := n.findHostByAddress(to)
+	from, canLeave := h.mapSource(to)
 	queueDelay, isAdmitted := h.bottleneck.admitDatagram(h.Now())
 	uplinkDelay, hasLeftUplink := h.Uplink.AdmitDatagram(h.Now(), len(datagram))
-	if n.Filter != nil && !n.Filter(h, to, datagram) || !isAdmitted || !hasLeftUplink || target == nil || !n.IsReachable(h, target) {
+	if n.Filter != nil && !n.Filter(h, to, datagram) || !isAdmitted || !hasLeftUplink || !canLeave || target == nil || !n.IsReachable(h, target) {
 		return
 	}
 	conditions := n.getConditions(h, target)
@@ -213,16 +216,19 @@ func (h *Host) SendDatagram(to netip.AddrPort, datagram []byte) {
 		delay += h.drawDelay(maxExtraDelay)
 	}
 	if h.random.Float64() >= conditions.LossRate {
-		h.scheduleArrival(target, delay, datagram)
+		h.scheduleArrival(target, from, to, delay, datagram)
 	}
 	if h.random.Float64() < conditions.DuplicationRate {
-		h.scheduleArrival(target, delay+h.drawDelay(maxExtraDelay), datagram)
+		h.scheduleArrival(target, from, to, delay+h.drawDelay(maxExtraDelay), datagram)
 	}
 }
 
-func (h *Host) scheduleArrival(target *Host, delay time.Duration, datagram []byte) {
-	from, payload := h.Endpoint, slices.Clone(datagram)
+func (h *Host) scheduleArrival(target *Host, from, to netip.AddrPort, delay time.Duration, datagram []byte) {
+	payload := slices.Clone(datagram)
 	h.postEvent(target, delay, func() {
+		if !target.admitsDatagram(from, to) {
+			return
+		}
 		if queueDelay, isAdmitted := target.bottleneck.admitDatagram(target.Now()); queueDelay > 0 {
 			target.RunAt(target.Now().Add(queueDelay), func() { target.receiveDatagram(from, payload) })
 		} else if isAdmitted {

@@ -46,6 +46,7 @@ func (r *Relay) Restart() {
 	r.Random, r.Counters, r.machines = r.network.NewRandom(), new(counter.Set), nil
 	r.Transport = transport.New(transport.Config{
 		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host, Offload: r.Offload,
+		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(),
 	})
 	r.boot(r)
 	r.Start(relayProcess{r})
@@ -71,6 +72,10 @@ type relayProcess struct{ *Relay }
 
 func (p relayProcess) HandleDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
 	p.Transport.HandleDatagram(now, from, datagram)
+}
+
+func (p relayProcess) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
+	p.Transport.HandleStreamDatagram(now, from, datagram)
 }
 
 func (p relayProcess) Advance(now clock.Instant) {

@@ -1,0 +1,233 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+type advertisementKind uint8
+
+const (
+	advertisesObserved   advertisementKind = iota // what peers observe, which may be out of date or unknown
+	advertisesConfigured                          // by the operator
+	advertisesGateway
+)
+
+// advertisement tells peers where to dial a relay. It is part of the handshake, and of a frame after a change.
+type advertisement struct {
+	kind        advertisementKind
+	endpoint    packedEndpoint
+	alternative packedEndpoint // on IPv6, for peers without IPv4
+}
+
+const advertisementSize = 1 + 2*len(packedEndpoint{})
+
+func (a advertisement) appendTo(buffer []byte) []byte {
+	return append(append(append(buffer, byte(a.kind)), a.endpoint[:]...), a.alternative[:]...)
+}
+
+func readAdvertisement(reader *wire.Reader) (a advertisement) {
+	a.kind = advertisementKind(reader.Uint8())
+	reader.Fill(a.endpoint[:])
+	reader.Fill(a.alternative[:])
+	return a
+}
+
+// checkScope returns the zero endpoint for one that is more local than the peer's own source. It would
+// direct connections into this relay's host or network.
+func (s *session) checkScope(packed packedEndpoint) netip.AddrPort {
+	endpoint, minScope := packed.unpack(), max(link.GetScope(s.endpoint), link.ScopeHost)
+	if s.isSibling {
+		minScope = link.ScopeHost
+	}
+	if link.GetScope(endpoint) < minScope {
+		return netip.AddrPort{}
+	}
+	return endpoint
+}
+
+// updateAdvertised follows a change of the peer's advertisement or source.
+func (s *session) updateAdvertised() {
+	advertised := s.checkScope(s.advertisement.endpoint)
+	isSourceBetter := s.advertisement.kind == advertisesObserved && !s.isSibling && getFamily(s.endpoint) == getFamily(advertised)
+	if !advertised.IsValid() || isSourceBetter {
+		advertised = s.endpoint
+	}
+	s.advertised = advertised
+}
+
+func (s *session) getAlternative() netip.AddrPort { return s.checkScope(s.advertisement.alternative) }
+
+// findServer implements link.Info.Server.
+func (t *Transport) findServer(s *session) netip.AddrPort {
+	switch advertised := s.advertised; {
+	case s.advertisement.kind == advertisesGateway:
+		return netip.AddrPort{}
+	case t.workingFamilies == familyIPv6 && advertised.Addr().Is4():
+		return s.getAlternative()
+	default:
+		return advertised
+	}
+}
+
+// Verdict is the result of a test in which a peer dials this relay from another port.
+type Verdict uint8
+
+// The verdicts.
+const (
+	VerdictNone Verdict = iota
+	VerdictReachable
+	VerdictUnreachable
+)
+
+// ownAddress is what a relay knows of how others can reach it.
+type ownAddress struct {
+	configured           netip.AddrPort
+	local                []netip.AddrPort // see Config.LocalEndpoints
+	observed4, observed6 endpointVote
+	verdict              Verdict
+
+	advertisement advertisement
+	advertisedAt  clock.Instant // of its last change
+}
+
+// getObserved prefers IPv4.
+func (a *ownAddress) getObserved() *endpointVote {
+	if a.observed4.endpoint.IsValid() {
+		return &a.observed4
+	}
+	return &a.observed6
+}
+
+// isDialable reports whether other relays can probably open links to the relay's own endpoint. Until
+// a test says otherwise, they can unless the endpoint that they observe is a router's.
+func (t *Transport) isDialable() bool {
+	own, observed := &t.own, t.own.getObserved()
+	switch {
+	case own.configured.IsValid():
+		return true
+	case t.usesStreams():
+		return false
+	case own.verdict != VerdictNone:
+		return own.verdict == VerdictReachable
+	}
+	return !observed.hasOutboundVote || len(own.local) == 0 || observed.endpoint.Addr().IsLoopback() || slices.Contains(own.local, observed.endpoint)
+}
+
+func (t *Transport) needsTunnel() bool { return !t.isDialable() || t.getDirectEndpoint().Addr().Is6() }
+
+func (t *Transport) getDirectEndpoint() netip.AddrPort {
+	if t.own.configured.IsValid() {
+		return t.own.configured
+	}
+	return t.own.getObserved().endpoint
+}
+
+// GetOwnEndpoint implements link.Links.
+func (t *Transport) GetOwnEndpoint() netip.AddrPort {
+	if t.own.advertisement.kind == advertisesGateway {
+		return t.own.advertisement.endpoint.unpack()
+	}
+	return t.getDirectEndpoint()
+}
+
+// SetAdvertised replaces Config.Advertise, and tells the linked peers.
+func (t *Transport) SetAdvertised(now clock.Instant, endpoint netip.AddrPort) {
+	t.own.configured = wire.UnmapEndpoint(endpoint)
+	t.checkTunnel(now)
+}
+
+// SetVerdict reports whether a peer could dial this relay. It is ignored while Config.Advertise is set.
+func (t *Transport) SetVerdict(now clock.Instant, verdict Verdict) {
+	t.own.verdict = verdict
+	t.scheduleTunnelCheck(now)
+}
+
+func (t *Transport) makeAdvertisement() advertisement {
+	if gateway := t.tunnel.gateway; gateway != nil {
+		return advertisement{kind: advertisesGateway, endpoint: packEndpoint(gateway.advertised)}
+	}
+	made := advertisement{kind: advertisesConfigured, endpoint: packEndpoint(t.own.configured)}
+	if !t.own.configured.IsValid() {
+		made.kind = advertisesObserved
+	}
+	if !t.own.configured.IsValid() && t.isDialable() && t.workingFamilies&familyIPv6 != 0 { // peers on IPv4 see it themselves
+		made.endpoint = packEndpoint(t.own.observed4.endpoint)
+	}
+	for _, local := range t.own.local {
+		if local.Addr().Is6() && link.GetScope(local) > max(link.GetScope(made.alternative.unpack()), link.ScopeHost) {
+			made.alternative = packEndpoint(local)
+		}
+	}
+	return made
+}
+
+func (t *Transport) updateAdvertisement(now clock.Instant) {
+	made := t.makeAdvertisement()
+	if made == t.own.advertisement {
+		return
+	}
+	t.own.advertisement, t.own.advertisedAt = made, now
+	for peer := range t.Peers() {
+		t.sendAdvertisement(now, t.peers[peer])
+	}
+}
+
+func (t *Transport) sendAdvertisement(now clock.Instant, s *session) {
+	t.sendLinkFrame(now, s, frameAdvertisement, t.own.advertisement.appendTo(nil))
+}
+
+// appendEndpoints ends a handshake's payload with this relay's advertisement, and the endpoint at
+// which it reaches the peer.
+func (t *Transport) appendEndpoints(payload []byte, s *session) []byte {
+	observed := packEndpoint(s.endpoint)
+	return append(t.own.advertisement.appendTo(payload), observed[:]...)
+}
+
+func (s *session) readEndpoints(reader *wire.Reader) {
+	s.advertisement = readAdvertisement(reader)
+	reader.Fill(s.observed[:])
+}
+
+// countVote takes what the peer of a new link observed in a handshake on the path used.
+func (a *ownAddress) countVote(s *session, used path) {
+	switch observed := s.observed.unpack(); {
+	case !used.isDirect() || used.isStream || s.isSibling || link.GetScope(observed) == link.ScopeNone:
+	case observed.Addr().Is4():
+		a.observed4.addVote(observed, s.isInbound)
+	default:
+		a.observed6.addVote(observed, s.isInbound)
+	}
+}
+
+// endpointVote finds the endpoint that most of the latest peers have observed, by the majority vote
+// of Boyer and Moore.
+type endpointVote struct {
+	endpoint        netip.AddrPort
+	lead            int
+	hasOutboundVote bool // until then, every peer has dialled this relay
+}
+
+const maxEndpointLead = 4
+
+// addVote counts an inbound link only while no other has voted, because anyone can open one.
+func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
+	if isInbound && v.hasOutboundVote {
+		return
+	}
+	if v.lead == 0 {
+		v.endpoint = observed
+	}
+	v.hasOutboundVote = !isInbound
+	switch {
+	case isInbound:
+	case observed == v.endpoint:
+		v.lead = min(v.lead+1, maxEndpointLead)
+	default:
+		v.lead--
+	}
+}

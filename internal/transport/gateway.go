@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"net/netip"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// This file is a gateway's side of tunnels. It keeps no state for the links that pass through it.
+
+// tunnelRole says what a peer is to this relay.
+type tunnelRole uint8
+
+const (
+	roleNone    tunnelRole = iota
+	roleGateway            // or has been asked to be
+	roleClient
+)
+
+// handleTunnelRequest makes the peer a client, or refers it to another relay that it can dial.
+func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
+	canServe := t.instance.Index == 0 && !t.needsTunnel() && t.clientCount < t.limits.MaxTunnels
+	switch {
+	case s.role == roleClient:
+	case s.role == roleNone && canServe && s.hasFreshDirectPath(now):
+		s.role = roleClient
+		t.clientCount++
+	default:
+		t.sendLinkFrame(now, s, frameTunnelRefusal, t.describeOtherGateway(s))
+		return
+	}
+	t.sendLinkFrame(now, s, frameTunnelGrant, nil)
+}
+
+// describeOtherGateway returns a random peer with an endpoint in the family that client uses, or nil.
+// An IPv6-only relay learns such endpoints in no other way.
+func (t *Transport) describeOtherGateway(client *session) []byte {
+	for s := range t.listLinksFromRandom() {
+		if s == client || s.isSibling || s.advertisement.kind == advertisesGateway {
+			continue
+		}
+		for _, endpoint := range [...]netip.AddrPort{s.advertised, s.getAlternative()} {
+			if endpoint.IsValid() && getFamily(endpoint) == getFamily(client.endpoint) {
+				return wire.AppendEndpoint(append([]byte(nil), s.relay[:]...), endpoint)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Transport) removeClient(s *session) {
+	if s.role == roleClient {
+		s.role = roleNone
+		t.clientCount--
+	}
+}
+
+func (t *Transport) findClient(tag identity.RelayTag) *session {
+	if s := t.peers[t.byTag[tag]]; s != nil && s.role == roleClient {
+		return s
+	}
+	return nil
+}
+
+// handleTransit takes a datagram for a client, or for this relay if destination is 0.
+func (t *Transport) handleTransit(now clock.Instant, from path, destination identity.RelayTag, datagram []byte) {
+	switch client := t.findClient(destination); {
+	case destination == 0:
+		t.dispatchDatagram(now, from, datagram)
+	case client == nil:
+		t.counters.rejectedTunnel.Increment()
+	default:
+		t.forwardToClient(now, client, from, datagram)
+	}
+}
+
+func (t *Transport) forwardToClient(now clock.Instant, client *session, from path, datagram []byte) {
+	if t.admitTunnelled(now, datagram) {
+		var storage [maxTunnelHeaderSize]byte
+		t.commitWrapped(client.getDirectPath(), appendLegHeader(storage[:0], kindFromGateway, client, from), datagram)
+	}
+}
+
+func (t *Transport) forwardFromClient(now clock.Instant, client *session, to path, datagram []byte) {
+	switch own := t.GetOwnEndpoint(); {
+	case to.endpoint == own && len(t.instance.Relays) <= 1, to.endpoint == own && to.client != 0:
+		t.handleTransit(now, path{endpoint: own, client: client.relay.Tag()}, to.client, datagram) // its router may not loop back
+	case to.endpoint != link.SiblingEndpoint && t.admitTunnelled(now, datagram):
+		var storage [maxTunnelHeaderSize]byte
+		t.commitWrapped(path{endpoint: to.endpoint}, appendTransitHeader(storage[:0], to.client, client.relay.Tag()), datagram)
+	}
+}
+
+// admitTunnelled passes only what could be a relay's datagram, and charges it to the transit budget.
+func (t *Transport) admitTunnelled(now clock.Instant, datagram []byte) bool {
+	switch {
+	case len(datagram) == 0 || !hasValidSize(datagram[0], len(datagram)):
+		t.counters.rejectedMalformed.Increment()
+	case t.admitTransit != nil && !t.admitTransit(now, len(datagram)):
+		t.counters.rejectedTunnelBudget.Increment()
+	default:
+		t.counters.datagramsTunnelled.Increment()
+		return true
+	}
+	return false
+}

@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// protocolLink is the protocol of the transport's own frames. Their second byte is a kind.
+const protocolLink link.Protocol = 0
+
+const (
+	frameAdvertisement = iota + 1
+	frameTunnelRequest
+	frameTunnelGrant
+	frameTunnelRefusal // optionally the ID and endpoint of another relay to ask
+	frameTunnelRelease
+)
+
+func (t *Transport) sendLinkFrame(now clock.Instant, s *session, kind byte, body []byte) {
+	t.Send(now, s.peer, append([]byte{byte(protocolLink), kind}, body...))
+}
+
+func (t *Transport) handleLinkFrame(now clock.Instant, s *session, frame []byte) {
+	reader := wire.NewReader(frame[1:])
+	switch reader.Uint8() {
+	case frameAdvertisement:
+		s.advertisement = readAdvertisement(&reader)
+		s.updateAdvertised()
+		t.noteLinkChange(now, s)
+	case frameTunnelRequest:
+		t.handleTunnelRequest(now, s)
+	case frameTunnelGrant:
+		t.handleTunnelGrant(now, s)
+	case frameTunnelRefusal:
+		t.handleTunnelRefusal(now, s, &reader)
+	case frameTunnelRelease:
+		t.removeClient(s)
+	default:
+		t.counters.rejectedMalformed.Increment()
+	}
+}

@@ -1,0 +1,225 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// mappingLifetime is how long after a peer's datagram its router surely lets a reply in. Routers keep
+// an idle UDP mapping for 30 s or more.
+const mappingLifetime = 25 * time.Second
+
+// path says how datagrams travel between this relay and a remote one. A relay that cannot be dialled
+// is the client of a gateway, which passes datagrams on without being able to read them:
+//
+//	this relay ---[own gateway]---[remote gateway]--- remote relay
+//	             isViaGateway      client != 0
+type path struct {
+	endpoint     netip.AddrPort    // of the remote relay, or of its gateway
+	client       identity.RelayTag // the remote relay, if endpoint is its gateway
+	isViaGateway bool              // of this relay
+	isStream     bool              // a direct path over TCP
+}
+
+func (p path) isDirect() bool { return p.client == 0 && !p.isViaGateway }
+
+// countGateways returns 0, 1 or 2.
+func (p path) countGateways() (count uint8) {
+	if p.client != 0 {
+		count++
+	}
+	if p.isViaGateway {
+		count++
+	}
+	return count
+}
+
+// families is a set of IP versions.
+type families uint8
+
+const (
+	familyIPv4 families = 1 << iota
+	familyIPv6
+)
+
+func getFamily(endpoint netip.AddrPort) families {
+	if endpoint.Addr().Is4() {
+		return familyIPv4
+	}
+	return familyIPv6
+}
+
+// canSendTo reports whether UDP is known to work in the family of endpoint.
+func (t *Transport) canSendTo(endpoint netip.AddrPort) bool {
+	return endpoint.IsValid() && t.workingFamilies&getFamily(endpoint) != 0
+}
+
+// choosePath returns the path of the link's next packet. A direct path to a tunnelled peer is used while
+// the peer's own datagrams keep it open, and its gateway otherwise, so no link depends on a keepalive.
+func (t *Transport) choosePath(now clock.Instant, s *session) path {
+	direct, hasGateway := path{endpoint: s.endpoint, isStream: s.isStream}, t.tunnel.gateway != nil
+	switch {
+	case s.isSibling || s.role != roleNone:
+		return direct
+	case s.advertisement.kind == advertisesGateway && !s.hasFreshDirectPath(now):
+		gateway := s.advertised
+		return path{endpoint: gateway, client: s.relay.Tag(), isViaGateway: hasGateway && !t.canSendTo(gateway)}
+	case s.directAt != 0 && !(s.isStream && hasGateway):
+		return direct
+	case hasGateway && s.probeCount%2 == 1: // the untried direct path may be closed
+	case t.canSendTo(s.endpoint):
+		return path{endpoint: s.endpoint}
+	case t.canSendTo(s.getAlternative()):
+		return path{endpoint: s.getAlternative()}
+	}
+	return path{endpoint: s.endpoint, isViaGateway: hasGateway}
+}
+
+func (s *session) hasFreshDirectPath(now clock.Instant) bool {
+	return s.directAt != 0 && now.Sub(s.directAt) < mappingLifetime
+}
+
+// followPath takes the path of the peer's latest authenticated datagram.
+func (t *Transport) followPath(now clock.Instant, s *session, from path) {
+	s.gatewayCounts.received = from.countGateways()
+	// A gateway reports the peer's source, which is the best guess until a direct path is known.
+	if from.endpoint != s.endpoint && (from.isDirect() || from.client == 0 && !s.hasFreshDirectPath(now)) {
+		t.changeEndpoint(now, s, from.endpoint)
+	}
+	if from.isDirect() && from.endpoint == s.endpoint {
+		t.recordDirectPath(now, s, from)
+	}
+}
+
+func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
+	s.directAt, s.isStream, s.indirectCount = now, from.isStream, 0
+	if !from.isStream && from.endpoint != link.SiblingEndpoint && !t.canSendTo(from.endpoint) {
+		t.workingFamilies |= getFamily(from.endpoint)
+		t.scheduleTunnelCheck(now)
+	}
+}
+
+// suspectPath follows a timeout. It gives up a direct path that has a fallback; the peer's next direct
+// datagram restores it.
+func (s *session) suspectPath() {
+	if s.advertisement.kind == advertisesGateway {
+		s.directAt = 0
+	}
+	if s.directAt == 0 && s.probeCount > 1 {
+		s.advertisement.alternative = packedEndpoint{}
+	}
+}
+
+// Two tunnelled relays try to punch a hole after punchThreshold flushes through a gateway, and then
+// after every punchInterval. Each sends the other a packet directly. The first opens its sender's router,
+// and the second passes both, unless a router gives each destination another port.
+const punchThreshold, punchInterval = 2, 32
+
+// shouldPunch reports whether a flush on sent is to be followed by an empty packet to s.endpoint.
+func (t *Transport) shouldPunch(s *session, sent path) bool {
+	return sent.client != 0 && s.indirectCount%punchInterval == punchThreshold &&
+		t.tunnel.gateway != nil && s.endpoint != sent.endpoint && t.canSendTo(s.endpoint)
+}
+
+// A tunnelled relay keeps the direct path of a link open for warmDuration after its last frame, with an
+// empty packet every refreshInterval. Its budget covers 320 links, at a fifth of an idle relay's CPU limit.
+const (
+	refreshInterval    = mappingLifetime - 5*time.Second
+	warmDuration       = 5 * time.Minute
+	refreshesPerSecond = 16
+)
+
+// scheduleRefresh follows a flush on the path sent.
+func (t *Transport) scheduleRefresh(now clock.Instant, s *session, sent path) {
+	if t.tunnel.gateway != nil && sent.isDirect() && !sent.isStream && s.role == roleNone && !s.isSibling {
+		s.refreshAt = now.Add(refreshInterval).RoundUp(time.Second)
+	}
+}
+
+func (t *Transport) refreshPath(now clock.Instant, s *session) {
+	s.refreshAt = 0
+	if s.directAt == 0 || s.sender != nil || now.Sub(s.lastUsed) > warmDuration || !t.tunnel.refreshBudget.Take(now, 1) {
+		return
+	}
+	t.counters.refreshesSent.Increment()
+	t.sendPacket(now, s, s.getDirectPath())
+	t.scheduleRefresh(now, s, s.getDirectPath())
+}
+
+// commitDatagram sends the datagram that beginDatagram started, inside the header that its path needs.
+func (t *Transport) commitDatagram(to path, datagram []byte) {
+	var storage [maxTunnelHeaderSize]byte
+	switch gateway := t.tunnel.gateway; {
+	case to.isDirect():
+		t.commitWrapped(to, nil, datagram)
+	case !to.isViaGateway:
+		t.commitWrapped(path{endpoint: to.endpoint}, appendTransitHeader(storage[:0], to.client, 0), datagram)
+	case gateway != nil:
+		t.commitWrapped(gateway.getDirectPath(), appendLegHeader(storage[:0], kindToGateway, gateway, to), datagram)
+	}
+}
+
+func (s *session) getDirectPath() path { return path{endpoint: s.endpoint, isStream: s.isStream} }
+
+// commitWrapped sends header and payload on a direct path. Without a header, payload is the
+// reserved buffer. With one, it may be.
+func (t *Transport) commitWrapped(to path, header, payload []byte) {
+	datagram := payload
+	if len(header) > 0 {
+		datagram = t.output.Reserve()[:len(header)+len(payload)]
+		copy(datagram[len(header):], payload)
+		copy(datagram, header)
+	}
+	t.counters.datagramsSent.Increment()
+	t.counters.bytesSent.Add(len(datagram))
+	if to.isStream {
+		t.streams.SendDatagram(to.endpoint, datagram, t.usesStreams() || t.tunnel.gateway != nil)
+	} else {
+		t.output.Commit(to.endpoint, len(datagram))
+	}
+}
+
+func appendTransitHeader(buffer []byte, destination, source identity.RelayTag) []byte {
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, kindTransit), uint64(destination))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(source))
+}
+
+// appendLegHeader names the link between a gateway and its client, and the far end of the path.
+func appendLegHeader(buffer []byte, kind byte, leg *session, remote path) []byte {
+	endpoint := packEndpoint(remote.endpoint)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, kind), uint32(leg.remoteIndex))
+	return binary.LittleEndian.AppendUint64(append(buffer, endpoint[:]...), uint64(remote.client))
+}
+
+// unwrapDatagram handles a datagram with a tunnel's header, which came on the direct path from.
+func (t *Transport) unwrapDatagram(now clock.Instant, from path, datagram []byte) {
+	reader := wire.NewReader(datagram)
+	kind := reader.Uint8()
+	if kind == kindTransit {
+		destination := identity.RelayTag(reader.Uint64())
+		from.client = identity.RelayTag(reader.Uint64())
+		t.handleTransit(now, from, destination, reader.Rest())
+		return
+	}
+	leg := t.sessions[sessionIndex(reader.Uint32())]
+	remote := path{endpoint: packedEndpoint(reader.Next(len(packedEndpoint{}))).unpack(), client: identity.RelayTag(reader.Uint64())}
+	switch {
+	case leg == nil || leg.state != stateOpen || leg.getDirectPath() != from:
+		t.counters.rejectedTunnel.Increment()
+	case link.GetScope(remote.endpoint) < max(link.GetScope(t.GetOwnEndpoint()), link.ScopeHost):
+		t.counters.rejectedTunnel.Increment() // neither end may direct datagrams into the other's network
+	case kind == kindToGateway && leg.role == roleClient:
+		t.forwardFromClient(now, leg, remote, reader.Rest())
+	case kind == kindFromGateway && leg.role == roleGateway:
+		remote.isViaGateway = true
+		t.dispatchDatagram(now, remote, reader.Rest())
+	default:
+		t.counters.rejectedTunnel.Increment()
+	}
+}

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+const (
+	// gatewayKeepalive holds the router's mapping open, and bounds the time for which a dead gateway
+	// leaves its client unreachable.
+	gatewayKeepalive = 2 * time.Second
+	// tunnelCheckInterval is the wait for a grant, and for a silent gateway to answer again.
+	tunnelCheckInterval = time.Second
+	// minSearchInterval bounds the searches that new links cause while there is no gateway.
+	minSearchInterval = 50 * time.Millisecond
+	// The gateway is the nearest of gatewayChoiceCount random peers.
+	gatewayChoiceCount = 3
+)
+
+// tunnel is the state of a relay that other relays cannot dial, and which therefore has a peer pass
+// their datagrams on. It advertises that gateway's endpoint as its own.
+type tunnel struct {
+	gateway       *session
+	candidate     *session // has been asked to replace it
+	requestedAt   clock.Instant
+	checkAt       clock.Instant // when checkTunnel runs next
+	refreshBudget ratelimit.Bucket
+	checkedAt     clock.Instant
+}
+
+// scheduleTunnelCheck follows every event that may change the need for a gateway, or the choice of one.
+func (t *Transport) scheduleTunnelCheck(now clock.Instant) {
+	t.tunnel.checkAt = min(t.tunnel.checkAt, max(now, t.tunnel.checkedAt.Add(minSearchInterval)))
+}
+
+// noteLinkChange follows a change in the endpoint, advertisement, silence or state of a link.
+func (t *Transport) noteLinkChange(now clock.Instant, s *session) {
+	if s.role == roleGateway || t.tunnel.gateway == nil && t.needsTunnel() {
+		t.scheduleTunnelCheck(now)
+	}
+}
+
+// checkTunnel finds, replaces or releases the gateway, and then advertises the result.
+func (t *Transport) checkTunnel(now clock.Instant) {
+	state, isNeeded := &t.tunnel, t.needsTunnel()
+	state.checkAt, state.checkedAt = clock.Never, now
+	if s := state.gateway; s != nil && (!isNeeded || !t.canBeGateway(s)) {
+		t.releaseGateway(now, s)
+	}
+	if s := state.candidate; s != nil && (!isNeeded || s.state != stateOpen || now.Sub(state.requestedAt) >= 2*tunnelCheckInterval) {
+		s.hasRefusedTunnel = true
+		t.releaseGateway(now, s)
+	}
+	if gateway := state.gateway; isNeeded && (gateway == nil || gateway.isSilent) {
+		state.checkAt = now.Add(tunnelCheckInterval)
+		if state.candidate == nil && (gateway == nil || now.Sub(gateway.waitingSince) >= tunnelCheckInterval) {
+			t.requestTunnel(now)
+		}
+	}
+	t.updateAdvertisement(now)
+}
+
+// canBeGateway requires an IPv4 endpoint, which nearly every relay can dial, unless this relay has
+// none itself and could not be dialled at all.
+func (t *Transport) canBeGateway(s *session) bool {
+	if s.state != stateOpen || s.isSibling || s.role == roleClient || s.advertisement.kind == advertisesGateway {
+		return false
+	}
+	return s.advertised.Addr().Is4() || t.workingFamilies == familyIPv6 && !t.isDialable()
+}
+
+func (t *Transport) chooseGateway() (nearest *session) {
+	count := 0
+	for s := range t.listLinksFromRandom() {
+		hasDirectPath := t.canSendTo(s.endpoint) || t.canSendTo(s.getAlternative()) || t.usesStreams()
+		if s.role != roleNone || s.hasRefusedTunnel || !hasDirectPath || !t.canBeGateway(s) || s.isSilent && t.canSendTo(s.endpoint) {
+			continue
+		}
+		if nearest == nil || s.roundTrip.Smoothed() < nearest.roundTrip.Smoothed() {
+			nearest = s
+		}
+		count++
+		if count == gatewayChoiceCount {
+			break
+		}
+	}
+	return nearest
+}
+
+func (t *Transport) requestTunnel(now clock.Instant) {
+	s := t.chooseGateway()
+	if s == nil {
+		t.tunnel.checkAt = now.Add(mappingLifetime / 5)
+		for refuser := range t.listLinksFromRandom() {
+			refuser.hasRefusedTunnel = refuser.hasRefusedTunnel && now.Sub(t.tunnel.requestedAt) < tunnelCheckInterval
+		}
+		return
+	}
+	switch {
+	case t.usesStreams():
+		t.changeEndpoint(now, s, s.advertised)
+		s.isStream = true
+	case !t.canSendTo(s.endpoint):
+		t.changeEndpoint(now, s, s.getAlternative())
+	}
+	s.role, t.tunnel.candidate, t.tunnel.requestedAt = roleGateway, s, now
+	t.Hold(now, s.peer, protocolLink, gatewayKeepalive)
+	t.sendLinkFrame(now, s, frameTunnelRequest, nil)
+}
+
+// releaseGateway ends the role of the gateway or the candidate.
+func (t *Transport) releaseGateway(now clock.Instant, s *session) {
+	if s == t.tunnel.gateway {
+		t.tunnel.gateway = nil
+	} else {
+		t.tunnel.candidate = nil
+	}
+	s.role = roleNone
+	if s.state == stateOpen {
+		t.Release(now, s.peer, protocolLink)
+		t.sendLinkFrame(now, s, frameTunnelRelease, nil)
+	}
+}
+
+func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
+	if s != t.tunnel.candidate {
+		return
+	}
+	if former := t.tunnel.gateway; former != nil {
+		t.releaseGateway(now, former)
+	}
+	t.tunnel.gateway, t.tunnel.candidate = s, nil
+	t.counters.tunnelsOpened.Increment()
+	t.updateAdvertisement(now)
+}
+
+func (t *Transport) handleTunnelRefusal(now clock.Instant, s *session, reader *wire.Reader) {
+	if s != t.tunnel.candidate {
+		return
+	}
+	s.hasRefusedTunnel = true
+	t.releaseGateway(now, s)
+	t.scheduleTunnelCheck(now)
+	var relay identity.RelayID
+	reader.Fill(relay[:])
+	endpoint := reader.Endpoint()
+	if reader.Finish() == nil && t.tunnel.gateway == nil && link.GetScope(endpoint) >= link.GetScope(s.endpoint) {
+		t.Connect(now, endpoint, relay)
+	}
+}
+
+// usesStreams reports whether the relay falls back to TCP: a handshake has failed, and UDP has never worked.
+func (t *Transport) usesStreams() bool {
+	return t.streams != nil && t.workingFamilies == 0 && t.dialer.hasAbandoned && !t.own.configured.IsValid()
+}
