@@ -20,7 +20,7 @@ import (
 const (
 	// maxConnections bounds the connections in both directions. It exceeds a gateway's default number of tunnels.
 	maxConnections = 24
-	// idleTimeout ends a connection on which nothing arrives. A tunnel has a keepalive every 2 s.
+	// idleTimeout ends a connection on which nothing arrives. A tunnel has a keepalive every second.
 	idleTimeout = 15 * time.Second
 	queueLength = 256 // datagrams for each connection
 	prefixSize  = 2

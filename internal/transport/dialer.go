@@ -31,7 +31,7 @@ type dialer struct {
 	queue        []dialTarget
 	targets      map[dialTarget]struct{} // queued or running
 	runningCount int
-	hasAbandoned bool                            // a handshake, at any time
+	hasAbandoned bool                            // a handshake that got no answer, at any time
 	byRelay      map[identity.RelayID][]*session // the running ones whose responder is known
 	byEndpoint   map[netip.AddrPort]int          // counts the running ones
 	rate         ratelimit.Bucket
@@ -173,7 +173,7 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 	if s.dial.timeoutCount == maxDeferredTimeouts || s.dial.timeoutCount == maxHandshakeTimeouts && !s.dial.wasDeferred {
 		t.counters.handshakesAbandoned.Increment()
-		t.dialer.hasAbandoned = true
+		t.dialer.hasAbandoned = t.dialer.hasAbandoned || s.dial.cookie == [cookieSize]byte{}
 		t.removeSession(s)
 		return
 	}

@@ -186,7 +186,11 @@ func BenchmarkHotLink(b *testing.B) {
 			b.SetBytes(64000)
 			b.ReportAllocs()
 			for b.Loop() {
+				sender.peers[1].congestion.ChargePacer(-70000) // the clock of these tests does not advance
 				sender.sendBatch(receiver, frame, 64000/size)
+			}
+			if actual := int(receiver.counters.framesReceived.Value); actual != b.N*(64000/size) {
+				b.Fatalf("%d frames arrived in %d batches", actual, b.N)
 			}
 		})
 	}

@@ -65,6 +65,8 @@ func (t *Transport) canSendTo(endpoint netip.AddrPort) bool {
 func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	direct, hasGateway := path{endpoint: s.endpoint, isStream: s.isStream}, t.tunnel.gateway != nil
 	switch {
+	case s.isStream && !s.isInbound && s.endpoint == s.advertised && t.canSendTo(s.endpoint): // UDP has begun to work
+		return path{endpoint: s.endpoint}
 	case s.isSibling || s.role != roleNone:
 		return direct
 	case s.advertisement.kind == advertisesGateway && !s.hasFreshDirectPath(now):

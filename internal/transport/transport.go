@@ -106,7 +106,9 @@ func (t *Transport) HandleDatagram(now clock.Instant, from netip.AddrPort, datag
 
 // HandleStreamDatagram is HandleDatagram for a datagram from a connection of Config.Streams.
 func (t *Transport) HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte) {
-	t.receiveDatagram(now, path{endpoint: wire.UnmapEndpoint(from), isStream: true}, datagram)
+	if t.streams != nil {
+		t.receiveDatagram(now, path{endpoint: wire.UnmapEndpoint(from), isStream: true}, datagram)
+	}
 }
 
 func (t *Transport) receiveDatagram(now clock.Instant, from path, datagram []byte) {

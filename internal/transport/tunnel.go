@@ -12,10 +12,13 @@ import (
 
 const (
 	// gatewayKeepalive holds the router's mapping open, and bounds the time for which a dead gateway
-	// leaves its client unreachable.
-	gatewayKeepalive = 2 * time.Second
-	// tunnelCheckInterval is the wait for a grant, and for a silent gateway to answer again.
-	tunnelCheckInterval = time.Second
+	// leaves its client unreachable. Keepalives are rounded up to whole seconds, so this is one a second.
+	gatewayKeepalive = 500 * time.Millisecond
+	// tunnelCheckInterval is the wait for a silent gateway to answer one of its next probes.
+	tunnelCheckInterval = 500 * time.Millisecond
+	grantTimeout        = 2 * time.Second
+	// retryInterval is the wait before the peers that have refused are asked again.
+	retryInterval = 5 * time.Second
 	// minSearchInterval bounds the searches that new links cause while there is no gateway.
 	minSearchInterval = 50 * time.Millisecond
 	// The gateway is the nearest of gatewayChoiceCount random peers.
@@ -52,7 +55,7 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 	if s := state.gateway; s != nil && (!isNeeded || !t.canBeGateway(s)) {
 		t.releaseGateway(now, s)
 	}
-	if s := state.candidate; s != nil && (!isNeeded || s.state != stateOpen || now.Sub(state.requestedAt) >= 2*tunnelCheckInterval) {
+	if s := state.candidate; s != nil && (!isNeeded || s.state != stateOpen || now.Sub(state.requestedAt) >= grantTimeout) {
 		s.hasRefusedTunnel = true
 		t.releaseGateway(now, s)
 	}
@@ -95,9 +98,9 @@ func (t *Transport) chooseGateway() (nearest *session) {
 func (t *Transport) requestTunnel(now clock.Instant) {
 	s := t.chooseGateway()
 	if s == nil {
-		t.tunnel.checkAt = now.Add(mappingLifetime / 5)
+		t.tunnel.checkAt = now.Add(retryInterval)
 		for refuser := range t.listLinksFromRandom() {
-			refuser.hasRefusedTunnel = refuser.hasRefusedTunnel && now.Sub(t.tunnel.requestedAt) < tunnelCheckInterval
+			refuser.hasRefusedTunnel = refuser.hasRefusedTunnel && now.Sub(t.tunnel.requestedAt) < retryInterval
 		}
 		return
 	}
