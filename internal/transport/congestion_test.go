@@ -128,12 +128,8 @@ func TestTCPKeepsItsShareOfTheUplink(t *testing.T) {
 			}
 			tcpRate, bulkRate := float64(tcpBytes)*8e-6/(seedCount*seconds), float64(bulkBytes)*8e-6/(seedCount*seconds)
 			t.Logf("round trip %v, buffer %v: TCP %.1f Mbit/s, relay %.1f Mbit/s", roundTrip, maxDelay, tcpRate, bulkRate)
-			minTCPRate := 3.2
-			if roundTrip+maxDelay < 50*time.Millisecond { // the least windows of two links are a quarter of this path
-				minTCPRate = 2
-			}
-			if tcpRate < minTCPRate || bulkRate < 1 {
-				t.Errorf("expected at least %v Mbit/s for TCP and 1 for the relay", minTCPRate)
+			if tcpRate < 3.2 || bulkRate < 1 {
+				t.Error("expected at least 3.2 Mbit/s for TCP and 1 for the relay")
 			}
 		}
 	}

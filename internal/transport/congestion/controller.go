@@ -29,6 +29,8 @@ const (
 	// share of a slow line with a short buffer; RFC 3649 draws the same line.
 	refillDivisor = 4
 	lowWindow     = 128 * SegmentSize
+	// Such a loss halves the window, as in Reno, since a relay has several links on the line and TCP has one.
+	slowLineBeta = 0.5
 
 	// The constants of RFC 9438.
 	cubicBeta  = 0.7
@@ -98,7 +100,7 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 	c.detector.addFeedback(now, feedback, c.window)
 	isWindowUsed := c.Window() < 2*feedback.PeakFlightBytes
 	switch {
-	case isWindowUsed && c.detector.hasQueueGrown(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum()):
+	case isWindowUsed && c.detector.hasQueueGrown(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum(), c.window):
 		c.mayRefill = feedback.LostBytes == 0 || c.window > lowWindow
 		c.reduceWindow(now, feedback.SentNumber)
 		return true
@@ -122,7 +124,11 @@ func (c *Controller) reduceWindow(now clock.Instant, sentNumber uint64) {
 	} else {
 		c.plateau = c.window
 	}
-	c.window = max(c.window*cubicBeta, minWindow)
+	beta := float32(cubicBeta)
+	if !c.mayRefill {
+		beta = slowLineBeta
+	}
+	c.window = max(c.window*beta, minWindow)
 	c.slowStartLimit, c.renoWindow, c.recoveryNumber = c.window, c.window, sentNumber
 	c.plateauAt = now.Add(time.Duration(math.Cbrt(float64(c.plateau-c.window)/cubicScale) * float64(time.Second)))
 	c.detector.resetBaseline(sentNumber)

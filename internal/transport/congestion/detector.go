@@ -94,8 +94,10 @@ func (d *detector) isPathEmpty(minRoundTrip time.Duration) bool {
 }
 
 // isLossCongestion reports whether a queue or the rate of loss shows that a buffer has overflowed.
-func (d *detector) isLossCongestion(minRoundTrip time.Duration) bool {
-	if d.getQueueDelay(d.baseline) > minQueueDelay {
+func (d *detector) isLossCongestion(minRoundTrip time.Duration, window float32) bool {
+	// Many flows keep a slow line's buffer full, so that the round trip is high and does not rise.
+	isSlowLineFull := window <= lowWindow && d.getQueueDelay(minRoundTrip) > queueAllowance
+	if isSlowLineFull || d.getQueueDelay(d.baseline) > minQueueDelay {
 		return true
 	}
 	maxLoss := maxRandomLoss

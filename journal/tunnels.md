@@ -1,0 +1,45 @@
+# Tunnels for relays that cannot be dialled
+
+## Problem
+
+Half of real volunteers are behind NAT. With 80 relays and small route tables, 14% of messages to such relays failed when three quarters were, and 53% of
+those to IPv6-only relays. A relay without UDP never joined.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A contact names an introducer beside its endpoint | The overlay's contacts, replicas' memberships and the offers of shortcuts all hold one endpoint, and two of them are stored. |
+| A keepalive on every link | 2,300 links every 25 s are 92 packets a second, about 1% of a core (computed): the whole idle budget. |
+| The tunnel inside the gateway's link, as frames | A second encryption, and 1,251 bytes, which do not fit every IPv6 path. |
+| Asking the router for a port (UPnP, PCP) | It helps only where the router agrees, so the tunnel is needed anyway. Not built. |
+| **The client advertises its gateway's endpoint** | Chosen. An initiation already names its responder, and several relays can already share an endpoint, so nothing above the transport changed but the choice of a snapshot's source. |
+
+The gateway keeps no state for a link that passes through it. Each packet chooses its path: direct if the peer has written directly in the last 25 s, and through the
+peer's gateway otherwise. So no link depends on a mapping, and refreshes and hole punching only make the direct path likelier.
+
+A relay presumes NAT when peers see an endpoint that is not its own, so it has a tunnel before anyone spreads a wrong contact. The existing dial-back corrects that
+in both directions. A check by a third peer inside the transport was designed and dropped: in a small network every peer already has a link, so it proves nothing.
+
+## Results
+
+80 relays, small route tables, 80 ms, an epoch change, and the loss of the gateway with the most clients. "Mixed" is half behind NAT, a tenth IPv6-only and a twentieth without UDP.
+
+| Simulated, one seed | Failed | p99, ms |
+|---|---|---|
+| All public | 0 | 283 |
+| Mixed | 0 | 442 |
+| Mixed, with refreshes of recently used links | 0 | 442 |
+| Mixed, and a tunnelled next hop yields to any clearly nearer one | 0 | 401 |
+| Three quarters behind NAT | 0 | 401 |
+
+I expected the refreshes to remove the tail, and they did not move it: it consists of pairs that can never be direct, such as a symmetric NAT and any other. They stay
+because they save a public peer one detour on a link that is used every few minutes, which a 90 s run hardly has.
+
+@@NETNS@@
+
+## Mistakes
+
+- The majority vote on a relay's endpoint has no lead behind a symmetric NAT, and "no lead" was read as "nobody has been dialled yet", so such a relay gave up its tunnel.
+- A link's round trip differs by 40 or 80 ms between its paths. Without a reset of the estimator at each change, that would count as queueing delay, near the level at which a relay holds itself congested.
+- The first real test took 35 s to join. Its IPv4 addresses were in a range that counts as private and its IPv6 ones were public, so the filter of endpoints refused half of them.
