@@ -126,6 +126,7 @@ func TestReplayWindowMatchesASet(t *testing.T) {
 func FuzzHandleDatagram(f *testing.F) {
 	for kind, size := range map[byte]int{
 		kindHello: helloSize, kindCookie: helloSize, kindInitiation: initiationSize, kindResponse: responseSize, kindData: minDataSize, kindUnknown: prefixSize,
+		kindTransit: transitHeaderSize + helloSize, kindToGateway: maxTunnelHeaderSize + helloSize, kindFromGateway: maxTunnelHeaderSize + minDataSize,
 	} {
 		f.Add(append([]byte{kind}, make([]byte, size-1)...), kind)
 	}
@@ -140,6 +141,8 @@ func FuzzHandleDatagram(f *testing.F) {
 			indexes := append(slices.Sorted(maps.Keys(a.sessions)), a.peers[1].remoteIndex, 0)
 			copy(datagram, a.beginDatagram(datagram[0], indexes[int(sessionChoice)%len(indexes)]))
 		}
+		a.peers[1].role = tunnelRole(sessionChoice / 8 % 3)
+		SelectInstance(datagram, []identity.RelayID{a.self, b.self})
 		a.HandleDatagram(testInstant, b.endpoint, datagram)
 		a.sizes = nil
 		a.sendBatch(b, make([]byte, 10), 1)
@@ -152,6 +155,7 @@ func FuzzHandleDatagram(f *testing.F) {
 // FuzzHandlePacket feeds a link, which has frames in flight, a sequence of authenticated packets.
 func FuzzHandlePacket(f *testing.F) {
 	f.Add([]byte{7, 0, recordStream, 2, 2, 0, 7, 7, 7, 0, recordStream, 0, 2, 0, 3, 1})
+	f.Add([]byte{5, 0, recordUnreliable, 2, byte(protocolLink), frameTunnelRequest})
 	f.Add([]byte{4, byte(flagPing | flagIdle), recordUnreliable, 1, 1})
 	ack := acknowledgement{packetNumber: 6, received: [streamCount]byteSet{{10, []byteRange{{2000, 5000}}}, {offset: 1000}}}
 	f.Add(wire.AppendBytes(nil, ack.appendTo([]byte{byte(ack.getFlags())})))

@@ -72,7 +72,7 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	case s.advertisement.kind == advertisesGateway && !s.hasFreshDirectPath(now):
 		gateway := s.advertised
 		return path{endpoint: gateway, client: s.relay.Tag(), isViaGateway: hasGateway && !t.canSendTo(gateway)}
-	case s.directAt != 0 && !(s.isStream && hasGateway):
+	case s.directAt != 0 && (!s.isStream || !hasGateway):
 		return direct
 	case hasGateway && s.probeCount%2 == 1: // the untried direct path may be closed
 	case t.canSendTo(s.endpoint):
