@@ -31,6 +31,7 @@ in both directions. A check by a third peer inside the transport was designed an
 | Mixed | 0 | 442 |
 | Mixed, with refreshes of recently used links | 0 | 442 |
 | Mixed, and a tunnelled next hop yields to any clearly nearer one | 0 | 401 |
+| The same in a later build; its entry may have 2; 4; **16** times the angular gap | 0 | 442; 406; 401 |
 | Three quarters behind NAT | 0 | 401 |
 
 I expected the refreshes to remove the tail, and they did not move it: it consists of pairs that can never be direct, such as a symmetric NAT and any other. They stay

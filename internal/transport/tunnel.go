@@ -38,7 +38,7 @@ type tunnel struct {
 
 // scheduleTunnelCheck follows every event that may change the need for a gateway, or the choice of one.
 func (t *Transport) scheduleTunnelCheck(now clock.Instant) {
-	t.tunnel.checkAt = min(t.tunnel.checkAt, max(now, t.tunnel.checkedAt.Add(minSearchInterval)))
+	t.tunnel.checkAt = min(t.tunnel.checkAt, max(now.Add(time.Millisecond), t.tunnel.checkedAt.Add(minSearchInterval)))
 }
 
 // noteLinkChange follows a change in the endpoint, advertisement, silence or state of a link.
