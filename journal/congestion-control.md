@@ -48,7 +48,7 @@ is no sign of batching, because flows on a slow line travel in clumps too. What 
 | | The relay has two log streams and its messages, and TCP one flow | Halve a small window on loss: 4.1 Mbit/s |
 
 The last two rows are real processes in network namespaces, with `tbf` at 10 Mbit/s and 100 ms in a router, 12 relays 20 ms apart, 150 messages of 4,000 bytes
-a second and `iperf3` for 25 s, one run each on a shared machine. 2d12b00 left TCP 1.3 Mbit/s. With the relays 1 and 80 ms apart TCP now gets 2.7 and 4.5.
+a second and `iperf3` for 25 s, one run each on a shared machine. 2d12b00 left TCP 1.3 Mbit/s. With the relays 1, 20 and 80 ms apart, that build gave 2.7, 4.1 and 4.5, and the final one 3.0, 3.0 and 3.9.
 TCP's own round trip was not lengthened, because that kernel has no `netem`.
 
 A wrong measurement came first: with the queue on the sender's own loopback device, TCP got 0.5 Mbit/s beside either version. Linux
@@ -56,6 +56,19 @@ keeps only a few packets of a TCP socket in a local queue, so that set-up cannot
 
 Letting the pacer send a whole batch interval at once gave 1,661 instead of 1,318 kB/s with steps of 1 s. But bursts then cause the batches that
 justify them, and pacing ended on every fast path, so it sends half.
+
+## Slow start on a slow uplink
+
+With a 16 MB burst on 5 Mbit/s, the other accounts' p99 was 2.1 and 3.7 s in single seeds of the simulator. The signal comes two rounds after a queue forms,
+and slow start has then quadrupled the window. Growing by only a quarter once a single sample shows 20 ms of queue brought the worst of 12 runs to 1.9 s, and
+control frames behind a 2 s buffer from 429 to 270 ms.
+
+That exposed a starvation, which the overshoot had hidden: beside TCP in a 500 ms buffer the relay kept yielding, down to 0.4 Mbit/s.
+
+| No reduction for delay alone | Relay's share there | Linux CUBIC at 1; 20; 80 ms | Worst p99 of 12 runs |
+|---|---|---|---|
+| Below a window of 38 KB | 1.1 Mbit/s | 2.3; 3.1; 3.4 | 4.5 s |
+| **Below 1 Mbit/s** | 1.2 Mbit/s | 3.0; 3.0; 3.9 | 1.5 s |
 
 ## The price
 

@@ -39,7 +39,12 @@ Simulated, 300 relays with 4 messages/s each, 80 ms, one seed, before the acknow
 
 Real processes, 1,000 relays with 4 messages/s each, 80 ms, 45 s. One run of each, on a machine whose other 18 cores were busy:
 
-@@REAL@@
+| 80% conversations | 2d12b00 | With shortcuts, and the other changes of that day |
+|---|---|---|
+| Later messages in one hop; their p50 | not reported | 97.3%; 124 ms |
+| p50; p99 of all, ms | 203; 299 | 125; 344 |
+| Packets; bytes a message | 15.9; 4,143 | 11.3; 3,295 |
+| CPU a message, µs | 2,892 | 2,617 |
 
 With every relay's entries pointed at a wrong peer every 10 s, a former home costs almost no retry (50 in 6,000 messages), and one that drops costs one for each lost message.
 

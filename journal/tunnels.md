@@ -37,7 +37,16 @@ in both directions. A check by a third peer inside the transport was designed an
 I expected the refreshes to remove the tail, and they did not move it: it consists of pairs that can never be direct, such as a symmetric NAT and any other. They stay
 because they save a public peer one detour on a link that is used every few minutes, which a 90 s run hardly has.
 
-@@NETNS@@
+Real processes in network namespaces, with `nft` masquerading and 30 s mappings, 300 messages a second, one run each (`go test ./internal/lab/faulttest -run BehindNAT -full`).
+The gateway's keepalive was then 3 s instead of 1.
+
+| | Saved and delivered | Failed | p50, ms | p99, ms |
+|---|---|---|---|---|
+| Mixed | 24,288 | 0 | 209 | 631 |
+| Three quarters behind NAT | 23,306 | 0 | 207 | 533 |
+| All public | 24,213 | 0 | 211 | 1,425 |
+
+The machine was shared and its load passed 100 during the last run, so these runs show that nothing fails, and do not give a ratio of latencies.
 
 ## Mistakes
 

@@ -23,6 +23,9 @@ const (
 	maxWindow     = 4 << 20
 	// windowLifetime is the idle time after which a window is out of date.
 	windowLifetime = 2 * time.Second
+	// minYieldingRate, in bytes a second, is a fifth of the slowest uplink that a relay is meant for. Below it
+	// a queue is another flow's, and yielding would starve the relay behind a large buffer that TCP fills.
+	minYieldingRate = 125_000
 
 	// While the path shows no queue, the window grows by 1/refillDivisor a round, as in the conservative
 	// slow start of RFC 9406. After a loss only a window above lowWindow does, so that TCP keeps its
@@ -100,12 +103,14 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 	c.detector.addFeedback(now, feedback, c.window)
 	isWindowUsed := c.Window() < 2*feedback.PeakFlightBytes
 	switch {
-	case isWindowUsed && c.detector.hasQueueGrown(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum(), c.window):
+	case isWindowUsed && c.isYieldingDue(), feedback.LostBytes > 0 && c.detector.isLossCongestion(roundTrip.Minimum(), c.window):
 		c.mayRefill = feedback.LostBytes == 0 || c.window > lowWindow
 		c.reduceWindow(now, feedback.SentNumber)
 		return true
 	case !isWindowUsed:
 		c.plateauAt = c.plateauAt.Add(sinceLastAck) // the curve stands still while the application limits the rate
+	case c.isInSlowStart() && c.detector.isQueueForming(feedback.Sample): // the signal would come two doublings later
+		c.window = min(c.window+float32(feedback.AckedBytes)/refillDivisor, maxWindow)
 	case c.isInSlowStart():
 		c.window = min(c.window+float32(feedback.AckedBytes), maxWindow)
 	case c.mayRefill && c.detector.isPathEmpty(roundTrip.Minimum()): // the delay was a stall of either relay
@@ -114,6 +119,11 @@ func (c *Controller) HandleFeedback(now clock.Instant, feedback Feedback, roundT
 		c.growWindow(now, float64(feedback.AckedBytes), roundTrip.Smoothed())
 	}
 	return false
+}
+
+// isYieldingDue reports whether the window should shrink although nothing was lost.
+func (c *Controller) isYieldingDue() bool {
+	return c.detector.hasQueueGrown() && float64(c.window) > minYieldingRate*c.detector.delay.Seconds()
 }
 
 func (c *Controller) isInSlowStart() bool { return c.window < c.slowStartLimit }

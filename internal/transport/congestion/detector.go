@@ -88,6 +88,11 @@ func (d *detector) hasQueueGrown() bool {
 	return d.getQueueDelay(d.baseline) > d.baseline/4+queueAllowance
 }
 
+// isQueueForming judges one sample, without waiting for the end of its round.
+func (d *detector) isQueueForming(sample time.Duration) bool {
+	return d.baseline != 0 && sample-d.baseline-2*d.batchInterval > queueAllowance
+}
+
 // isPathEmpty reports whether a whole round since the last reduction has shown no queue.
 func (d *detector) isPathEmpty(minRoundTrip time.Duration) bool {
 	return d.delay != 0 && d.getQueueDelay(minRoundTrip) <= minQueueDelay
