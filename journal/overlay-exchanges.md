@@ -76,3 +76,8 @@ were 44 a second for each relay with the back-off alone, and 1.9 once a probe th
 
 The stall throttle (a second congestion level) and the relink pacer (a token bucket driven by the queueing delay) are gone. A window divided by the queueing delay replaces the first, and a fixed timetable the second. The overload plans of
 the simulator pass without them. [The pacer had gained 110 ms](overlay-yielding.md) of the worst window with a 10 s lead, when an epoch cost five times the traffic; that run was not repeated.
+
+## What remains
+
+At 5,000 messages/s the restart took 12.1 s against a target of 10 s, of which 9.7 s were the join. The machine was saturated at that moment, since the 200 peers settle with the returning relay at once. In an earlier run about two thirds
+of the join were exchanges, and the rest link requests for the slots with an absent account beside them. Returning contacts within an exchange would remove those requests; it is not built.
