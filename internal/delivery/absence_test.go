@@ -130,3 +130,68 @@ func TestConfirmedReportsOfAbsenceAreRarelyAuditedUntilOneIsFalse(t *testing.T) 
 	w.runFor(time.Second)
 	expectEqual(t, "pending messages", w.relays[0].engine.Status().PendingMessages, 0)
 }
+
+// The sender's relay has seen only true reports, and keeps getting them. One relay reports a few other
+// destinations as absent, and only one path of each deflected pair avoids it.
+func TestMessageBehindAFalseReportOfAbsenceArrivesBeforeItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		offlineCount, failedPairCount int
+		maxDelay                      time.Duration
+	}{
+		"few offline recipients":     {0, 0, 30 * time.Second},
+		"many offline recipients":    {300, 0, 130 * time.Second},
+		"first deflected pair fails": {300, 1, 260 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(8) {
+				const earlierCount = 20
+				w := newWorld(t, seed, 2, 2*(earlierCount+test.offlineCount+1), nil)
+				sender, recipient := w.users[0], w.users[len(w.users)-1]
+				target, _ := w.epochs[0].Snapshot.FindHandle(recipient.handle)
+				hasReturned, avoidingCount := false, 0
+				w.reportAbsence(func(request forward.Request) bool {
+					if request.Target != target {
+						return !hasReturned
+					}
+					if request.Variation&forward.VariationDeflects != 0 && uint64(request.Variation)%2 == seed%2 {
+						avoidingCount++
+					}
+					return avoidingCount <= test.failedPairCount
+				})
+				for number := range earlierCount + test.offlineCount {
+					w.check(sender.send(w.users[2*number+1], strconv.Itoa(number)).err)
+					w.runFor(250 * time.Millisecond)
+				}
+				if hasReturned = test.offlineCount == 0; hasReturned {
+					for number := range earlierCount {
+						w.reportRouteChange(w.users[2*number+1])
+					}
+					w.runFor(time.Second)
+				}
+				w.check(sender.send(recipient, "a").err)
+				w.runFor(test.maxDelay)
+				recipient.expectBodies("a")
+			}
+		})
+	}
+}
+
+// Over a message's whole life, a true report of absence costs two deflected pairs and few other attempts.
+func TestTrueReportsOfAbsenceCostFewDeflectedProbes(t *testing.T) {
+	const destinationCount = 400
+	w := newWorld(t, 1, 2, 2*destinationCount, nil)
+	deflectedCount := 0
+	w.reportAbsence(func(request forward.Request) bool {
+		if request.Variation&forward.VariationDeflects != 0 {
+			deflectedCount++
+		}
+		return true
+	})
+	for number := range destinationCount {
+		w.users[0].send(w.users[2*number+1], strconv.Itoa(number))
+		w.runFor(250 * time.Millisecond)
+	}
+	w.runFor(time.Hour)
+	t.Logf("%d attempts, of which %d are deflected", w.requestCount, deflectedCount)
+	expectBetween(t, "deflected attempts", deflectedCount, 0, 5*destinationCount)
+}

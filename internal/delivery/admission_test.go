@@ -32,6 +32,18 @@ func TestStandingQueueOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
 func TestStandingQueuesOfSeveralRecipientsRefuseNoOtherConversation(t *testing.T) {
 	w := newWorld(t, 1, 3, 9, nil)
 	sender := w.users[0]
+	w.relays[1].log.isReplicaStalled, sender.home.congestion = true, 3
+	for index := 1; index < len(w.users); index += 3 {
+		sender.sendUntilRefused(w.users[index], 0, 1000)
+	}
+	bodies := sender.sendNumbered(w.users[2], "other", 20)
+	w.runFor(100 * time.Millisecond)
+	w.users[2].expectBodies(bodies...)
+}
+
+func TestStandingQueuesWithoutCongestionRefuseOnlyTheirOwnPairs(t *testing.T) {
+	w := newWorld(t, 1, 3, 9, nil)
+	sender := w.users[0]
 	w.relays[1].log.isReplicaStalled = true
 	for index := 1; index < len(w.users); index += 3 {
 		sender.sendNumbered(w.users[index], strconv.Itoa(index)+"-", 300)
@@ -72,6 +84,14 @@ func TestStandingQueueRefusesBusySendersButNotABurst(t *testing.T) {
 }
 
 func TestQueueLimitGrowsWithTheHostedAccounts(t *testing.T) {
+	w := newWorld(t, 1, 2, 2000, nil)
+	w.relays[0].congestion = 3
+	for index := 1; index < 700; index += 2 {
+		w.check(w.users[0].send(w.users[index], strconv.Itoa(index)).err)
+	}
+}
+
+func TestQueueLimitAfterABurstGrowsWithTheHostedAccounts(t *testing.T) {
 	w := newWorld(t, 1, 2, 2400, nil)
 	w.users[0].sendToNewRecipients(500)
 	w.runFor(1100 * time.Millisecond)
@@ -107,4 +127,15 @@ func TestBurstAfterALongPauseMayLastFiveSeconds(t *testing.T) {
 	sender.sendNumbered(recipient, "b", 500)
 	w.runFor(200 * time.Millisecond)
 	expectCode(t, sender.send(recipient, "c").err, message.CodeOverloaded)
+}
+
+func TestSendsOfALongPauseCauseNoRefusalAtFirst(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.engine.HandleResume(w.now)
+	recipient.home.log.isReplicaStalled, sender.home.congestion = true, 3
+	for second := range 5 {
+		sender.sendNumbered(recipient, strconv.Itoa(second)+"-", 500)
+		w.runFor(time.Second)
+	}
+	sender.sendUntilRefused(recipient, 0, 500)
 }

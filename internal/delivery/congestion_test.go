@@ -21,10 +21,9 @@ func TestCongestionSlowsTheBacklogButNotANewMessage(t *testing.T) {
 		sender.sendNumbered(w.users[index], strconv.Itoa(index)+"-", 3)
 	}
 	w.runFor(time.Minute)
-	w.relays[0].congestion, w.relays[1].isCutOff, w.requestCount, w.latency = 2, false, 0, 100*time.Millisecond
+	w.relays[0].congestion, w.relays[1].isCutOff, w.requestCount = 2, false, 0
 	w.runFor(20 * time.Second)
-	expectBetween(t, "requests in 100 round trips", w.requestCount, 40, 150)
-	w.latency = 10 * time.Millisecond
+	expectBetween(t, "requests in 20 s", w.requestCount, 40, 150)
 	w.check(sender.send(last, "new").err)
 	w.runFor(500 * time.Millisecond)
 	last.expectBodies("399-0", "399-1", "399-2", "new")

@@ -59,6 +59,8 @@ func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRet
 	switch {
 	case now < p.shortestUntil:
 		return shortestPath
+	case target.IsDeflectionDue(now):
+		return p.drawDeflectedVariation(random)
 	case target.IsBelievedAbsent() && p.drawCount >= 2: // it only renews the watch, or finds that the hint was lost
 		return p.current
 	case isRetry && p.lossScore >= failedScore:
@@ -84,6 +86,15 @@ func (p *pathChoice) drawVariation(random *rand.Rand, isReportedAbsent bool) var
 	}
 	p.drawCount = min(p.drawCount+1, maxPlainDraws)
 	return p.latest
+}
+
+// drawDeflectedVariation starts or completes a complementary pair of deflected paths.
+func (p *pathChoice) drawDeflectedVariation(random *rand.Rand) variation {
+	if p.latest != shortestPath && p.latest&forward.VariationDeflects == 0 {
+		p.latest |= 1 // skips the rest of a plain pair
+	}
+	p.drawCount = maxPlainDraws
+	return p.drawVariation(random, true)
 }
 
 func (p *pathChoice) scheduleTrial(now clock.Instant) {

@@ -29,9 +29,7 @@ func TestNewMessagePrecedesTheBacklogOnTheShortestPath(t *testing.T) {
 	w.dropRequest = func(request forward.Request) bool { return request.VaryPath }
 	w.reportRouteChange(recipient)
 	w.runFor(190 * time.Millisecond) // less than a round trip
-	recipient.expectBodies("new")
-	w.runFor(200 * time.Millisecond)
-	recipient.expectBodies(backlog[0])
+	recipient.expectBodies("new", backlog[0])
 }
 
 func TestMessagesReleasedByAFalseRouteChangeArriveLater(t *testing.T) {
@@ -47,9 +45,8 @@ func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
 	w, recipient, _ := newOutage(t)
 	w.dropRequest = nil
 	w.reportRouteChange(recipient)
-	w.runFor(650 * time.Millisecond) // three round trips
+	w.runFor(250 * time.Millisecond)
 	w.latency *= 2
-	recipient.readNewEvents()
 	w.runFor(4 * time.Second)
 	expectBetween(t, "messages in 10 round trips with about 8 in flight", len(recipient.readNewEvents()), 40, 100)
 }

@@ -39,7 +39,7 @@ func newScheduler(shared *environment, accounts *accountTable, getCongestion fun
 		registry: registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
-			GetCongestion: getCongestion, Random: shared.random,
+			MessageLifetime: limits.getLifetime(), GetCongestion: getCongestion, Random: shared.random,
 		}),
 		admission: admission.New(admission.Limits{Pending: limits.PendingMessages, PerDestination: limits.PendingPerDestination, Active: limits.ActiveMessages}),
 	}

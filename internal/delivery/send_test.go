@@ -149,23 +149,12 @@ func TestLossInAPipelineIsRepairedWithinThreeRoundTrips(t *testing.T) {
 	expectEqual(t, "requests", w.requestCount, len(bodies)+1)
 }
 
+// Every request before the first timeout is lost, however many the windows admit.
 func TestLostWindowIsResentAfterOneTimeout(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.dropRequest = func(forward.Request) bool { return true }
-	bodies := sender.sendNumbered(recipient, "m", 500)
-	w.runFor(100 * time.Millisecond)
-	expectEqual(t, "lost requests", w.requestCount, len(bodies))
-	w.dropRequest = nil
-	w.runFor(600 * time.Millisecond)
-	recipient.expectBodies(bodies...)
-}
-
-func TestBurstAboveItsLostWindowFollowsWithinFourRoundTrips(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	w.dropRequest = func(forward.Request) bool { return true }
+	lossEndsAt := w.now.Add(590 * time.Millisecond)
+	w.dropRequest = func(forward.Request) bool { return w.now < lossEndsAt }
 	bodies := sender.sendNumbered(recipient, "m", 2000)
-	w.runFor(100 * time.Millisecond)
-	w.dropRequest = nil
 	w.runFor(700 * time.Millisecond)
 	recipient.expectBodies(bodies...)
 }

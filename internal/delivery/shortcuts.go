@@ -29,7 +29,7 @@ func (noShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Hom
 // home, or else a variation. An attempt that follows one over that link is routed by address, so
 // delivery never depends on a shortcut.
 func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *outgoing, isRetry bool) (home link.Peer, chosen variation) {
-	if subject.variation != shortcutPath {
+	if subject.variation != shortcutPath && !c.destination.flow.IsDeflectionDue(now) {
 		home = t.shortcuts.FindPeer(c.destination.id)
 	}
 	if home != link.NoPeer {

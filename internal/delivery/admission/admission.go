@@ -3,7 +3,8 @@
 // Beside the limits on memory it has one rule: a sender that already has a message in a standing queue
 // adds no other. A queue is standing if it holds over three seconds of work and has not been short for
 // a second. By Little's law the seconds of work are its length divided by the relay's deliveries a second.
-// A burst is admitted, however long, because a queue that drains is no overload (RFC 8289).
+// A burst is admitted, however long, because a queue that drains is no overload (RFC 8289). Congested
+// links drain no burst, so the queue is then standing at once.
 //
 // Messages for stalled recipients are in no such queue. They wait, and only memory limits them.
 package admission
@@ -141,16 +142,17 @@ func (c *Controller) Check(now clock.Instant, queues Queues, isStalled bool, con
 	// A sender's share is larger than a destination's, so that one destination cannot fill it.
 	case ExceedsShare(max(sender.CountActive()/3, destination.CountActive()), total.CountActive(), c.limits.Active+2*c.throughput.getRate()):
 		return CauseActiveFull
-	case queues.Pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt):
+	case queues.Pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, congestion):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt):
+	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, congestion):
 		return CauseOverload
 	}
 	return CauseNone
 }
 
-func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant) bool {
-	return length >= maxQueueSeconds*c.getWorkCount() && now.Sub(shortAt) > burstDuration && now >= c.resumedUntil
+func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant, congestion ratelimit.Congestion) bool {
+	isBurst := now.Sub(shortAt) <= burstDuration && !congestion.IsPresent()
+	return length >= maxQueueSeconds*c.getWorkCount() && !isBurst && now >= c.resumedUntil
 }
 
 // Add counts a pending message, and returns its class for Remove.

@@ -12,8 +12,14 @@ const (
 	// initialWindowBytes is about ten small requests, as in TCP (RFC 6928).
 	initialWindowBytes = 8 << 10
 	minWindowBytes     = 1 // one request at a time
+	// A destination's window grows to slowStartFloorBytes even if its answers slow down. Otherwise one quick
+	// answer after an outage would hold the whole backlog at one request in each round trip.
+	slowStartFloorBytes = initialWindowBytes / 2
 	// maxRelayWindowBytes carries 100,000 small requests a second at a round trip of 200 ms.
 	maxRelayWindowBytes = 16 << 20
+	// A window cannot shrink below one request, which on a short path is still a high rate. So during
+	// congestion such a window also waits for congestedInterval, a typical round trip, between requests.
+	congestedInterval = 200 * time.Millisecond
 )
 
 // Config holds the settings and dependencies of a Controller.
@@ -23,6 +29,8 @@ type Config struct {
 	// The pause between probes of a destination in StateProbing grows to ProbeInterval, or up to
 	// MaxProbeInterval if there are many such destinations.
 	ProbeInterval, MaxProbeInterval time.Duration
+	// MessageLifetime is the time from saving a message to its failure.
+	MessageLifetime time.Duration
 	// GetCongestion returns the congestion of the relay's links.
 	GetCongestion func(clock.Instant) ratelimit.Congestion
 	Random        *rand.Rand
@@ -38,6 +46,7 @@ type Controller struct {
 	window      window
 	// queuedUntil is one timeout after the latest queue report about a scheduled request.
 	queuedUntil clock.Instant
+	pausedUntil clock.Instant // of scheduled requests; see congestedInterval
 
 	roundTrip relayRoundTrip
 	outages   outageSet
@@ -77,6 +86,9 @@ func (c *Controller) RecordNewMessage(now clock.Instant, f *Flow) {
 	}
 	f.urgentCredit, f.urgentUntil = max(f.urgentCredit+urgentRequestsPerMessage, minUrgentRequests), now.Add(urgentDuration)
 	if d := f.destination; d.state != StateOpen {
+		d.outage.deflection.endsAt = now.Add(c.config.MessageLifetime)
+		c.scheduleDeflection(d)
+		d.outage.probeAt = min(d.outage.probeAt, max(d.outage.deflection.dueAt, d.outage.probedAt.Add(minProbeInterval)))
 		c.advanceProbe(now, d, c.getNewMessageProbeInterval(now, d))
 	}
 }
@@ -91,7 +103,7 @@ func (c *Controller) Enqueue(now clock.Instant, f *Flow) {
 	case isUrgent && d.state == StateOpen:
 		f.node.unlink()
 		c.urgent.pushBack(&f.node)
-	case isUrgent: // it makes the best probe, because its latency still matters
+	case isUrgent && f != d.outage.hintedFlow: // it makes the best probe, because its latency still matters
 		f.node.unlink()
 		d.queue.pushFront(&f.node)
 	case f.node.list == nil:
@@ -138,8 +150,11 @@ type Grant struct {
 
 // Deadline returns when Next has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
-	if !c.urgent.isEmpty() || !c.ready.isEmpty() && c.window.hasRoom() {
+	switch {
+	case !c.urgent.isEmpty():
 		return 0
+	case !c.ready.isEmpty() && c.window.hasRoom():
+		return min(c.pausedUntil, c.outages.timers.Deadline())
 	}
 	return c.outages.timers.Deadline()
 }
@@ -157,7 +172,7 @@ func (c *Controller) Next(now clock.Instant) (grant Grant, isGranted bool) {
 		c.Enqueue(now, f)
 	case c.outages.timers.Deadline() <= now:
 		c.updateDestination(now, c.outages.timers.PopEarliest())
-	case !c.ready.isEmpty() && c.window.hasRoom():
+	case !c.ready.isEmpty() && c.window.hasRoom() && now >= c.pausedUntil:
 		d := c.ready.popFront()
 		if d.queue.isEmpty() {
 			break
@@ -197,9 +212,12 @@ func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64)
 		c.addBytes(f, byteCount, 0)
 	} else {
 		c.addBytes(f, 0, byteCount)
+		if c.window.size <= min(byteCount, slowStartFloorBytes) && c.config.GetCongestion(now).IsPresent() {
+			c.pausedUntil = now.Add(congestedInterval)
+		}
 	}
 	if d.state != StateOpen {
-		c.recordProbe(now, d)
+		c.recordProbe(now, grant)
 	}
 	c.updateDestination(now, d)
 	return Ticket{int32(byteCount), f.ticketSerial, grant.isUrgent}

@@ -51,6 +51,8 @@ type outage struct {
 	isAudited         bool          // see maxAuditHalvings
 	isHinted          bool          // a return hint has come since probedAt
 	probeCount        int
+	deflection        deflectionSchedule
+	hintedFlow        *Flow       // has used the return hint, and the next probe is for another flow
 	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
 	index             int         // in outageSet.destinations
 }

@@ -28,6 +28,8 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	// The queue in front of one recipient shows only in the delay of its answers. The window doubles
 	// in each round trip until it does, and then shrinks by a quarter.
 	switch {
+	case d.window.size < slowStartFloorBytes && roundTrip <= maxPathRoundTrip && !d.queue.isEmpty():
+		d.window.grow(urgentBytes+scheduledBytes, min(slowStartFloorBytes, c.config.MaxWindowBytes))
 	case isQueued(roundTrip, d.roundTrip.Minimum()):
 		d.window.shrink(scheduledBytes/4, initialWindowBytes)
 	case d.queue.isEmpty():

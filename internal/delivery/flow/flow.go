@@ -13,7 +13,7 @@ const (
 	maxUrgentBytes = 1 << 20
 	// For urgentDuration after a new message, its flow may send urgent requests: the message itself, its
 	// first retries and probes, or a short backlog that it cannot overtake.
-	minUrgentRequests, urgentRequestsPerMessage = 8, 2
+	minUrgentRequests, urgentRequestsPerMessage = 8, 3
 	urgentDuration                              = 2 * time.Second
 )
 

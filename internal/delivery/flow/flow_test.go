@@ -29,7 +29,7 @@ type testRequest struct {
 func newTestRelay() *testRelay {
 	r := &testRelay{now: clock.Instant(time.Hour)}
 	r.Controller = New(Config{
-		MaxWindowBytes: 4 << 20, ProbeInterval: 4 * time.Second, MaxProbeInterval: 25 * time.Second,
+		MaxWindowBytes: 4 << 20, ProbeInterval: 4 * time.Second, MaxProbeInterval: 25 * time.Second, MessageLifetime: 265 * time.Second,
 		GetCongestion: func(clock.Instant) ratelimit.Congestion { return r.congestion }, Random: rand.New(rand.NewPCG(1, 1)),
 	})
 	return r
@@ -97,7 +97,7 @@ func TestRelayWindowFollowsCongestionAndIsSharedEvenly(t *testing.T) {
 		expectBetween(t, "requests of one destination", counts[f], len(r.inFlight)/len(flows), len(r.inFlight)/len(flows)+1)
 	}
 	r.congestion = 2
-	expectBetween(t, "requests during lasting congestion", r.runRoundTrips(30, 100*time.Millisecond), 1, 1)
+	expectBetween(t, "requests during lasting congestion", r.runRoundTrips(30, congestedInterval), 1, 1)
 	r.congestion = 0
 	expectBetween(t, "requests after the congestion", r.runRoundTrips(12, 100*time.Millisecond), 50, 300)
 }

@@ -66,6 +66,7 @@ func (s *outageSet) setState(d *Destination, state State) {
 
 func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock.Instant, failure Failure) {
 	d.outage = outage{startedAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
+	d.outage.deflection = deflectionSchedule{pairAt: sentAt, endsAt: now.Add(c.config.MessageLifetime)}
 	if failure == FailureAbsent {
 		d.outage.absentAt = now
 	}
@@ -112,16 +113,29 @@ func (c *Controller) scheduleProbe(d *Destination) {
 	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
 	}
-	d.outage.probeAt = d.outage.probedAt.Add(max(c.AddJitter(interval), minProbeInterval))
+	c.scheduleDeflection(d)
+	if dueAt := d.outage.deflection.dueAt; dueAt <= d.outage.probedAt.Add(interval+interval/8) { // it replaces a probe shortly before it
+		interval = dueAt.Sub(d.outage.probedAt)
+	} else {
+		interval = c.AddJitter(interval)
+	}
+	d.outage.probeAt = d.outage.probedAt.Add(max(interval, minProbeInterval))
 }
 
 func (c *Controller) isLongOutage(now clock.Instant, d *Destination) bool {
 	return now.Sub(d.outage.startedAt) > c.config.ProbeInterval
 }
 
-// recordProbe records that a probe has been sent, and schedules the next.
-func (c *Controller) recordProbe(now clock.Instant, d *Destination) {
-	d.outage.probedAt, d.outage.isHinted = now, false
+// recordProbe records that grant was used for a probe, and schedules the next. A hint releases one new
+// message and then one probe of another flow, so that neither waits for the other's answer.
+func (c *Controller) recordProbe(now clock.Instant, grant Grant) {
+	d := grant.Flow.destination
+	if d.outage.isHinted && d.outage.hintedFlow == nil && grant.isUrgent && !d.queue.isEmpty() {
+		d.outage.hintedFlow = grant.Flow
+		return
+	}
+	d.outage.probedAt, d.outage.isHinted, d.outage.hintedFlow = now, false, nil
+	d.outage.deflection.recordProbe(now)
 	d.outage.probeCount++
 	if d.outage.probeCount > initialProbeCount || c.isLongOutage(now, d) {
 		d.outage.isAudited = c.drawAudit()
@@ -154,7 +168,9 @@ func (c *Controller) RecordReturnHint(now clock.Instant, d *Destination) {
 // endOutage opens d, which has answered the request of sentAt. After a long outage every relay may have
 // a backlog for it, so its window starts anew.
 func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.Instant) {
-	if d.state == StateAbsent && now.Sub(d.outage.startedAt) < absenceLifetime { // no hint has announced this answer
+	// No hint has announced this answer. Long after the report that may be a lost hint, unless the probe was deflected.
+	isDeflected := d.outage.deflection.pairAt == d.outage.probedAt
+	if d.state == StateAbsent && (now.Sub(d.outage.startedAt) < absenceLifetime || isDeflected) {
 		c.outages.auditHalvings = 0
 	}
 	c.outages.setState(d, StateOpen)
