@@ -12,10 +12,9 @@ import (
 
 func TestNoAccountTakesMoreThanItsShareOfTheLog(t *testing.T) {
 	const capacity = 8 << 20
-	large := &message.Submission{Content: message.Content{Body: []byte(strings.Repeat("x", 16000))}}
+	large := message.Content{Body: []byte(strings.Repeat("x", 16000))}
 	submitLarge := func(from, to *user) {
-		large.To = to.handle
-		from.submit(large)
+		from.submit(&message.Submission{To: to.handle, Content: large})
 	}
 	// Relay 0 hosts the users whose numbers are multiples of 3, and relay 2 is down.
 	for name, flood := range map[string]func(users []*user, round int){
