@@ -46,6 +46,16 @@ Real processes, 1,000 relays with 4 messages/s each, 80 ms, 45 s. One run of eac
 | Packets; bytes a message | 15.9; 4,143 | 11.3; 3,295 |
 | CPU a message, µs | 2,892 | 2,617 |
 
+| No conversations, 30 s | 2d12b00 | 611cd16, off | 611cd16, on |
+|---|---|---|---|
+| Mean hops | 2.89 | 3.06 | 2.98 |
+| Packets a message | 16.9 | 16.5 | 16.6 |
+| CPU a message, µs | 3,474 | 3,652 | 3,922 |
+| p99, ms | 328 | 705 | 422 |
+
+The machine's load was between 100 and 700 during these three, so the last two rows do not show whether the target of "no worse" is met.
+Shortcuts dialled 0.009 links a message. The longer routes are there with shortcuts off too.
+
 With every relay's entries pointed at a wrong peer every 10 s, a former home costs almost no retry (50 in 6,000 messages), and one that drops costs one for each lost message.
 
 ## Why CPU and packets did not halve
