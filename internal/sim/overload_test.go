@@ -218,8 +218,9 @@ func TestOverloadIsRefusedAndKeepsTheGoodput(t *testing.T) {
 		plan := newDegradedPlan(seed, load, content, simnet.Capacity{DatagramTime: time.Second / 2000, MaxDelay: 30 * time.Second}, 1)
 		plan.QuietAt = duration
 		result := runAcceptancePlan(t, plan)
-		if expected := offeredRate / 4 * int(duration.Seconds()); result.Delivered < expected || countOverloaded(result) == 0 {
-			t.Errorf("%d deliveries, expected at least %d, and refusals", result.Delivered, expected)
+		t.Logf("%.0f deliveries a second", result.DeliveredPerSecond)
+		if result.DeliveredPerSecond < offeredRate/4 || countOverloaded(result) == 0 {
+			t.Errorf("expected at least %d deliveries a second, and refusals", offeredRate/4)
 		}
 		expectAtMost(t, "number of failed messages", result.Failed, 0)
 	})

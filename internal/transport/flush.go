@@ -84,8 +84,10 @@ func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore 
 	} else {
 		flags, s.pendingFlags = flags|s.pendingFlags, 0
 	}
-	if streamSize > 0 && s.sender.getFlightBytes() >= s.congestion.Window() {
-		flags |= flagPing // a full window must not wait for a delayed acknowledgement
+	// A full window must not wait for a delayed acknowledgement, unless queues delay it by far more. Windows are
+	// then always full, and acknowledging each datagram would take a sixth of a saturated machine's goodput.
+	if streamSize > 0 && s.sender.getFlightBytes() >= s.congestion.Window() && !t.GetCongestion(now).IsPresent() {
+		flags |= flagPing
 	}
 	if streamSize > 0 || flags&flagPing != 0 {
 		flags |= t.awaitAcknowledgement(s, stamp, hasMore || flags&flagPing != 0)

@@ -48,6 +48,7 @@ type Controller struct {
 	queuedUntil clock.Instant
 	pausedUntil clock.Instant // of scheduled requests; see congestedInterval
 
+	trend     congestionTrend
 	roundTrip relayRoundTrip
 	outages   outageSet
 }

@@ -43,13 +43,16 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 
 // adjustRelayWindow handles the end of requests. Without congestion, a full window grows by half in each
 // round trip, and by whatever urgent requests have shown the network to carry. With congestion it shrinks by
-// a quarter.
+// a quarter, unless the congestion is already falling.
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
 	if now < c.queuedUntil { // answers from other relays say nothing about the one with the queue
 		urgentBytes = 0
 	}
+	congestion := c.config.GetCongestion(now)
+	c.trend.addSample(now, congestion)
 	switch {
-	case c.config.GetCongestion(now).IsPresent():
+	case congestion.IsPresent() && c.trend.isFalling(congestion):
+	case congestion.IsPresent():
 		minSize := c.getMinWindowBytes()
 		c.window.shrink(scheduledBytes/4, minSize)
 		c.window.grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
