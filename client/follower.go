@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -30,7 +31,7 @@ type FollowOptions struct {
 	// Types lists the event types to return. The default is all of them.
 	Types []EventType
 	// OnRetry, unless it is nil, is called with the cause each time that a connection fails and
-	// will be tried again. Calls can be concurrent.
+	// will be tried again, except when a stream ends without an error and no failure came shortly before. Calls can be concurrent.
 	OnRetry func(error)
 }
 
@@ -153,16 +154,19 @@ func (f *Follower) Close() error {
 // streamEvents reconnects until an error is permanent, which stops the Follower, or no account of
 // the group remains.
 func (f *Follower) streamEvents(positions map[string]*AccountCursor) {
-	for retries := (backoff{}); ; {
+	var retries backoff
+	for isFirstFailure := true; ; isFirstFailure = false {
 		startedAt := time.Now()
 		err := f.readStream(positions)
 		if err == nil {
 			return
 		}
 		if time.Since(startedAt) > maxRetryDelay {
-			retries = backoff{}
+			retries, isFirstFailure = backoff{}, true
 		}
-		if f.onRetry != nil && !isPermanent(err) && f.running.Err() == nil {
+		// A proxy can end a healthy stream, even at its start. If the relay is down, the next attempt says so.
+		isRoutine := isFirstFailure && errors.Is(err, io.EOF)
+		if f.onRetry != nil && !isRoutine && !isPermanent(err) && f.running.Err() == nil {
 			f.onRetry(err)
 		}
 		if isPermanent(err) || !retries.waitForRetry(f.running, err) {

@@ -23,6 +23,7 @@ type browser struct {
 	replies   *bufio.Reader
 	sessionID string
 	lastID    int
+	isLoaded  bool // see loadPage
 }
 
 func startBrowser(t *testing.T, url string) *browser {
@@ -57,7 +58,9 @@ func startBrowser(t *testing.T, url string) *browser {
 	b.callMethod("Runtime.enable", nil)
 	b.callMethod("Log.enable", nil)
 	b.setViewport(1440, 860)
-	b.callMethod("Page.navigate", parameters{"url": url})
+	b.waitForExpression(`document.readyState === "complete"`) // so that the next load event is not that of about:blank
+	b.callMethod("Page.enable", nil)
+	b.loadPage("Page.navigate", parameters{"url": url})
 	b.waitForExpression(`location.protocol === "http:" && document.readyState === "complete"`)
 	return b
 }
@@ -81,23 +84,30 @@ func (b *browser) callMethod(method string, arguments parameters) methodResult {
 	_, err := b.commands.Write(append(encoded, 0))
 	apitest.RequireNoError(b.t, err)
 	for {
-		var reply struct {
-			ID     int
-			Method string
-			Params struct{ Entry struct{ Source string } }
-			Result methodResult
-			Error  any
-		}
-		encoded, err = b.replies.ReadBytes(0)
-		apitest.RequireNoError(b.t, err)
-		apitest.RequireNoError(b.t, json.Unmarshal(encoded[:len(encoded)-1], &reply))
-		if reply.Error != nil || reply.Result.ExceptionDetails != nil || reply.Method == "Runtime.exceptionThrown" || reply.Params.Entry.Source == "security" {
-			b.t.Fatalf("during %s %v: %s", method, arguments, encoded)
-		}
-		if reply.ID == b.lastID {
-			return reply.Result
+		if id, result := b.readReply(method, arguments); id == b.lastID {
+			return result
 		}
 	}
+}
+
+// readReply reads one reply, or one event, whose id is 0. method and arguments describe the latest call.
+func (b *browser) readReply(method string, arguments parameters) (id int, result methodResult) {
+	b.t.Helper()
+	var reply struct {
+		ID     int
+		Method string
+		Params struct{ Entry struct{ Source string } }
+		Result methodResult
+		Error  any
+	}
+	encoded, err := b.replies.ReadBytes(0)
+	apitest.RequireNoError(b.t, err)
+	apitest.RequireNoError(b.t, json.Unmarshal(encoded[:len(encoded)-1], &reply))
+	if reply.Error != nil || reply.Result.ExceptionDetails != nil || reply.Method == "Runtime.exceptionThrown" || reply.Params.Entry.Source == "security" {
+		b.t.Fatalf("during %s %v: %s", method, arguments, encoded)
+	}
+	b.isLoaded = b.isLoaded || reply.Method == "Page.loadEventFired"
+	return reply.ID, reply.Result
 }
 
 func (b *browser) setViewport(width, height int) {
@@ -150,9 +160,18 @@ func (b *browser) typeKeys(text string) {
 }
 
 func (b *browser) reloadPage() {
-	b.evaluateExpression(`window.isOld = true`)
-	b.callMethod("Page.reload", nil)
-	b.waitForExpression(`!window.isOld && document.readyState === "complete"`)
+	b.t.Helper()
+	b.loadPage("Page.reload", nil)
+}
+
+// loadPage calls a method that navigates, and waits for the load event. An evaluation before it can be aborted.
+func (b *browser) loadPage(method string, arguments parameters) {
+	b.t.Helper()
+	b.isLoaded = false
+	b.callMethod(method, arguments)
+	for !b.isLoaded {
+		b.readReply(method, arguments)
+	}
 }
 
 func (b *browser) expectValue(expression string, expected any) {

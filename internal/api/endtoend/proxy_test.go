@@ -41,6 +41,7 @@ func startProxy(t *testing.T, program, relayURL string) (string, *client.Client)
 	apitest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "configuration"), fmt.Appendf(nil, configuration.text, listener.Addr(), relayURL), 0o600))
 	proxy := exec.Command(program, strings.Fields(configuration.arguments)...)
 	proxy.Dir, proxy.Env = directory, []string{"HOME=" + directory}
+	proxy.Stderr = t.Output()
 	apitest.RequireNoError(t, proxy.Start())
 	t.Cleanup(func() { _, _ = proxy.Process.Signal(syscall.SIGKILL), proxy.Wait() })
 	url := "http://" + listener.Addr().String()
