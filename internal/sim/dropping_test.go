@@ -94,12 +94,23 @@ func newTransitPlan(t *testing.T, seed uint64) *Plan {
 
 func TestDroppingRelayIsRoutedAround(t *testing.T) {
 	t.Parallel()
+	testDroppingRelay(t, func(*Plan) {})
+}
+
+// The busy pairs then keep passing through that relay.
+func TestDroppingRelayIsRoutedAroundWithoutShortcuts(t *testing.T) {
+	t.Parallel()
+	testDroppingRelay(t, func(plan *Plan) { plan.Limits.Shortcut.MaxEntries = 0 })
+}
+
+func testDroppingRelay(t *testing.T, adjustPlan func(*Plan)) {
+	t.Helper()
 	for _, policy := range dropPolicies {
 		for seed := range *droppingSeedCount {
 			t.Run(fmt.Sprint(policy.name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				plan := newTransitPlan(t, seed)
-				plan.Limits.Shortcut.MaxEntries = 0 // so that the busy pairs keep passing through that relay
+				adjustPlan(plan)
 				result, dropCount := runWithDroppingRelay(t, plan, policy)
 				t.Logf("%d saved, %d refused, %d failed, %d drops; p99 %v, max %v", result.Saved, result.Refused, result.Failed, dropCount, result.P99, result.Max)
 				if err := result.Err(); err != nil || result.Delivered != result.Sent || result.P99 > 2000 {
@@ -109,18 +120,6 @@ func TestDroppingRelayIsRoutedAround(t *testing.T) {
 					t.Errorf("%d path changes; expected some, and from one drop up to 5%% of the messages", changeCount)
 				}
 			})
-		}
-	}
-}
-
-// Answers over a shortcut must not hide that the path by address loses the retries.
-func TestDroppingRelayIsRoutedAroundBesideShortcuts(t *testing.T) {
-	t.Parallel()
-	for _, policy := range dropPolicies[:3] {
-		result, dropCount := runWithDroppingRelay(t, newTransitPlan(t, 0), policy)
-		t.Logf("%s: %d drops; p99 %v, max %v", policy.name, dropCount, result.P99, result.Max)
-		if err := result.Err(); err != nil || result.Delivered != result.Sent || result.P99 > 2000 || dropCount == 0 {
-			t.Errorf("%s: Err() = %v; expected nil, drops, every message delivered, and a p99 of at most 2 s", policy.name, err)
 		}
 	}
 }

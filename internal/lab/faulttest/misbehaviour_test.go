@@ -226,11 +226,22 @@ func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...str
 	m.t.Logf("the slowest message took %v", maxLatency.Round(time.Millisecond))
 }
 
+// With shortcuts, few messages pass through the peer, and each misbehaviour would take about a minute.
 func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
 	t.Parallel()
-	limits := []string{"shortcut.max_entries=0"} // or few messages would pass through the peer
+	testMisbehavingPeer(t, []string{"shortcut.max_entries=0"}, len(misbehaviours))
+}
+
+func TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits(t *testing.T) {
+	t.Parallel()
+	const joiningCount = 5 // the first misbehaviours, which need no message to pass through the peer
+	testMisbehavingPeer(t, nil, joiningCount)
+}
+
+func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) {
+	t.Helper()
 	result := scenario{hostedShare: 0.9, limits: limits, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
-		for index, misbehaviour := range misbehaviours {
+		for index, misbehaviour := range misbehaviours[:misbehaviourCount] {
 			t.Log(misbehaviour.name)
 			peer := m.newTestPeer(uint32(index))
 			misbehaviour.applyTo(peer)
