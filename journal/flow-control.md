@@ -37,7 +37,7 @@ Three seeds each, with both designs on the same transport, shortly before `b2fcb
 So the smaller design is about as fast, sends fewer copies, and is a second slower on a healthy backlog.
 
 Two later changes elsewhere moved these figures. With the transport's delay-based window (`574f229`), the link to a replica falls to its
-minimum on a saturated machine, commits lag by 5 s, and the overload plan's tail grew from 3 to 12 s. With learned routes (`6b64c50`), the paused hot
+minimum on a saturated machine, commits lag by 5 s, and the overload plan's tail grew from 3 to 12 s ([later found](restored-flow-tests.md#the-drain-after-overload) to have other causes). With learned routes (`6b64c50`), the paused hot
 recipient's p99 doubled. I presume that more direct links share fewer datagrams, which is all that this plan limits.
 
 ## What each part gains
@@ -130,22 +130,14 @@ Simulated: 300 relays, a tenth killed at the start, 49,268 messages in 50 s, and
 | **Audits by probe** | 9,994 | 2,160 | 74,025 | 283; 623 |
 
 About 35,000 of those transits are first attempts (calculated). The cost: behind a relay that lies about a few destinations, while other reports are true, a message can now wait for 16 s
-or more instead of 2 s, and can fail if only a deflected path leads around that relay.
+or more instead of 2 s, and can fail if only a deflected path leads around that relay. [false-absence.md](false-absence.md) limits that.
 
 The worst window after a healed partition also rose from 0.9 to 1.1 s to 1.1 to 4.0 s: a message that meets the unmerged ring now waits for its hint. A longer plan, of 100 s with an epoch change and six silent
 hubs, showed no such cost. Its transits fell from 480,823 to 232,018, with a p99 of 324 ms both times and a worst window of 500 and 492 ms.
 
 ## Unit tests that changed
 
-These tests of `2d12b00` fail on the new design in their old form. Each describes a real change of behaviour.
-
-| Test | Why | Now |
-|---|---|---|
-| `TestLostWindowIsResentAfterOneTimeout` | It dropped the first 2,000 requests, but a flow now has about 880 in flight at first. | A lost burst of 500 has the old limit of 700 ms. Of 2,000, only 820 have arrived by then, so a second test gives them 800 ms. That is weaker than before. |
-| `TestNewMessagePrecedesTheBacklogOnTheShortestPath` | A hint releases one probe, the new message, instead of it and the backlog's first. | The new message has the same limit. The backlog's first comes one round trip later. |
-| `TestBacklogStopsGrowingOnceItQueues` | The window starts at one request, so the old timing froze it at 2 instead of 8. | The queue starts three round trips later; same bounds. |
-| `TestCongestionSlowsTheBacklogButNotANewMessage` | Congestion allows one request in each round trip instead of a rate. That is 600 in 20 s at 25 ms, where the pacer sent under 150. | The same bounds at 200 ms. On short paths a congested relay is less throttled than before. |
-| `TestStandingQueuesOfSeveralRecipientsRefuseNoOtherConversation`, `TestSendsOfALongPauseCauseNoRefusalAtFirst` | They used congestion to end a burst at once. | They wait for the burst's second, or five, to pass. |
+Six tests of `2d12b00` failed on the new design, and were at first weakened or retimed. [restored-flow-tests.md](restored-flow-tests.md) says how each was restored.
 
 Deleted with their mechanisms: the tests of commit delays, the hot recipient detector, the pacer, the preference for cached keys, the halving of limits, the limit on stalled messages during congestion, and the
 hot account's exclusion from inline agreements.
