@@ -35,3 +35,14 @@ In the simulator's thin tables, a relay that reports everything as absent made n
 
 Paths are random, so this is no proof. [dropping-relays.md](dropping-relays.md) found pairs with almost no honest path, which took ten attempts. With many offline
 recipients, and before any lie is found, such a pair gets six and can still fail.
+
+## The worst window after a healed partition
+
+`e0be439` was thought to have raised it from about 1 s to 4 s. But auditing every report reaches 4 s too, and two cheap changes gain less than the seeds differ. Nothing was changed. Four simulated seeds each:
+
+| Variant | Worst window, s |
+|---|---|
+| As it is | 1.0, 1.1, 1.1, 1.9; an earlier build had one seed at 3.3 |
+| Every report is audited | 1.0, 1.1, 2.6, 4.1 |
+| A return probes young outages after 250 ms | 1.0, 1.0, 1.1, 1.4 |
+| A return doubles the audited share | 1.0, 1.1, 1.1, 1.7 |
