@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 		newWhoamiCommand(), newDeviceCommand(), newPreferencesCommand(), newLeaveCommand())
 	addRoleCommands(root, "a relay's operator",
 		append(relay.NewCommands(), newInitCommand(), newAccountCommand(), newStatusCommand(), newPeersCommand(),
-			newRebalanceCommand(), newConfirmFirstStartCommand(), newAcceptDataLossCommand())...)
+			newRebalanceCommand(), newRetireCommand(), newConfirmFirstStartCommand(), newAcceptDataLossCommand())...)
 	addRoleCommands(root, "the graph's publishers", newNetworkCommand(), newGraphCommand(), newEpochCommand(), newEmbedCommand())
 	addRoleCommands(root, "developers", newClusterCommand())
 	return root

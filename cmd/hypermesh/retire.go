@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/atomicfile"
+)
+
+const (
+	importPollInterval = time.Second
+	maxListedAccounts  = 100
+)
+
+type retireOptions struct {
+	move            client.Move
+	outputDirectory string
+	importTimeout   time.Duration
+}
+
+type retirement struct {
+	MovedAccounts int `json:"moved_accounts"`
+}
+
+func newRetireCommand() *cobra.Command {
+	var options retireOptions
+	command := &cobra.Command{
+		Use:   "retire [--to RELAY --out DIRECTORY]",
+		Short: "Move all accounts away, and confirm that the relay can stop for good",
+		Long: `Succeed only if the relay hosts no account, so that it can be stopped for good.
+
+With --to and --out, first export every account to a file in that directory, wait until another relay
+answers for it, and only then delete it here. Import the files on the new relay within 4 minutes:
+messages to the accounts wait that long, and then fail. An interrupted run can be repeated.`,
+		Example: `  hypermesh retire   # lists the accounts that are still hosted
+  hypermesh retire --to 3712f9aef5c7bee5 --out exports
+  for file in exports/*.export; do hypermesh account import "$file"; done   # meanwhile, on relay 3712f9aef5c7bee5`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.move.To, "to", "", "`ID` of the relay that will import the accounts, as its \"status\" shows it")
+	flags.StringVar(&options.outputDirectory, "out", "", "`directory` for the export files")
+	flags.BoolVar(&options.move.Redirect, "redirect", false, "replace the destination of all earlier exports, which must never be imported")
+	flags.DurationVar(&options.importTimeout, "timeout", 10*time.Minute, "how long to wait for the imports")
+	command.MarkFlagsRequiredTogether("to", "out")
+	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (retirement, error) {
+		return retireRelay(ctx, admin, options, command.ErrOrStderr())
+	}, func(output io.Writer, result retirement) {
+		if result.MovedAccounts > 0 {
+			fmt.Fprintf(output, "Accounts moved: %d. The export files hold private keys: delete every copy once it is imported.\n", result.MovedAccounts)
+		}
+		fmt.Fprintln(output, "This relay hosts no account. It is safe to stop it, and then to delete its directories.")
+	})
+	return command
+}
+
+func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions, messages io.Writer) (retirement, error) {
+	// Until a relay has recovered its log, the list can lack the accounts that are newer than a restored backup.
+	status, err := admin.GetStatus(ctx)
+	if err != nil {
+		return retirement{}, err
+	}
+	if !status.Ready {
+		return retirement{}, fmt.Errorf("the relay is not ready, so its list of accounts may be incomplete: %s", strings.Join(status.Problems, " "))
+	}
+	accounts, err := admin.ListAccounts(ctx)
+	if err != nil || len(accounts) == 0 {
+		return retirement{}, err
+	}
+	if options.move.To == "" {
+		return retirement{}, fmt.Errorf("the relay still hosts %s; pass --to and --out to move them", formatHandles(accounts))
+	}
+	if abbreviateID(strings.ToLower(options.move.To)) == abbreviateID(status.RelayID) {
+		return retirement{}, fmt.Errorf("--to is %s, which is this relay; expected another relay's ID", options.move.To)
+	}
+	if err := exportAccounts(ctx, admin, accounts, options, messages); err != nil {
+		return retirement{}, err
+	}
+	fmt.Fprintf(messages, "The accounts are offline. Copy the files in %s securely to relay %s, and run \"hypermesh account import FILE\" there for each. Waiting...\n",
+		options.outputDirectory, abbreviateID(options.move.To))
+	return retirement{MovedAccounts: len(accounts)}, discardImportedAccounts(ctx, admin, options.importTimeout)
+}
+
+// exportAccounts names each file by the account's ID, because a handle need not be a valid file name.
+func exportAccounts(ctx context.Context, admin *client.Admin, accounts []client.HostedAccount, options retireOptions, messages io.Writer) error {
+	if err := os.MkdirAll(options.outputDirectory, 0o700); err != nil {
+		return err
+	}
+	for _, account := range accounts {
+		err := atomicfile.Write(filepath.Join(options.outputDirectory, account.ID+".export"), 0o600, func(file *os.File) error {
+			return admin.ExportAccount(ctx, account.ID, options.move, file)
+		})
+		switch {
+		case account.State == client.AccountRetired && isConflict(err): // it was exported to another destination earlier
+			fmt.Fprintf(messages, "Skipped account %q: %v\n", account.Account, err)
+		case err != nil:
+			return fmt.Errorf("exporting account %q: %w", account.Account, err)
+		}
+	}
+	return nil
+}
+
+// discardImportedAccounts returns nil once the relay hosts no account. The relay refuses to discard
+// an account that is not exported, or for which no other relay answers.
+func discardImportedAccounts(ctx context.Context, admin *client.Admin, timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	for {
+		accounts, err := admin.ListAccounts(ctx)
+		if err != nil || len(accounts) == 0 {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("after %s, no other relay answers for %s; import the files and repeat this command. "+
+				"No relay answers for an account that is not enrolled yet: after its import, run \"hypermesh account discard --force\"", timeout, formatHandles(accounts))
+		}
+		for _, account := range accounts {
+			err := admin.DiscardAccount(ctx, account.ID, false)
+			if err != nil && !isConflict(err) {
+				return fmt.Errorf("discarding account %q: %w", account.Account, err)
+			}
+			if time.Now().After(deadline) {
+				break
+			}
+		}
+		time.Sleep(importPollInterval)
+	}
+}
+
+func isConflict(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	return isRefusal && refusal.Code == client.CodeConflict
+}
+
+func formatHandles(accounts []client.HostedAccount) string {
+	var handles []string
+	for _, account := range accounts[:min(len(accounts), maxListedAccounts)] {
+		handles = append(handles, fmt.Sprintf("%q", account.Account))
+	}
+	if len(accounts) > maxListedAccounts {
+		handles = append(handles, fmt.Sprintf("and %d more", len(accounts)-maxListedAccounts))
+	}
+	return strings.Join(handles, ", ")
+}
