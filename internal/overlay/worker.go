@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// signatureBatchDelay collects signatures for one job, since starting one costs about as much as a check.
-	signatureBatchDelay = 50 * time.Millisecond
-	maxQueuedSignatures = 4096
+	// signatureBatchInterval collects signatures for one job, since starting one costs about as much as a
+	// check. A signature after a longer pause starts at once, which saves a quiet relay a timer's wake-up.
+	signatureBatchInterval = 50 * time.Millisecond
+	maxQueuedSignatures    = 4096
 	// maxSignatureBatch bounds the results that one input applies.
 	maxSignatureBatch = 256
 )
@@ -24,7 +25,8 @@ type signatureWorker struct {
 	offload func(work func(), done func(now clock.Instant))
 
 	queue     deque.Deque[signatureJob]
-	startAt   clock.Instant
+	startAt   clock.Instant // of the next job
+	startedAt clock.Instant // of the latest job
 	isRunning bool
 }
 
@@ -35,7 +37,8 @@ func (w *signatureWorker) isFull() bool { return w.queue.Len() == maxQueuedSigna
 
 func (w *signatureWorker) queueJob(job signatureJob) {
 	if w.queue.Len() == 0 {
-		w.startAt = w.startTimer(signatureBatchDelay)
+		w.startAt = max(w.now, w.startedAt.Add(signatureBatchInterval))
+		w.wakeAt(w.startAt)
 	}
 	if !w.isFull() {
 		w.queue.PushBack(job)
@@ -80,7 +83,7 @@ func (w *signatureWorker) advance() {
 	for index := range batch {
 		batch[index] = w.queue.PopFront()
 	}
-	w.isRunning = true
+	w.isRunning, w.startedAt = true, w.now
 	w.offload(func() {
 		for _, job := range batch {
 			job.work()
