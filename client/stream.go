@@ -70,7 +70,11 @@ func (a *Account) newEventStreamRequest(types []EventType) request {
 	return r
 }
 
-// Subscribe adds accounts to the stream, up to 262,144 for each shard of the relay. A failure arrives as an EventError.
+// MaxSubscriptions bounds the subscriptions of one event stream in each shard of the relay. A client
+// that opens one stream for every MaxSubscriptions accounts need not know the number of shards.
+const MaxSubscriptions = 1 << 18
+
+// Subscribe adds accounts to the stream, up to MaxSubscriptions for each shard of the relay. A failure arrives as an EventError.
 func (s *EventStream) Subscribe(cursors ...AccountCursor) error {
 	return s.sendCommands(OperationSubscribe, cursors)
 }

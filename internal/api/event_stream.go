@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// maxSubscriptions bounds the subscriptions of a stream in each shard.
-	maxSubscriptions = 1 << 18
 	// maxUnreadFailures bounds the queue entries of a feed that are not live subscriptions.
 	maxUnreadFailures        = 256
 	readAheadBatchesPerShard = 2
@@ -249,8 +247,8 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 	switch {
 	case command.Operation == client.OperationSubscribe:
 		session, err := service.Authenticate(command.Account, command.tokenHash)
-		if err == nil && existing == nil && len(f.subscriptions) >= maxSubscriptions {
-			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", maxSubscriptions)
+		if err == nil && existing == nil && len(f.subscriptions) >= client.MaxSubscriptions {
+			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", client.MaxSubscriptions)
 		}
 		f.endLocked(existing)
 		switch {

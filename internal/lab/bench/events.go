@@ -31,7 +31,7 @@ type subscription struct {
 	eventCount int
 }
 
-// eventReader follows the events of all the accounts of one relay, across its restarts.
+// eventReader follows the events of some accounts of one relay on one stream, across its restarts.
 type eventReader struct {
 	relay    *relayClient
 	byHandle map[string]*subscription
@@ -41,11 +41,18 @@ type eventReader struct {
 	unsubscribed []*subscription
 }
 
-func startEventReader(ctx context.Context, relay *relayClient) {
+// startEventReaders starts as many readers as the relay's limit on subscriptions requires with one shard.
+func startEventReaders(ctx context.Context, relay *relayClient) {
+	for accounts := range slices.Chunk(relay.accounts, client.MaxSubscriptions) {
+		startEventReader(ctx, relay, accounts)
+	}
+}
+
+func startEventReader(ctx context.Context, relay *relayClient, accounts []workload.Account) {
 	r := relay.run
-	reader := &eventReader{relay: relay, byHandle: make(map[string]*subscription, len(relay.accounts))}
+	reader := &eventReader{relay: relay, byHandle: make(map[string]*subscription, len(accounts))}
 	r.record(func(recorder *history.Recorder, _ time.Duration) {
-		for _, account := range relay.accounts {
+		for _, account := range accounts {
 			reader.byHandle[r.load.Handles[account]] = &subscription{account: account, cursor: recorder.GetCursor(account)}
 		}
 	})
@@ -189,6 +196,9 @@ func (e *eventReader) handleError(event *client.Event, s *subscription) {
 	s.hasEnded, e.unsubscribed = true, append(e.unsubscribed, s)
 	if code := client.Code(cause); s.cursor != "" && (code == client.CodeCursorExpired || code == client.CodeInvalid) {
 		e.relay.run.monitor.addProblem(fmt.Errorf("relay %d refused the cursor that it gave to account %q: %w", e.relay.Index, event.Account, event.Error))
+	}
+	if client.Code(cause) == client.CodeTooLarge { // the checker would count the unread messages as lost
+		e.relay.run.monitor.addProblem(fmt.Errorf("relay %d refused the subscription of account %q: %w", e.relay.Index, event.Account, event.Error))
 	}
 }
 

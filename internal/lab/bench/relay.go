@@ -66,7 +66,7 @@ func (c *relayClient) connect(ctx context.Context) {
 		c.phones = startPhones(ctx, c)
 		return
 	}
-	startEventReader(ctx, c)
+	startEventReaders(ctx, c)
 	if !c.run.options.SingleSends {
 		c.stream = startStreamSubmitter(ctx, c)
 	}
