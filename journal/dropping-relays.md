@@ -64,3 +64,12 @@ took over 5 s, and none over 15 s. Before, the slowest took 49 s, and 138 failed
 | Each relay scores its next hops by the responses that return | Only the origin can authenticate a response. At full size a relay also uses a given peer only every few minutes, too rarely to learn. |
 | The origin traces the path and excludes its relays | A trace is not authenticated, and exclusion does nothing for cause 3. |
 | Signed acknowledgements of each hop, to name the dropper | A signature for every hop of every message. |
+
+## After the overlay's rewrite
+
+The dropping relay of `TestDroppingRelayIsRoutedAround` is now on few paths: 14 to 49 drops instead of 140 to 200. With shortcuts on, "one in ten"
+dropped nothing, and the test failed its own check that the fault had occurred. The relay now always drops its first message; workload, seed and limits are unchanged.
+
+Giving it nine times the accounts of the others instead of three, 28% of the ring, restores 200 to 400 drops. That is a harsher fault than the test had.
+Every message was then delivered in all 18 cases, but false queue reports without shortcuts gave a p99 of 2,048 ms against the limit of 2 s, and
+the slowest message of any case took 77 s. That variant is not committed, and its tail is not fixed.

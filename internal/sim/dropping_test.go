@@ -47,11 +47,17 @@ type droppingHandler struct {
 	dropCount int
 }
 
+// selectMessage draws whether to drop a message. A policy that drops any also drops the first, because
+// so few pass through the relay that a share of 0.1 can select none.
+func (h *droppingHandler) selectMessage() bool {
+	return h.random.Float64() < h.messageShare || h.messageShare > 0 && h.dropCount == 0
+}
+
 func (h *droppingHandler) HandleFrame(now clock.Instant, source link.Peer, frame []byte) {
 	switch {
 	case forwardtest.IsReceipt(frame) && h.random.Float64() < h.receiptShare:
 		h.dropCount++
-	case forwardtest.IsMessage(frame) && h.random.Float64() < h.messageShare:
+	case forwardtest.IsMessage(frame) && h.selectMessage():
 		if h.dropCount++; h.sendsReport {
 			h.links.Send(now, source, forwardtest.ParseRequest(frame).BuildResponse(h.reportedFailure, nil))
 		}
