@@ -143,6 +143,63 @@ Faster join rounds (`ee8ef50`) explain the first column. Healing is worse than t
 machines of the cut-off site, presumably its large relays, while machines are half idle. About 1,000 link congestion events fall in the first 10 s of the first two runs. In the second, commits also
 timed out. It did not reproduce with 400 real or 800 simulated relays. `large-relay-healing.md` has the cause.
 
+Runs 1 to 16 are of version 0.1. The runs below follow the redesign for large relays. Their figures are in `docs/performance.md`.
+
+## 17. A rehearsal in mid-redesign
+
+`b9dc6b6`, 320 relays on four machines of 4 cores, with a power loss that the schedule did not announce. It checked the scripts only: no violation among
+446,675 saved messages, and p99 infinite because of that outage. It did show that the machines are clones with equal machine IDs and one equal
+interface address, which the detection of a shared machine has to survive.
+
+## 18. The 1,000 largest relays at `3713c1a`: collapse
+
+40 machines. The rehearsal on one machine had found 2,383 duplicates, which were the load generator's own second subscription after a shard refused the first
+while it recovered. Subscriptions now wait for their shard.
+
+On the real machines, relay 0 never recovered from its 30 s pause, and I stopped the run at about 200 s, so it has no summary. 90 s after the resume its seven shards were
+85% busy, had 200 to 300 of 1,018 peers, opened no link in 10 s, and saved no send. One other machine lost 40 to 60% of its CPU to its host and fell behind before any fault.
+Every layer had a part in it:
+
+| Layer | Defect | Entry |
+|---|---|---|
+| Driver | A step drained the whole inbox, for up to 4 s, so the API and workers got one turn for each | `inbox-fairness.md` |
+| Transport | Workers took 32 handshakes for each step, so the queue outgrew the handshake's timeout | `handshake-workers.md` |
+| Overlay | Peers retried every unsettled slot every 250 ms, each with a lookup that ended at relay 0 | `overlay-exchanges.md` |
+| Flow control | Each late answer started eight probes | `flow-control.md` |
+| Replication | The owner's overload was taken for its replicas' failure: 96 recruitments | `replication-by-capacity.md` |
+| API | Refusing a backlog needed the shard, and ran at a tenth of the arrival rate | `api-shards.md` |
+
+Wrong guess: that a pause which heals in 7 s at a low rate on fast cores would heal at the real load. The shards were 60% busy before the fault.
+
+## 19. 2,560 relays with the full-size hot recipient, at `94e16b9`
+
+16 machines, at 1.7 times the full-size load for each. No violation among 2,643,633. The hot relay got 0.27 cores beside 159 others and fell 150 s behind from the start;
+it drained 33,000 messages/s once its machine was idle. Earlier runs had hidden that with a higher priority. It now gets a machine of its own instead.
+Half of all packets were probes for offline recipients, which `false-absence.md` cuts. One machine had up to 460 needless failovers in 10 s.
+
+## 20. The 1,000 largest relays at `e2d790a`
+
+44 machines, eight of them dedicated, so it is not the same test as run 18, whose largest relays shared machines. No collapse, no failed message, and a p99 of 201 ms before the faults.
+On version 0.1 this schedule had an infinite p99 before any fault and 107,239 failed messages. The faults still miss their targets. The load generator has one send stream for each relay,
+so after a pause it offers 450,000 overdue sends at once, and new sends are refused behind them for 17 s.
+
+## 21. Full size, at `de8828d`: late notices
+
+251 machines, started as 126 and then 125. Each generated the workload itself in about a minute, with identical bytes; copying it to 40 machines had taken 110 s.
+Until second 300 this was the best full-size run: p99 270 and 291 ms, through the epoch's spread and three power losses, with no relay favoured.
+The hot relay used 0.4 cores.
+
+At second 300 the epoch activated and the hubs paused. Machines 21, 229, 164 and 250 then reached a p99 of 161, 85, 64 and 28 s over the whole run. Machine 21 had no idle core from
+305 to 490 s, 70 s past the end of the load, and its host took 0.7 cores. 176 of its failure notices came late, which breaks P1.
+Run 13 survived the same moment with 680 ms, so this is a regression. My guess is the hot account's ring neighbours, where 36,000 senders' first attempts, retries and watches end;
+run 19 had as many messages from 2,300 senders and did not show it. I did not identify those relays, and there was no budget for another run.
+The 300,000/s minute began before those machines had recovered, so it does not show what the mesh can carry. Its median was 119 ms.
+
+CPU a message was 5,184 µs over the five minutes, against 4,528 in run 13, on other machines and another day. Two bootstrap relays were still joining after 100 s.
+The fetch left out machine 21, and a second one got it.
+
+Not in this run: the tunnels for relays behind NAT, the later changes to acknowledgements and to the relay window (`restored-flow-tests.md`), and `false-entries.md`.
+
 ## Next
 
-Repeat run 16 with that fix, and run 13 with the longer retry timeouts.
+Reproduce the saturation of run 21 with tens of thousands of senders and a silent hot account, and log which relays are its neighbours. Then repeat it, and run Zipf placement at full size.
