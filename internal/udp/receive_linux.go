@@ -48,6 +48,9 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 			return errno != unix.EAGAIN
 		}
 		hasMore = count == receiveBatchSize
+		if hasMore {
+			wakeMonitorThread()
+		}
 		handle(receiver.splitMessages(count), hasMore)
 		receiver.prepareHeaders(count)
 		return hasMore
@@ -59,6 +62,11 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 	}
 	return err
 }
+
+// wakeMonitorThread makes an ordinary system call. While the socket has a backlog, Receive never blocks
+// and its other calls are raw. On one processor, only the runtime's monitor thread then polls the other
+// descriptors and preempts it, and that thread sleeps for up to a minute once the process has been idle.
+func wakeMonitorThread() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 func (r *batchReceiver) getBuffer(index int) []byte {
 	return r.memory[index*maxCoalescedSize:][:maxCoalescedSize]
