@@ -15,6 +15,8 @@ const (
 	accountQuantum = 32
 	// maxPageBytes ends a batch early when its bodies are large. One body can exceed it.
 	maxPageBytes = 96 << 10
+	// maxLoadsPerBatch bounds the disk reads that precede the write of a batch.
+	maxLoadsPerBatch = 64
 	// A feed with manySubscriptions reads largeBatchFactor times more in one batch, for the reason
 	// of maxCallsPerStep. Its memory is then still small beside that of the subscriptions.
 	manySubscriptions = 1024
@@ -69,11 +71,18 @@ type eventRun struct {
 	failure    error
 }
 
+// pendingLoad is the disk read that a subscription needs before its next event.
+type pendingLoad struct {
+	source *subscription
+	run    func()
+}
+
 // eventBatch holds the events of one read, and their encoded form. A client has one only during a write.
 type eventBatch struct {
 	page    message.Page
 	runs    []eventRun
-	output  []byte // empty while the batch is in the pool
+	loads   []pendingLoad // empty outside readBatch
+	output  []byte        // empty while the batch is in the pool
 	isLarge bool
 }
 
@@ -161,14 +170,15 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 	f.batch, f.limit, f.byteLimit = batch, min(limit, factor*maxBatchSize), factor*maxPageBytes
 	f.shard.Query(f.fillBatch)
 	f.batch = nil
-	if batch.page.Load != nil {
-		batch.page.Load() // for the next batch, which fillBatchLocked has announced
+	for _, load := range batch.loads {
+		load.run() // for the next batch, which fillBatchLocked has announced
 	}
+	batch.loads = nil
 }
 
 // countFreeEvents returns the number of events that the batch can take even if each has the largest body.
 func (f *feed) countFreeEvents() int {
-	if f.batch.page.Load != nil {
+	if len(f.batch.loads) == maxLoadsPerBatch {
 		return 0
 	}
 	freeBytes := f.byteLimit - len(f.batch.page.Buffer)
@@ -187,6 +197,9 @@ func (f *feed) fillBatchLocked(service message.Service) {
 			f.readRunLocked(service, source)
 		}
 	}
+	for _, load := range f.batch.loads {
+		f.enqueueLocked(load.source)
+	}
 	if f.queue.Len() > 0 {
 		f.notify()
 	}
@@ -196,6 +209,7 @@ func (f *feed) fillBatchLocked(service message.Service) {
 	}
 }
 
+// readRunLocked ends a run at an event that is on the disk. The batch continues with other accounts.
 func (f *feed) readRunLocked(service message.Service, source *subscription) {
 	page := &f.batch.page
 	start, hasMore := len(page.Events), true
@@ -211,7 +225,11 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 			f.enqueueLocked(source)
 			break
 		}
-		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit || page.Load != nil
+		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit
+		if page.Load != nil {
+			f.batch.loads = append(f.batch.loads, pendingLoad{source, page.Load})
+			page.Load, hasMore = nil, false
+		}
 	}
 	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
 	if source.failure != nil {

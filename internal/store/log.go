@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -45,9 +46,9 @@ type Log struct {
 	err     error
 
 	start, synced, end Position
-	tail               ring     // ends at end; starts at or before synced
-	cache              window   // the last range that was read from the disk
-	lastLoad           Position // see FindLoad
+	tail               ring          // ends at end; starts at or before synced
+	cache              window        // the last range that was read from the disk
+	lastLoad           atomic.Uint64 // the position of the load that ran last; see FindLoad
 
 	writer    writer
 	allocator allocator

@@ -48,10 +48,10 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	return record, nil
 }
 
-// FindLoad is disk.File.FindLoad for Read(position). It returns nil if it is asked the same again, so
+// FindLoad is disk.File.FindLoad for Read(position). It returns nil for the position whose load ran last, so
 // that a caller makes progress even if the load fails.
 func (l *Log) FindLoad(position Position) (load func()) {
-	if position >= l.tail.start || position == l.lastLoad || len(l.cache.getBytesFrom(position)) >= disk.BlockSize {
+	if position >= l.tail.start || uint64(position) == l.lastLoad.Load() || len(l.cache.getBytesFrom(position)) >= disk.BlockSize {
 		return nil
 	}
 	segment := l.findSegment(position)
@@ -59,11 +59,14 @@ func (l *Log) FindLoad(position Position) (load func()) {
 		return nil
 	}
 	size := min(readAheadSize, min(l.tail.start, segment.getEnd())-position)
-	load = segment.file.FindLoad(int64(position-segment.start), int(size))
-	if load != nil {
-		l.lastLoad = position
+	loadFile := segment.file.FindLoad(int64(position-segment.start), int(size))
+	if loadFile == nil {
+		return nil
 	}
-	return load
+	return func() {
+		loadFile()
+		l.lastLoad.Store(uint64(position))
+	}
 }
 
 // ReadBatch appends to buffer at most MaxEntrySize bytes of whole entries in [from, to), and at

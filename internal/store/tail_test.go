@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
 )
 
 func TestRecentRecordsAreReadFromBoundedMemory(t *testing.T) {
@@ -82,5 +84,26 @@ func TestRecordsAfterATruncationStayOutOfTheWriteInProgress(t *testing.T) {
 		}
 		f.Append(make([]byte, 2000))
 		f.crashAndCheck(f.records, synced)
+	}
+}
+
+// uncachedFile is a file whose loads never reach the page cache.
+type uncachedFile struct{ disk.File }
+
+func (uncachedFile) FindLoad(int64, int) (load func()) { return func() {} }
+
+func TestRecordNeedsALoadUntilOneHasRun(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendAndSync(100, 1000)
+	position := f.records[1].position
+	stored := f.findSegment(position)
+	stored.file = uncachedFile{stored.file}
+	first, second := f.FindLoad(position), f.FindLoad(position)
+	if first == nil || second == nil {
+		t.Fatalf("before any load ran, two calls of FindLoad returned a function: %t and %t, expected both", first != nil, second != nil)
+	}
+	first()
+	if f.FindLoad(position) != nil {
+		t.Error("FindLoad returned a function after the load, expected nil")
 	}
 }
