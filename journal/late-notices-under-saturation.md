@@ -11,7 +11,7 @@ Nothing shows how much they added in that run, and the run was not repeated.
 ## Evidence from the run
 
 Relay 14521, which had late notices, had one step of 16 to 33 s, two of 8 to 16 s and eight of 4 to 8 s. A step holds the mutex, so no timer runs and no
-client reads during one. Of the 16 relays whose status was kept, 13 had a step above 4 s and 4 had one above 16 s. Relay 14521 had no commit timeout.
+client reads during one. Of the 16 relays whose status was kept, 12 had a step above 4 s and 4 had one above 16 s. Relay 14521 had no commit timeout.
 
 The kernel's weights are 110 at niceness 10 and 9,548 at -10, so a relay that shares a core with a busy client thread gets about 1% of it.
 A notice needs at least three turns: the step in progress, the step that expires the message, and the stream's read. Without a commit it needs a fourth.
@@ -48,7 +48,7 @@ monitor thread, and an open stream has a keepalive timer of 15 s. So this cannot
 
 | Suspect | Why not |
 |---|---|
-| Deadlines behind the work budget or retry timers | They share one heap in order of time. A step serves up to 1,024 conversations, and these relays averaged under 300 pending messages. |
+| Deadlines behind the work budget or retry timers | They share one heap in order of time. A step serves up to 1,024 conversations, and these relays averaged 300 pending messages at the peak. |
 | Overtaking is not armed | `appendOutcome` arms it for every `failed` and `delivered` event. A provisional read skips uncommitted `sent` events. |
 | The submission queue | A deadline starts when the message is saved, and outcomes do not pass through the queue. |
 | Pauses | A resume postpones commit timeouts only. The driver's catch-up lasts 500 ms at most. |

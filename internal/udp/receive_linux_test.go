@@ -2,6 +2,7 @@ package udp
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,7 +25,10 @@ func TestSocketThatNeverEmptiesDoesNotStarveATimerOnOneProcessor(t *testing.T) {
 		t.Fatal(err)
 	}
 	var hasBacklogStarted, hasExpired atomic.Bool
+	var senderMutex sync.Mutex
 	sendDatagrams := func(count int) {
+		senderMutex.Lock()
+		defer senderMutex.Unlock()
 		for index := range count {
 			sender.Reserve()
 			sender.Commit(socket.LocalEndpoint(), 1+index) // rising sizes are not coalesced
