@@ -147,3 +147,10 @@ hot account's exclusion from inline agreements.
 `BenchmarkMessage`, changed to 75,000 accounts a side, took 25 µs for both ends at `2d12b00` and 29 µs near `8be3340`, with the profiler on. That is one run each on a busy machine, and the later engine does more. The profile
 is flat: cache misses in the session check (12%), the key cache (8%), the handle index (5%) and the mailboxes, and 8% of ciphers. Flow control and admission are not in its first 80 entries. I estimated 2 to 3% each for
 an open-addressing key cache, a cached key prefix and a cached last channel for each sender, and built none.
+
+## A probe's path is not its destination
+
+Random seed 376 missed the 30 s limit on recovery by 19 ms. The recipient's relay spent 20 s restoring its log and answered every probe with "busy". Each probe takes a new varied
+path, and after the relay was ready two of those in a row found no route. Each cost a whole interval of about 3.5 s, although the probe before them had reached the relay.
+A probe that finds no route directly after a busy reply is now repeated after 250 ms. That happens at most once for each busy reply, so a lying relay can at most double the probes.
+Keeping the path after a busy reply would be simpler, but that reply is not authenticated, and a dropping relay could then hold a sender on its path.

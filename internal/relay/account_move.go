@@ -175,7 +175,7 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	}
 	if described := a.describeAccount(record); !force && described.State == client.AccountRetired && !a.isReachable(ctx, described.Account) {
 		return message.Refuse(message.CodeConflict,
-			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or use force", account)
+			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or repeat this in a few seconds if you just have (force discards it regardless)", account)
 	}
 	return a.removeAccount(ctx, record, (*delivery.Engine).DiscardExport)
 }

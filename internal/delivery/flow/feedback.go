@@ -120,6 +120,10 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	d := f.destination
 	f.failureCount = min(f.failureCount+1, maxBackoffCount)
 	if failure != FailureTimeout {
+		if d.state == StateProbing && d.isBusy() && failure == FailureNoRoute {
+			// The previous probe reached the relay, so this one's varied path is at fault, not the destination.
+			c.advanceProbe(now, d, minProbeInterval)
+		}
 		d.reportedQueuedAt = 0
 	}
 	switch {
