@@ -53,3 +53,10 @@ The machine was shared and its load passed 100 during the last run, so these run
 - The majority vote on a relay's endpoint has no lead behind a symmetric NAT, and "no lead" was read as "nobody has been dialled yet", so such a relay gave up its tunnel.
 - A link's round trip differs by 40 or 80 ms between its paths. Without a reset of the estimator at each change, that would count as queueing delay, near the level at which a relay holds itself congested.
 - The first real test took 35 s to join. Its IPv4 addresses were in a range that counts as private and its IPv6 ones were public, so the filter of endpoints refused half of them.
+
+## A dual-stack relay that joins over IPv6
+
+On 2 cores, 3 of 16 runs of the namespace test left a dual-stack relay in a tunnel "because it has no IPv4 address". Its first links were all IPv6, it took a gateway at once, and from
+then on reached IPv4 peers only through it, so none observed its IPv4 address. A public IPv4 address on an interface now rules that conclusion out.
+In 2 of those 16 runs a message for an IPv6-only relay had not arrived after 35 s, a shorter timeout than the test's; that is not explained.
+After the change, 16 of 16 such runs passed.

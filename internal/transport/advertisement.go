@@ -118,7 +118,12 @@ func (t *Transport) isDialable() bool {
 	return !observed.hasOutboundVote || len(own.local) == 0 || observed.endpoint.Addr().IsLoopback() || slices.Contains(own.local, observed.endpoint)
 }
 
-func (t *Transport) needsTunnel() bool { return !t.isDialable() || t.getDirectEndpoint().Addr().Is6() }
+// needsTunnel does not take an IPv6 endpoint for a lack of IPv4 if the machine has a public IPv4 address:
+// the first peers may all have been reached over IPv6, and inside a tunnel no peer would observe the other.
+func (t *Transport) needsTunnel() bool {
+	isPublicIPv4 := func(local netip.AddrPort) bool { return local.Addr().Is4() && link.GetScope(local) == link.ScopePublic }
+	return !t.isDialable() || t.getDirectEndpoint().Addr().Is6() && (t.own.configured.IsValid() || !slices.ContainsFunc(t.own.local, isPublicIPv4))
+}
 
 func (t *Transport) getDirectEndpoint() netip.AddrPort {
 	if t.own.configured.IsValid() {

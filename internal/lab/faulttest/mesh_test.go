@@ -78,7 +78,8 @@ func (m *mesh) waitForStatus(relays []int, description string, isExpected func(*
 		m.waitUntil(func() error {
 			status, err := m.cluster.Processes[relay].QueryStatus(m.t.Context())
 			if err == nil && !isExpected(&status) {
-				err = fmt.Errorf("relay %d is not %s: epoch %d, replicas %v, problems %q", relay, description, status.Epoch, status.Replicas, status.Problems)
+				err = fmt.Errorf("relay %d is not %s: epoch %d, reached %s, replicas %v, problems %q",
+					relay, description, status.Epoch, status.Reached, status.Replicas, status.Problems)
 			}
 			return err
 		})
