@@ -135,12 +135,13 @@ func (m *Manager) startLoad(now clock.Instant) {
 func (m *Manager) scheduleAdd(now clock.Instant, r *record, loaded *Epoch) {
 	r.epoch, r.busy = loaded, true
 	r.addsAt, r.graceEndsAt = now, now.Add(m.config.Limits.ActivationGrace.Duration)
-	if m.active == nil || r.publishedAt <= m.startedAt || r.adoptedByPeersAt != clock.Never {
+	if m.active == nil || r.publishedAt <= m.startedAt {
 		return // a relay that is catching up is behind its peers already
 	}
 	if spread := min((r.dueAt.Sub(now)-minRelinkTime)/5, maxAddDelay); spread > 0 {
 		r.addsAt, r.graceEndsAt = now.Add(time.Duration(m.random.Int64N(int64(spread)))), r.graceEndsAt.Add(spread)
 	}
+	m.followAdoption(now, r)
 }
 
 func (m *Manager) addDueEpochs(now clock.Instant) {

@@ -79,12 +79,20 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 	m.survey.addAnswer(surveyAnswer{peer, now, theirs.entries}, now.Add(-m.config.Limits.getSurveyLifetime()))
 	for _, r := range m.records {
 		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
-		if r.adoptedByPeersAt != clock.Never {
-			r.activatesAt, r.addsAt = min(r.activatesAt, now), min(r.addsAt, now)
-			r.graceEndsAt = min(r.graceEndsAt, now.Add(m.config.Limits.ActivationGrace.Duration))
-		}
+		m.followAdoption(now, r)
 	}
 	m.updateExpiries(now)
+}
+
+// followAdoption cancels r's remaining delays, except the grace, if most peers use it already.
+// A later survey does not restore them, so the schedule cannot oscillate with the sample of peers.
+func (m *Manager) followAdoption(now clock.Instant, r *record) {
+	if r.adoptedByPeersAt == clock.Never {
+		return
+	}
+	r.activatesAt = min(r.activatesAt, now)
+	r.addsAt = min(r.addsAt, now)
+	r.graceEndsAt = min(r.graceEndsAt, now.Add(m.config.Limits.ActivationGrace.Duration))
 }
 
 func (m *Manager) activateEpoch(now clock.Instant, r *record) {
