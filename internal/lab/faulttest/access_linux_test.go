@@ -44,7 +44,7 @@ func enterNamespace(t *testing.T) bool {
 	if output, err := check.CombinedOutput(); err != nil {
 		t.Skipf("this scenario needs network namespaces, ip and nft: %v: %s", err, output)
 	}
-	command := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-full=", *isFull))...)
+	command := exec.CommandContext(t.Context(), "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-full=", *isFull), fmt.Sprint("-seed=", *scenarioSeed))...)
 	command.Env, command.Stdout, command.Stderr = environment, t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(t, command.Run())
@@ -156,7 +156,11 @@ func (m *mesh) killBusiestGateway(kinds []access) (victim int) {
 // loss of a gateway, and in the full form a time in which idle mappings expire.
 func runAccessScenario(t *testing.T, kinds ...access) {
 	t.Helper()
-	defer runShell(t, "ip -all netns delete; for device in $(ip -o link show type veth | cut -d' ' -f2 | cut -d@ -f1); do ip link delete $device || true; done")
+	t.Parallel()
+	if !enterNamespace(t) {
+		return
+	}
+	runShell(t, internetScript)
 	scenario{
 		relayCount: selectByForm(20, 80),
 		limits:     []string{"transport.max_tunnels=5"}, // or the bootstrap relay would be nearly every gateway
@@ -180,16 +184,18 @@ func runAccessScenario(t *testing.T, kinds ...access) {
 }
 
 func TestRelaysBehindNATWithoutIPv4OrWithoutUDPDeliverEverything(t *testing.T) {
-	t.Parallel()
-	if !enterNamespace(t) {
-		return
-	}
-	runShell(t, internetScript)
 	runAccessScenario(t,
 		dualStack, preservingNAT, publicIPv4, symmetricNAT, ipv6Only, preservingNAT, dualStack, symmetricNAT, publicIPv4, preservingNAT,
 		dualStack, symmetricNAT, publicIPv4, preservingNAT, ipv6Only, symmetricNAT, dualStack, preservingNAT, noUDP, symmetricNAT)
-	if *isFull { // the last run gives the latency to compare with
-		runAccessScenario(t, dualStack, preservingNAT, symmetricNAT, symmetricNAT, publicIPv4, preservingNAT, preservingNAT, symmetricNAT)
-		runAccessScenario(t, dualStack, publicIPv4)
-	}
+}
+
+func TestRelaysMostlyBehindNATDeliverEverything(t *testing.T) {
+	skipUnlessFull(t)
+	runAccessScenario(t, dualStack, preservingNAT, symmetricNAT, symmetricNAT, publicIPv4, preservingNAT, preservingNAT, symmetricNAT)
+}
+
+// TestRelaysWithPublicAddressesDeliverEverything logs the latency to compare the other scenarios with.
+func TestRelaysWithPublicAddressesDeliverEverything(t *testing.T) {
+	skipUnlessFull(t)
+	runAccessScenario(t, dualStack, publicIPv4)
 }

@@ -21,6 +21,7 @@ import (
 var (
 	isFull         = flag.Bool("full", false, "run the full-length form of each scenario")
 	fullRelayCount = flag.Int("relays", 32, "number of relays in the full form; at least 12")
+	scenarioSeed   = flag.Uint64("seed", 1, "seed of the graph, the placement and the traffic")
 )
 
 // TestMain lets the test binary act as the relays' executable.
@@ -125,12 +126,12 @@ func (s scenario) runScript(t *testing.T, script func(*mesh)) *bench.Result {
 
 func (s scenario) generateMesh(t *testing.T) *mesh {
 	relayCount := cmp.Or(s.relayCount, max(12, selectByForm(0, *fullRelayCount)))
-	traffic := workload.NewScenario(1, relayCount, s.phases...)
+	traffic := workload.NewScenario(*scenarioSeed, relayCount, s.phases...)
 	traffic.HostedShare, traffic.HotShare = cmp.Or(s.hostedShare, 1), cmp.Or(s.hotShare, traffic.HotShare)
 	if s.phases == nil {
 		traffic.Phases = []workload.Phase{{Rate: selectByForm(80.0, 300.0), Duration: maxTraceDuration}}
 	}
-	follows := generateGraph(t, int(float64(accountsPerRelay*relayCount)/traffic.HostedShare), 1)
+	follows := generateGraph(t, int(float64(accountsPerRelay*relayCount)/traffic.HostedShare), *scenarioSeed)
 	snapshot, err := follows.BuildSnapshot(false)
 	requireNoError(t, err)
 	load, err := traffic.Generate(snapshot, workload.Shard{})
