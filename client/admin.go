@@ -82,9 +82,16 @@ func (a *Admin) RotateKey(ctx context.Context, account string) (Enrolment, error
 	return callJSON[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
 }
 
-// CreateToken returns a new token of an account.
+// CreateToken returns a new restricted token of an account.
 func (a *Admin) CreateToken(ctx context.Context, account string) (Token, error) {
 	return callJSON[Token](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/tokens"), nil)
+}
+
+// CreateUnrestrictedToken returns a new token that can also manage the account's other tokens and export its key.
+func (a *Admin) CreateUnrestrictedToken(ctx context.Context, account string) (Token, error) {
+	request := a.newAccountRequest(http.MethodPost, account, "/tokens")
+	request.query = url.Values{"unrestricted": {"true"}}
+	return callJSON[Token](ctx, a.client, request, nil)
 }
 
 // ListTokens returns the IDs of an account's tokens.

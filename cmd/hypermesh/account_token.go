@@ -15,17 +15,7 @@ import (
 
 func newTokenCommand(connection *connectionFlags) *cobra.Command {
 	command := newCommandGroup("token", "Manage an account's bearer tokens")
-	command.AddCommand(&cobra.Command{
-		Use:   "create HANDLE",
-		Short: "Create a token, for example for another device",
-		Long: `Create a token. Each token has its own position in the account's events, and the relay keeps an
-event until every token has acknowledged it, so revoke the tokens that are no longer used.`,
-		Example: "  export HYPERMESH_TOKEN=$(hypermesh account token create carol)",
-		Args:    cobra.ExactArgs(1),
-		RunE: runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.Token, error) {
-			return admin.CreateToken(ctx, arguments[0])
-		}, func(output io.Writer, token client.Token) { fmt.Fprintln(output, cli.EscapeText(token.Token)) }),
-	}, &cobra.Command{
+	command.AddCommand(newTokenCreateCommand(connection), &cobra.Command{
 		Use:     "list HANDLE",
 		Short:   "List the IDs of an account's tokens",
 		Example: "  hypermesh account token list carol\n  printf %s \"$HYPERMESH_TOKEN\" | sha256sum | cut -c-16   # the ID of a token",
@@ -40,6 +30,25 @@ event until every token has acknowledged it, so revoke the tokens that are no lo
 			fmt.Fprintln(output, "revoked", token.ID)
 		}),
 	})
+	return command
+}
+
+func newTokenCreateCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create HANDLE",
+		Short: "Create a token, for example for another device",
+		Long: `Create a token. Each token has its own position in the account's events, and the relay keeps an
+event until every token has acknowledged it, so revoke the tokens that are no longer used.`,
+		Example: "  export HYPERMESH_TOKEN=$(hypermesh account token create carol)",
+		Args:    cobra.ExactArgs(1),
+	}
+	isUnrestricted := command.Flags().Bool("unrestricted", false, unrestrictedFlagUsage)
+	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.Token, error) {
+		if *isUnrestricted {
+			return admin.CreateUnrestrictedToken(ctx, arguments[0])
+		}
+		return admin.CreateToken(ctx, arguments[0])
+	}, func(output io.Writer, token client.Token) { fmt.Fprintln(output, cli.EscapeText(token.Token)) })
 	return command
 }
 

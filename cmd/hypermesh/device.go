@@ -11,6 +11,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 )
 
+const unrestrictedFlagUsage = "let the token manage the other tokens and export the account's key"
+
 func newDeviceCommand() *cobra.Command {
 	command := newCommandGroup("device", "Manage your account's tokens, one for each device")
 	connection := addConnectionFlags(command)
@@ -50,7 +52,7 @@ func newDeviceCreateCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  hypermesh device create carol phone",
 		Args:    cobra.ExactArgs(2),
 	}
-	isUnrestricted := command.Flags().Bool("unrestricted", false, "let the token manage the other tokens and export the account's key")
+	isUnrestricted := command.Flags().Bool("unrestricted", false, unrestrictedFlagUsage)
 	command.RunE = runOwnerCall(connection, func(ctx context.Context, account *client.Account, arguments []string) (client.Device, error) {
 		return account.CreateDevice(ctx, client.NewDevice{Name: arguments[1], Unrestricted: *isUnrestricted})
 	}, func(output io.Writer, device client.Device) { fmt.Fprintln(output, cli.EscapeText(device.Token)) })

@@ -21,6 +21,7 @@ type Administration interface {
 	GetRestriction(ctx context.Context, account string) (client.Restriction, error)
 	SetRestriction(ctx context.Context, account string, restriction client.Restriction) error
 	CreateToken(ctx context.Context, account string) (client.Token, error)
+	CreateUnrestrictedToken(ctx context.Context, account string) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
 	RevokeToken(ctx context.Context, account, tokenID string) error
 	ExportAccount(ctx context.Context, account string, move client.Move, output io.Writer) error
@@ -47,7 +48,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodPost, accountPath + "/delete", h.deleteAccount},
 		{http.MethodPost, accountPath + "/enrolment", serveAccountCall(admin.SignEnrolment)},
 		{http.MethodPost, accountPath + "/keys", serveAccountCall(admin.RotateKey)},
-		{http.MethodPost, accountPath + "/tokens", serveAccountCall(admin.CreateToken)},
+		{http.MethodPost, accountPath + "/tokens", h.createToken},
 		{http.MethodGet, accountPath + "/tokens", h.listTokens},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
 		{http.MethodGet, accountPath + "/restriction", serveAccountCall(admin.GetRestriction)},
@@ -98,6 +99,17 @@ func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
 
 func (h *Handler) deleteAccount(w http.ResponseWriter, r *http.Request) error {
 	return writeResult(w, struct{}{}, h.config.Administration.DeleteAccount(r.Context(), r.PathValue("account")))
+}
+
+func (h *Handler) createToken(w http.ResponseWriter, r *http.Request) error {
+	isUnrestricted, err := parseFlag(r.URL.Query(), "unrestricted")
+	switch {
+	case err != nil:
+		return err
+	case isUnrestricted:
+		return serveAccountCall(h.config.Administration.CreateUnrestrictedToken)(w, r)
+	}
+	return serveAccountCall(h.config.Administration.CreateToken)(w, r)
 }
 
 func (h *Handler) listTokens(w http.ResponseWriter, r *http.Request) error {

@@ -540,6 +540,8 @@ paths:
       tags: [operator]
       summary: Create a token
       security: [{adminToken: []}]
+      parameters:
+        - {name: unrestricted, in: query, description: Lets the token manage the other tokens and export the account., schema: {type: boolean, default: false}}
       responses:
         '200':
           description: The token, which is not shown again.

@@ -58,7 +58,7 @@ func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
 
 func convertDevice(device message.Device, account caller) client.Device {
 	return client.Device{
-		ID: device.Token.FormatID(), Name: device.Name, Unrestricted: !device.IsRestricted,
+		ID: device.Token.FormatID(), Name: device.Name, Unrestricted: device.Token.IsUnrestricted(),
 		Current: device.Token == account.session.Token, Dormant: device.IsDormant, Push: device.Push.Endpoint != "",
 	}
 }
@@ -77,8 +77,8 @@ func createDevice(w http.ResponseWriter, r *http.Request, account caller) error 
 	if err != nil {
 		return err
 	}
-	token := message.GenerateToken()
-	device := message.Device{Token: message.HashToken(token), Name: request.Name, IsRestricted: !request.Unrestricted}
+	token := message.GenerateAccountToken(request.Unrestricted)
+	device := message.Device{Token: message.HashToken(token), Name: request.Name}
 	created := convertDevice(device, account)
 	created.Token = token
 	return writeCommitted(w, r, account, created, func(now clock.Instant, service message.Service, done func(error)) {

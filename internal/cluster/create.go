@@ -90,7 +90,7 @@ func (c *Cluster) planRelays(snapshot *graph.Snapshot, placement *workload.Place
 		}
 		plan := relayPlan{accounts: make([]accountstore.Record, len(hosted))}
 		for offset, account := range hosted {
-			handle, token := placement.Handles[account], message.GenerateToken()
+			handle, token := placement.Handles[account], message.GenerateAccountToken(true)
 			relay.Accounts[handle], plan.accounts[offset] = token, planAccount(snapshot, handle, token)
 		}
 		c.descriptor.Relays, plans = append(c.descriptor.Relays, relay), append(plans, plan)

@@ -20,7 +20,8 @@ type device struct {
 	wokenAfter, wokenThrough protocol.Sequence
 }
 
-var errRestricted = message.Refuse(message.CodeForbidden, "the token is restricted: it cannot manage other tokens or export the account")
+var errRestricted = message.Refuse(message.CodeForbidden,
+	`the token is restricted: managing other tokens and exporting the account need one that starts with "hm_owner_", which the operator can issue`)
 
 // findDevice returns nil for a token of which nothing is stored.
 func (s *accountState) findDevice(hash message.TokenHash) *device {
@@ -93,12 +94,10 @@ func (s *settings) ListDevices(session message.Session) (devices []message.Devic
 	if err != nil {
 		return nil, err
 	}
-	isRestricted := owner.state.getDevice(session.Token).IsRestricted
 	for token := range owner.getValidTokens {
-		if stored := owner.state.getDevice(token.Hash); !isRestricted || token.Hash == session.Token {
-			devices = append(devices, message.Device{
-				Token: token.Hash, Name: stored.Name, IsRestricted: stored.IsRestricted, IsDormant: s.isDormant(owner, token.Hash), Push: stored.Push,
-			})
+		if session.Token.IsUnrestricted() || token.Hash == session.Token {
+			stored := owner.state.getDevice(token.Hash)
+			devices = append(devices, message.Device{Token: token.Hash, Name: stored.Name, IsDormant: s.isDormant(owner, token.Hash), Push: stored.Push})
 		}
 	}
 	return devices, nil
@@ -121,8 +120,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 		done(err)
 		return
 	}
-	// The restriction precedes the token in the log, so that no crash leaves the token without it.
-	s.events.appendDevice(now, s.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name), IsRestricted: added.IsRestricted}, true)
+	s.events.appendDevice(now, s.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 
@@ -154,11 +152,11 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 // RemoveDevice implements message.OwnerService.
 func (s *settings) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
 	found, devices, err := s.findOwnDevice(session, tokenID)
-	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && !other.IsRestricted }
+	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && other.Token.IsUnrestricted() }
 	switch {
 	case err != nil:
 		done(err)
-	case !found.IsRestricted && !slices.ContainsFunc(devices, isOtherUnrestricted):
+	case found.Token.IsUnrestricted() && !slices.ContainsFunc(devices, isOtherUnrestricted):
 		done(message.Refuse(message.CodeConflict, "token %s is the account's last unrestricted one; create another first", tokenID))
 	default:
 		s.RevokeToken(now, session.Account, found.Token, done)

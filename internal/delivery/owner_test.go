@@ -15,7 +15,7 @@ func (u *user) addDevice(name string) *user {
 	u.world.t.Helper()
 	added := &user{world: u.world, handle: u.handle, home: u.home, session: message.Session{Account: u.account.ID, Token: message.HashToken(name)}}
 	u.world.check(u.world.await(func(done func(error)) {
-		u.home.engine.AddDevice(u.world.now, u.session, message.Device{Token: added.session.Token, Name: name, IsRestricted: true}, done)
+		u.home.engine.AddDevice(u.world.now, u.session, message.Device{Token: added.session.Token, Name: name}, done)
 	}))
 	return added
 }

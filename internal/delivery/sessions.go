@@ -103,7 +103,7 @@ func (s *sessions) CheckUnrestricted(session message.Session) error {
 	switch {
 	case err != nil && (owner == nil || owner.home.Phase != record.PhaseExported):
 		return err
-	case owner.state.getDevice(session.Token).IsRestricted:
+	case !session.Token.IsUnrestricted():
 		return errRestricted
 	}
 	return nil

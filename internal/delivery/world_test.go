@@ -88,7 +88,7 @@ func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(
 		hosted := epochtest.Account(w.epochs[0], index)
 		w.users = append(w.users, &user{
 			world: w, handle: handle, account: hosted, home: w.relays[number%relayCount],
-			session: message.Session{Account: hosted.ID, Token: message.HashToken(handle)},
+			session: message.Session{Account: hosted.ID, Token: message.HashToken(message.UnrestrictedTokenPrefix + handle)},
 		})
 	}
 	for _, relay := range w.relays {
@@ -267,7 +267,7 @@ func (r *testRelay) startWithoutRecovery() {
 	})
 	for _, u := range w.users {
 		if u.home == r {
-			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken(u.handle)})
+			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken(message.UnrestrictedTokenPrefix + u.handle)})
 		}
 	}
 	for _, held := range w.epochs {

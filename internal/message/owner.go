@@ -1,8 +1,6 @@
 package message
 
 import (
-	"encoding/hex"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
@@ -13,15 +11,10 @@ const (
 	MaxPushEndpointSize = 2048
 )
 
-// FormatID returns the name of a token that may be shown and logged.
-func (h TokenHash) FormatID() string { return hex.EncodeToString(h[:8]) }
-
 // Device describes one token of an account.
 type Device struct {
 	Token TokenHash
 	Name  string
-	// IsRestricted marks a token that can manage no other token, and cannot export the account.
-	IsRestricted bool
 	// IsDormant marks a token for which the relay no longer keeps what the others have acknowledged.
 	IsDormant bool
 	Push      PushSubscription
@@ -62,7 +55,7 @@ type OwnerService interface {
 	CheckUnrestricted(session Session) error
 	// ListDevices returns the account's tokens, or only the session's own if that is restricted.
 	ListDevices(session Session) ([]Device, error)
-	// AddDevice adds the token of device, with its Name and IsRestricted.
+	// AddDevice adds the token of device, with its Name.
 	AddDevice(now clock.Instant, session Session, device Device, done func(error))
 	// RenameDevice names a token.
 	RenameDevice(now clock.Instant, session Session, tokenID, name string, done func(error))

@@ -1,17 +1,9 @@
 package message
 
 import (
-	"crypto/sha256"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
-
-// TokenHash identifies a bearer token. Relays store hashes and never tokens.
-type TokenHash [sha256.Size]byte
-
-// HashToken returns the hash of a bearer token.
-func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
 
 // Session is the result of authentication. Every call checks it again, so revoking a token also
 // ends its open streams.

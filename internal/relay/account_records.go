@@ -101,9 +101,9 @@ func describeRecord(record accountstore.Record) client.HostedAccount {
 	}
 }
 
-// generateRecord returns a new account and its first token.
+// generateRecord returns a new account and its first token, which is unrestricted.
 func generateRecord(handle string, id identity.AccountID) (record accountstore.Record, token string) {
-	token = message.GenerateToken()
+	token = message.GenerateAccountToken(true)
 	return accountstore.Record{
 		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
 		Lineage: 1 + rand.N[identity.Lineage](math.MaxUint32), // 0 is that of test clusters and of version 0.1

@@ -214,11 +214,18 @@ func (a *administration) ListTokens(_ context.Context, account string) (tokens [
 }
 
 func (a *administration) CreateToken(ctx context.Context, account string) (client.Token, error) {
+	return a.addToken(ctx, account, message.GenerateAccountToken(false))
+}
+
+func (a *administration) CreateUnrestrictedToken(ctx context.Context, account string) (client.Token, error) {
+	return a.addToken(ctx, account, message.GenerateAccountToken(true))
+}
+
+func (a *administration) addToken(ctx context.Context, account, token string) (client.Token, error) {
 	record, _, err := a.findTokens(account)
 	if err != nil {
 		return client.Token{}, err
 	}
-	token := message.GenerateToken()
 	hash := message.HashToken(token)
 	err = api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
 		service.AddToken(now, record.ID, hash, done)

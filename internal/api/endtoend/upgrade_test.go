@@ -104,3 +104,18 @@ func TestKeysDataAndExportOfTheReleaseOpenWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestTokensOfTheReleaseGainNoRights(t *testing.T) {
+	c := startReleasedCluster(t)
+	const leave = "leave alice --relay 0 --to 3712f9aef5c7bee5 --out alice.export --token"
+	released, issued := c.findHome("alice").Accounts["alice"], runJSON[client.Token](c, "account token create alice --relay 0")
+	for _, token := range []string{released, issued.Token} {
+		c.expectFailure("restricted", leave, token)
+		c.expectFailure("restricted", "device create alice phone --relay 0 --token", token)
+		c.expectFailure("401", leave, strings.Replace(token, "hm_", "hm_owner_", 1))
+	}
+	c.expectFailure("restricted", "device revoke alice --relay 0 --token", released, issued.ID)
+	owner := runJSON[client.Token](c, "account token create alice --relay 0 --unrestricted")
+	c.runCommand("device revoke alice --relay 0 --token", owner.Token, issued.ID)
+	c.runCommand(leave, owner.Token)
+}

@@ -10,9 +10,8 @@ import (
 
 // Device is what is stored about a token besides its Token, which every acknowledgement rewrites.
 type Device struct {
-	Hash         message.TokenHash
-	Name         string
-	IsRestricted bool
+	Hash message.TokenHash
+	Name string
 	// MissedDayCount counts the days since the token's last acknowledgement on which another token
 	// acknowledged more. MissedDay is the latest day that was counted, in days since 1970.
 	MissedDayCount, MissedDay uint32
@@ -27,7 +26,7 @@ type Policy struct {
 }
 
 func (d *Device) append(buffer []byte) []byte {
-	buffer = wire.AppendBool(wire.AppendBytes(append(buffer, d.Hash[:]...), d.Name), d.IsRestricted)
+	buffer = wire.AppendBool(wire.AppendBytes(append(buffer, d.Hash[:]...), d.Name), !d.Hash.IsUnrestricted())
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, d.MissedDayCount), d.MissedDay)
 	buffer = wire.AppendBytes(buffer, d.Push.Endpoint)
 	if d.Push.Endpoint == "" {
@@ -39,7 +38,8 @@ func (d *Device) append(buffer []byte) []byte {
 func readDevice(reader *wire.Reader) *Device {
 	d := &Device{}
 	reader.Fill(d.Hash[:])
-	d.Name, d.IsRestricted = string(reader.Bytes()), reader.Bool()
+	d.Name = string(reader.Bytes())
+	reader.Bool() // whether the token is restricted, which its hash decides
 	d.MissedDayCount, d.MissedDay = reader.Uint32(), reader.Uint32()
 	d.Push.Endpoint = string(reader.Bytes())
 	if d.Push.Endpoint != "" {
