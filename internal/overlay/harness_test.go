@@ -28,6 +28,8 @@ type meshOptions struct {
 	latency      time.Duration
 	// chooseHome returns the index of an account's relay, or -1. The default is uniformly random.
 	chooseHome func(m *mesh) int
+	// isLarge runs the relays in parallel, without key agreements and with the transport's queueing delay.
+	isLarge bool
 }
 
 // mesh runs overlays with the real transport and forwarder on a simulated network.
@@ -35,6 +37,7 @@ type mesh struct {
 	*simnet.Network
 	tb            testing.TB
 	limits        Limits
+	isLarge       bool
 	relays        []*testRelay
 	epochs        []*epoch.Epoch // held by every relay that starts
 	active        *epoch.Epoch
@@ -42,6 +45,7 @@ type mesh struct {
 	hasRevisions  bool           // applyRandomFault also adds epochs in which few accounts move
 	leadTime      time.Duration  // from the addition of an epoch to its expected activation
 	batchInterval time.Duration  // the least time between calls of an overlay's Advance
+	baselineAt    clock.Instant  // see testRelay.baseline
 	arrived       map[uint64]int // hops by request number
 }
 
@@ -57,6 +61,7 @@ type testRelay struct {
 	baseline    map[string]uint64 // counters at the start of a benchmark phase
 	advances    advanceStatistics
 	nextBatchAt clock.Instant
+	joinedAt    clock.Instant // or 0
 }
 
 type advanceStatistics struct {
@@ -65,7 +70,11 @@ type advanceStatistics struct {
 }
 
 func newMesh(tb testing.TB, options meshOptions) *mesh {
-	m := &mesh{Network: simnet.New(options.seed), tb: tb, limits: DefaultLimits(), active: options.firstEpoch}
+	m := &mesh{Network: simnet.New(options.seed), tb: tb, limits: DefaultLimits(), active: options.firstEpoch, isLarge: options.isLarge}
+	if m.isLarge {
+		m.Network = simnet.NewParallel(options.seed, options.latency, 0)
+		m.KeyAgreement = simnet.NewConstantAgreement()
+	}
 	m.Conditions.Latency = max(options.latency, time.Millisecond)
 	m.Conditions.Jitter = m.Conditions.Latency / 4
 	if m.active == nil {
@@ -119,7 +128,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Offload:           host.Offload,
 		GetActivationTime: func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(r.mesh.leadTime) },
-		GetQueueDelay:     func(clock.Instant) time.Duration { return r.mesh.queueDelay },
+		GetQueueDelay:     r.getQueueDelay,
 		Random:            host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
 		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
 	})
@@ -130,11 +139,18 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	host.Transport.Register(link.ProtocolOverlay, r.overlay)
 	host.AddMachine(r.forwarder)
 	host.AddMachine(r)
-	r.baseline = nil
+	r.baseline, r.joinedAt = nil, 0
 	for _, held := range r.mesh.epochs {
 		r.addEpoch(held)
 	}
 	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
+}
+
+func (r *testRelay) getQueueDelay(now clock.Instant) time.Duration {
+	if r.mesh.isLarge {
+		return r.Transport.GetQueueDelay(now)
+	}
+	return r.mesh.queueDelay
 }
 
 func (r *testRelay) Deadline() clock.Instant { return max(r.overlay.Deadline(), r.nextBatchAt) }
@@ -143,6 +159,9 @@ func (r *testRelay) Advance(now clock.Instant) {
 	start := time.Now()
 	r.overlay.Advance(now)
 	elapsed := time.Since(start)
+	if r.joinedAt == 0 && r.overlay.IsJoined() {
+		r.joinedAt = now
+	}
 	r.nextBatchAt = now.Add(r.mesh.batchInterval)
 	r.advances = advanceStatistics{r.advances.count + 1, r.advances.total + elapsed, max(r.advances.longest, elapsed)}
 }
@@ -153,7 +172,8 @@ func (r *testRelay) addEpoch(added *epoch.Epoch) {
 }
 
 func (r *testRelay) HandleRequest(_ clock.Instant, arrival forward.Arrival) {
-	r.mesh.arrived[uint64(arrival.Payload[0])<<8|uint64(arrival.Payload[1])] = arrival.Hops
+	number := uint64(arrival.Payload[0])<<8 | uint64(arrival.Payload[1])
+	r.RunShared(func() { r.mesh.arrived[number] = arrival.Hops })
 }
 func (r *testRelay) HandleReply(clock.Instant, uint64, []byte)            {}
 func (r *testRelay) HandleFailure(clock.Instant, uint64, forward.Failure) {}
@@ -267,7 +287,10 @@ func (m *mesh) waitForGroupRing(held *epoch.Epoch, group []*testRelay, timeout t
 
 // sendRequests sends one attempt each between requestCount random pairs of accounts of group.
 func (m *mesh) sendRequests(held *epoch.Epoch, group []*testRelay, requestCount int) {
-	ring := listRing(held, group)
+	m.sendRingRequests(held, listRing(held, group), requestCount)
+}
+
+func (m *mesh) sendRingRequests(held *epoch.Epoch, ring []placedAccount, requestCount int) {
 	m.arrived = map[uint64]int{}
 	for number := range requestCount {
 		ring[m.Random.IntN(len(ring))].home.forwarder.Send(m.Now(), forward.Request{

@@ -1,15 +1,18 @@
 package overlay
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/embed"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
@@ -21,7 +24,7 @@ var (
 	relayCountFlag   = flag.Int("relays", 200, "number of relays in BenchmarkLifecycle")
 	accountCountFlag = flag.Int("accounts", 2000, "number of generated accounts")
 	snapshotFlag     = flag.String("snapshot", "", "snapshot with test keys to use instead of generated accounts")
-	placementFlag    = flag.String("placement", "even", "even, sparse (90% hosted nowhere), skewed, zipf or quarter (75% of relays host nothing)")
+	placementFlag    = flag.String("placement", "even", "even, sparse (90% hosted nowhere), skewed, zipf, real (as meshlab generates) or quarter (75% of relays host nothing)")
 	limitsFlag       = flag.String("limits", "{}", "JSON object that overrides DefaultLimits")
 	largestShareFlag = flag.Float64("largest-share", 0.3, "share of the accounts on the largest relay with zipf placement")
 	movedShareFlag   = flag.Float64("moved-share", 0.1, "share of the accounts that get a new angle in an ordinary epoch")
@@ -120,19 +123,42 @@ func BenchmarkLifecycle(b *testing.B) {
 	for b.Loop() {
 		m := newMesh(b, options)
 		for _, phase := range lifecyclePhases[:*phasesFlag] {
-			for _, relay := range m.relays {
-				relay.baseline, relay.advances = relay.Counters.Values(), advanceStatistics{}
-			}
-			start := m.Now()
+			m.resetBaselines()
 			elapsed := phase.run(m)
-			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(start), m.formatCosts())
-			fmt.Printf("    %s\n", m.formatTables())
-			share, hops, greedyShare := m.measureRoutes()
+			fmt.Printf("%s: ring exact after %v; in %v: %s\n", phase.name, elapsed, m.Now().Sub(m.baselineAt), formatCosts(m.listRunning(), 1))
 			last := m.relays[len(m.relays)-1].advances
-			fmt.Printf("    delivered %.4f in %.2f hops, %.4f greedily; the last relay advanced for %v, at most %v at once\n",
-				share, hops, greedyShare, last.total, last.longest)
+			fmt.Printf("    %s, heap %d KiB per relay\n", formatTables(m.listRunning()), measureHeap()/len(m.relays)>>10)
+			fmt.Printf("    %s; the last relay advanced for %v, at most %v at once\n", m.formatRoutes(), last.total, last.longest)
 		}
 	}
+}
+
+func (m *mesh) resetBaselines() {
+	m.baselineAt = m.Now()
+	for _, relay := range m.relays {
+		relay.baseline, relay.advances = relay.Counters.Values(), advanceStatistics{}
+	}
+}
+
+func (m *mesh) formatRoutes() string {
+	const longRouteHops = 6
+	share, hops, greedyShare := m.measureRoutes()
+	longCount := 0
+	for _, hopCount := range m.arrived {
+		longCount += countTrue(hopCount >= longRouteHops)
+	}
+	return fmt.Sprintf("delivered %.4f in %.2f hops, %.4f greedily, %.4f in %d hops or more",
+		share, hops, greedyShare, float64(longCount)/float64(len(m.arrived)), longRouteHops)
+}
+
+// formatJoins describes how long after start relays joined.
+func formatJoins(relays []*testRelay, start clock.Instant) string {
+	var durations []time.Duration
+	for _, relay := range relays {
+		durations = append(durations, max(cmp.Or(relay.joinedAt, clock.Never), start).Sub(start).Round(100*time.Millisecond))
+	}
+	slices.Sort(durations)
+	return fmt.Sprintf("joined after a median of %v, at most %v", durations[len(durations)/2], durations[len(durations)-1])
 }
 
 // measureRoutes is measureDelivery in the active epoch, with the share of arrivals in greedy mode.
@@ -186,7 +212,7 @@ func parseMeshFlags(b *testing.B) meshOptions {
 	}
 	chooseHome, exists := map[string]func(*mesh) int{
 		"even": nil, "sparse": chooseSparseHome, "skewed": chooseSkewedHome, "quarter": chooseLastQuarter,
-		"zipf": makeZipfChooser(*relayCountFlag, *largestShareFlag),
+		"zipf": makeZipfChooser(*relayCountFlag, *largestShareFlag), "real": makeRealChooser(*relayCountFlag, *accountCountFlag),
 	}[*placementFlag]
 	if !exists {
 		b.Fatalf("unknown placement %q", *placementFlag)
@@ -202,44 +228,42 @@ func parseMeshFlags(b *testing.B) meshOptions {
 	return options
 }
 
-func (m *mesh) formatCosts() string {
-	running, totals := m.listRunning(), map[string]float64{}
-	var longestAdvances []time.Duration
-	for _, relay := range running {
+// formatCosts returns the mean rise of some counters since the baseline, divided by divisor.
+func formatCosts(relays []*testRelay, divisor float64) string {
+	totals := map[string]float64{}
+	for _, relay := range relays {
 		for key, value := range relay.Counters.Values() {
 			totals[key] += float64(value - relay.baseline[key])
 		}
 		totals["advances"] += float64(relay.advances.count)
 		totals["advance_ms"] += relay.advances.total.Seconds() * 1000
-		longestAdvances = append(longestAdvances, relay.advances.longest)
 	}
 	text := ""
 	for _, key := range []string{
-		"link_datagrams_sent", "link_bytes_sent", "link_opened", "overlay_claims_verified", "overlay_lookups", "overlay_lookups_failed",
-		"forward_transits.lookup", "overlay_link_requests", "overlay_exchanges", "overlay_neighbour_changes", "advances", "advance_ms",
+		"link_datagrams_sent", "link_bytes_sent", "link_opened", "link_keepalives_sent", "link_handshakes_abandoned", "link_probes_sent",
+		"overlay_peers_suspected", "overlay_claims_verified", "overlay_lookups", "overlay_lookups_failed", "forward_transits.lookup",
+		"forward_transits.delivery", "overlay_link_requests", "overlay_exchanges", "overlay_neighbour_changes", "advances", "advance_ms",
 	} {
-		text += fmt.Sprintf("%s=%.1f ", key, totals[key]/float64(len(running)))
+		_, name, _ := strings.Cut(key, "_")
+		text += fmt.Sprintf("%s=%.3g ", cmp.Or(name, key), totals[key]/float64(len(relays))/divisor)
 	}
-	slices.Sort(longestAdvances)
-	return text + fmt.Sprintf("median_longest_advance=%v", longestAdvances[len(running)/2])
+	return text
 }
 
-func (m *mesh) formatTables() string {
-	running := m.listRunning()
-	var entries entryCounts
+func formatTables(relays []*testRelay) string {
+	var entries [entryKindCount]int
 	var peerCounts []int
-	for _, relay := range running {
+	for _, relay := range relays {
 		for kind, count := range relay.overlay.views.active.table.counts {
-			entries[kind] += count
+			entries[kind] += int(count)
 		}
 		peerCounts = append(peerCounts, relay.Transport.PeerCount())
 	}
 	for kind := range entries {
-		entries[kind] /= int32(len(running))
+		entries[kind] /= len(relays)
 	}
 	slices.Sort(peerCounts)
-	return fmt.Sprintf("entries by kind %v, peers median %d max %d, heap %d KiB per relay",
-		entries, peerCounts[len(running)/2], slices.Max(peerCounts), measureHeap()/len(m.relays)>>10)
+	return fmt.Sprintf("entries by kind %v, peers median %d max %d", entries, peerCounts[len(relays)/2], slices.Max(peerCounts))
 }
 
 func measureHeap() int {

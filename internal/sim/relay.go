@@ -5,13 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"io"
 	"log/slog"
 	"net/netip"
 	"slices"
 	"time"
-
-	"github.com/flynn/noise"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -136,7 +133,7 @@ func (r *relay) startProcess() {
 		Wall: r.Wall, Random: r.NewRandom(), Counters: r.counters, Logger: r.logger,
 	}
 	if len(w.relays) >= largeRelayCount {
-		config.KeyAgreement = constantAgreement{noise.DH25519}
+		config.KeyAgreement = simnet.NewConstantAgreement()
 	}
 	var err error
 	if r.node, err = node.New(r.Now(), config); err != nil {
@@ -240,14 +237,3 @@ func (r *relay) reportViolation(format string, arguments ...any) {
 		r.world.checker.addViolation(format+" (at %v)", append(arguments, offset)...)
 	})
 }
-
-// constantAgreement keeps a handshake's datagrams and round trips, without its cost or secrecy.
-type constantAgreement struct{ noise.DHFunc }
-
-func (a constantAgreement) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
-	key := make([]byte, a.DHLen())
-	_, err := io.ReadFull(random, key)
-	return noise.DHKey{Private: key, Public: key}, err
-}
-
-func (a constantAgreement) DH(_, _ []byte) ([]byte, error) { return make([]byte, a.DHLen()), nil }

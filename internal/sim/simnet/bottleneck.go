@@ -30,6 +30,9 @@ func (n *Network) AddBottleneck(hosts ...*Host) *Bottleneck {
 	return bottleneck
 }
 
+// SetCapacity sets the Capacity of the host's Bottleneck.
+func (h *Host) SetCapacity(capacity Capacity) { h.bottleneck.Capacity = capacity }
+
 // GetDelay returns how long a datagram that arrives at now waits.
 func (b *Bottleneck) GetDelay(now clock.Instant) time.Duration { return max(0, b.idleAt.Sub(now)) }
 

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/flynn/noise"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
@@ -31,6 +33,8 @@ type Network struct {
 	PathConditions func(from, to *Host) Conditions
 	// Filter, if set, sees every datagram that is sent and drops it by returning false.
 	Filter func(from *Host, to netip.AddrPort, datagram []byte) bool
+	// KeyAgreement, if set, replaces X25519 in every Relay that starts.
+	KeyAgreement noise.DHFunc
 	// Random is the seeded source for the test's own choices and for the seeds of hosts.
 	Random *rand.Rand
 

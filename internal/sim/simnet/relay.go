@@ -46,7 +46,7 @@ func (r *Relay) Restart() {
 	r.Random, r.Counters, r.machines = r.network.NewRandom(), new(counter.Set), nil
 	r.Transport = transport.New(transport.Config{
 		Key: r.Key, NetworkID: r.NetworkID, Advertise: r.Advertise, Limits: r.Limits, Random: r.Random, Counters: r.Counters, Output: r.Host, Offload: r.Offload,
-		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(),
+		LocalEndpoints: r.ListLocalEndpoints(), Streams: r.Streams(), KeyAgreement: r.network.KeyAgreement,
 	})
 	r.boot(r)
 	r.Start(relayProcess{r})
