@@ -3,7 +3,7 @@ package embed
 import (
 	"slices"
 
-	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -56,7 +56,7 @@ func (s *sampler) collectSamples(states []nodeState, placedCount, count int, get
 		s.nodes = s.nodes[:len(s.nodes)+filterPlaced(s.nodes[len(s.nodes):][:limit], neighbours, uint32(placedCount))]
 		s.ends, s.degrees = append(s.ends, len(s.nodes)), append(s.degrees, uint64(min(len(neighbours), maxDegree)))
 	}
-	mmap.Prefetch(states, s.nodes[:min(len(s.nodes), prefetchDistance)])
+	prefetch.Elements(states, s.nodes[:min(len(s.nodes), prefetchDistance)])
 	s.states, s.nodes = states, append(s.nodes, make([]uint32, prefetchDistance+vectorWidth)...)
 }
 
@@ -91,7 +91,7 @@ func (s *sampler) buildAnchors(index int, model lengthModel) *anchors {
 // the states of later ones. model.scale includes the degree of the node that the anchors attract.
 func fillAnchorsPortably(a *anchors, states []nodeState, sample []uint32, model lengthModel) {
 	angles, lengths, weights := a.angles, a.lengths[:len(a.angles)], a.weights[:len(a.angles)]
-	mmap.Prefetch(states, sample[prefetchDistance:][:len(angles)])
+	prefetch.Elements(states, sample[prefetchDistance:][:len(angles)])
 	for position, node := range sample[:len(angles)] {
 		state := states[node]
 		angles[position], weights[position] = state.angle, uint32(state.weight)

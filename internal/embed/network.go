@@ -7,6 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -46,8 +47,8 @@ func buildNetwork(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 		list := buffers[worker]
 		for account := start; account < end; account++ {
 			if next := account + prefetchRowDistance; next < end {
-				mmap.Prefetch(n.nodes, snapshot.Follows(next))
-				mmap.Prefetch(n.nodes, snapshot.Followers(next))
+				prefetch.Elements(n.nodes, snapshot.Follows(next))
+				prefetch.Elements(n.nodes, snapshot.Followers(next))
 			}
 			node, follows := n.getNode(account), snapshot.Follows(account)
 			if node == noNode {

@@ -7,7 +7,7 @@ import (
 )
 
 // blockSize is the number of iterations per task in loops whose iterations take nanoseconds. One
-// call of mmap.Prefetch covers a block.
+// call of prefetch.Elements covers a block.
 const blockSize = 1 << 11
 
 // prefetchRowDistance is the number of accounts by which prefetching leads a pass over the follows.

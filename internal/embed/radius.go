@@ -7,7 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -59,7 +59,7 @@ func sumFollowers(pool *workerPool, snapshot *graph.Snapshot, weights stakeWeigh
 	pool.forEachAccountChunk(snapshot, func(_ int, start, end graph.Index) {
 		for account := start; account < end; account++ {
 			if next := account + prefetchRowDistance; next < end {
-				mmap.Prefetch(weights.byAccount, snapshot.Followers(next))
+				prefetch.Elements(weights.byAccount, snapshot.Followers(next))
 			}
 			var followerWeight uint64
 			var followCount uint32

@@ -7,7 +7,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
-	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -49,12 +49,12 @@ func (l *layout) assignAngles(snapshot *graph.Snapshot, addresses []geometry.Add
 	l.orient()
 	r := ring{keys: l.sortByAngle(nodeCount), overflowLength: computeOverflowLength(len(addresses) - nodeCount)}
 	l.pool.forEachBlock(nodeCount, func(start, end int) {
-		mmap.Prefetch(l.accounts, r.keys[start:end])
+		prefetch.Elements(l.accounts, r.keys[start:end])
 		accounts := make([]graph.Index, 0, blockSize)
 		for _, key := range r.keys[start:end] {
 			accounts = append(accounts, l.accounts[key.getPayload()])
 		}
-		mmap.Prefetch(addresses, accounts)
+		prefetch.Elements(addresses, accounts)
 		for offset, account := range accounts {
 			angle, _ := r.locateGap(start + offset)
 			addresses[account].Angle = geometry.Angle(angle)

@@ -1,6 +1,6 @@
 package embed
 
-import "mosaiccommons.example/hypermesh/internal/mmap"
+import "mosaiccommons.example/hypermesh/internal/prefetch"
 
 // sortByAngle returns the first size nodes in order of angle, then node number. The next sweep or
 // sort overwrites the result.
@@ -23,7 +23,7 @@ func (s nodeState) getWidth() uint64 { return uint64(s.weight) * uint64(s.weight
 func (l *layout) spreadNodes(size int) {
 	ring := l.sortByAngle(size)
 	blockStarts, totalWidth := l.pool.sumBlocks(size, func(start, end int) (width uint64) {
-		mmap.Prefetch(l.states, ring[start:end])
+		prefetch.Elements(l.states, ring[start:end])
 		for _, key := range ring[start:end] {
 			width += l.states[key.getPayload()].getWidth()
 		}
@@ -31,7 +31,7 @@ func (l *layout) spreadNodes(size int) {
 	})
 	halfWidthAngle := 1 << 63 / totalWidth // Q32
 	l.pool.forEachBlock(size, func(start, end int) {
-		mmap.Prefetch(l.states, ring[start:end])
+		prefetch.Elements(l.states, ring[start:end])
 		position := blockStarts[start/blockSize]
 		for _, key := range ring[start:end] {
 			state := &l.states[key.getPayload()]

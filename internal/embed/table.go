@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -89,7 +90,7 @@ func (t *Table) fillSections(s *sorter, addresses []geometry.Address) {
 // fillRing takes the (angle, account) keys in ascending order.
 func (t *Table) fillRing(pool *workerPool, keys []sortKey) {
 	pool.forEachBlock(len(keys), func(start, end int) {
-		mmap.Prefetch(t.ranks, keys[start:end])
+		prefetch.Elements(t.ranks, keys[start:end])
 		for rank := start; rank < end; rank++ {
 			account := keys[rank].getPayload()
 			t.ring[rank], t.ranks[account] = graph.Index(account), uint32(rank)
@@ -176,8 +177,8 @@ func (t *Table) verifyRing(pool *workerPool) error {
 }
 
 func (t *Table) verifyRanks(start, end int) error {
-	mmap.Prefetch(t.ranks, t.ring[start:end])
-	mmap.Prefetch(t.addresses, t.ring[start:end])
+	prefetch.Elements(t.ranks, t.ring[start:end])
+	prefetch.Elements(t.addresses, t.ring[start:end])
 	first := max(0, start-1)
 	for rank := first; rank < end; rank++ {
 		account := t.ring[rank]

@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/geometry"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -72,8 +73,8 @@ func (t *Totals) addRevision(revision *graph.Revision, visit func(follower graph
 	t.weights.byAccount, t.followerWeights, t.followCounts = resize(t.weights.byAccount, count), resize(t.followerWeights, count), resize(t.followCounts, count)
 	for follower, toggles := range revision.FollowChanges() {
 		// A toggle is twice its account, or one more, and so indexes the halves of an element.
-		mmap.Prefetch(mmap.CastSlice[uint32](t.followerWeights), toggles)
-		mmap.Prefetch(mmap.CastSlice[uint16](t.followCounts), toggles)
+		prefetch.Elements(mmap.CastSlice[uint32](t.followerWeights), toggles)
+		prefetch.Elements(mmap.CastSlice[uint16](t.followCounts), toggles)
 		visit(follower, toggles)
 		weight := int64(t.weights.byAccount[follower])
 		for _, toggle := range toggles {

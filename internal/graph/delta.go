@@ -8,7 +8,7 @@ import (
 	"io"
 	"math"
 
-	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
@@ -201,7 +201,7 @@ func (m *indexMapping) inheritFollows(account Index) []Index {
 	}
 	const prefetchRowDistance = 4
 	if next := m.toBase[account] + prefetchRowDistance; next < Index(m.base.AccountCount()) {
-		mmap.Prefetch(m.toTarget, m.base.Follows(next))
+		prefetch.Elements(m.toTarget, m.base.Follows(next))
 	}
 	m.inherited = m.inherited[:0]
 	for _, followee := range m.base.Follows(m.toBase[account]) {

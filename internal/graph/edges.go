@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/mmap"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
-// edgeBatchLength is the number of edges whose cache misses one call of mmap.Prefetch overlaps.
+// edgeBatchLength is the number of edges whose cache misses one call of prefetch.Elements overlaps.
 const edgeBatchLength = 1024
 
-// edge is one element of an adjacency. Its row is in the low bits, which mmap.Prefetch reads.
+// edge is one element of an adjacency. Its row is in the low bits, which prefetch.Elements reads.
 type edge uint64
 
 func newEdge(row, target Index) edge { return edge(target)<<32 | edge(row) }
@@ -40,7 +41,7 @@ func groupEdges(rowCount int, lists iter.Seq[[]edge]) adjacency {
 // incrementCounts increments the count at the low 32 bits of each of indexes.
 func incrementCounts[I Index | edge](counts []uint32, indexes []I) {
 	for batch := range slices.Chunk(indexes, edgeBatchLength) {
-		mmap.Prefetch(counts, batch)
+		prefetch.Elements(counts, batch)
 		for _, index := range batch {
 			counts[uint32(index)]++
 		}
@@ -50,12 +51,12 @@ func incrementCounts[I Index | edge](counts []uint32, indexes []I) {
 // scatterEdges stores each edge's target at the cursor of its row, which it advances. It overwrites edges.
 func scatterEdges(targets []Index, cursors []uint32, edges []edge) {
 	for batch := range slices.Chunk(edges, edgeBatchLength) {
-		mmap.Prefetch(cursors, batch)
+		prefetch.Elements(cursors, batch)
 		for index, e := range batch {
 			batch[index] = newEdge(Index(cursors[e.getRow()]), e.getTarget())
 			cursors[e.getRow()]++
 		}
-		mmap.Prefetch(targets, batch)
+		prefetch.Elements(targets, batch)
 		for _, e := range batch {
 			targets[e.getRow()] = e.getTarget()
 		}

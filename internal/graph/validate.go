@@ -9,6 +9,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/mmap"
 	"mosaiccommons.example/hypermesh/internal/parallel"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 // rowsPerCheck is the number of accounts or buckets that one task validates.
@@ -145,12 +146,12 @@ func (s *Snapshot) checkHandleBuckets(start, end Index) error {
 }
 
 func (s *Snapshot) prefetchHandles(accounts []Index) {
-	mmap.Prefetch(s.handleOffsets, accounts)
+	prefetch.Elements(s.handleOffsets, accounts)
 	offsets := make([]uint32, 0, 2*rowsPerCheck)
 	for _, account := range accounts[:min(len(accounts), cap(offsets))] {
 		offsets = append(offsets, s.handleOffsets[account])
 	}
-	mmap.Prefetch(s.handles, offsets)
+	prefetch.Elements(s.handles, offsets)
 }
 
 // checkFollows checks the rows of both directions, and that followers is the transpose of follows.

@@ -1,6 +1,6 @@
 //go:build (amd64 || arm64) && !purego
 
-package mmap
+package prefetch
 
 import "unsafe"
 
@@ -8,3 +8,6 @@ import "unsafe"
 //
 //go:noescape
 func prefetchElements(values unsafe.Pointer, valueSize uintptr, indexes unsafe.Pointer, indexSize uintptr, count int)
+
+//go:noescape
+func prefetchRange(start unsafe.Pointer, size uintptr)

@@ -1,7 +1,9 @@
 //go:build (!amd64 && !arm64) || purego
 
-package mmap
+package prefetch
 
 import "unsafe"
 
 func prefetchElements(unsafe.Pointer, uintptr, unsafe.Pointer, uintptr, int) {}
+
+func prefetchRange(unsafe.Pointer, uintptr) {}

@@ -18,3 +18,17 @@ loop:
 	DECQ       CX
 	JNE        loop
 	RET
+
+// func prefetchRange(start unsafe.Pointer, size uintptr)
+TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+	MOVQ start+0(FP), AX
+	MOVQ size+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+loop:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JCS        loop
+	RET
