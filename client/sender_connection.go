@@ -62,7 +62,6 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 		return
 	}
 	r := l.opener.newSharedRequest(http.MethodPost, "/v1/streams/messages")
-	r.query.Set("backlog", "wait") // the window bounds the backlog
 	connection, err := l.opener.client.openBatch(ctx, r, body)
 	if err == nil {
 		l.receiveResults(connection)

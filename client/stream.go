@@ -15,7 +15,7 @@ const commandBatchSize = 1024
 type SendStream struct{ connection *duplex }
 
 // OpenSendStream opens a send stream, which lasts until ctx ends or it is closed. If requests
-// arrive faster than the relay saves them for more than a second, it may refuse the excess.
+// arrive faster than the relay reads them, Send blocks.
 func (a *Account) OpenSendStream(ctx context.Context) (*SendStream, error) {
 	connection, err := a.client.openDuplex(ctx, a.newSharedRequest(http.MethodPost, "/v1/streams/messages"))
 	if err != nil {

@@ -201,7 +201,7 @@ func BenchmarkLargeRelay(b *testing.B) {
 		apitest.RequireNoError(b, err)
 		apitest.RequireNoError(b, events.Subscribe(cursors...))
 		b.ResetTimer()
-		window := make(chan struct{}, 8192) // keeps the backlog below the relay's refusals
+		window := make(chan struct{}, 8192) // of unanswered lines
 		go func() {
 			request := client.SendRequest{Token: strings.Repeat("t", 29), Message: client.Message{To: "account123", Body: benchmarkBody, IdempotencyKey: "key-12345678"}}
 			for range b.N {

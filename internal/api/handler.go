@@ -25,9 +25,8 @@ type Handler struct {
 	tickets    ticketSealer
 	pumps      pumpRunner
 
-	connections         connectionTable
-	backlogRefusalCount atomic.Uint64
-	socketCount         atomic.Int64 // of the open WebSockets, which http.Server does not track
+	connections connectionTable
+	socketCount atomic.Int64 // of the open WebSockets, which http.Server does not track
 
 	running     context.Context // ends when the streams must end
 	stopStreams context.CancelCauseFunc

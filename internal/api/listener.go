@@ -41,7 +41,6 @@ type connectionTable struct {
 // clientConnection is an accepted connection. Its pin methods accept a nil receiver.
 type clientConnection struct {
 	net.Conn
-	wasDrained atomic.Bool // a read has emptied the socket's receive buffer
 	// readAhead is set for a send stream, which net/http would read with a system call for every 4 KiB.
 	readAhead atomic.Pointer[bufio.Reader]
 
@@ -144,23 +143,13 @@ func (c *clientConnection) Read(buffer []byte) (int, error) {
 	if reader := c.readAhead.Load(); reader != nil {
 		return reader.Read(buffer)
 	}
-	return (*socketReader)(c).Read(buffer)
+	return c.Conn.Read(buffer)
 }
 
 func (c *clientConnection) enableReadAhead() {
 	if c != nil && c.readAhead.Load() == nil {
-		c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize((*socketReader)(c), readAheadSize))
+		c.readAhead.CompareAndSwap(nil, bufio.NewReaderSize(c.Conn, readAheadSize))
 	}
-}
-
-type socketReader clientConnection
-
-func (r *socketReader) Read(buffer []byte) (int, error) {
-	count, err := r.Conn.Read(buffer)
-	if count < len(buffer) {
-		r.wasDrained.Store(true)
-	}
-	return count, err
 }
 
 func (c *clientConnection) Close() error {

@@ -11,10 +11,6 @@ import (
 var errLineTooLong = message.Refuse(message.CodeTooLarge, "the line exceeds the limit of %d bytes; the stream ends here", ndjson.MaxLineSize)
 
 func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener caller) error {
-	backlog, err := newBacklogDetector(r)
-	if err != nil {
-		return err
-	}
 	if isFullDuplex(r) {
 		findConnection(r).enableReadAhead()
 	}
@@ -23,7 +19,7 @@ func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener
 		return err
 	}
 	defer response.close()
-	lines := h.newSubmitter(opener, &pump{stream: response}, backlog)
+	lines := h.newSubmitter(opener, &pump{stream: response})
 	defer lines.close()
 	reader := ndjson.NewReader(body)
 	for texts := [][]byte(nil); err == nil; {

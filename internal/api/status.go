@@ -36,7 +36,6 @@ func (h *Handler) collectStatus() client.RelayStatus {
 	for code, count := range h.refusals {
 		status.Counters["api_requests_refused."+string(code)] = count.Load()
 	}
-	status.Counters["api_backlog_refusals"] = h.backlogRefusalCount.Load()
 	status.Problems = append(status.Problems, h.connections.describeUsage(status.Counters)...)
 	return status
 }

@@ -1,12 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sync/semaphore"
@@ -22,12 +20,10 @@ import (
 //
 // The reader does not wait for a shard, so the shards work on successive batches in parallel.
 type submitter struct {
-	handler   *Handler
-	opener    caller
-	stream    *stream
-	results   resultQueue
-	backlog   backlogDetector
-	lineCount uint64 // numbers the lines
+	handler *Handler
+	opener  caller
+	stream  *stream
+	results resultQueue
 	// queued counts the batches that some shard has not yet read.
 	queued           sync.WaitGroup
 	placementVersion uint64 // of the latest batch
@@ -50,15 +46,14 @@ type lineBatch struct {
 	lines          []requestLine
 	shardIndexes   []int // of lines
 	results        *resultBatch
-	firstNumber    uint64 // of lines
 	referenceCount atomic.Int32
 }
 
 var lineBatchPool = sync.Pool{New: func() any { return new(lineBatch) }}
 
 // newSubmitter returns a submitter whose results output writes.
-func (h *Handler) newSubmitter(opener caller, output *pump, backlog backlogDetector) *submitter {
-	s := &submitter{handler: h, opener: opener, stream: output.stream, backlog: backlog}
+func (h *Handler) newSubmitter(opener caller, output *pump) *submitter {
+	s := &submitter{handler: h, opener: opener, stream: output.stream}
 	s.suspended.accountCount = &opener.usage.suspendedPairCount
 	s.results.notify, s.results.accountWindow = output.notify, opener.usage.unansweredLines
 	s.results.windowSize = h.getWindowSize()
@@ -74,16 +69,11 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	}
 	batch := lineBatchPool.Get().(*lineBatch)
 	batch.owner, batch.results = s, nil
-	batch.firstNumber, s.lineCount = s.lineCount, s.lineCount+uint64(len(texts))
 	if resultCount := batch.decodeLines(texts); resultCount > 0 {
 		var err error
 		if batch.results, err = s.results.pushBatch(s.stream.ctx, resultCount); err != nil {
 			return err
 		}
-	}
-	if err := s.backlog.checkBatch(time.Now()); err != nil {
-		s.refuseBatch(batch, err)
-		return nil
 	}
 	// This wait needs no context, because it depends on no client.
 	_ = s.opener.usage.queuedBytes.Acquire(context.Background(), batch.measureSize())
@@ -101,21 +91,6 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	}
 	batch.releaseReference()
 	return nil
-}
-
-// refuseBatch involves no shard, so that a stream catches up however busy they are.
-func (s *submitter) refuseBatch(batch *lineBatch, refusal error) {
-	s.handler.backlogRefusalCount.Add(uint64(len(batch.lines)))
-	for index := range batch.lines {
-		line := &batch.lines[index]
-		if line.err == nil {
-			s.suspended.suspend(hashPair(line.request.From, line.request.To), batch.firstNumber+uint64(index))
-		}
-		batch.results.results[line.resultIndex].complete(message.Saved{}, cmp.Or(line.err, refusal))
-	}
-	batch.results.releaseCount()
-	batch.owner, batch.results = nil, nil
-	lineBatchPool.Put(batch)
 }
 
 // refuseLine gives the next line the result err.
@@ -224,14 +199,14 @@ func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardI
 
 func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, index int) {
 	var session message.Session
-	line, number, suspended := &b.lines[index], b.firstNumber+uint64(index), &b.owner.suspended
+	line, suspended := &b.lines[index], &b.owner.suspended
 	err, result := line.err, &b.results.results[line.resultIndex]
 	if err == nil {
 		session, err = service.Authenticate(line.request.From, line.token)
 	}
 	pair := hashPair(line.request.From, line.request.To)
 	if line.request.Resume {
-		suspended.resume(pair, number)
+		suspended.resume(pair)
 	} else if err == nil && suspended.contains(pair) {
 		err = errPredecessorRefused
 	}
@@ -243,7 +218,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 	if isTemporary(result.err) {
-		suspended.suspend(pair, number)
+		suspended.suspend(pair)
 	}
 }
 

@@ -27,7 +27,7 @@ type suspendedPairs struct {
 	accountCount *atomic.Int64 // of all streams of the account; while it is 0, the shards share no mutex
 
 	mutex  sync.Mutex
-	hashes map[uint64]uint64 // to the number of the latest refused line
+	hashes map[uint64]struct{}
 }
 
 func (s *suspendedPairs) contains(hash uint64) bool {
@@ -40,28 +40,25 @@ func (s *suspendedPairs) contains(hash uint64) bool {
 	return found
 }
 
-// suspend records the refusal of the line with that number.
-func (s *suspendedPairs) suspend(hash, number uint64) {
+func (s *suspendedPairs) suspend(hash uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hashes == nil {
-		s.hashes = map[uint64]uint64{}
+		s.hashes = map[uint64]struct{}{}
 	}
-	latest, found := s.hashes[hash]
-	s.hashes[hash] = max(latest, number)
-	if !found {
+	if _, found := s.hashes[hash]; !found {
+		s.hashes[hash] = struct{}{}
 		s.accountCount.Add(1)
 	}
 }
 
-// resume ends a suspension, unless the reader has already refused a line that follows number.
-func (s *suspendedPairs) resume(hash, number uint64) {
+func (s *suspendedPairs) resume(hash uint64) {
 	if s.accountCount.Load() == 0 {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if latest, found := s.hashes[hash]; found && latest < number {
+	if _, found := s.hashes[hash]; found {
 		delete(s.hashes, hash)
 		s.accountCount.Add(-1)
 	}

@@ -33,6 +33,9 @@ type Options struct {
 	SingleSends         bool // one HTTP request per message instead of one stream per relay
 	SentEvents          bool // also read each account's own messages back
 	AcknowledgeInterval time.Duration
+	// SendTimeout is how long a row may wait to be written to a send stream that the relay does not read.
+	// It then counts as refused. With 0 it waits without limit.
+	SendTimeout time.Duration
 
 	EpochLead      time.Duration // from an epoch's publication to its activation
 	ClockSkew      time.Duration // between the slowest and the fastest relay's calendar time
@@ -56,13 +59,13 @@ func DefaultOptions() Options {
 	return Options{
 		Warmup: 2 * time.Second, ReadyTimeout: cluster.ReadyTimeout, Drain: history.NoticeDeadline + 30*time.Second,
 		RestartAllowance: 10 * time.Second, AcknowledgeInterval: 2 * time.Second, EpochLead: 10 * time.Second,
-		LateEpochDelay: 2 * time.Minute,
+		LateEpochDelay: 2 * time.Minute, SendTimeout: 2 * time.Second,
 	}
 }
 
 func (o *Options) validate() error {
 	switch {
-	case min(o.Warmup, o.Drain, o.RestartAllowance, o.EpochLead, o.ClockSkew, o.LateEpochDelay) < 0:
+	case min(o.Warmup, o.Drain, o.RestartAllowance, o.SendTimeout, o.EpochLead, o.ClockSkew, o.LateEpochDelay) < 0:
 		return errors.New("a duration is negative")
 	case min(o.ReadyTimeout, o.AcknowledgeInterval) <= 0:
 		return errors.New("the ready timeout and the acknowledgement interval must be positive")

@@ -20,6 +20,7 @@ const (
 	causeNoRelay        = "sender_hosted_nowhere"
 	causeRelayDown      = "relay_down"
 	causeConnectionLost = "connection_lost"
+	causeSendTimeout    = "send_timeout"
 	causeBenchDown      = "bench_down"
 )
 

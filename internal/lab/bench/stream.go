@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"io"
+	"slices"
+	"sort"
 	"sync"
 
 	"github.com/gammazero/deque"
@@ -58,6 +60,20 @@ func (s *streamSubmitter) takeBatch(ctx context.Context, batch []history.Number)
 	}
 }
 
+// dropExpiredRows refuses the rows that could not be written within Options.SendTimeout, and returns the others.
+func (s *streamSubmitter) dropExpiredRows(batch []history.Number) []history.Number {
+	r := s.relay.run
+	if r.options.SendTimeout == 0 {
+		return batch
+	}
+	oldestOffset := r.getOffset() - r.options.SendTimeout
+	expiredCount := sort.Search(len(batch), func(index int) bool { return r.load.Trace[batch[index]].Offset() >= oldestOffset })
+	if expiredCount > 0 {
+		s.relay.recordRefusals(causeSendTimeout, batch[:expiredCount])
+	}
+	return slices.Delete(batch, 0, expiredCount)
+}
+
 func (s *streamSubmitter) writeRequests(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx) // a shared Done channel would be contended
 	defer cancel()
@@ -65,6 +81,9 @@ func (s *streamSubmitter) writeRequests(ctx context.Context) {
 	var body []byte
 	connection, _ := s.connect(ctx) // in advance, so that the first row does not pay for it
 	for batch := s.takeBatch(ctx, nil); batch != nil; batch = s.takeBatch(ctx, batch) {
+		if batch = s.dropExpiredRows(batch); len(batch) == 0 {
+			continue
+		}
 		var err error
 		if !connection.expectResults(batch) {
 			if connection, err = s.connect(ctx); !connection.expectResults(batch) {
