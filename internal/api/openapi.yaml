@@ -328,7 +328,6 @@ paths:
       description: >-
         Full-duplex. Each line is one value of the schema; blank lines are keepalives.
       parameters:
-        - {name: backlog, in: query, schema: {type: string, enum: [refuse, wait], default: refuse}, description: What happens to lines that keep arriving faster than the relay saves them.}
       requestBody:
         required: true
         content:
