@@ -72,6 +72,9 @@ func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *prot
 		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
+	if attempt.Forgery != nil {
+		r.rewindPair(now, pair, attempt)
+	}
 	r.answerMessage(now, from, pair, attempt)
 	r.drainEarly(now, pair)
 }
@@ -90,7 +93,11 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
 		answer.Horizon = r.inbox.getGaps(from.recipient).GetHorizon(subject)
 	}
-	r.replier.queueAnswer(now, from, pair.Watermark, answer)
+	var watermark protocol.Sequence
+	if subject.Lineage == pair.Lineage {
+		watermark = pair.Watermark
+	}
+	r.replier.queueAnswer(now, from, watermark, answer)
 }
 
 func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
@@ -189,9 +196,12 @@ func describeAcceptance(event *record.Event) *dedup.State {
 // changePair durably applies a change that the request about cause has made.
 func (r *receiver) changePair(now clock.Instant, pair *dedup.Pair, cause *protocol.Descriptor, change dedup.State) {
 	change.Lineage, change.HasAutoRetry, change.Newest = cause.Lineage, cause.HasAutoRetry, cause.SavedAt
-	recipient := r.accounts.all[pair.Recipient]
-	r.events.appendRecord(now, &record.Record{Kind: record.KindPair, Account: recipient.id, Peer: pair.Sender, Pair: change}, true)
+	r.appendPairChange(now, record.KindPair, pair, &change)
 	r.inbox.pairs.Merge(now, pair, &change)
+}
+
+func (r *receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *dedup.Pair, change *dedup.State) {
+	r.events.appendRecord(now, &record.Record{Kind: kind, Account: r.accounts.all[pair.Recipient].id, Peer: pair.Sender, Pair: *change}, true)
 }
 
 // receiveCancels reports the outcome of each message, and first bars those that could still arrive.

@@ -56,6 +56,14 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		return
 	}
 	answered := c.queue.At(index)
+	if answer.Verdict == protocol.VerdictKeyLost {
+		d.expireForLostKey(now, c, answered)
+		return
+	}
+	if d.isForged(c.sender, answer.Verdict, watermark) {
+		d.disownWatermark(now, c, watermark)
+		answer.Verdict = protocol.VerdictBusy
+	}
 	isLatest := answer.Attempt == answered.attempts
 	// An answer to an older attempt may be a replay, so it is no evidence of the present state.
 	if !answer.Verdict.IsFinal() && !isLatest {

@@ -53,13 +53,13 @@ func (q *commitQueues) postponeExpiry(expiresAt clock.Instant) {
 	}
 }
 
-func (q *commitQueues) getDeadline() clock.Instant {
+func (q *commitQueues) getDeadline(overtakingLead time.Duration) clock.Instant {
 	deadline := clock.Never
 	if q.completions.Len() > 0 {
 		deadline = q.completions.Front().expiresAt
 	}
-	if q.publications.Len() > 0 {
-		deadline = min(deadline, q.overdueAt)
+	if q.publications.Len() > 0 && q.overdueAt != clock.Never {
+		deadline = min(deadline, q.overdueAt.Add(-overtakingLead))
 	}
 	return deadline
 }
@@ -134,8 +134,8 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 		waiter := queues.completions.PopFront()
 		waiter.finish(errCommitTimeout)
 	}
-	if queues.overdueAt <= now {
-		queues.revealNotices(now.Add(e.limits.getNoticeMargin() / 4)) // the lead limits the rate of scans
+	if cutoff := now.Add(e.scheduler.expiries.getOvertakingLead(&e.limits)); queues.overdueAt <= cutoff {
+		queues.revealNotices(cutoff.Add(e.limits.getNoticeMargin() / 4)) // the addition limits the rate of scans
 	}
 	queues.notifyAccounts()
 }

@@ -43,6 +43,7 @@ type conversation struct {
 	inlineHandle    [24]byte // backs a short recipientHandle
 	channel         channel
 	timer           clock.Timer
+	expiryTimer     clock.Timer
 	flow            flow.Flow // see tokenSlotBits for its token
 	pending         admission.Queue
 
@@ -60,6 +61,7 @@ type conversation struct {
 	unsettled  []*outgoing // failed with an unknown outcome, in order of sequence
 	settlement settlement
 
+	forgery    *protocol.Forgery // normally nil
 	floor      floorTracker
 	outcomeEnd store.Position // every outcome is committed once Log.Committed reaches it
 
@@ -101,10 +103,6 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) req
 // getDeadline returns when the conversation must next be served.
 func (c *conversation) getDeadline(now clock.Instant) clock.Instant {
 	deadline := c.retryAt
-	if c.queue.Len() > 0 {
-		_, expiresAt := c.seekNextExpiry()
-		deadline = min(deadline, expiresAt)
-	}
 	if c.queue.Len() > 0 && c.pausedUntil > now {
 		deadline = min(deadline, c.pausedUntil)
 	}

@@ -11,7 +11,7 @@ type counters struct {
 	firstAttempts, retransmissions, probes, cancels                       *counter.Counter
 	reportedQueued                                                        *counter.Counter
 	pathsAvoided, pathsRestored                                           *counter.Counter
-	received, held, earlyExpired                                          *counter.Counter
+	received, held, earlyExpired, rewoundPairs                            *counter.Counter
 	agreements, compactedBytes, readErrors, lateRecords                   *counter.Counter
 	refusedInvalid, refusedNotReady                                       *counter.Counter
 	refusedMailbox, refusedStorage                                        *counter.Counter
@@ -49,6 +49,7 @@ func registerCounters(set *counter.Set) counters {
 		received:              set.Register("delivery_messages_received"),
 		held:                  set.Register("delivery_early_messages_held"),
 		earlyExpired:          set.Register("delivery_early_messages_expired"),
+		rewoundPairs:          set.Register("delivery_pairs_rewound"),
 		probes:                set.Register("delivery_probes"),
 		cancels:               set.Register("delivery_cancel_requests"),
 		agreements:            set.Register("delivery_key_agreements"),

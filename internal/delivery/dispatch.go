@@ -41,13 +41,6 @@ func (d *dispatcher) serveConversations(now clock.Instant) {
 
 // serveConversation handles the deadlines that have passed.
 func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
-	for step := 0; step < stepsPerAdvance && c.queue.Len() > 0; step++ {
-		index, expiresAt := c.seekNextExpiry()
-		if expiresAt > now {
-			break
-		}
-		d.outbox.expireMessage(now, c, index)
-	}
 	if c.retryAt <= now {
 		d.scheduler.detectLosses(now, c)
 	}
@@ -96,6 +89,9 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	default:
 		c.markSent(index)
 		next.ticket = d.scheduler.recordRequest(now, c, grant, next.getCharge(), result)
+		if index == 0 && next.attempts > 1 {
+			d.queryFormerKey(now, c, next)
+		}
 	}
 }
 

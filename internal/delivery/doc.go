@@ -12,9 +12,9 @@
 // The sending side has five parts, each of which owns its state and uses only those below it:
 //
 //	submitter    validates, admits and saves a client's message   submit.go, submitqueue.go, retry.go
-//	dispatcher   acts on timers, grants and answers               dispatch.go, answer.go
+//	dispatcher   acts on timers, grants and answers               dispatch.go, answer.go, formerkey.go
 //	transmitter  seals requests and opens replies                 transmit.go
-//	outbox       indexes messages and records their outcomes      outbox.go, outcome.go, settlement.go
+//	outbox       indexes messages and records their outcomes      outbox.go, outcome.go, expiry.go, settlement.go
 //	scheduler    owns the conversations, and detects loss         scheduler.go, conversation.go, retransmit.go
 //
 // The scheduler leaves the decision to send to package flow, and the decision to refuse to package admission.

@@ -169,6 +169,7 @@ func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
+	e.outbox.expireMessages(now)
 	e.replier.flushAnswers(now)
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
@@ -180,6 +181,7 @@ func (e *Engine) Advance(now clock.Instant) {
 		e.compactor.stepCompaction(now)
 	}
 	e.loader.startJob()
+	e.scheduler.expiries.dueAt = e.scheduler.getDeadline()
 }
 
 // Deadline returns when Advance is next needed.
@@ -187,7 +189,8 @@ func (e *Engine) Deadline() clock.Instant {
 	if e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() {
 		return 0
 	}
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), e.events.commits.getDeadline(), e.events.wakeUps.getDeadline(), e.compactor.stepAt)
+	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.compactor.stepAt)
 }
 
 // Status is an operator's view of an Engine.

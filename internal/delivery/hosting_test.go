@@ -21,6 +21,11 @@ func (u *user) changeKey() *identity.PrivateKey {
 	return epochtest.Account(w.changeEpoch(epochtest.Change{Rekey: []graph.Index{index}}), index).Key
 }
 
+func (u *user) rotateKey() {
+	u.account.Key = u.changeKey()
+	u.home.engine.AddAccount(u.world.now, u.account, nil)
+}
+
 // createAgain gives the account a new key and lineage on home, as after the loss of its key.
 func (u *user) createAgain(home *testRelay) {
 	u.account = identity.Account{ID: u.account.ID, Key: u.changeKey(), Lineage: identity.Lineage(u.world.random.Uint32() | 1)}
@@ -39,10 +44,7 @@ func (u *user) deleteAccount() {
 // accountSteps are the changes that an account must survive in any order.
 var accountSteps = []func(u *user){
 	func(u *user) { u.moveTo(u.world.relays[u.world.random.IntN(3)]) },
-	func(u *user) {
-		u.account.Key = u.changeKey()
-		u.home.engine.AddAccount(u.world.now, u.account, nil)
-	},
+	(*user).rotateKey,
 	func(u *user) {
 		u.deleteAccount()
 		u.createAgain(u.world.relays[u.world.random.IntN(3)])
@@ -103,7 +105,7 @@ func TestNewHomeDoesNotDenyWhatTheFormerOneReceived(t *testing.T) {
 	sender.deliverEach(recipient, "b", "c")
 	sender.retry(saved.ID)
 	w.runFor(2 * time.Second)
-	sender.expectEvents("sent a", "failed recipient_busy unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "delivered")
+	sender.expectEvents("sent a", "failed key_unusable unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "delivered")
 	recipient.expectBodies("b", "c", "a")
 }
 

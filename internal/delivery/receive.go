@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
@@ -119,7 +120,9 @@ func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.S
 		r.counters.unauthentic.Increment()
 	case request.Decode(plaintext, from.epochNumber) != nil:
 		r.counters.malformed.Increment()
-	case len(request.Cancels) > 0:
+	case request.Kind == protocol.KindKeyQuery:
+		r.answerKeyQuery(now, from, &request.KeyQuery)
+	case request.Kind == protocol.KindCancel:
 		r.receiveCancels(now, from, request.Cancels)
 	default:
 		r.learnSenderHome(now, from, &request.Message)

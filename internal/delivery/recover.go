@@ -117,6 +117,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		if r.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {
 			r.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
 		}
+	case record.KindRewoundPair:
+		r.inbox.pairs.Rewind(r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position), &applied.Pair)
 	case record.KindEvent:
 		r.applyEvent(now, r.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
 	case record.KindPurge:

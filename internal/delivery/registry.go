@@ -96,6 +96,7 @@ func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	r, target, slot := &s.registry, c.destination, uint32(c.flow.Token()%(1<<tokenSlotBits))
 	c.isClosed, r.slots[slot], r.freeSlots = true, nil, append(r.freeSlots, slot)
 	s.timers.StopTimer(&c.timer)
+	s.expiries.scheduleExpiry(c)
 	s.flow.CloseFlow(now, &c.flow)
 	if target.firstConversation == c {
 		target.firstConversation = nil

@@ -28,8 +28,9 @@ type scheduler struct {
 	admission     *admission.Controller
 	getCongestion func(clock.Instant) ratelimit.Congestion
 
-	ready  deque.Deque[*conversation]
-	timers clock.TimerHeap[*conversation]
+	ready    deque.Deque[*conversation]
+	timers   clock.TimerHeap[*conversation]
+	expiries expiryQueue
 }
 
 func newScheduler(shared *environment, accounts *accountTable, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
@@ -57,10 +58,14 @@ func (s *scheduler) getDeadline() clock.Instant {
 	if s.ready.Len() > 0 {
 		return 0
 	}
-	return min(s.timers.Deadline(), s.flow.Deadline())
+	return s.getTimerDeadline()
 }
 
-// scheduleConversation tells flow control whether c has a request to send, and sets its timer.
+func (s *scheduler) getTimerDeadline() clock.Instant {
+	return min(s.timers.Deadline(), s.expiries.getDeadline(), s.flow.Deadline())
+}
+
+// scheduleConversation tells flow control whether c has a request to send, and sets its timers.
 func (s *scheduler) scheduleConversation(now clock.Instant, c *conversation) {
 	if c.findNextRequest(now, s.limits.WindowBytes) != requestNone {
 		s.flow.Enqueue(now, &c.flow)
@@ -68,6 +73,7 @@ func (s *scheduler) scheduleConversation(now clock.Instant, c *conversation) {
 		s.flow.Dequeue(now, &c.flow)
 	}
 	s.timers.SetTimer(&c.timer, c, c.getDeadline(now))
+	s.expiries.scheduleExpiry(c)
 }
 
 // arrivalKind says how a message has reached its conversation.
@@ -89,6 +95,7 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 		c.floor.retryCount++
 	}
 	c.queue.PushBack(added)
+	s.expiries.scheduleExpiry(c)
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
 	}

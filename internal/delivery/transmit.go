@@ -123,7 +123,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
-		Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
+		Forgery: c.forgery, Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
 	}
 	if c.channel.local != nil {
 		t.source = source{

@@ -174,6 +174,20 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	t.acceptedCount += len(pair.Accepted)
 }
 
+// Rewind lowers the watermark and floor of pair to those of rewound, and forgets the IDs above.
+func (t *Table) Rewind(pair *Pair, rewound *State) {
+	keptCount := len(pair.Accepted)
+	for keptCount > 0 && rewound.Watermark.Less(pair.Accepted[keptCount-1].Sequence) {
+		keptCount--
+	}
+	t.acceptedCount -= len(pair.Accepted) - keptCount
+	pair.Accepted, pair.Watermark = pair.Accepted[:keptCount], rewound.Watermark
+	pair.incarnation = min(pair.incarnation, rewound.Watermark.Incarnation)
+	if rewound.Floor.Less(pair.Floor) {
+		pair.Floor = rewound.Floor
+	}
+}
+
 // Sweep examines the next slotCount slots. It drops each pair that has no unread message, was last
 // used before idleSince and has seen no message from cutoff onwards, and raises the horizon over it.
 // A pair with auto-retry must have been idle for autoRetryPeriod longer.

@@ -21,6 +21,7 @@ const (
 	VerdictHeld                         // it waits in the early buffer for its predecessor
 	VerdictBusy                         // retry later: the relay has no room
 	VerdictFull                         // retry later: the sender's share of the mailbox is full
+	VerdictKeyLost                      // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
 	verdictLimit
 )
 

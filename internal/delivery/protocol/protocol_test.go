@@ -51,6 +51,9 @@ func TestDecodeRejectsInconsistentMessages(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	seed := newTestMessage()
 	f.Add(seed.Append(nil))
+	seed.Forgery = &Forgery{Sequence{9, 9}, Timestamp{5, 1}}
+	f.Add(seed.Append(nil))
+	f.Add((&KeyQuery{ID: seed.ID, Sequence: seed.Sequence}).Append(nil))
 	f.Add(AppendCancels(nil, []Descriptor{testDescriptor, testDescriptor}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
@@ -58,8 +61,11 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		encoded := first.Message.Append(nil)
-		if len(first.Cancels) > 0 {
+		switch first.Kind {
+		case KindCancel:
 			encoded = AppendCancels(nil, first.Cancels)
+		case KindKeyQuery:
+			encoded = first.KeyQuery.Append(nil)
 		}
 		if err := second.Decode(encoded, 5); err != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v became %+v with error %v", first, second, err)

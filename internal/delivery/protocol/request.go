@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -10,9 +12,15 @@ import (
 // MaxCancels is the limit on the number of messages that one cancel request names.
 const MaxCancels = 32
 
+// Kind is the type of a Request.
+type Kind uint8
+
+// The kinds of request.
 const (
-	kindMessage = iota + 1
-	kindCancel
+	KindMessage Kind = iota + 1
+	KindCancel
+	KindKeyQuery
+	kindRewindingMessage // the encoding of KindMessage if Message.Forgery is set
 )
 
 // Message is one attempt to deliver a message.
@@ -20,41 +28,77 @@ type Message struct {
 	Descriptor
 	Previous Sequence      // the latest earlier message of the pair that is still pending, or zero
 	Floor    Sequence      // the sender durably knows the outcome of everything that it saved below it
+	Forgery  *Forgery      // normally nil
 	Attempt  uint32        // echoed in the answer, which makes round-trip samples unambiguous
 	Home     shortcut.Home // of the sender
 	Content  []byte        // encoded by AppendContent
 }
 
+// Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
+type Forgery struct {
+	Watermark Sequence
+	SeenAt    Timestamp
+}
+
 // Append appends a request that carries m.
 func (m *Message) Append(buffer []byte) []byte {
-	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(append(buffer, kindMessage))))
+	if m.Forgery == nil {
+		buffer = append(buffer, byte(KindMessage))
+	} else {
+		buffer = m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(append(buffer, byte(kindRewindingMessage))))
+	}
+	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(buffer)))
 	return append(m.Home.Append(binary.AppendUvarint(buffer, uint64(m.Attempt))), m.Content...)
 }
 
 // AppendCancels appends a request to bar each message that has not arrived yet.
 func AppendCancels(buffer []byte, cancels []Descriptor) []byte {
-	buffer = append(buffer, kindCancel)
+	buffer = append(buffer, byte(KindCancel))
 	for index := range cancels {
 		buffer = cancels[index].Append(buffer)
 	}
 	return buffer
 }
 
-// Request is a decoded request: a cancel request if Cancels is not empty, otherwise Message.
+// KeyQuery asks whether the recipient still holds Key, which a pending message is sealed for.
+type KeyQuery struct {
+	ID       message.ID
+	Sequence Sequence
+	Key      identity.PublicKey
+}
+
+// Append appends a request that carries q.
+func (q *KeyQuery) Append(buffer []byte) []byte {
+	return append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
+}
+
+// Request is a decoded request. Only the field of its Kind is meaningful.
 type Request struct {
-	Message Message
-	Cancels []Descriptor
+	Kind     Kind
+	KeyQuery KeyQuery
+	Message  Message
+	Cancels  []Descriptor
 }
 
 // Decode decodes and validates a request that arrived in the epoch numbered epochNumber.
 // Message.Content aliases data.
 func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
-	r.Cancels = r.Cancels[:0]
-	switch reader.Uint8() {
-	case kindMessage:
+	r.Kind, r.Cancels, r.Message.Forgery = Kind(reader.Uint8()), r.Cancels[:0], nil
+	switch r.Kind {
+	case KindMessage:
 		r.Message.read(&reader, epochNumber)
-	case kindCancel:
+	case kindRewindingMessage:
+		r.Kind, r.Message.Forgery = KindMessage, &Forgery{ReadSequence(&reader), ReadTimestamp(&reader)}
+		r.Message.read(&reader, epochNumber)
+		if r.Message.Sequence.Counter == 0 {
+			reader.Fail()
+		}
+	case KindKeyQuery:
+		reader.Fill(r.KeyQuery.ID[:])
+		r.KeyQuery.Sequence = ReadSequence(&reader)
+		reader.Fill(r.KeyQuery.Key[:])
+	case KindCancel:
 		for more := true; more; more = reader.Len() > 0 && len(r.Cancels) < MaxCancels {
 			r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 		}

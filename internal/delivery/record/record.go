@@ -32,19 +32,20 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent    Kind = iota // Event
-	KindPair                 // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory              // History: delivered messages of any accounts
-	KindGaps                 // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
-	KindToken                // Token, Freed
-	KindBlock                // Peer, Blocked
-	KindHome                 // Home, Freed, Credentials
-	KindPurge                // deletes the account's events, outgoing messages, tokens and settings
-	KindAbsorbed             // Absorbed
-	KindTick                 // a minute of uptime has passed since the previous one
-	KindAgedPair             // as KindPair, and PairAge
-	KindDevice               // Device
-	KindPolicy               // Policy
+	KindEvent       Kind = iota // Event
+	KindPair                    // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory                 // History: delivered messages of any accounts
+	KindGaps                    // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
+	KindToken                   // Token, Freed
+	KindBlock                   // Peer, Blocked
+	KindHome                    // Home, Freed, Credentials
+	KindPurge                   // deletes the account's events, outgoing messages, tokens and settings
+	KindAbsorbed                // Absorbed
+	KindTick                    // a minute of uptime has passed since the previous one
+	KindAgedPair                // as KindPair, and PairAge
+	KindDevice                  // Device
+	KindPolicy                  // Policy
+	KindRewoundPair             // Peer, Pair: the watermark and floor that replace forged ones
 	kindLimit
 )
 
@@ -106,7 +107,7 @@ func (r *Record) Append(buffer []byte) []byte {
 			buffer = binary.AppendUvarint(buffer, value)
 		}
 		fallthrough
-	case KindPair:
+	case KindPair, KindRewoundPair:
 		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
 		buffer = wire.AppendBool(buffer, r.Pair.HasAutoRetry)
@@ -163,7 +164,7 @@ func (r *Record) Decode(data []byte) error {
 		r.PairAge.IdleSeconds, r.PairAge.IncarnationSeconds = uint32(reader.Uvarint()), uint32(reader.Uvarint())
 		r.PairAge.Incarnation = protocol.Incarnation(reader.Uvarint())
 		fallthrough
-	case KindPair:
+	case KindPair, KindRewoundPair:
 		r.readPair(&reader, found)
 	case KindHistory:
 		r.readHistory(&reader)

@@ -1,0 +1,84 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+// This file frees a pair from what a replaced key has left behind, at either end.
+
+// queryFormerKey asks in the active epoch whether the recipient still holds the key that the epoch of
+// waiting lists, if that has been replaced. Without it, waiting would only block the pair until its deadline.
+func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting *outgoing) {
+	t, active := d.transmitter, d.epochs.active
+	pinned := t.chooseEpoch(waiting)
+	if active == nil || pinned == nil || active.Number <= pinned.Number {
+		return
+	}
+	formerIndex, wasListed := pinned.Snapshot.FindID(waiting.recipient)
+	index, isListed := active.Snapshot.FindID(waiting.recipient)
+	if !wasListed || !isListed {
+		return
+	}
+	query := protocol.KeyQuery{ID: waiting.ID, Sequence: waiting.Sequence, Key: pinned.Snapshot.PublicKey(formerIndex)}
+	if query.Key == active.Snapshot.PublicKey(index) || t.openChannel(now, c, active) != sendStarted {
+		return
+	}
+	if c.channel.local == nil {
+		d.buffers.plaintext = query.Append(d.buffers.plaintext[:0])
+		t.sendRequest(now, c, active, waiting, true)
+	} else if c.channel.local.findKey(query.Key) == nil {
+		d.expireForLostKey(now, c, waiting)
+	}
+}
+
+// answerKeyQuery says nothing if the key is held, because the message then arrives in its own epoch.
+func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protocol.KeyQuery) {
+	if from.recipient.findKey(query.Key) == nil {
+		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: query.ID, Sequence: query.Sequence, Verdict: protocol.VerdictKeyLost})
+	}
+}
+
+// expireForLostKey brings the deadline forward for the messages of c that are pinned to the epoch of subject.
+// Those with auto-retry thereby move to the active epoch.
+func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing) {
+	for index := c.seekNextNotice(); index < c.queue.Len() && c.queue.At(index).epoch == subject.epoch; index++ {
+		if queued := c.queue.At(index); queued.isPending() && !queued.isOverdue {
+			queued.expiresAt = min(queued.expiresAt, now)
+		}
+	}
+	c.reason = record.ReasonKeyUnusable
+	d.scheduler.expiries.scheduleExpiry(c)
+}
+
+// isForged reports whether a recipient has rejected a message because of a watermark that the sender has never
+// issued. A former home has then used an earlier key. An account with only one key may be such a home itself.
+func (d *dispatcher) isForged(sender *account, verdict protocol.Verdict, watermark protocol.Sequence) bool {
+	isRejected := verdict == protocol.VerdictBarred || verdict == protocol.VerdictForgotten || verdict == protocol.VerdictLost
+	latest := protocol.Sequence{Incarnation: d.events.getIncarnation(sender), Counter: sender.state.counter}
+	return isRejected && len(sender.keys) > 1 && latest.Less(watermark)
+}
+
+// disownWatermark makes the next attempts of c ask the recipient to rewind the pair.
+func (d *dispatcher) disownWatermark(now clock.Instant, c *conversation, watermark protocol.Sequence) {
+	seenAt := c.queue.Back().SavedAt
+	seenAt.RaiseTo(protocol.Timestamp{Epoch: c.queue.Back().epoch, UnixMicro: d.wall(now).UnixMicro()})
+	c.forgery = &protocol.Forgery{Watermark: watermark, SeenAt: seenAt}
+}
+
+// rewindPair lowers the watermark to just below the sender's oldest pending message, if attempt names it as
+// forged. A replay changes nothing: only a message that was saved after SeenAt can reach that watermark again.
+func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) {
+	isCurrent := attempt.Lineage == pair.Lineage && attempt.Forgery.Watermark == pair.Watermark && !attempt.Forgery.SeenAt.Less(pair.Newest)
+	if !isCurrent || !attempt.Previous.IsZero() || !attempt.Sequence.Less(pair.Watermark) || !r.log.HasRoom() {
+		return
+	}
+	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}
+	rewound.Watermark.Counter--
+	r.appendPairChange(now, record.KindRewoundPair, pair, &rewound)
+	r.inbox.pairs.Rewind(pair, &rewound)
+	r.early.dropQueue(pair.Key)
+	r.counters.rewoundPairs.Increment()
+}
