@@ -84,6 +84,7 @@ func (h *Handler) serveAccount(w http.ResponseWriter, r *http.Request, account c
 		return err
 	}
 	defer reserved.release()
+	h.config.ExchangeCount.Add(1)
 	account.reservation = &reserved
 	return handle(w, r, account)
 }
@@ -102,8 +103,8 @@ func (h *Handler) requireAdmin(handle handlerFunc) handlerFunc {
 			return err
 		}
 		connection := findConnection(r)
-		connection.pinForOperator()
-		defer connection.unpin()
+		connection.updateState(addPin)
+		defer connection.updateState(removePin)
 		return handle(w, r)
 	}
 }

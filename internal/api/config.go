@@ -47,9 +47,12 @@ type Config struct {
 	Administration Administration // if nil, the paths below /v1/admin do not exist
 	AdminToken     string         // if empty, no request is an operator's
 	PushKey        string         // see webpush.Pusher.PublicKey
-	// ConnectionCount, unless it is nil, is kept at the number of connections that carry an authenticated request.
-	ConnectionCount *atomic.Int32
-	Logger          *slog.Logger
+	// ExchangeCount, unless it is nil, counts the exchanges with clients that no batch can merge: each
+	// single request, and each write to a stream that has been quiet for mergeHorizon.
+	ExchangeCount *atomic.Int64
+	// CountReservedDescriptors, unless it is nil, returns the part of the limit on open files that clients must leave.
+	CountReservedDescriptors func(shardCount int) int
+	Logger                   *slog.Logger
 	Settings
 }
 

@@ -82,6 +82,10 @@ func NewHandler(config Config) (*Handler, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.ExchangeCount = cmp.Or(config.ExchangeCount, new(atomic.Int64))
+	if config.CountReservedDescriptors == nil {
+		config.CountReservedDescriptors = func(int) int { return 0 }
+	}
 	tickets, err := newTicketSealer()
 	if err != nil {
 		return nil, err
@@ -99,9 +103,8 @@ func NewHandler(config Config) (*Handler, error) {
 	h.pumps.handoff, h.pumps.closing = make(chan *pump), h.running.Done()
 	context.AfterFunc(h.running, func() { time.AfterFunc(shutdownTimeout, stopDraining) })
 	h.draining = draining
-	h.connections.pinnedCount = cmp.Or(config.ConnectionCount, new(atomic.Int32))
 	h.connections.getCapacity = func() connectionCapacity {
-		return computeCapacity(limits, h.backend.ShardCount(), config.MaxConnections)
+		return computeCapacity(limits, config.CountReservedDescriptors(h.backend.ShardCount()), config.MaxConnections)
 	}
 	h.registerRoutes()
 	h.registerProfiler()
@@ -145,6 +148,9 @@ func (h *Handler) registerHandler(pattern string, handle handlerFunc) {
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		defer trackStream(w, r)()
+	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	err := h.checkHost(r)

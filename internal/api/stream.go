@@ -17,6 +17,8 @@ const (
 	// extended once every deadlineResolution, which saves a timer update for each batch.
 	stallTimeout       = 75 * time.Second
 	deadlineResolution = 5 * time.Second
+	// mergeHorizon is several batch intervals. Writes that are further apart could not have shared one.
+	mergeHorizon = 50 * time.Millisecond
 )
 
 var errShuttingDown = message.Refuse(message.CodeNotReady, "the relay is shutting down")
@@ -92,7 +94,11 @@ func (s *stream) writeLocked(batch []byte) {
 	if s.isBroken {
 		return
 	}
-	s.writtenAt = time.Now()
+	now := time.Now()
+	if now.Sub(s.writtenAt) > mergeHorizon {
+		s.handler.config.ExchangeCount.Add(1)
+	}
+	s.writtenAt = now
 	if s.writtenAt.Sub(s.extendedAt) > deadlineResolution {
 		s.extendedAt = s.writtenAt
 		s.carrier.setWriteDeadline(s.writtenAt.Add(stallTimeout))

@@ -121,7 +121,7 @@ func (r *reservation) releaseBody() {
 }
 
 func (r *reservation) release() {
-	r.connection.unpin()
+	r.connection.updateState(removePin)
 	r.table.mutex.Lock()
 	defer r.table.mutex.Unlock()
 	r.applyLocked(-1)

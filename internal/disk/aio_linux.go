@@ -37,8 +37,11 @@ type writeQueue struct {
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
 // system has none.
-func openDirect(path string) *os.File {
-	file, _ := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
+func (d *OS) openDirect(path string) *cachedFile {
+	file := d.descriptors.newFile(path, os.O_WRONLY|unix.O_DIRECT)
+	if file.use(func(*os.File) error { return nil }) != nil {
+		return nil
+	}
 	return file
 }
 
@@ -60,7 +63,7 @@ func (q *writeQueue) start(post Post) {
 
 // submit reports whether the kernel has taken write.
 func (q *writeQueue) submit(write pendingWrite) bool {
-	if write.file.direct == nil || write.file.isClosed || write.data.getSize() > aioMaxWriteSize {
+	if write.file.direct == nil || write.data.getSize() > aioMaxWriteSize {
 		return false
 	}
 	if !q.hasStarted && write.file.info.Size >= aioMinFileSize {
@@ -70,8 +73,13 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	if q.context == 0 || index < 0 {
 		return false
 	}
+	direct, err := write.file.direct.acquire()
+	if err != nil {
+		return false
+	}
+	defer write.file.direct.release() // the kernel holds the file until the write completes
 	request := &q.request
-	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(write.file.direct.Fd()), write.offset
+	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(direct.Fd()), write.offset
 	for index, part := range write.data {
 		q.vectors[index].Base = unsafe.SliceData(part)
 		q.vectors[index].SetLen(len(part))
@@ -123,7 +131,7 @@ func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	case event.Result >= 0 || errno == unix.EAGAIN || errno == unix.EINTR || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
 		go write.run() // it was short, would have blocked, or is not supported
 	default:
-		write.done(now, classifyError(&os.PathError{Op: "write", Path: write.file.file.Name(), Err: errno}))
+		write.done(now, classifyError(&os.PathError{Op: "write", Path: write.file.file.path, Err: errno}))
 	}
 }
 

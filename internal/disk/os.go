@@ -22,9 +22,10 @@ type Post func(completion func(now clock.Instant))
 
 // OS is a Directory of the operating system.
 type OS struct {
-	path  string
-	post  Post
-	queue writeQueue
+	path        string
+	post        Post
+	queue       writeQueue
+	descriptors *descriptorCache
 }
 
 // OpenOS opens the directory at path, and creates it if it does not exist.
@@ -37,7 +38,7 @@ func OpenOS(path string, post Post) (*OS, error) {
 			return nil, err
 		}
 	}
-	return &OS{path: path, post: post}, nil
+	return &OS{path: path, post: post, descriptors: newDescriptorCache()}, nil
 }
 
 // Close releases the directory's resources. Call it after closing its files.
@@ -57,22 +58,22 @@ func (d *OS) List() ([]string, error) {
 
 // Open implements Directory.
 func (d *OS) Open(name string) (File, error) {
-	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	return d.wrapFile(file)
+	return d.wrapFile(d.descriptors.newFile(filepath.Join(d.path, name), os.O_RDWR))
 }
 
 // wrapFile syncs file, because a killed process may have written to it without syncing.
 // It closes file on failure.
-func (d *OS) wrapFile(file *os.File) (File, error) {
-	info, err := readInfo(file)
-	if err = errors.Join(err, aio.SyncFile(file)); err != nil {
-		file.Close()
+func (d *OS) wrapFile(file *cachedFile) (File, error) {
+	var info Info
+	err := file.use(func(opened *os.File) (err error) {
+		info, err = readInfo(opened)
+		return errors.Join(err, aio.SyncFile(opened))
+	})
+	if err != nil {
+		file.close()
 		return nil, err
 	}
-	return &osFile{directory: d, file: file, direct: openDirect(file.Name()), info: info}, nil
+	return &osFile{directory: d, file: file, direct: d.openDirect(file.path), info: info}, nil
 }
 
 // Create implements Directory.
@@ -84,18 +85,23 @@ func (d *OS) Create(name string, size int64, done func(clock.Instant, File, erro
 }
 
 func (d *OS) createFile(path string, size int64) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	file, directory := d.descriptors.newFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC), d.descriptors.newFile(d.path, os.O_RDONLY)
+	defer directory.close()
+	err := file.use(func(created *os.File) error { return allocateSpace(created, size) })
+	if err = errors.Join(err, directory.use(aio.SyncFile)); err != nil {
+		file.close()
+		_ = os.Remove(path) // fails if the file was not created
 		return nil, err
-	}
-	if err := errors.Join(allocateSpace(file, size), atomicfile.SyncDirectory(d.path)); err != nil {
-		return nil, errors.Join(err, file.Close(), os.Remove(path))
 	}
 	return d.wrapFile(file)
 }
 
-// Remove implements Directory.
-func (d *OS) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+// Remove implements Directory. It holds the file open, so that its blocks are freed in the background.
+func (d *OS) Remove(name string) error {
+	file := d.descriptors.newFile(filepath.Join(d.path, name), os.O_RDONLY)
+	defer file.close()
+	return file.use(func(*os.File) error { return os.Remove(file.path) })
+}
 
 // FreeBytes implements Directory.
 func (d *OS) FreeBytes() (int64, error) {
@@ -117,23 +123,30 @@ func (d *OS) BootID() uint64 {
 
 type osFile struct {
 	directory  *OS
-	file       *os.File
-	direct     *os.File // the same file, for writes that bypass the page cache; may be nil
+	file       *cachedFile
+	direct     *cachedFile // the same file, for writes that bypass the page cache; may be nil
 	info       Info
 	mapping    []byte // the first block, once WriteUnsynced has been called
 	writtenEnd int64  // the highest end of a Write since the file was opened
-	isClosed   bool
 }
 
-func (f *osFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.file.ReadAt(buffer, offset)
+func (f *osFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
+	err = f.file.use(func(file *os.File) error {
+		size, err = file.ReadAt(buffer, offset)
+		return err
+	})
+	return size, err
 }
 
+// FindLoad ignores errors, which the real read reports.
 func (f *osFile) FindLoad(offset int64, size int) (load func()) {
-	if isInPageCache(f.file, offset) && isInPageCache(f.file, offset+int64(size)-1) {
+	_ = f.file.use(func(file *os.File) error {
+		if !isInPageCache(file, offset) || !isInPageCache(file, offset+int64(size)-1) {
+			load = func() { _, _ = f.ReadAt(make([]byte, size), offset) }
+		}
 		return nil
-	}
-	return func() { _, _ = f.file.ReadAt(make([]byte, size), offset) } // the real read reports an error
+	})
+	return load
 }
 
 func (f *osFile) Write(parts [][]byte, offset int64, done Completion) {
@@ -145,23 +158,27 @@ func (f *osFile) Write(parts [][]byte, offset int64, done Completion) {
 }
 
 func (f *osFile) writeDurably(data []byte, offset int64) error {
-	var err error
+	write := func(file *os.File) error {
+		if _, err := file.WriteAt(data, offset); err != nil {
+			return err
+		}
+		return aio.SyncData(file)
+	}
 	if f.direct != nil {
-		_, err = f.direct.WriteAt(data, offset)
+		if err := f.direct.use(write); !errors.Is(err, unix.EINVAL) {
+			return err
+		}
 	}
-	if f.direct == nil || errors.Is(err, unix.EINVAL) {
-		_, err = f.file.WriteAt(data, offset)
-	}
-	if err != nil {
-		return err
-	}
-	return aio.SyncData(f.file)
+	return f.file.use(write)
 }
 
 func (f *osFile) WriteUnsynced(data []byte) {
 	if f.mapping == nil {
 		// After an error the mapping stays nil, and data is dropped.
-		f.mapping, _ = unix.Mmap(int(f.file.Fd()), 0, BlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		_ = f.file.use(func(file *os.File) (err error) {
+			f.mapping, err = unix.Mmap(int(file.Fd()), 0, BlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			return err
+		})
 	}
 	// A full copy-on-write file system reports its error as SIGBUS.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -171,14 +188,14 @@ func (f *osFile) WriteUnsynced(data []byte) {
 
 func (f *osFile) Info() Info { return f.info }
 
-// Close does not wait, because closing a removed file frees its blocks, which can take long.
 func (f *osFile) Close() {
-	f.isClosed = true
-	go func() {
-		f.file.Close()
-		f.direct.Close()
-		_ = unix.Munmap(f.mapping) // fails only if there is no mapping
-	}()
+	f.file.close()
+	if f.direct != nil {
+		f.direct.close()
+	}
+	if f.mapping != nil {
+		go func() { _ = unix.Munmap(f.mapping) }() // it can free a removed file's blocks
+	}
 }
 
 type pendingWrite struct {

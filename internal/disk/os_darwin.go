@@ -20,7 +20,7 @@ func readInfo(file *os.File) (Info, error) {
 
 func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 
-func openDirect(string) *os.File { return nil }
+func (*OS) openDirect(string) *cachedFile { return nil }
 
 // writeQueue takes no writes here, so each one runs on its own goroutine.
 type writeQueue struct{}

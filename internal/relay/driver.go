@@ -89,6 +89,7 @@ func (d *driver) post(completion func(now clock.Instant)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.stopped {
+		d.batcher.recordCompletion()
 		d.runStep(completion)
 	}
 }

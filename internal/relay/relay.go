@@ -57,7 +57,7 @@ type Relay struct {
 	usedShards          atomic.Uint32 // a bit for each shard that reportUsedShard has named
 	maintenanceRequests chan struct{}
 	maintenance         sync.WaitGroup
-	connectionCount     atomic.Int32 // see api.Config
+	exchangeCount       atomic.Int64 // see api.Config
 	hasSocketBacklog    atomic.Bool  // see driver
 
 	reachabilityProblem string // guarded by the mutex of primary
@@ -90,7 +90,8 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(), ConnectionCount: &relay.connectionCount,
+		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(),
+		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })

@@ -45,7 +45,7 @@ func (r *Relay) newShard(index int) *shard {
 		s.post(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
 	})
 	s.inboxDrops = s.counters.Register("shard_datagrams_dropped")
-	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, connectionCount: &r.connectionCount}
+	s.batcher = batcher{fullInterval: r.limits.Process.BatchInterval.Duration, countExchanges: r.countExchangesPerShard}
 	s.stepDurations = s.counters.RegisterHistogram("shard_step_duration")
 	return s
 }

@@ -10,6 +10,10 @@ import (
 // ShardCount implements api.Backend.
 func (r *Relay) ShardCount() int { return len(r.listShards()) }
 
+func (r *Relay) countExchangesPerShard() int64 {
+	return r.exchangeCount.Load() / int64(max(r.ShardCount(), 1))
+}
+
 // GetShard implements api.Backend.
 func (r *Relay) GetShard(index int) api.Shard { return r.listShards()[index] }
 

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// maxConnections bounds the connections in both directions. It exceeds a gateway's default number of tunnels.
-	maxConnections = 24
+	// MaxConnections bounds the connections in both directions. It exceeds a gateway's default number of tunnels.
+	MaxConnections = 24
 	// idleTimeout ends a connection on which nothing arrives. A tunnel has a keepalive every second.
 	idleTimeout = 15 * time.Second
 	queueLength = 256 // datagrams for each connection
@@ -89,7 +89,7 @@ func (c *Carrier) findQueue(endpoint netip.AddrPort) chan []byte {
 func (c *Carrier) addQueue(endpoint netip.AddrPort) chan []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.queues[endpoint] != nil || len(c.queues) == maxConnections {
+	if c.queues[endpoint] != nil || len(c.queues) == MaxConnections {
 		return nil
 	}
 	c.queues[endpoint] = make(chan []byte, queueLength)

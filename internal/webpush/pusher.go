@@ -9,13 +9,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -31,7 +28,7 @@ const (
 	topic      = "wake"
 	timeToLive = 7 * 24 * time.Hour
 
-	maxWorkers      = 64 // each can hold a descriptor
+	maxWorkers      = 64
 	requestTimeout  = 10 * time.Second
 	maxResponseSize = 16 << 10
 )
@@ -77,15 +74,11 @@ type Pusher struct {
 // handleGone for a subscription that its push service has ended.
 func New(ctx context.Context, settings Settings, secret []byte, handleGone func(message.WakeUp)) (*Pusher, error) {
 	key, err := deriveServerKey(secret)
-	// The check runs on the address that is dialled, so no DNS answer can evade it.
-	dialer := &net.Dialer{Timeout: requestTimeout, Control: func(_, address string, _ syscall.RawConn) error {
-		endpoint, err := netip.ParseAddrPort(address)
-		return errors.Join(err, settings.checkAddress(endpoint.Addr()))
-	}}
 	transport := &http.Transport{
-		DialContext: dialer.DialContext, ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: requestTimeout,
+		ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: requestTimeout,
 		MaxIdleConns: maxWorkers / 2, MaxIdleConnsPerHost: maxWorkers / 2, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize,
 	}
+	transport.DialContext = newDialer(settings, transport.CloseIdleConnections).openConnection
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Pusher{
 		settings: settings, key: key, running: ctx, handleGone: handleGone,

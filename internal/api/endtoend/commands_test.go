@@ -16,6 +16,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -132,27 +133,33 @@ func TestOperatorCommands(t *testing.T) {
 	expectText(t, c.runCommand("status --counters"), "The relay is ready.", status.Digest[:16], "api_requests_refused.conflict")
 }
 
-func TestTLS(t *testing.T) {
-	c := startCluster(t, 3)
+// enableTLS returns the HTTPS URL of home, and a transport that trusts it and speaks HTTP/2.
+func (c *testCluster) enableTLS(home *cluster.Process) (url string, transport *http.Transport) {
+	t := c.t
 	certificateSource := httptest.NewTLSServer(nil) // its certificate names 127.0.0.1
 	certificateSource.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)
 	apitest.RequireNoError(t, err)
-	home := c.findHome("bob")
 	for name, block := range map[string]*pem.Block{"tls.crt": {Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw}, "tls.key": {Type: "PRIVATE KEY", Bytes: key}} {
 		apitest.RequireNoError(t, os.WriteFile(home.KeysDirectory.Resolve(name), pem.EncodeToMemory(block), 0o600))
 	}
 	c.updateSettings(home.Index, func(settings *config.Settings) {
 		settings.API.TLSCertificateFile, settings.API.TLSKeyFile = "tls.crt", "tls.key"
 	})
-	url := strings.Replace(home.APIURL, "http:", "https:", 1)
+	transport = certificateSource.Client().Transport.(*http.Transport).Clone()
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP2(true)
+	return strings.Replace(home.APIURL, "http:", "https:", 1), transport
+}
+
+func TestTLS(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("bob")
+	url, transport := c.enableTLS(home)
 	c.expectFailure("certificate", "send --from bob --to alice text --url", url, "--token", home.Accounts["bob"])
 	c.expectFailure("400", "inbox bob")
 	expectBody := followInbox(c, "--url", url, "--token", home.Accounts["bob"], "--ca-file", home.KeysDirectory.Resolve("tls.crt"))
 
-	transport := certificateSource.Client().Transport.(*http.Transport).Clone()
-	transport.Protocols = new(http.Protocols)
-	transport.Protocols.SetHTTP2(true)
 	relay, err := client.New(url, client.Options{Transport: transport, SendTimeout: time.Minute})
 	apitest.RequireNoError(t, err)
 	sender := relay.Account("bob", home.Accounts["bob"]).NewSender()

@@ -1,17 +1,22 @@
 package endtoend
 
 import (
+	"bytes"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
@@ -105,9 +110,76 @@ func TestUnreadPagesHoldOneBatchEach(t *testing.T) {
 	}
 }
 
-func TestClientsLeaveDescriptorsForTheLog(t *testing.T) {
+// openStalledRequests makes 250 requests on one HTTP/2 connection whose flow control admits no response body.
+func openStalledRequests(t *testing.T, url string, trust *tls.Config, method, path, token string) {
+	connection, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), &tls.Config{RootCAs: trust.RootCAs, NextProtos: []string{"h2"}})
+	apitest.RequireNoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	var output, block bytes.Buffer
+	output.WriteString(http2.ClientPreface)
+	framer, encoder := http2.NewFramer(&output, connection), hpack.NewEncoder(&block)
+	apitest.RequireNoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	const requestCount, chunkSize = 250, 4000 // the chunks fill the relay's window of 1 MiB
+	for index := range uint32(requestCount) {
+		block.Reset()
+		for _, field := range [][2]string{
+			{":method", method}, {":scheme", "https"}, {":authority", "localhost"}, {":path", path},
+			{"authorization", "Bearer " + token}, {"x-padding", strings.Repeat("x", 12000)},
+		} {
+			apitest.RequireNoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		apitest.RequireNoError(t, errors.Join(
+			framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: block.Bytes(), EndHeaders: true}),
+			framer.WriteData(2*index+1, false, make([]byte, chunkSize))))
+	}
+	_, err = output.WriteTo(connection)
+	for headerCount := 0; err == nil && headerCount < requestCount; { // an error means that the relay has closed the connection
+		var frame http2.Frame
+		frame, err = framer.ReadFrame()
+		if _, isHeader := frame.(*http2.HeadersFrame); isHeader {
+			headerCount++
+		}
+	}
+}
+
+func TestStalledHTTP2RequestsAreBoundedUnderAMemoryCap(t *testing.T) {
 	c := startCluster(t, 3)
-	home := c.restartUnderLimit("alice", "--nofile=256:256")
+	home := c.restartUnderLimit("alice", "--data=536870912")
+	url, transport := c.enableTLS(home)
+	relay, err := client.New(url, client.Options{Transport: transport})
+	apitest.RequireNoError(t, err)
+	alice, token := relay.Account("alice", home.Accounts["alice"]), home.Accounts["alice"]
+	follower := alice.Follow(client.FollowOptions{OnRetry: func(err error) { t.Errorf("the event stream has ended: %v", err) }})
+	defer follower.Close()
+	initialBytes := readPeakMemory(t, home)
+	for range 25 { // 25,000 requests, which would take about 700 MiB
+		openStalledRequests(t, url, transport.TLSClientConfig, http.MethodGet, "/v1/openapi.yaml", "")
+		openStalledRequests(t, url, transport.TLSClientConfig, http.MethodGet, "/healthz", "")
+		openStalledRequests(t, url, transport.TLSClientConfig, http.MethodPost, "/v1/accounts/alice/messages", "wrong")
+		openStalledRequests(t, url, transport.TLSClientConfig, http.MethodGet, "/v1/accounts/alice/blocks", token)
+	}
+	_, err = alice.SendOnce(t.Context(), client.Message{To: "bob", Body: "after"})
+	apitest.RequireNoError(t, err)
+	_, err = follower.Next(t.Context())
+	apitest.RequireNoError(t, err)
+	if growth := readPeakMemory(t, home) - initialBytes; growth > 96<<20 {
+		t.Errorf("the relay's peak memory grew by %d bytes, expected at most 96 MiB", growth)
+	}
+}
+
+func TestClientsLeaveDescriptorsForTheLog(t *testing.T) {
+	for _, testCase := range []struct {
+		descriptorCount int
+		limits          []string
+	}{{256, nil}, {640, []string{"replica.min_segment_bytes=16384", "replica.max_segment_bytes=16384"}}} { // over 400 segments
+		t.Run(strconv.Itoa(testCase.descriptorCount), func(t *testing.T) {
+			fillConnectionsAndLog(t, startClusterWithOptions(t, 3, cluster.Options{Limits: testCase.limits}), testCase.descriptorCount)
+		})
+	}
+}
+
+func fillConnectionsAndLog(t *testing.T, c *testCluster, descriptorCount int) {
+	home := c.restartUnderLimit("alice", fmt.Sprintf("--nofile=%d:%[1]d", descriptorCount))
 	statusCounts := map[string]int{}
 	for range 10 {
 		for handle := range home.Accounts {

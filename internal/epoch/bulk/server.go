@@ -26,6 +26,8 @@ const (
 	maxConnections  = 64
 	maxPublications = 2
 	maxHeaderSize   = 16 << 10
+	// MaxDescriptors bounds the open files of Serve: each connection, and the snapshot that it transfers.
+	MaxDescriptors = 2 * maxConnections
 	// MinBytesPerSecondPerUpload is the least rate at which an upload outruns the client's timeout.
 	MinBytesPerSecondPerUpload = 16 << 10
 )

@@ -1,0 +1,22 @@
+package relay
+
+import (
+	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
+	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
+	"mosaiccommons.example/hypermesh/internal/webpush"
+)
+
+const (
+	// fixedShardDescriptors covers a shard's timer, its completion queue, and the registers in its keys directory.
+	fixedShardDescriptors = 16
+	// fixedProcessDescriptors covers what no client or peer can multiply: the listeners, locks, account store and
+	// poller, the pipes of the embedding, and the downloads, dial-backs, name lookups and file replacements in progress.
+	fixedProcessDescriptors = 64
+)
+
+// countReservedDescriptors returns the most descriptors that a relay has open beside its clients' connections.
+func countReservedDescriptors(shardCount int) int {
+	const perShard = disk.MaxDescriptors + tcpcarrier.MaxConnections + fixedShardDescriptors
+	return bulk.MaxDescriptors + webpush.MaxDescriptors + fixedProcessDescriptors + shardCount*perShard
+}
