@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/zeebo/blake3"
 
@@ -98,12 +99,17 @@ func (k *keyring) buildNonce(position store.Position, salt uint32) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(k.nonce[:0], uint64(position)), salt)
 }
 
+// hashContents returns a keyed hash that is valid until the next call.
+func (k *keyring) hashContents(contents []byte) []byte {
+	k.saltHasher.Reset()
+	_, _ = k.saltHasher.Write(contents) // never fails
+	return k.saltHasher.Sum(k.digest[:0])
+}
+
 // sealRecord returns the sealed form of record in buffer's memory. header has the run's salt.
 func (k *keyring) sealRecord(buffer []byte, header recordHeader, position store.Position, record []byte) []byte {
-	k.saltHasher.Reset()
 	buffer = append(appendPosition(header.appendTo(buffer[:0]), position), record...)
-	_, _ = k.saltHasher.Write(buffer) // never fails
-	header.salt = binary.LittleEndian.Uint32(k.saltHasher.Sum(k.digest[:0]))
+	header.salt = binary.LittleEndian.Uint32(k.hashContents(buffer))
 	buffer = header.appendTo(buffer[:0])
 	return k.getRecordKey(header.term).Seal(buffer, k.buildNonce(position, header.salt), record, buffer)
 }
@@ -122,7 +128,9 @@ func (k *keyring) openRecord(buffer []byte, position store.Position, sealed []by
 func (k *keyring) sealMembership(random *rand.ChaCha8, m membership) []byte {
 	nonce := make([]byte, nonceSize)
 	_, _ = random.Read(nonce) // never fails
-	return k.membershipKey.Seal(nonce, nonce, m.encode(), nil)
+	encoded := m.encode()
+	nonce = k.hashContents(append(nonce, encoded...))[:nonceSize] // a rollback of memory can repeat the random bytes
+	return k.membershipKey.Seal(slices.Clone(nonce), nonce, encoded, nil)
 }
 
 func (k *keyring) openMembership(sealed []byte) (m membership, isAuthentic bool) {

@@ -37,6 +37,7 @@ type acknowledgement struct {
 	packetNumber uint64        // the highest of a packet that elicited an acknowledgement
 	delay        time.Duration // since that packet arrived
 	received     [streamCount]byteSet
+	checksum     uint32 // the exclusive or of the streams' receivedChecksum
 }
 
 // getFlags announces the acknowledgement. The set of the bulk stream is omitted while it is empty.
@@ -50,7 +51,7 @@ func (a *acknowledgement) getFlags() packetFlags {
 func (a *acknowledgement) appendTo(packet []byte) []byte {
 	packet = binary.AppendUvarint(packet, a.packetNumber)
 	packet = binary.AppendUvarint(packet, uint64(a.delay/time.Microsecond))
-	packet = a.received[streamControl].appendTo(packet)
+	packet = a.received[streamControl].appendTo(binary.LittleEndian.AppendUint32(packet, a.checksum))
 	if a.getFlags()&flagBulkAck != 0 {
 		packet = a.received[streamBulk].appendTo(packet)
 	}
@@ -72,6 +73,7 @@ func (b byteSet) appendTo(packet []byte) []byte {
 // covers a packet or a byte that s has not sent.
 func (s *session) readAcknowledgement(reader *wire.Reader, flags packetFlags, storage *[streamCount][maxAckRanges]byteRange) acknowledgement {
 	ack := acknowledgement{packetNumber: reader.Uvarint(), delay: time.Duration(min(reader.Uvarint(), 1<<32)) * time.Microsecond}
+	ack.checksum = reader.Uint32()
 	ack.received[streamControl] = readByteSet(reader, s.getSentOffset(streamControl), &storage[streamControl])
 	if flags&flagBulkAck != 0 {
 		ack.received[streamBulk] = readByteSet(reader, s.getSentOffset(streamBulk), &storage[streamBulk])
@@ -80,6 +82,26 @@ func (s *session) readAcknowledgement(reader *wire.Reader, flags packetFlags, st
 		reader.Fail()
 	}
 	return ack
+}
+
+// verifyAcknowledgement extends the streams' ackedChecksum, and reports whether both ends have the same
+// history. They do not if either is a VM that was restored with its memory: the bytes that it now sends
+// would pass for duplicates, and the peer's answers to the lost ones for answers to these.
+// Only a packet that another has overtaken may acknowledge less than an earlier one.
+func (s *session) verifyAcknowledgement(ack *acknowledgement, isLatestPacket bool) bool {
+	var checksum uint32
+	for id := range streamCount {
+		st, start, end := &s.streams[id], s.getAckedOffset(id), ack.received[id].offset
+		if end < start {
+			return !isLatestPacket
+		}
+		if end > start {
+			st.ackedChecksum = extendChecksum(st.ackedChecksum, s.sender.queues[id].getBytes(start, end))
+			s.sender.queues[id].ackedOffset = end
+		}
+		checksum ^= st.ackedChecksum
+	}
+	return checksum == ack.checksum
 }
 
 func readByteSet(reader *wire.Reader, sentOffset uint64, storage *[maxAckRanges]byteRange) byteSet {

@@ -5,9 +5,16 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 const (
+	// A nonce is a packet number, which lasts 8 years at a million packets a second, and as many bits of salt.
+	packetNumberBits = 48
+	nonceSize        = 2 * packetNumberBits / 8
 	// keyPhaseBits limits one AES-GCM key to 2^23 packets, the confidentiality limit that QUIC
 	// uses. The higher bits of a packet number select the key.
 	keyPhaseBits = 23
@@ -41,9 +48,17 @@ func (k *directionKey) expand(phase uint64) cipher.AEAD {
 // cipherCache seals and opens packets. It keeps the most recently expanded keys, so an idle link
 // holds only its secrets.
 type cipherCache struct {
-	keys   []*directionKey
-	oldest int
-	nonce  [12]byte // a field, because an argument of an interface method escapes to the heap
+	keys    []*directionKey
+	oldest  int
+	saltKey cipher.Block
+	salt    [aes.BlockSize]byte // a field, because an argument of an interface method escapes to the heap
+}
+
+func newCipherCache(key *identity.PrivateKey) cipherCache {
+	seed := key.Seed()
+	secret := sha256.Sum256(append(seed[:], "hypermesh link v2 salt"...))
+	saltKey, _ := aes.NewCipher(secret[:]) // fails only for an invalid key size
+	return cipherCache{saltKey: saltKey}
 }
 
 func (c *cipherCache) retain(key *directionKey, phase uint64, aead cipher.AEAD) {
@@ -59,21 +74,32 @@ func (c *cipherCache) retain(key *directionKey, phase uint64, aead cipher.AEAD) 
 	key.phase, key.aead = phase, aead
 }
 
-// seal encrypts packet, which directly follows header in memory, and returns the whole datagram.
-func (c *cipherCache) seal(key *directionKey, number uint64, header, packet []byte) []byte {
+// seal encrypts the packet that follows the header of a data datagram in place, and writes the nonce into
+// that header: number, and a salt. A VM that is restored with its memory repeats number and perhaps its
+// random numbers too, so the salt is an encrypted hash of the datagram, as a synthetic IV is.
+func (c *cipherCache) seal(key *directionKey, number uint64, datagram []byte) []byte {
 	phase := number >> keyPhaseBits
 	c.retain(key, phase, key.expand(phase))
-	binary.BigEndian.PutUint64(c.nonce[4:], number)
-	return header[:len(header)+len(key.aead.Seal(packet[:0], c.nonce[:], packet, header))]
+	header, packet := datagram[:dataHeaderSize], datagram[dataHeaderSize:]
+	nonce, salt := header[prefixSize:], c.salt[:]
+	binary.LittleEndian.PutUint64(nonce, number)
+	copy(salt, header[:8]) // the session index, and the low bits of number
+	binary.LittleEndian.PutUint64(salt[8:], xxhash.Sum64(packet))
+	c.saltKey.Encrypt(salt, salt)
+	copy(nonce[packetNumberBits/8:], salt)
+	return datagram[:dataHeaderSize+len(key.aead.Seal(packet[:0], nonce, packet, header))]
+}
+
+func readPacketNumber(datagram []byte) uint64 {
+	return binary.LittleEndian.Uint64(datagram[prefixSize:]) & (1<<packetNumberBits - 1)
 }
 
 // open decrypts a data datagram in place. A forged one changes no state.
 func (c *cipherCache) open(key *directionKey, number uint64, datagram []byte) ([]byte, error) {
 	phase := number >> keyPhaseBits
 	aead := key.expand(phase)
-	binary.BigEndian.PutUint64(c.nonce[4:], number)
 	header, sealed := datagram[:dataHeaderSize], datagram[dataHeaderSize:]
-	packet, err := aead.Open(sealed[:0], c.nonce[:], sealed, header)
+	packet, err := aead.Open(sealed[:0], header[prefixSize:], sealed, header)
 	if err == nil {
 		c.retain(key, phase, aead)
 	}

@@ -16,7 +16,7 @@ const (
 //	cookie      kind, receiver's index, relay ID 32, cookie 16
 //	initiation  kind, sender's index, network 8, responder's tag 8, attempt 1, cookie 16, Noise message 1
 //	response    kind, receiver's index, attempt 1, Noise message 2
-//	data        kind, receiver's index, packet number 8, sealed packet
+//	data        kind, receiver's index, packet number 6, salt 6, sealed packet
 //	unknown     kind, the index that named no session
 //
 // A tunnel puts one of these headers before any of them. A tag of 0 means the relay at the endpoint.
@@ -50,7 +50,7 @@ const (
 	responderTagOffset = prefixSize + 8
 	initiationSize     = responderTagOffset + 8 + 1 + cookieSize + keySize + (keySize + tagSize) + (keySize + 4 + endpointsSize + tagSize)
 	responseSize       = prefixSize + 1 + keySize + (3*4 + endpointsSize + tagSize)
-	dataHeaderSize     = prefixSize + 8
+	dataHeaderSize     = prefixSize + nonceSize
 	minDataSize        = dataHeaderSize + 1 + tagSize
 	maxPacketSize      = FullDatagramSize - dataHeaderSize - tagSize
 

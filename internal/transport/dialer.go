@@ -49,8 +49,8 @@ type dialTarget struct {
 
 type dialState struct {
 	target       dialTarget
-	handshake    *noise.HandshakeState // nil until the responder's key is known
-	message      []byte                // nil until it has been computed
+	handshake    *handshake // nil until the responder's key is known
+	message      []byte     // nil until it has been computed
 	wasDeferred  bool
 	isComputing  bool // an agreementStep owns handshake
 	cookie       [cookieSize]byte
@@ -154,6 +154,7 @@ func (t *Transport) prepareInitiation(now clock.Instant, s *session, relay ident
 	s.relay, s.dial.handshake, s.dial.isComputing = relay, handshake, true
 	t.dialer.byRelay[relay] = append(t.dialer.byRelay[relay], s)
 	payload := t.appendEndpoints(binary.LittleEndian.AppendUint32(slices.Clone(t.self[:]), uint32(s.localIndex)), s)
+	handshake.bindEphemeralKey(payload)
 	var message []byte
 	var err error
 	t.agreements.addStep(func() { message, _, _, err = handshake.WriteMessage(nil, payload) }, func(now clock.Instant) {

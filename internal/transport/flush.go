@@ -25,6 +25,7 @@ func (t *Transport) flushLink(now clock.Instant, s *session) {
 func (t *Transport) sendPackets(now clock.Instant, s *session) {
 	chosen := t.choosePath(now, s)
 	s.gatewayCounts.sent = chosen.countGateways()
+	s.ackAt = now // even a repeated acknowledgement lets the peer verify the link before it takes a frame
 	for hasMore := true; hasMore; {
 		hasMore = t.sendPacket(now, s, chosen)
 	}
@@ -57,8 +58,8 @@ func (s *session) canSendFrames() bool {
 func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore bool) {
 	s.sentNumber++
 	stamp := packetStamp{s.sentNumber, now}
-	header := binary.LittleEndian.AppendUint64(t.beginDatagram(kindData, s.remoteIndex), stamp.number)
-	packet := header[dataHeaderSize : dataHeaderSize+1]
+	datagram := t.beginDatagram(kindData, s.remoteIndex)
+	packet := datagram[dataHeaderSize : dataHeaderSize+1]
 
 	var flags packetFlags
 	if s.holders != 0 {
@@ -93,7 +94,7 @@ func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore 
 		flags |= t.awaitAcknowledgement(s, stamp, hasMore || flags&flagPing != 0)
 	}
 	packet[0] = byte(flags)
-	t.commitDatagram(to, t.ciphers.seal(&s.keys.send, stamp.number, header, packet))
+	t.commitDatagram(to, t.ciphers.seal(&s.keys.send, stamp.number, datagram[:dataHeaderSize+len(packet)]))
 	return hasMore
 }
 
@@ -121,6 +122,7 @@ func (s *session) makeAcknowledgement(now clock.Instant) acknowledgement {
 	return acknowledgement{
 		packetNumber: s.receivedEliciter.number, delay: now.Sub(s.receivedEliciter.at),
 		received: [streamCount]byteSet{s.streams[streamControl].getReceivedSet(), s.streams[streamBulk].getReceivedSet()},
+		checksum: s.streams[streamControl].receivedChecksum ^ s.streams[streamBulk].receivedChecksum,
 	}
 }
 

@@ -141,7 +141,7 @@ func (t *Transport) readInitiation(key initiationKey, attempt uint8, message []b
 	})
 }
 
-func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, handshake *noise.HandshakeState, payload []byte) {
+func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attempt uint8, handshake *handshake, payload []byte) {
 	fields := wire.NewReader(payload)
 	relay := identity.RelayID(fields.Next(keySize))
 	if own := t.dialer.find(relay); own != nil && isLowerID(t.self, relay) {
@@ -163,7 +163,7 @@ func (t *Transport) answerInitiation(now clock.Instant, key initiationKey, attem
 }
 
 // prepareResponse has the second Noise message computed and sent.
-func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *noise.HandshakeState) {
+func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *handshake) {
 	var openIndex, dialingIndex sessionIndex
 	if open := t.findLink(s.relay); open != nil {
 		openIndex = open.remoteIndex
@@ -174,6 +174,7 @@ func (t *Transport) prepareResponse(s *session, attempt uint8, handshake *noise.
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(s.localIndex))
 	payload = binary.LittleEndian.AppendUint32(payload, uint32(openIndex))
 	payload = t.appendEndpoints(binary.LittleEndian.AppendUint32(payload, uint32(dialingIndex)), s)
+	handshake.bindEphemeralKey(payload)
 	var message []byte
 	var send, receive *noise.CipherState
 	var err error

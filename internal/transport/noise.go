@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
@@ -38,20 +39,33 @@ func newNoiseParameters(config Config) noiseParameters {
 	}
 }
 
+// handshake is one end of a Noise handshake.
+type handshake struct {
+	*noise.HandshakeState
+	seed         [keySize]byte // drawn at the start, because the handshake may continue on a worker
+	ephemeralKey bytes.Buffer  // the state's source of randomness
+}
+
+// bindEphemeralKey precedes the message with payload. It makes the key depend on payload, so that a VM
+// that is restored with its memory cannot seal another one under the same key and nonce.
+func (h *handshake) bindEphemeralKey(payload []byte) {
+	key := sha256.Sum256(slices.Concat(h.seed[:], payload))
+	h.ephemeralKey.Write(key[:])
+}
+
 // newHandshake returns the state of one end of a handshake with responder. The prologue holds the
 // responder's ID, because two Ed25519 keys that differ in their sign bit have one X25519 form.
-func (p *noiseParameters) newHandshake(responder identity.RelayID, isInitiator bool) *noise.HandshakeState {
-	config := p.config
+func (p *noiseParameters) newHandshake(responder identity.RelayID, isInitiator bool) *handshake {
+	created, config := new(handshake), p.config
 	config.Initiator, config.Prologue = isInitiator, slices.Concat(config.Prologue, responder[:])
-	ephemeralKey := make([]byte, keySize) // drawn now, because the handshake may continue on a worker
-	_, _ = p.random.Read(ephemeralKey)    // documented never to fail
-	config.Random = bytes.NewReader(ephemeralKey)
+	_, _ = p.random.Read(created.seed[:]) // documented never to fail
+	config.Random = &created.ephemeralKey
 	if isInitiator {
 		responderKey := identity.PublicKey(responder).X25519()
 		config.PeerStatic = responderKey[:]
 	}
-	handshake, _ := noise.NewHandshakeState(config) // fails only for an invalid preshared key
-	return handshake
+	created.HandshakeState, _ = noise.NewHandshakeState(config) // fails only for an invalid preshared key
+	return created
 }
 
 // circlX25519 is Noise's "25519" function. The library's own derives a public key in every

@@ -32,12 +32,14 @@ func (t *Transport) handleSegment(now clock.Instant, s *session, st *stream, off
 		}
 		t.storeSegment(now, r, offset, data)
 	case r.queue.getSize() == 0: // whole frames are delivered from the datagram, without a copy
-		rest := t.deliverFrames(now, s, data[st.receivedOffset-offset:])
-		st.receivedOffset, r.offset = end, end-uint64(len(rest))
+		data = data[st.receivedOffset-offset:]
+		st.appendReceived(data)
+		rest := t.deliverFrames(now, s, data)
+		r.offset = end - uint64(len(rest))
 		t.storeSegment(now, r, r.offset, rest)
 	default:
 		t.storeSegment(now, r, st.receivedOffset, data[st.receivedOffset-offset:])
-		st.receivedOffset = r.absorbRanges(end)
+		st.appendReceived(r.queue.getBytes()[st.receivedOffset-r.offset : r.absorbRanges(end)-r.offset])
 		t.deliverBufferedFrames(now, s, st)
 	}
 	if t.receiveBytes > t.limits.TotalReceiveBytes {

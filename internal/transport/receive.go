@@ -11,8 +11,8 @@ import (
 )
 
 // handleData authenticates a data datagram and processes its packet.
-func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex, number uint64, datagram []byte) {
-	s := t.sessions[index]
+func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex, datagram []byte) {
+	s, number := t.sessions[index], readPacketNumber(datagram)
 	if s == nil || s.state == stateDialing || !s.hasKeys() {
 		t.counters.rejectedUnknownSession.Increment()
 		t.commitDatagram(from, t.beginDatagram(kindUnknown, index))
@@ -47,9 +47,11 @@ func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlag
 	now := stamp.at
 	if flags&flagAck != 0 {
 		ack := s.readAcknowledgement(reader, flags, &t.ackRanges)
-		if reader.Err() == nil {
-			t.handleAcknowledgement(now, s, ack)
+		if reader.Err() != nil || !s.verifyAcknowledgement(&ack, stamp.number >= s.replay.highest) {
+			t.closeLink(s, t.counters.closedViolation)
+			return
 		}
+		t.handleAcknowledgement(now, s, ack)
 	}
 	if flags&flagPing != 0 {
 		s.scheduleAck(stamp, 0)
@@ -159,7 +161,7 @@ func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *ackno
 	lossCutoff := now.Add(-s.roundTrip.ComputeTimeout(minTimerMargin))
 	for id := range streamCount {
 		queue := &s.sender.queues[id]
-		queue.applyAcknowledgement(ack.packetNumber, ack.received[id], lossCutoff, &outcome)
+		queue.applyAcknowledgement(ack.packetNumber, ack.received[id].ranges, lossCutoff, &outcome)
 		frameCount, size := queue.discardAckedFrames()
 		s.streams[id].ackedFrameCount += frameCount
 		t.sendBytes -= size

@@ -102,3 +102,11 @@ func (s *session) getSentOffset(id streamID) uint64 {
 	}
 	return s.streams[id].sentOffset
 }
+
+// getAckedOffset returns the end of a stream's contiguous acknowledged bytes.
+func (s *session) getAckedOffset(id streamID) uint64 {
+	if s.sender != nil {
+		return s.sender.queues[id].ackedOffset
+	}
+	return s.streams[id].sentOffset
+}

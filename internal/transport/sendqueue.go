@@ -118,7 +118,12 @@ func (q *sendQueue) appendNewSegment(packet []byte, stamp packetStamp) []byte {
 func (q *sendQueue) appendSegment(packet []byte, g *segment) []byte {
 	packet = binary.AppendUvarint(append(packet, recordStream+byte(q.id)), g.offset)
 	packet = binary.LittleEndian.AppendUint16(packet, g.size)
-	return append(packet, q.frames.getBytes()[g.offset-q.framesOffset:][:g.size]...)
+	return append(packet, q.getBytes(g.offset, g.getEnd())...)
+}
+
+// getBytes returns the stream's bytes from offset start to offset end.
+func (q *sendQueue) getBytes(start, end uint64) []byte {
+	return q.frames.getBytes()[start-q.framesOffset : end-q.framesOffset]
 }
 
 func getStreamRoom(packet []byte) int { return maxPacketSize - len(packet) - maxStreamRecordOverhead }
@@ -131,11 +136,9 @@ type ackOutcome struct {
 	sentAt     clock.Instant // of the packet that the acknowledgement names; 0 if unknown
 }
 
-// applyAcknowledgement marks the segments in received, and adds them to outcome. Another segment is
+// applyAcknowledgement marks the segments before ackedOffset or in ranges, and adds them to outcome. Another segment is
 // lost if it was sent before packet ackedNumber, and either by reorderThreshold or before lossCutoff.
-func (q *sendQueue) applyAcknowledgement(ackedNumber uint64, received byteSet, lossCutoff clock.Instant, outcome *ackOutcome) {
-	q.ackedOffset = max(q.ackedOffset, received.offset)
-	ranges := received.ranges
+func (q *sendQueue) applyAcknowledgement(ackedNumber uint64, ranges []byteRange, lossCutoff clock.Instant, outcome *ackOutcome) {
 	for i := q.segmentHead; i < len(q.segments); i++ {
 		g := &q.segments[i]
 		if g.packet.number > ackedNumber && !g.isRetransmitted {

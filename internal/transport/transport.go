@@ -85,6 +85,7 @@ func New(config Config) *Transport {
 		byTag:        map[identity.RelayTag]link.Peer{},
 		byEndpoint:   endpointIndex{},
 		bans:         map[identity.RelayID]clock.Instant{},
+		ciphers:      newCipherCache(config.Key),
 		noise:        newNoiseParameters(config),
 		agreements:   agreementQueue{offload: config.Offload},
 		dialer:       newDialer(config.Limits.newHandshakeBucket()),
@@ -131,7 +132,7 @@ func (t *Transport) dispatchDatagram(now clock.Instant, from path, datagram []by
 	case !hasValidSize(kind, len(datagram)):
 		t.counters.rejectedMalformed.Increment()
 	case kind == kindData:
-		t.handleData(now, from, index, reader.Uint64(), datagram)
+		t.handleData(now, from, index, datagram)
 	case kind == kindHello:
 		t.handleHello(now, from, index, &reader)
 	case kind == kindCookie:

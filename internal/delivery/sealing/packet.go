@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
@@ -111,6 +112,11 @@ func (s *Sealer) OpenReply(key Key, binding Binding, sealed Sealed) ([]byte, err
 func (s *Sealer) appendSealed(key Key, associated, plaintext []byte) []byte {
 	for range nonceSize / 8 {
 		s.sealed = binary.LittleEndian.AppendUint64(s.sealed, s.random.Uint64())
+	}
+	// A VM that is restored with its memory can repeat those numbers, but then not the nonce of other contents.
+	for index, contents := range [...][]byte{associated, plaintext} {
+		word := s.sealed[len(s.sealed)-nonceSize+8*index:]
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)^xxhash.Sum64(contents))
 	}
 	s.sealed = key.newCipher().Seal(s.sealed, s.sealed[len(s.sealed)-nonceSize:], plaintext, associated)
 	return s.sealed

@@ -145,3 +145,17 @@ func TestSlowStateMachineDoesNotLimitTheRateOfAgreements(t *testing.T) {
 		t.Errorf("%d agreements took %d steps, expected 2", pairCount, stepCount)
 	}
 }
+
+// Two sealers with one seed stand for a VM before and after a restore with its memory.
+func TestRepeatedRandomNumbersRepeatNoNonce(t *testing.T) {
+	key, nonces := newTestPair(1, 2).DeriveKey(), map[string]bool{}
+	for _, binding := range []Binding{testBinding, {9, 2, 3}} {
+		for _, plaintext := range []string{"one", "two"} {
+			_, sealed, _ := ParseRequest(newTestSealer().SealRequest(key, binding, []byte(plaintext)))
+			nonces[string(sealed[:nonceSize])] = true
+		}
+	}
+	if len(nonces) != 4 {
+		t.Fatalf("4 different packets have %d nonces", len(nonces))
+	}
+}
