@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/subtle"
 	"net/http"
 	"strings"
@@ -44,7 +43,7 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 	if err != nil {
 		return caller{}, err
 	}
-	handle := cmp.Or(r.PathValue("account"), r.URL.Query().Get("account"))
+	handle := readAccountName(r)
 	if handle == "" {
 		return caller{}, message.Refuse(message.CodeUnauthorized, `the query parameter "account" must name the account that the token opens`)
 	}

@@ -58,7 +58,7 @@ func (h *Handler) listRoutes() []route {
 		{remove, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
 
 		{post, "/v1/streams/messages", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveSendStream))},
-		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveEventStream))},
+		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.attemptRenewal(h.serveEventStream)))},
 		{post, "/v1/acks", h.requireAccountFor(batchRequest, h.acknowledgeBatch)},
 
 		{get, "/v1/addresses/{handle}", h.getAddress},
@@ -115,7 +115,7 @@ func NewHandler(config Config) (*Handler, error) {
 func (h *Handler) registerRoutes() {
 	methodsByPath := map[string][]string{}
 	for _, route := range h.listRoutes() {
-		h.registerHandler(route.method+" "+route.path, route.handle)
+		h.registerHandler(route.method+" "+route.path, h.requireLease(route.handle))
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
 	for path, methods := range methodsByPath {

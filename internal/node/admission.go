@@ -85,3 +85,12 @@ func (n *Node) IsRecovered() bool { return n.recovered }
 
 // StartDraining makes the relay refuse new sends. Everything else goes on.
 func (n *Node) StartDraining() { n.draining, n.refusal = true, refusalDraining }
+
+// CommitBarrier is that of delivery.Engine, but fails at once if the log cannot commit.
+func (n *Node) CommitBarrier(now clock.Instant, done func(error)) {
+	if n.recovered && n.refusal != refusalIsolated && n.refusal != refusalNoReplica {
+		n.Delivery.CommitBarrier(now, done)
+	} else {
+		done(refusalNoReplica)
+	}
+}

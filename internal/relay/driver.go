@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -36,6 +37,7 @@ type driver struct {
 	fail             context.CancelCauseFunc // stops the relay
 	hasSocketBacklog *atomic.Bool            // the latest read did not empty the socket
 	inbox            *inbox
+	lease            lease
 
 	mutex        sync.Mutex
 	node         *node.Node
@@ -62,11 +64,13 @@ func (d *driver) readWallClock(instant clock.Instant) time.Time {
 	return wall.Add(instant.Sub(now) + d.output.conditions.Load().ClockOffset.Duration)
 }
 
-// beginStep returns the time of a step. It reseeds the node's generator, so that a VM restored
-// with its memory repeats none of the keys and nonces drawn from it.
+// beginStep returns the time of a step. It reseeds the node's generator, so that a VM restored with its memory
+// repeats no key or ID. The time in nanoseconds is part of the seed, in case the kernel is not told of the restore.
 func (d *driver) beginStep() clock.Instant {
-	d.random.Seed(rawio.ReadSeed())
 	d.output.now, d.hasDatagram = d.readClock(), false
+	seed := rawio.ReadSeed()
+	binary.LittleEndian.PutUint64(seed[:], binary.LittleEndian.Uint64(seed[:])^uint64(d.output.now))
+	d.random.Seed(seed)
 	return d.output.now
 }
 
@@ -186,6 +190,7 @@ func (d *driver) advance(now clock.Instant) {
 		d.inbox.setPolled(d.batcher.active)
 	}
 	d.setDeadline(deadline)
+	d.lease.extend(now, deadline, d.node)
 }
 
 func (d *driver) setDeadline(deadline clock.Instant) {
