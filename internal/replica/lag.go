@@ -22,6 +22,7 @@ type lagMeter struct {
 	hasKeptUp                 bool // at some time in the interval
 	// laggingBytes is what the member acknowledged in the last interval, or 0 if it kept up.
 	laggingBytes store.Position
+	peakBytes    store.Position // the largest laggingBytes since the member became slow
 
 	sampleEnd store.Position // the records before it were due at sampleAt
 	sampleAt  clock.Instant
@@ -48,17 +49,20 @@ func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 	if !m.hasKeptUp && !isGaining && m.startBytes >= minBacklogSize/2 {
 		if r.slowUntil == 0 {
 			o.counters.slowMembers.Increment()
+			m.peakBytes = 0
 		}
 		r.slowUntil, m.laggingBytes = now.Add(slowMemory), max(progress, 1)
+		m.peakBytes = max(m.peakBytes, m.laggingBytes)
 		o.requestReview()
 	}
 	m.intervalEnd, m.startBytes, m.startPosition, m.hasKeptUp = now.Add(lagInterval), byteCount, r.stream.acknowledged, false
 }
 
-// findLaggingBytes returns the least progress of a whole copy that is behind at present, or 0.
+// findLaggingBytes returns the least peakBytes of a whole copy that is slow, or 0. Its present progress is no
+// measure, because a new copy takes a share of the owner's uplink from it, or has all of that after a burst.
 func (o *owner) findLaggingBytes() (least store.Position) {
 	for _, r := range o.remotes {
-		if byteCount := r.stream.lag.laggingBytes; r.isCaughtUp() && byteCount > 0 && (least == 0 || byteCount < least) {
+		if byteCount := r.stream.lag.peakBytes; r.isCaughtUp() && r.slowUntil != 0 && byteCount > 0 && (least == 0 || byteCount < least) {
 			least = byteCount
 		}
 	}
