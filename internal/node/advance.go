@@ -11,8 +11,10 @@ import (
 // backlog cannot keep the driver from its sockets.
 const maxRounds = 4
 
-// replayBatchSize is the number of log records that one round replays at a start.
-const replayBatchSize = 256
+// replayBatchSize is the number of log records that one round replays at a start. An Advance then spends
+// about 30 ms on them, and 8 ms on joining. The replay must end first: a sender that finds a route to a
+// relay which still refuses its messages backs off for seconds.
+const replayBatchSize = 4096
 
 type stateMachine interface {
 	Advance(now clock.Instant)
