@@ -54,7 +54,11 @@ func (b *nullBackend) ShardCount() int              { return len(b.shards) }
 func (b *nullBackend) GetShard(index int) api.Shard { return b.shards[index] }
 func (b *nullBackend) GetPlacementVersion() uint64  { return 0 }
 
-func (b *nullBackend) FindShard(handle string) int { return int(handle[len(handle)-1]) % len(b.shards) }
+func (b *nullBackend) FindShards(handles []string, shardIndexes []int) {
+	for index, handle := range handles {
+		shardIndexes[index] = int(handle[len(handle)-1]) % len(b.shards)
+	}
+}
 
 // nullShard stores nothing. Each submission gives its sender a sent, a message and a delivered event.
 type nullShard struct {
@@ -225,3 +229,6 @@ func BenchmarkLargeRelay(b *testing.B) {
 		return b.N
 	})
 }
+
+func (*nullShard) PrefetchSubmissions([]message.SubmissionFrom) {}
+func (*nullShard) PrefetchSessions([]*message.Session)          {}

@@ -21,10 +21,10 @@ type Backend interface {
 	ShardCount() int
 	// GetShard returns the shard with that index, which is always the same one.
 	GetShard(index int) Shard
-	// FindShard returns the index of the shard that hosts the account with that handle or hexadecimal
-	// ID, or any index if none does. It is called for each line of a stream, and takes no shard's mutex.
-	FindShard(handle string) int
-	// GetPlacementVersion returns a number that changes whenever a result of FindShard does. It takes no shard's mutex.
+	// FindShards sets shardIndexes[i] to the index of the shard that hosts the account with the handle or
+	// hexadecimal ID handles[i], or to any index if none does. It takes no shard's mutex.
+	FindShards(handles []string, shardIndexes []int)
+	// GetPlacementVersion returns a number that changes whenever a result of FindShards does. It takes no shard's mutex.
 	GetPlacementVersion() uint64
 	// CheckReady returns nil if the relay accepts sends, and otherwise the reason.
 	CheckReady() error

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -132,14 +133,22 @@ func (s *eventStream) applyBatch(commands []streamCommand) error {
 		if commands[index].Operation == client.OperationSubscribe {
 			s.takeWaiting(commands[index].Account)
 		}
-		s.routeCommand(&commands[index])
 	}
+	s.routeCommands(commands)
 	return s.applyCommands()
 }
 
-func (s *eventStream) routeCommand(command *streamCommand) {
-	part := s.getPart(s.handler.backend.FindShard(command.Account))
-	part.commands = append(part.commands, command)
+// routeCommands adds each of commands to the part of its account's shard.
+func (s *eventStream) routeCommands(commands []streamCommand) {
+	handles, shardIndexes := make([]string, len(commands)), make([]int, len(commands))
+	for index := range commands {
+		handles[index] = commands[index].Account
+	}
+	s.handler.backend.FindShards(handles, shardIndexes)
+	for index, shardIndex := range shardIndexes {
+		part := s.getPart(shardIndex)
+		part.commands = append(part.commands, &commands[index])
+	}
 }
 
 func decodeCommand(text []byte, command *client.StreamCommand) error {
@@ -220,9 +229,12 @@ func (s *eventStream) waitForFailuresToDrain(ctx context.Context) error {
 
 func (p *eventStreamPart) runLocked(now clock.Instant, service message.Service, _ int) int {
 	defer p.applying.Done()
-	for _, command := range p.commands {
-		if !p.events.applyCommandLocked(now, service, command) {
-			p.unmatched = append(p.unmatched, command)
+	for commands := range slices.Chunk(p.commands, message.PrefetchCount) {
+		p.events.prefetchLocked(service, len(commands), func(index int) *subscription { return p.events.subscriptions[commands[index].Account] })
+		for _, command := range commands {
+			if !p.events.applyCommandLocked(now, service, command) {
+				p.unmatched = append(p.unmatched, command)
+			}
 		}
 	}
 	p.checkFailureBacklogLocked()

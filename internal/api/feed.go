@@ -8,6 +8,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 )
 
 const (
@@ -103,6 +104,9 @@ type feed struct {
 	subscriptions map[string]*subscription   // by handle
 	queue         deque.Deque[*subscription] // those that may have events or have a failure
 	drained       signal                     // if not nil, the reader of commands waits for the queue to shrink
+	// Scratch space of prefetchLocked.
+	upcoming         []*subscription
+	upcomingSessions []*message.Session
 
 	// Owned by the goroutine that calls readBatch.
 	batch            *eventBatch
@@ -187,9 +191,12 @@ func (f *feed) countFreeEvents() int {
 
 func (f *feed) fillBatchLocked(service message.Service) {
 	f.isLarge = len(f.subscriptions) >= manySubscriptions
-	for range max(f.limit, maxBatchSize) {
+	for count := range max(f.limit, maxBatchSize) {
 		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {
 			break
+		}
+		if count%message.PrefetchCount == 0 {
+			f.prefetchLocked(service, min(f.queue.Len(), message.PrefetchCount), f.queue.At)
 		}
 		source := f.queue.PopFront()
 		source.isQueued = false
@@ -207,6 +214,25 @@ func (f *feed) fillBatchLocked(service message.Service) {
 		f.drained.notify()
 		f.drained = nil
 	}
+}
+
+// prefetchLocked precedes reads or acknowledgements of count subscriptions. getSubscription may return nil.
+func (f *feed) prefetchLocked(service message.Service, count int, getSubscription func(index int) *subscription) {
+	if count == 1 { // so that the feed of one account has no buffers
+		return
+	}
+	f.upcoming, f.upcomingSessions = f.upcoming[:0], f.upcomingSessions[:0]
+	for index := range count {
+		if source := getSubscription(index); source != nil {
+			prefetch.Object(source)
+			f.upcoming, f.upcomingSessions = append(f.upcoming, source), append(f.upcomingSessions, &source.session)
+		}
+	}
+	for _, source := range f.upcoming {
+		prefetch.String(source.cursor)
+		prefetch.String(source.handle)
+	}
+	service.PrefetchSessions(f.upcomingSessions)
 }
 
 // readRunLocked ends a run at an event that is on the disk. The batch continues with other accounts.

@@ -58,6 +58,10 @@ type shardQueue struct {
 	mutex     sync.Mutex
 	tasks     deque.Deque[task]
 	isRunning bool
+
+	// Owned by the goroutine that runs tasks.
+	taken       []task
+	submissions []message.SubmissionFrom // of taken
 }
 
 // Do implements Executor. It returns before work has run.
@@ -104,26 +108,39 @@ func (q *shardQueue) waitForTask() bool {
 
 func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
 	for callCount := 0; callCount < maxCallsPerStep; {
-		next := q.popTask()
-		if next == nil {
+		q.takeTasks()
+		if len(q.taken) == 0 {
 			return
 		}
-		callCount += next.runLocked(now, service, q.index)
+		service.PrefetchSubmissions(q.submissions)
+		for _, next := range q.taken {
+			callCount += next.runLocked(now, service, q.index)
+		}
+		clear(q.taken)
+		clear(q.submissions)
 	}
 }
 
-// popTask returns nil if the queue is empty.
-func (q *shardQueue) popTask() task {
+// takeTasks sets taken to the next tasks: those whose submissions are prefetched together, and at most one other.
+func (q *shardQueue) takeTasks() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.tasks.Len() == 0 {
-		return nil
+	q.taken, q.submissions = q.taken[:0], q.submissions[:0]
+	for q.tasks.Len() > 0 && len(q.taken) < message.PrefetchCount && len(q.submissions) < message.PrefetchCount {
+		next := q.tasks.PopFront()
+		q.taken = append(q.taken, next)
+		batch, hasLines := next.(*lineBatch)
+		if !hasLines {
+			return
+		}
+		q.submissions = batch.appendSubmissions(q.submissions, q.index)
 	}
-	return q.tasks.PopFront()
 }
 
 func (h *Handler) findShard(handle string) *shardQueue {
-	return h.getShard(h.backend.FindShard(handle))
+	shardIndexes := []int{0}
+	h.backend.FindShards([]string{handle}, shardIndexes)
+	return h.getShard(shardIndexes[0])
 }
 
 // getShard creates the queue of a shard on its first use.

@@ -44,7 +44,8 @@ type lineBatch struct {
 	owner          *submitter
 	text           []byte
 	lines          []requestLine
-	shardIndexes   []int // of lines
+	senders        []string // of lines
+	shardIndexes   []int    // of lines
 	results        *resultBatch
 	referenceCount atomic.Int32
 }
@@ -129,19 +130,20 @@ func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
 
 // routeLines sets shardIndexes, and returns the placement version under which all were chosen.
 func (b *lineBatch) routeLines(backend Backend) (version uint64) {
-	for {
-		version, b.shardIndexes = backend.GetPlacementVersion(), b.shardIndexes[:0]
-		for index := range b.lines {
-			shardIndex := b.owner.opener.shard.index
-			if line := &b.lines[index]; line.resultIndex >= 0 {
-				shardIndex = backend.FindShard(line.request.From)
-			}
-			b.shardIndexes = append(b.shardIndexes, shardIndex)
-		}
-		if backend.GetPlacementVersion() == version {
-			return version
+	b.senders, b.shardIndexes = b.senders[:0], slices.Grow(b.shardIndexes[:0], len(b.lines))[:len(b.lines)]
+	for index := range b.lines {
+		b.senders = append(b.senders, b.lines[index].request.From)
+	}
+	for isStable := false; !isStable; isStable = backend.GetPlacementVersion() == version {
+		version = backend.GetPlacementVersion()
+		backend.FindShards(b.senders, b.shardIndexes)
+	}
+	for index := range b.lines {
+		if b.lines[index].resultIndex < 0 {
+			b.shardIndexes[index] = b.owner.opener.shard.index
 		}
 	}
+	return version
 }
 
 // decode sets resultIndex to 0 or -1. A line of a WebSocket has an operation, and one of a send stream has none.
@@ -172,6 +174,16 @@ func (l *requestLine) decode(text []byte, opener *caller, hasOperation bool) {
 		request.From = opener.handle
 	}
 	l.token = opener.selectToken(request.Token)
+}
+
+// appendSubmissions appends those that runLocked will make on a shard.
+func (b *lineBatch) appendSubmissions(submissions []message.SubmissionFrom, shardIndex int) []message.SubmissionFrom {
+	for index, lineShardIndex := range b.shardIndexes {
+		if line := &b.lines[index]; lineShardIndex == shardIndex && line.resultIndex >= 0 && line.err == nil {
+			submissions = append(submissions, message.SubmissionFrom{Submission: &line.submission, From: line.request.From})
+		}
+	}
+	return submissions
 }
 
 func (b *lineBatch) runLocked(now clock.Instant, service message.Service, shardIndex int) (callCount int) {

@@ -87,18 +87,20 @@ func (s *eventStream) retryUntilEmpty() {
 func (s *eventStream) retrySample() (hasProgressed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var commands []streamCommand
 	previousCount := len(s.waiting)
 	for account := range s.waiting {
 		if previousCount-len(s.waiting) >= s.getBatchSize() {
 			break
 		}
 		entry := s.takeWaiting(account)
-		s.routeCommand(&entry.subscribe)
+		commands = append(commands, entry.subscribe)
 		if entry.acknowledged != "" {
-			s.routeCommand(&streamCommand{StreamCommand: client.StreamCommand{
+			commands = append(commands, streamCommand{StreamCommand: client.StreamCommand{
 				Operation: client.OperationAcknowledge, AccountCursor: client.AccountCursor{Account: account, Cursor: entry.acknowledged},
 			}})
 		}
 	}
+	s.routeCommands(commands)
 	return s.applyCommands() == nil && len(s.waiting) < previousCount
 }

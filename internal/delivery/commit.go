@@ -108,7 +108,10 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 	queues, committed := &e.events.commits, e.log.Committed()
 	retainCapacity(&queues.publications)
 	retainCapacity(&queues.completions)
-	for queues.publications.Len() > 0 && queues.publications.Front().position < committed {
+	for count := 0; queues.publications.Len() > 0 && queues.publications.Front().position < committed; count++ {
+		if count%message.PrefetchCount == 0 {
+			e.prefetchPublications(&queues.publications, committed)
+		}
 		published := queues.publications.PopFront()
 		published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
 		queues.markUnnotified(published.owner)

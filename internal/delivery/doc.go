@@ -33,5 +33,6 @@
 //	storage      divides the log among the accounts                 storage.go
 //	compactor    reclaims the start of the log                      compact.go, snapshot.go
 //
-// Both sides write through eventLog.
+// Both sides write through eventLog. Packets reach them in batches through intake, and prefetcher loads the state
+// that a batch needs.
 package delivery

@@ -116,6 +116,8 @@ type Engine struct {
 	replier   *replier
 
 	// These parts contribute exported methods.
+	*intake
+	*prefetcher
 	*storage
 	*receiver
 	*sessions
@@ -162,6 +164,8 @@ func New(dependencies Dependencies) *Engine {
 	e.events = &eventLog{environment: shared, inbox: &e.inbox, commits: commitQueues{overdueAt: clock.Never}, wakeUps: wakeUpQueue{wake: dependencies.WakeDevice}}
 	e.buildSendingSide(dependencies)
 	e.buildStorageSide(dependencies)
+	e.prefetcher = &prefetcher{environment: shared, accounts: &e.accounts, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring, pairs: e.inbox.pairs}
+	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher}
 	return e
 }
 
@@ -169,6 +173,7 @@ func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
+	e.handlePackets(now)
 	e.outbox.expireMessages(now)
 	e.replier.flushAnswers(now)
 	e.submitter.saveQueuedSubmissions(now)
@@ -186,7 +191,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
@@ -239,6 +244,6 @@ func (e *Engine) Status() Status {
 // HasMessagesInFlight reports whether stopping now would delay a message or a receipt that is
 // about to complete. Messages that wait for an unreachable destination do not count.
 func (e *Engine) HasMessagesInFlight() bool {
-	return e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
+	return e.hasPackets() || e.scheduler.admission.Total().CountActive() > 0 || e.submitter.submissions.senders.Len() > 0 || e.unopenedBytes > 0 || e.replier.final.Len() > 0 ||
 		e.events.commits.completions.Len() > 0 || e.events.commits.publications.Len() > 0
 }

@@ -60,7 +60,8 @@ func (e *Engine) ActivateEpoch(now clock.Instant, activated *epoch.Epoch) {
 }
 
 // RemoveEpoch forgets removed. Messages that are still pinned to it fail at their deadlines.
-func (e *Engine) RemoveEpoch(_ clock.Instant, removed *epoch.Epoch) {
+func (e *Engine) RemoveEpoch(now clock.Instant, removed *epoch.Epoch) {
+	e.handlePackets(now)
 	e.epochs.held = slices.DeleteFunc(e.epochs.held, func(held *epoch.Epoch) bool { return held == removed })
 	if e.epochs.active == removed {
 		e.epochs.active = nil

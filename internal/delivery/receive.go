@@ -46,8 +46,7 @@ func ParseSender(payload []byte) (graph.Index, error) {
 	return sender, err
 }
 
-// HandleRequest implements forward.Handler.
-func (r *receiver) HandleRequest(now clock.Instant, arrival forward.Arrival) {
+func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 	if r.replier.isStalled(now) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.logStalled)
 		return

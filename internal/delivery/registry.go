@@ -33,7 +33,15 @@ type conversationKey struct {
 }
 
 func (r *registry) findByToken(token uint64) *conversation {
-	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) && r.slots[slot] != nil && r.slots[slot].flow.Token() == token {
+	if c := r.findBySlot(token); c != nil && c.flow.Token() == token {
+		return c
+	}
+	return nil
+}
+
+// findBySlot ignores the random bits of token.
+func (r *registry) findBySlot(token uint64) *conversation {
+	if slot := token % (1 << tokenSlotBits); slot < uint64(len(r.slots)) {
 		return r.slots[slot]
 	}
 	return nil

@@ -1,6 +1,10 @@
 package delivery
 
-import "github.com/gammazero/deque"
+import (
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/prefetch"
+)
 
 // maxSpareItems bounds the memory that a burst leaves behind in one free list or queue.
 const maxSpareItems = 1024
@@ -17,6 +21,13 @@ func (l *freeList[T]) get() *T {
 	item := l.items[last]
 	l.items[last], l.items = nil, l.items[:last]
 	return item
+}
+
+// prefetchItems loads the results of the next count calls of get.
+func (l *freeList[T]) prefetchItems(count int) {
+	for _, item := range l.items[max(0, len(l.items)-count):] {
+		prefetch.Object(item)
+	}
 }
 
 func (l *freeList[T]) put(item *T) {

@@ -361,6 +361,7 @@ func TestAlteredAndReplayedRequestsAreRejected(t *testing.T) {
 func TestLateBusyReplyIsNotCountedAsMalformed(t *testing.T) {
 	w, sender, _ := newPair(t, nil)
 	sender.home.engine.HandleReply(w.now, 1, sealing.NewBusyReply())
+	sender.home.engine.Advance(w.now)
 	expectEqual(t, "malformed packets", sender.home.getCount("packets_rejected.malformed"), 0)
 	expectEqual(t, "unexpected replies", sender.home.getCount("packets_rejected.unexpected_reply"), 1)
 }

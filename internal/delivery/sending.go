@@ -4,7 +4,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -58,16 +57,6 @@ func (e *Engine) GetStatus(session message.Session, id message.ID) (message.Stat
 		return message.Status{}, err
 	}
 	return e.outbox.describeMessage(sender, id)
-}
-
-// HandleReply implements forward.Handler.
-func (e *Engine) HandleReply(now clock.Instant, token uint64, payload []byte) {
-	e.dispatcher.handleReply(now, token, payload)
-}
-
-// HandleFailure implements forward.Handler.
-func (e *Engine) HandleFailure(now clock.Instant, token uint64, failure forward.Failure) {
-	e.dispatcher.handleFailure(now, token, failure)
 }
 
 // HandleRouteChange probes a destination whose neighbour has reported a route to it.

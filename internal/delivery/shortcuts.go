@@ -11,6 +11,7 @@ import (
 // Shortcuts learns where correspondents live from their sealed packets. See shortcut.Table.
 type Shortcuts interface {
 	FindPeer(account identity.AccountID) link.Peer
+	PrefetchHome(account identity.AccountID)
 	DescribeHome(isOffering bool) shortcut.Home
 	RecordMessage(now clock.Instant, sender identity.AccountID, home shortcut.Home, hopCount int) (isOffering bool)
 	RecordReceipt(now clock.Instant, recipient identity.AccountID, home shortcut.Home)
@@ -19,6 +20,7 @@ type Shortcuts interface {
 type noShortcuts struct{}
 
 func (noShortcuts) FindPeer(identity.AccountID) link.Peer { return link.NoPeer }
+func (noShortcuts) PrefetchHome(identity.AccountID)       {}
 func (noShortcuts) DescribeHome(bool) shortcut.Home       { return shortcut.Home{} }
 func (noShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
 	return false

@@ -169,21 +169,26 @@ func (s *submitter) checkEnrolment(sender *account, recipient graph.Index) error
 // encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
 // only on the sender and the idempotency key, so one index finds a message by either.
 func (s *submitter) encodeSubmission(sender *account, recipient identity.AccountID, request *message.Submission) (id message.ID, content []byte) {
-	input := append(append(s.buffers.content[:0], "hm-id-1\x00"...), sender.id[:]...)
-	input = wire.AppendBytes(input, request.IdempotencyKey)
-	keyEnd := len(input)
-	input = protocol.AppendContent(append(input, recipient[:]...), &request.Content)
-	s.buffers.content = input
 	if request.IdempotencyKey == "" {
 		binary.LittleEndian.PutUint64(id[:], s.random.Uint64())
 		binary.LittleEndian.PutUint64(id[8:], s.random.Uint64())
-	} else {
-		keyDigest := sha256.Sum256(input[:keyEnd])
-		copy(id[:history.KeyPrefixSize], keyDigest[:])
-		fullDigest := sha256.Sum256(input)
-		copy(id[history.KeyPrefixSize:], fullDigest[:])
+		s.buffers.content = protocol.AppendContent(s.buffers.content[:0], &request.Content)
+		return id, s.buffers.content
 	}
-	return id, input[keyEnd+len(recipient):]
+	id = s.deriveKeyPrefix(sender, request.IdempotencyKey)
+	contentStart := len(s.buffers.content) + len(recipient)
+	s.buffers.content = protocol.AppendContent(append(s.buffers.content, recipient[:]...), &request.Content)
+	digest := sha256.Sum256(s.buffers.content)
+	copy(id[history.KeyPrefixSize:], digest[:])
+	return id, s.buffers.content[contentStart:]
+}
+
+// deriveKeyPrefix returns an ID with only its first half set. It leaves the input of that hash in buffers.content.
+func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (id message.ID) {
+	e.buffers.content = wire.AppendBytes(append(append(e.buffers.content[:0], "hm-id-1\x00"...), sender.id[:]...), idempotencyKey)
+	digest := sha256.Sum256(e.buffers.content)
+	copy(id[:history.KeyPrefixSize], digest[:])
+	return id
 }
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller

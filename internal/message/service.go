@@ -20,6 +20,7 @@ type Session struct {
 // block nor call the Service. Arguments are not retained.
 type Service interface {
 	OwnerService
+	Prefetcher
 
 	// Authenticate checks that token opens the account with that handle.
 	Authenticate(handle string, token TokenHash) (Session, error)

@@ -8,13 +8,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // placement finds the shard of a hosted account. It mirrors accountstore.Record.Shard, and is safe
 // for concurrent use.
 type placement struct {
-	version atomic.Uint64 // rises, under the mutex, whenever a result of findByName may change
+	version atomic.Uint64 // rises, under the mutex, whenever a result of findByNames may change
 	// unsettledShardCount counts the shards whose logs have not been read. A log may know better than an old backup.
 	unsettledShardCount atomic.Int32
 
@@ -54,20 +56,29 @@ func (p *placement) findByID(id identity.AccountID) (index uint8, found bool) {
 	return index, found
 }
 
-// findByName takes a handle or a hexadecimal ID. It returns 0 for an account that is not hosted.
-func (p *placement) findByName(name string) uint8 {
+// findByNames takes at most message.PrefetchCount handles or hexadecimal IDs. It yields 0 for an account
+// that is not hosted. Each level of the lookup has its own loop, so that the cache misses overlap.
+func (p *placement) findByNames(names []string, shardIndexes []int) {
+	var accounts [message.PrefetchCount]graph.Index
+	var isListed [message.PrefetchCount]bool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	if p.active != nil {
-		if account, found := p.active.Snapshot.FindHandle(name); found {
-			return p.shards[p.active.Snapshot.ID(account)]
+		p.active.Snapshot.PrefetchHandles(names)
+		for index, name := range names {
+			accounts[index], isListed[index] = p.active.Snapshot.FindHandle(name)
 		}
+		p.active.Snapshot.PrefetchIDs(accounts[:len(names)])
 	}
-	var id identity.AccountID
-	if id.UnmarshalText([]byte(name)) != nil {
-		return 0
+	for index, name := range names {
+		var id identity.AccountID
+		if isListed[index] {
+			id = p.active.Snapshot.ID(accounts[index])
+		} else {
+			_ = id.UnmarshalText([]byte(name)) // any shard can refuse an invalid name
+		}
+		shardIndexes[index] = int(p.shards[id])
 	}
-	return p.shards[id]
 }
 
 // listAccountCounts returns the number of accounts on each of the first shardCount shards.

@@ -17,12 +17,15 @@ func (r *Relay) countExchangesPerShard() int64 {
 // GetShard implements api.Backend.
 func (r *Relay) GetShard(index int) api.Shard { return r.listShards()[index] }
 
-// FindShard implements api.Backend.
-func (r *Relay) FindShard(handle string) int {
+// FindShards implements api.Backend.
+func (r *Relay) FindShards(handles []string, shardIndexes []int) {
+	clear(shardIndexes)
 	if r.ShardCount() == 1 {
-		return 0
+		return
 	}
-	return int(r.placement.findByName(handle))
+	for start := 0; start < len(handles); start += message.PrefetchCount {
+		r.placement.findByNames(handles[start:min(start+message.PrefetchCount, len(handles))], shardIndexes[start:])
+	}
 }
 
 // Do implements api.Shard.

@@ -99,6 +99,9 @@ func (t *Table) FindPeer(account identity.AccountID) link.Peer {
 	return peer
 }
 
+// PrefetchHome loads the entry of account into the processor's cache.
+func (t *Table) PrefetchHome(account identity.AccountID) { t.homes.find(makeKey(account)) }
+
 // DescribeHome returns what this relay puts in a message or receipt. isOffering is the result of
 // RecordMessage for the message that a receipt answers.
 func (t *Table) DescribeHome(isOffering bool) Home {

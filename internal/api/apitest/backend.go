@@ -56,8 +56,8 @@ func (b *Backend) ShardCount() int { return 1 }
 // GetShard implements api.Backend.
 func (b *Backend) GetShard(int) api.Shard { return b }
 
-// FindShard implements api.Backend.
-func (b *Backend) FindShard(string) int { return 0 }
+// FindShards implements api.Backend.
+func (b *Backend) FindShards(_ []string, shardIndexes []int) { clear(shardIndexes) }
 
 // GetPlacementVersion implements api.Backend.
 func (b *Backend) GetPlacementVersion() uint64 { return 0 }
@@ -244,3 +244,6 @@ func (s service) AcknowledgeLazily(now clock.Instant, session message.Session, c
 	s.Acknowledge(now, session, cursor, func(result error) { err = result })
 	return err
 }
+
+func (service) PrefetchSubmissions([]message.SubmissionFrom) {}
+func (service) PrefetchSessions([]*message.Session)          {}

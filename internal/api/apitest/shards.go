@@ -32,7 +32,14 @@ func (b *ShardedBackend) ShardCount() int { return len(b.Shards) }
 // GetShard implements api.Backend.
 func (b *ShardedBackend) GetShard(index int) api.Shard { return b.Shards[index] }
 
-// FindShard implements api.Backend.
+// FindShards implements api.Backend.
+func (b *ShardedBackend) FindShards(handles []string, shardIndexes []int) {
+	for index, handle := range handles {
+		shardIndexes[index] = b.FindShard(handle)
+	}
+}
+
+// FindShard returns the index of the shard of the account with that handle.
 func (b *ShardedBackend) FindShard(handle string) int {
 	if index, found := b.overrides.Load(handle); found {
 		return index.(int)

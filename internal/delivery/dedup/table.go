@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -76,6 +77,13 @@ func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 	pair := t.At(slot)
 	pair.usedAt = now.Add(t.addedAge)
 	return pair
+}
+
+// PrefetchPair loads what FindPair reads into the processor's cache.
+func (t *Table) PrefetchPair(key Key) {
+	if slot := t.slots[key]; slot != 0 {
+		prefetch.Object(t.At(slot))
+	}
 }
 
 // CreatePair adds the pair for a key that is absent. Its records start at position.

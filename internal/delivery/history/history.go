@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -91,6 +92,16 @@ func (h *History) Find(key Key) *Entry {
 	}
 	return nil
 }
+
+// PrefetchKey loads the part of the index that Find and Add read into the processor's cache.
+func (h *History) PrefetchKey(key Key) {
+	if selected, hash := h.selectIndex(key); len(selected.slots) > 0 {
+		prefetch.Object(&selected.slots[selected.getHome(hash)])
+	}
+}
+
+// PrefetchAccount is PrefetchKey for what CountEntries and Add read about account.
+func (h *History) PrefetchAccount(account uint32) { prefetch.Elements(h.accounts, []uint32{account}) }
 
 // CountEntries returns the number of entries of account, including those that were replaced.
 func (h *History) CountEntries(account uint32) int {

@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -48,6 +49,12 @@ type Mailbox struct {
 
 // Entries returns the index. The caller may change an entry's Position.
 func (m *Mailbox) Entries() []Entry { return m.entries }
+
+// PrefetchEnd loads the newest entries, and the space for the next, into the processor's cache.
+func (m *Mailbox) PrefetchEnd() {
+	const count = 4
+	prefetch.Slice(m.entries[max(0, len(m.entries)-count):min(len(m.entries)+1, cap(m.entries))])
+}
 
 // Add appends entry. Unless its stamp is the highest, the caller must then call Sort.
 func (m *Mailbox) Add(entry Entry) { m.entries = append(m.entries, entry) }

@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -130,6 +131,13 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	}
 	k.storeKey(now, pair, key)
 	return key, true
+}
+
+// PrefetchKeys loads the cached keys of pairs into the processor's cache.
+func (k *Keyring) PrefetchKeys(pairs []Pair) {
+	for index := range pairs {
+		prefetch.Entry(k.current, pairs[index].getName())
+	}
 }
 
 // admitInline charges every agreement, inline or not, so the budget stays empty while the relay is busy.

@@ -1,0 +1,213 @@
+package delivery
+
+import (
+	"github.com/gammazero/deque"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/prefetch"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// minPrefetchCount is the smallest batch that gains. So a quiet relay runs no code of this file.
+const minPrefetchCount = 3
+
+// prefetcher loads what a batch of calls is about to read. A message follows over 100 pointers into state
+// that is far larger than the caches, and waiting for each in turn would take most of a large relay's time.
+//
+// Each loop below loads one level of pointers for the whole batch, and is short, so that its iterations
+// overlap. Nothing here changes any state, so a wrong or missing hint costs only time.
+type prefetcher struct {
+	*environment
+	accounts  *accountTable
+	scheduler *scheduler
+	outbox    *outbox
+	keyring   *sealing.Keyring
+	pairs     *dedup.Table
+
+	// Scratch space. Element i of locals, remotes and owners belongs to one pair.
+	handles         []string
+	locals, remotes []graph.Index
+	owners          []*account
+	conversations   []*conversation
+	keys            []history.Key
+	keyPairs        []sealing.Pair
+}
+
+// PrefetchSubmissions implements message.Prefetcher. It also covers the first attempts.
+func (p *prefetcher) PrefetchSubmissions(submissions []message.SubmissionFrom) {
+	if len(submissions) < minPrefetchCount || p.epochs.active == nil || p.epochs.active.Snapshot.AccountCount() == 0 {
+		return
+	}
+	snapshot := p.epochs.active.Snapshot
+	p.handles, p.locals, p.remotes = p.handles[:0], p.locals[:0], p.remotes[:0]
+	for _, submission := range submissions {
+		p.handles = append(p.handles, submission.From, submission.To)
+	}
+	snapshot.PrefetchHandles(p.handles)
+	clear(p.handles)
+	for _, submission := range submissions { // an unknown handle yields account 0
+		sender, _ := snapshot.FindHandle(submission.From)
+		recipient, _ := snapshot.FindHandle(submission.To)
+		p.locals, p.remotes = append(p.locals, sender), append(p.remotes, recipient)
+	}
+	p.prefetchPairs(snapshot)
+	p.keys = p.keys[:0]
+	for index, sender := range p.owners {
+		if key := submissions[index].IdempotencyKey; sender != nil && key != "" {
+			p.keys = append(p.keys, p.outbox.history.GetKey(sender.index, p.deriveKeyPrefix(sender, key)))
+		}
+	}
+	p.prefetchMessageKeys()
+	for _, recipient := range p.remotes {
+		snapshot.PrefetchFindID(snapshot.ID(recipient))
+		prefetch.Entry(p.accounts.byID, snapshot.ID(recipient))
+		prefetch.Entry(p.scheduler.destinations, snapshot.ID(recipient))
+	}
+	p.scheduler.spareConversations.prefetchItems(len(submissions))
+	p.scheduler.spareDestinations.prefetchItems(len(submissions))
+	p.outbox.spareMessages.prefetchItems(len(submissions))
+}
+
+// PrefetchSessions implements message.Prefetcher.
+func (p *prefetcher) PrefetchSessions(sessions []*message.Session) {
+	if len(sessions) < minPrefetchCount {
+		return
+	}
+	p.owners = p.owners[:0]
+	for _, session := range sessions {
+		p.owners = append(p.owners, p.accounts.byID[session.Account])
+	}
+	p.prefetchOwners(prefetchTokens)
+}
+
+func (p *prefetcher) prefetchRequests(requests []forward.Arrival) {
+	if len(requests) < minPrefetchCount {
+		return
+	}
+	snapshot := requests[0].Epoch.Snapshot
+	p.locals, p.remotes = p.locals[:0], p.remotes[:0]
+	for index := range requests {
+		request := &requests[index]
+		sender, err := ParseSender(request.Payload)
+		if err == nil && request.Epoch.Snapshot == snapshot && sender < graph.Index(snapshot.AccountCount()) {
+			p.locals, p.remotes = append(p.locals, request.Target), append(p.remotes, sender)
+		}
+	}
+	p.prefetchPairs(snapshot)
+	for index, recipient := range p.owners {
+		if recipient != nil {
+			p.pairs.PrefetchPair(dedup.Key{Sender: snapshot.ID(p.remotes[index]), Recipient: recipient.index})
+		}
+	}
+}
+
+// prefetchPairs sets owners to the accounts of locals, and loads what sealing and routing read for each pair.
+func (p *prefetcher) prefetchPairs(snapshot *graph.Snapshot) {
+	snapshot.PrefetchIDs(p.locals)
+	snapshot.PrefetchAttributes(p.remotes)
+	p.owners, p.keyPairs = p.owners[:0], p.keyPairs[:0]
+	for _, local := range p.locals {
+		p.owners = append(p.owners, p.accounts.byID[snapshot.ID(local)])
+	}
+	p.prefetchOwners(func(owner *account) {
+		prefetchTokens(owner)
+		prefetch.Object(owner.state.location.key)
+	})
+	for index, owner := range p.owners {
+		if owner != nil && owner.state != nil && owner.state.location.key != nil {
+			p.keyPairs = append(p.keyPairs, sealing.Pair{Local: owner.state.location.key, Remote: snapshot.PublicKey(p.remotes[index])})
+		}
+	}
+	p.keyring.PrefetchKeys(p.keyPairs)
+	for _, remote := range p.remotes {
+		p.shortcuts.PrefetchHome(snapshot.ID(remote))
+	}
+}
+
+// prefetchOwners loads the accounts in owners, which may be nil, and calls prefetchMore for those that have state.
+func (p *prefetcher) prefetchOwners(prefetchMore func(*account)) {
+	for _, owner := range p.owners {
+		prefetch.Object(owner)
+	}
+	for _, owner := range p.owners {
+		if owner != nil {
+			prefetch.Object(owner.state)
+		}
+	}
+	for _, owner := range p.owners {
+		if owner != nil && owner.state != nil {
+			prefetchMore(owner)
+			owner.state.mailbox.PrefetchEnd()
+		}
+	}
+}
+
+func prefetchTokens(owner *account) {
+	prefetch.Slice(owner.initialTokens)
+	prefetch.Slice(owner.state.tokens)
+}
+
+func (p *prefetcher) prefetchMessageKeys() {
+	for _, key := range p.keys {
+		p.outbox.history.PrefetchKey(key)
+	}
+	for _, key := range p.keys {
+		prefetch.Entry(p.outbox.messages, key)
+	}
+}
+
+func (p *prefetcher) prefetchReplies(replies []queuedReply) {
+	if len(replies) < minPrefetchCount {
+		return
+	}
+	p.conversations, p.owners, p.keys = p.conversations[:0], p.owners[:0], p.keys[:0]
+	for index := range replies {
+		if c := p.scheduler.findBySlot(replies[index].token); c != nil {
+			prefetch.Object(c)
+			p.conversations = append(p.conversations, c)
+		}
+	}
+	for _, c := range p.conversations {
+		prefetch.Object(c.destination)
+		p.owners = append(p.owners, c.sender)
+		if c.queue.Len() > 0 {
+			prefetch.Object(c.queue.Front())
+		}
+	}
+	p.prefetchOwners(func(sender *account) { p.outbox.history.PrefetchAccount(sender.index) })
+	for _, c := range p.conversations {
+		p.shortcuts.PrefetchHome(c.destination.id)
+		if c.queue.Len() > 0 {
+			p.keys = append(p.keys, p.outbox.history.GetKey(c.sender.index, c.queue.Front().ID))
+		}
+	}
+	p.prefetchMessageKeys()
+}
+
+// prefetchPublications covers the first message.PrefetchCount publications, as far as they precede committed.
+func (p *prefetcher) prefetchPublications(publications *deque.Deque[publication], committed store.Position) {
+	if publications.Len() < minPrefetchCount || publications.At(minPrefetchCount-1).position >= committed {
+		return
+	}
+	p.conversations, p.owners = p.conversations[:0], p.owners[:0]
+	for index := 0; index < min(publications.Len(), message.PrefetchCount) && publications.At(index).position < committed; index++ {
+		published := publications.At(index)
+		p.owners = append(p.owners, published.owner)
+		if published.conversation != nil {
+			prefetch.Object(published.conversation)
+			p.conversations = append(p.conversations, published.conversation)
+		}
+	}
+	p.prefetchOwners(func(owner *account) { prefetch.Slice(owner.state.watchers) })
+	for _, c := range p.conversations {
+		prefetch.Object(c.destination)
+	}
+	for _, c := range p.conversations {
+		prefetch.Entry(p.scheduler.destinations, c.destination.id)
+	}
+}
