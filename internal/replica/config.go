@@ -48,7 +48,8 @@ type Limits struct {
 	MaxUncommittedBytes int64 `json:"max_uncommitted_bytes"` // of those, not yet on a replica
 	MaxHeldBytes        int64 `json:"max_held_bytes"`        // other relays' records
 	MaxHeldLogs         int   `json:"max_held_logs"`
-	MinFreeBytes        int64 `json:"min_free_bytes"` // disk space in reserve for notices and compaction
+	MaxWitnessedLogs    int   `json:"max_witnessed_logs"` // linked owners whose membership is stored without the log
+	MinFreeBytes        int64 `json:"min_free_bytes"`     // disk space in reserve for notices and compaction
 	MinSegmentBytes     int64 `json:"min_segment_bytes"`
 	MaxSegmentBytes     int64 `json:"max_segment_bytes"`
 	// AllowSameMachine lets the relays of a test cluster hold each other's logs on one machine whenever
@@ -73,6 +74,7 @@ func DefaultLimits() Limits {
 		MaxUncommittedBytes: 32 << 20,
 		MaxHeldBytes:        32 << 30,
 		MaxHeldLogs:         32,
+		MaxWitnessedLogs:    256,
 		MinFreeBytes:        32 << 20,
 		MinSegmentBytes:     1 << 20,
 		MaxSegmentBytes:     64 << 20,
@@ -86,8 +88,9 @@ func (l Limits) Validate() error {
 	switch {
 	case l.MaxLogBytes <= 0 || l.MaxUncommittedBytes <= 0:
 		return fmt.Errorf("max_log_bytes (%d) and max_uncommitted_bytes (%d) must be positive", l.MaxLogBytes, l.MaxUncommittedBytes)
-	case l.MaxHeldBytes < 0 || l.MaxHeldLogs < 0 || l.MinFreeBytes < 0:
-		return fmt.Errorf("max_held_bytes (%d), max_held_logs (%d) and min_free_bytes (%d) must not be negative", l.MaxHeldBytes, l.MaxHeldLogs, l.MinFreeBytes)
+	case l.MaxHeldBytes < 0 || l.MaxHeldLogs < 0 || l.MaxWitnessedLogs < 0 || l.MinFreeBytes < 0:
+		return fmt.Errorf("max_held_bytes (%d), max_held_logs (%d), max_witnessed_logs (%d) and min_free_bytes (%d) must not be negative",
+			l.MaxHeldBytes, l.MaxHeldLogs, l.MaxWitnessedLogs, l.MinFreeBytes)
 	case l.MinSegmentBytes < disk.BlockSize || l.MaxSegmentBytes < l.MinSegmentBytes || l.MaxSegmentBytes > 1<<30:
 		return fmt.Errorf("min_segment_bytes (%d) and max_segment_bytes (%d) must ascend from %d to at most 1 GiB", l.MinSegmentBytes, l.MaxSegmentBytes, disk.BlockSize)
 	case l.MinCommitInterval.Duration < 0 || l.MinCommitInterval.Duration > time.Second:
@@ -105,7 +108,7 @@ type counters struct {
 	expiredLogs, unreliableLogs                                *counter.Counter
 
 	rejectedMalformed, rejectedForged, rejectedStale, rejectedUnexpected *counter.Counter
-	refusedSpread, refusedSpace                                          *counter.Counter
+	refusedSpread, refusedSpace, refusedWitness                          *counter.Counter
 }
 
 func registerCounters(set *counter.Set) counters {
@@ -128,6 +131,7 @@ func registerCounters(set *counter.Set) counters {
 		rejectedStale:      set.RegisterCause(rejected, "stale"),
 		rejectedUnexpected: set.RegisterCause(rejected, "unexpected"),
 		refusedSpread:      set.RegisterCause(refused, "spread"),
+		refusedWitness:     set.RegisterCause(refused, "witness"),
 		refusedSpace:       set.RegisterCause(refused, "space"),
 	}
 }

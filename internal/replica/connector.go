@@ -36,8 +36,8 @@ func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 		o.Links.Connect(now, c.reportedEndpoint, m.id)
 		c.reportedEndpoint = netip.AddrPort{}
 	}
-	isNamed := func(info link.Info) bool { return o.membership.hasRelay(info.Relay) }
-	isUnnamed := func(info link.Info) bool { return !isNamed(info) }
+	isNamed := func(_ link.Peer, info link.Info) bool { return o.membership.hasRelay(info.Relay) }
+	isUnnamed := func(peer link.Peer, info link.Info) bool { return !isNamed(peer, info) }
 	for _, peer := range append(o.samplePeers(locatePeerCount, isNamed), o.samplePeers(locatePeerCount, isUnnamed)...) {
 		o.sendFrame(now, peer, append(beginFrame(o.frame, kindLocate, 0), m.id[:]...))
 	}

@@ -63,19 +63,21 @@ func readBatch(reader *wire.Reader) store.Batch {
 	return batch
 }
 
-// helloFrame is the first frame of each end of a link.
+// helloFrame is the first frame of each end of a link. It is repeated when the receiver needs to know of a change.
 type helloFrame struct {
 	machineTag uint64
 	token      token // for the receiver
+	isFull     bool  // the sender stores no membership of the receiver, and will not be its witness
 }
 
 func (f helloFrame) appendTo(buffer []byte) []byte {
-	return append(binary.LittleEndian.AppendUint64(buffer, f.machineTag), f.token[:]...)
+	return wire.AppendBool(append(binary.LittleEndian.AppendUint64(buffer, f.machineTag), f.token[:]...), f.isFull)
 }
 
 func readHelloFrame(reader *wire.Reader) helloFrame {
 	f := helloFrame{machineTag: reader.Uint64()}
 	reader.Fill(f.token[:])
+	f.isFull = reader.Bool()
 	return f
 }
 

@@ -90,7 +90,7 @@ func (t *witnessTable) deriveToken(ownerID identity.RelayID) (derived token) {
 
 func (t *witnessTable) sendHello(now clock.Instant, peer link.Peer) {
 	id := t.Links.Info(peer).Relay
-	t.sendFrame(now, peer, helloFrame{t.deriveMachineTag(id), t.deriveToken(id)}.appendTo(beginFrame(t.frame, kindHello, 0)))
+	t.sendFrame(now, peer, helloFrame{t.deriveMachineTag(id), t.deriveToken(id), t.refusesOwner(id)}.appendTo(beginFrame(t.frame, kindHello, 0)))
 }
 
 // recordOwner takes note of whom the membership in frame names, provided that this relay has stored it.

@@ -54,7 +54,7 @@ func (o *owner) getSuffixStart() store.Position {
 
 // canUseSuffix reports whether a suffix saves over a segment, and a second peer could take the whole log.
 func (o *owner) canUseSuffix() bool {
-	return o.log.Start()+store.Position(o.Limits.MinSegmentBytes) < o.getSuffixStart() && len(o.samplePeers(2, func(link.Info) bool { return true })) == 2
+	return o.log.Start()+store.Position(o.Limits.MinSegmentBytes) < o.getSuffixStart() && len(o.samplePeers(2, func(link.Peer, link.Info) bool { return true })) == 2
 }
 
 // isCopyAwaited reports whether commits would wait for a whole copy that lacks over a segment more than a

@@ -24,10 +24,11 @@ type namedToken struct {
 type peerIdentity struct {
 	token          token
 	hasOtherKernel bool
+	isFull         bool
 }
 
 func (o *owner) handleHello(now clock.Instant, peer link.Peer, hello helloFrame) {
-	o.peers[peer] = peerIdentity{hello.token, hello.machineTag != o.deriveMachineTag(o.id)}
+	o.peers[peer] = peerIdentity{hello.token, hello.machineTag != o.deriveMachineTag(o.id), hello.isFull}
 	o.considerPeer(now, peer)
 	if o.membership.hasRelay(o.Links.Info(peer).Relay) {
 		o.requestReview()

@@ -99,8 +99,9 @@ func (o *owner) sendToWitness(now clock.Instant, w *witness, frame []byte) bool 
 	return isSent
 }
 
-// chooseWitnesses drops the witnesses that have become replicas or have been absent too long, and fills
-// the vacancies. isSaving says that the membership changes anyway.
+// chooseWitnesses drops the witnesses that have become replicas, have been absent too long or are full, and
+// fills the vacancies. A full one would never confirm a membership, which could leave every later relay a
+// newcomer. isSaving says that the membership changes anyway.
 func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bool) {
 	if !isResponsive(o.findRemoteByID(next.primary)) {
 		return // this relay may be the unreachable one
@@ -108,7 +109,7 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	canConfirm := o.canConfirm()
 	next.witnesses = nil
 	for _, w := range o.witnesses {
-		if w.isDeparted || o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
+		if w.isDeparted || o.peers[w.peer].isFull || o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
 			continue
 		}
 		if w.peer != link.NoPeer {
@@ -151,9 +152,10 @@ func (o *owner) addWitnesses(next *membership) {
 // addWitness skips mere visits to a bootstrap relay, which would otherwise be every relay's witness.
 func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
 	named := next.listRelays()
-	sample := o.samplePeers(1, func(info link.Info) bool {
+	sample := o.samplePeers(1, func(peer link.Peer, info link.Info) bool {
 		relay := newMember(info)
-		return (info.Held || !o.IsBootstrap(info.Endpoint)) && o.isLocal(relay) == isLocal && !slices.ContainsFunc(named, relay.sharesProcess)
+		return !o.peers[peer].isFull && (info.Held || !o.IsBootstrap(info.Endpoint)) &&
+			o.isLocal(relay) == isLocal && !slices.ContainsFunc(named, relay.sharesProcess)
 	})
 	for _, peer := range sample {
 		next.witnesses = append(next.witnesses, newMember(o.Links.Info(peer)))
@@ -162,10 +164,10 @@ func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
 }
 
 // samplePeers returns up to count random peers that are eligible and not silent.
-func (o *owner) samplePeers(count int, isEligible func(link.Info) bool) (sample []link.Peer) {
+func (o *owner) samplePeers(count int, isEligible func(link.Peer, link.Info) bool) (sample []link.Peer) {
 	eligibleCount := uint64(0)
 	for peer, info := range o.listPeers() {
-		if !isEligible(info) {
+		if !isEligible(peer, info) {
 			continue
 		}
 		if eligibleCount++; len(sample) < count {

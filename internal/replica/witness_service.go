@@ -40,6 +40,10 @@ func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame config
 	case h != nil:
 		h.configure(now, frame, h.metadata.isRetired)
 		s.recordOwner(now, peer, frame)
+	case s.witnessTable.refusesOwner(s.Links.Info(peer).Relay):
+		s.counters.refusedWitness.Increment()
+		s.witnessTable.sendHello(now, peer)
+		return
 	default:
 		writeAt := now
 		if !isUrgent {

@@ -18,8 +18,6 @@ const (
 	witnessTableName    = "memberships"
 	witnessTableVersion = 3
 
-	maxWitnessTableBytes = 4 << 20
-	witnessEntryOverhead = 256 // bytes charged for an entry, which bounds the number of small ones
 	// maxAbsentOwners is by how many the entries of owners without a link may outnumber the others.
 	maxAbsentOwners = 64
 )
@@ -167,31 +165,32 @@ func (t *witnessTable) evictOwner(ownerID identity.RelayID) {
 	}
 }
 
+func (t *witnessTable) isAbsent(e witnessEntry) bool { return t.findPeer(e.ownerID) == link.NoPeer }
+
+func (t *witnessTable) countLinkedOwners() (count int) {
+	for _, e := range t.entries {
+		if !t.isAbsent(e) {
+			count++
+		}
+	}
+	return count
+}
+
+// refusesOwner reports whether this relay stores no membership of ownerID, and has no room for one.
+func (t *witnessTable) refusesOwner(ownerID identity.RelayID) bool {
+	limit := t.Limits.MaxWitnessedLogs
+	return len(t.entries) >= limit && t.entries.findEntry(ownerID).sealedMembership == nil &&
+		t.findOwner(ownerID) == nil && t.countLinkedOwners() >= limit
+}
+
 // storeEntry replaces the entry of added.ownerID, and has the table synced by writeAt.
 // It evicts at most one entry, because all owners are absent just after this relay's start.
 func (t *witnessTable) storeEntry(added witnessEntry, writeAt clock.Instant) {
-	isAbsent := func(e witnessEntry) bool { return t.findPeer(e.ownerID) == link.NoPeer }
-	entries := append(t.entries.omitOwner(added.ownerID), added)
-	if len(entries) > len(t.entries) {
-		linkedCount := len(slices.DeleteFunc(slices.Clone(entries), isAbsent))
-		if index := slices.IndexFunc(entries, isAbsent); index >= 0 && (len(entries) > 2*linkedCount+maxAbsentOwners || entries.exceedsSizeLimit()) {
-			t.evictOwner(entries[index].ownerID)
-			entries = slices.Delete(entries, index, index+1)
-		}
+	previousCount := len(t.entries)
+	t.entries, t.writeAt = append(t.entries.omitOwner(added.ownerID), added), min(t.writeAt, writeAt)
+	if len(t.entries) > previousCount && len(t.entries) > 2*t.countLinkedOwners()+maxAbsentOwners {
+		t.evictOwner(t.entries[slices.IndexFunc(t.entries, t.isAbsent)].ownerID)
 	}
-	if entries.exceedsSizeLimit() {
-		t.counters.refusedSpace.Increment()
-		return
-	}
-	t.entries, t.writeAt = entries, min(t.writeAt, writeAt)
-}
-
-func (entries witnessEntries) exceedsSizeLimit() bool {
-	byteCount := 0
-	for _, e := range entries {
-		byteCount += witnessEntryOverhead + len(e.sealedMembership)
-	}
-	return byteCount > maxWitnessTableBytes
 }
 
 func (t *witnessTable) getDeadline() clock.Instant {

@@ -326,3 +326,39 @@ func TestFormerWitnessIsDismissed(t *testing.T) {
 		t.Fatal("the former witness still dials the owner")
 	}
 }
+
+// At a cold start, thousands of relays have only a bootstrap relay and their primary as peers.
+func TestFullWitnessDoesNotKeepLaterRelaysUnconfirmed(t *testing.T) {
+	c := newCluster(t, 1)
+	c.Conditions.Latency = 40 * time.Millisecond
+	full, primary, owner := c.addNode(), c.addNode(), c.addNode()
+	// The owner does not learn that full has no room before it has named it.
+	full.wrapLinks = func(links link.Links) link.Links { return &firstHelloFilter{Links: links} }
+	c.limits.MaxWitnessedLogs, c.limits.MaxHeldLogs = 0, 0
+	full.start()
+	c.limits.MaxWitnessedLogs, c.limits.MaxHeldLogs = DefaultLimits().MaxWitnessedLogs, DefaultLimits().MaxHeldLogs
+	applyToNodes((*node).start, []*node{primary, owner})
+	owner.waitUntilRecovered()
+	owner.commitRecords(5)
+	c.addNodes(12)
+	c.RunFor(20 * time.Second)
+	if established := owner.replicator.owner.membership.listEstablished(); len(established) != replicaCount+witnessCount {
+		t.Errorf("%d relays are established, expected %d", len(established), replicaCount+witnessCount)
+	}
+	applyToNodes((*node).stop, owner.listMembers())
+	owner.commitRecords(5)
+}
+
+// firstHelloFilter drops the first hello frame to each peer.
+type firstHelloFilter struct {
+	link.Links
+	greeted []link.Peer
+}
+
+func (f *firstHelloFilter) Send(now clock.Instant, peer link.Peer, frame []byte) bool {
+	if frameKind(frame[1]) == kindHello && !slices.Contains(f.greeted, peer) {
+		f.greeted = append(f.greeted, peer)
+		return true
+	}
+	return f.Links.Send(now, peer, frame)
+}
