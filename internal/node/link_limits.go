@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// The ring entries of accountsPerLinkLimit accounts lead to about 12,000 of 40,000 relays.
-	accountsPerLinkLimit = 4096
+	// With Zipf placement, the ring entries of accountsPerLinkLimit accounts lead to about 5,000 of 40,000
+	// relays, and the follow entries of others open as many links again.
+	accountsPerLinkLimit = 2048
 	// maxLinkLimitFactor times the default number of links is more than there are relays.
 	maxLinkLimitFactor = 4
 )

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -14,17 +15,25 @@ import (
 const (
 	claimTimeout            = time.Second
 	claimRoundTrips         = 4
-	maxClaimRequests        = 4 // for one entry
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 
-	// A peer's first probationClaimCount nearest entries are all checked. Other entries are checked
-	// when a message uses them, as far as these budgets go. A sample is enough, because one false claim
-	// bans the peer, and a false entry that loses messages causes retries.
+	// A claim is overdue after overdueRequestCount requests that the peer probably received, on any number
+	// of links. After banRequestCount the peer is banned, but only for overdueBanDuration, since the
+	// reply of a correct relay can wait that long on a saturated uplink.
+	overdueRequestCount = 3
+	banRequestCount     = 16
+	overdueBanDuration  = time.Minute
+
+	// A peer's first probationClaimCount nearest entries are checked at once. Other entries are checked
+	// when a message uses them, as far as these budgets go, and ring entries also by the ringVerifier.
 	probationClaimCount     = 8
-	firstUseChecksPerSecond = 1
+	firstUseChecksPerSecond = 0.1
+	firstUseCheckBurst      = 8
 	retryChecksPerSecond    = 16
-	checkBurst              = 64
+	retryCheckBurst         = 64
+
+	maxTrustRecords = 4096 // per generation
 )
 
 // checkReason is why a claim would be checked although no conflict calls for it.
@@ -51,11 +60,19 @@ type claimKey struct {
 
 func (k claimKey) isObsolete() bool { return k.peer.isClosed || k.ring.isRemoved }
 
-type claimTimer struct {
+// pendingClaim is a claim that has been requested and not received.
+type pendingClaim struct {
 	claimKey
 	sentAt, deadline clock.Instant
 	requestCount     int
-	waitCount        int // timeouts since the last request
+}
+
+func (p *pendingClaim) isOverdue() bool { return p.requestCount > overdueRequestCount }
+
+// trustRecord is what a relay had against it when its link ended. A new link does not erase it.
+type trustRecord struct {
+	strikeCount uint8
+	oldest      pendingClaim // without a peer; its ring is nil if no claim was pending
 }
 
 // claimChecker requests hosting claims, and has their signatures checked on another thread.
@@ -66,101 +83,137 @@ type claimChecker struct {
 	worker    *signatureWorker
 	// handleValidClaim receives the claims whose signature is valid.
 	handleValidClaim func(claimKey, homeProof)
-	// handleDistrust reports that the unverified entries of a peer must go.
-	handleDistrust func()
+	// handleTrustChange reports that the unverified entries of a peer must go, or may return.
+	handleTrustChange func(*peerState)
 
 	firstUseBudget, retryBudget ratelimit.Bucket
-	requested                   map[claimKey]struct{}
-	timeouts                    deque.Deque[claimTimer]
+	timeouts                    deque.Deque[*pendingClaim]
+	checking                    map[claimKey]struct{}
+	records                     boundedMap[identity.RelayID, trustRecord]
+}
 
-	checking map[claimKey]struct{}
+// findRequest returns the index of key in key.peer.pendingClaims, or -1.
+func findRequest(key claimKey) int {
+	return slices.IndexFunc(key.peer.pendingClaims, func(pending *pendingClaim) bool { return pending.claimKey == key })
 }
 
 func (c *claimChecker) isPending(key claimKey) bool {
-	_, isRequested := c.requested[key]
 	_, isChecking := c.checking[key]
-	return isRequested || isChecking
+	return isChecking || findRequest(key) >= 0
 }
 
 // admitCheck reports whether a claim of peer may be checked for reason, and takes that check from its budget.
 func (c *claimChecker) admitCheck(peer *peerState, reason checkReason) bool {
 	if reason == checkNearest {
-		return int(peer.host.verifiedCount)+int(peer.pendingClaimCount) < probationClaimCount
+		return int(peer.host.verifiedCount)+len(peer.pendingClaims) < probationClaimCount
 	}
 	return reason == checkRetry && c.retryBudget.Take(c.now, 1) || c.firstUseBudget.Take(c.now, 1)
 }
 
 // requestClaim asks for the claim behind key, unless it is pending or too many are.
 func (c *claimChecker) requestClaim(key claimKey) {
-	if c.isPending(key) || key.peer.pendingClaimCount == maxPendingClaimsPerPeer || len(c.requested) == maxPendingClaims {
-		return
+	if !c.isPending(key) && len(key.peer.pendingClaims) < maxPendingClaimsPerPeer && c.timeouts.Len() < maxPendingClaims {
+		c.startRequest(&pendingClaim{claimKey: key})
 	}
-	c.requested[key] = struct{}{}
-	key.peer.pendingClaimCount++
-	c.sendRequest(claimTimer{claimKey: key})
 }
 
-// isResponsive reports whether the peer has been heard since the last request, which it has then
+func (c *claimChecker) startRequest(pending *pendingClaim) {
+	pending.peer.pendingClaims = append(pending.peer.pendingClaims, pending)
+	c.sendRequest(pending)
+}
+
+// sendRequest counts a request only if the peer has been heard since the last, which it has then
 // probably received.
-func (c *claimChecker) isResponsive(timer claimTimer) bool {
-	return timer.peer.silentSince == 0 && c.links.Info(timer.peer.handle).LastHeard > timer.sentAt
-}
-
-func (c *claimChecker) sendRequest(timer claimTimer) {
-	request := claimRequest{timer.ring.epoch.Tag, timer.account, timer.requestCount > 0}
-	if c.isResponsive(timer) && c.announcer.transmitFrame(timer.peer, request) {
-		timer.requestCount, timer.sentAt, timer.waitCount = timer.requestCount+1, c.now, 0
+func (c *claimChecker) sendRequest(pending *pendingClaim) {
+	peer := pending.peer
+	isResponsive := peer.silentSince == 0 && c.links.Info(peer.handle).LastHeard > pending.sentAt
+	if isResponsive && c.announcer.transmitFrame(peer, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 0}) {
+		pending.requestCount, pending.sentAt = pending.requestCount+1, c.now
 	}
-	c.startRequestTimer(timer)
-}
-
-func (c *claimChecker) startRequestTimer(timer claimTimer) {
-	timer.deadline = c.startTimer(c.computeTimeout(claimTimeout, claimRoundTrips))
-	timer.waitCount++
-	c.timeouts.PushBack(timer)
-}
-
-// finishRequest reports whether key was requested.
-func (c *claimChecker) finishRequest(key claimKey) bool {
-	_, isRequested := c.requested[key]
-	if isRequested {
-		delete(c.requested, key)
-		key.peer.pendingClaimCount--
+	c.startRequestTimer(pending)
+	if pending.isOverdue() && !peer.host.hasOverdueClaim {
+		c.counters.unansweredClaim.Increment()
+		peer.host.hasOverdueClaim = true
+		c.handleTrustChange(peer)
 	}
-	return isRequested
+	if pending.requestCount > banRequestCount {
+		pending.requestCount = overdueRequestCount // the next link has as long again
+		c.peers.banPeerFor(peer, c.counters.unansweredClaim, overdueBanDuration)
+	}
+}
+
+func (c *claimChecker) startRequestTimer(pending *pendingClaim) {
+	pending.deadline = c.startTimer(c.computeTimeout(claimTimeout, claimRoundTrips))
+	c.timeouts.PushBack(pending)
+}
+
+// finishRequest returns the pending request for key, or nil.
+func (c *claimChecker) finishRequest(key claimKey) *pendingClaim {
+	index := findRequest(key)
+	if index < 0 {
+		return nil
+	}
+	finished := key.peer.pendingClaims[index]
+	key.peer.pendingClaims = slices.Delete(key.peer.pendingClaims, index, index+1)
+	return finished
 }
 
 func (c *claimChecker) advance() {
 	for ; c.timeouts.Len() > 0 && c.hasBudget(); c.timeouts.PopFront() {
-		timer := c.timeouts.Front()
-		if _, isRequested := c.requested[timer.claimKey]; !isRequested {
-			continue
-		}
-		switch {
-		case !c.pollTimer(timer.deadline):
+		switch pending := c.timeouts.Front(); {
+		case !slices.Contains(pending.peer.pendingClaims, pending):
+		case !c.pollTimer(pending.deadline):
 			return
-		case timer.isObsolete():
-			c.finishRequest(timer.claimKey)
-		case c.isOverloaded(), timer.peer.host.isProven() && timer.waitCount < timer.requestCount*timer.requestCount:
-			// Distrust would remove entries, and longer routes add load. A proven peer may be overloaded itself.
-			c.startRequestTimer(timer)
-		case timer.requestCount < maxClaimRequests || !c.isResponsive(timer):
-			c.sendRequest(timer)
+		case pending.peer.isClosed:
+		case pending.ring.isRemoved:
+			c.finishRequest(pending.claimKey)
+			c.reviewOverdueClaims(pending.peer)
+		case c.isOverloaded(): // a missing reply proves nothing, and distrust would add load
+			c.startRequestTimer(pending)
 		default:
-			c.finishRequest(timer.claimKey)
-			c.counters.unansweredClaim.Increment()
-			c.addStrikes(timer.peer, distrustStrikeCount)
+			c.sendRequest(pending)
 		}
 	}
 }
 
-func (c *claimChecker) addStrikes(peer *peerState, count uint8) {
-	if peer.host.isDistrusted() {
-		return
+// reviewOverdueClaims restores the trust in a peer that has no overdue claim left.
+func (c *claimChecker) reviewOverdueClaims(peer *peerState) {
+	if peer.host.hasOverdueClaim && !slices.ContainsFunc(peer.pendingClaims, (*pendingClaim).isOverdue) {
+		peer.host.hasOverdueClaim = false
+		c.handleTrustChange(peer)
 	}
-	peer.host.strikeCount += count
-	if peer.host.isDistrusted() {
-		c.handleDistrust()
+}
+
+// saveRecord follows the end of the link of a greeted peer.
+func (c *claimChecker) saveRecord(peer *peerState) {
+	record := trustRecord{strikeCount: peer.host.strikeCount}
+	for _, pending := range peer.pendingClaims {
+		if pending.requestCount >= record.oldest.requestCount {
+			record.oldest = pendingClaim{claimKey: claimKey{nil, pending.ring, pending.account}, requestCount: pending.requestCount}
+		}
+	}
+	peer.pendingClaims = nil
+	if record != (trustRecord{}) {
+		c.records.put(peer.host.address.relay, record, maxTrustRecords)
+	}
+}
+
+// restoreRecord follows the first hello of a link. It repeats the request that the last link left unanswered.
+func (c *claimChecker) restoreRecord(peer *peerState) {
+	record := c.records.get(peer.host.address.relay)
+	c.records.delete(peer.host.address.relay)
+	peer.host.strikeCount, peer.host.hasOverdueClaim = record.strikeCount, false
+	if record.oldest.ring != nil && !record.oldest.ring.isRemoved {
+		record.oldest.peer = peer
+		c.startRequest(&record.oldest)
+	}
+}
+
+func (c *claimChecker) addStrikes(peer *peerState, count uint8) {
+	wasDistrusted := peer.host.isDistrusted()
+	peer.host.strikeCount = min(peer.host.strikeCount+count, distrustStrikeCount)
+	if peer.host.isDistrusted() && !wasDistrusted {
+		c.handleTrustChange(peer)
 	}
 }
 
@@ -179,6 +232,7 @@ func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
 		} else if !key.isObsolete() {
 			key.peer.host.forgiveStrike()
 			c.handleValidClaim(key, proof)
+			c.reviewOverdueClaims(key.peer)
 		}
 	})
 }

@@ -21,12 +21,12 @@ const (
 	maxUnreachable         = 4096
 
 	// redialInterval is about the duration of a failing handshake, so one is usually in progress.
-	// A relay with many peers extends it, since those redial too.
-	redialInterval         = 6 * time.Second
-	peersPerRedialInterval = 128
-	maxRedialFactor        = 8
-	maxLostRelays          = 32
-	lostRelayExpiry        = time.Hour
+	// It is extended by the ratio of peers to lost relays: the smaller side of a partition redials at
+	// the full rate, and ordinary departures cost little.
+	redialInterval  = 6 * time.Second
+	maxRedialFactor = 16
+	maxLostRelays   = 32
+	lostRelayExpiry = time.Hour
 	// redialsPerReturn lets the end of a partition reach all former neighbours in a few round trips.
 	redialsPerReturn = 8
 )
@@ -164,6 +164,6 @@ func (d *dialer) advance() {
 	if len(d.lost) > 0 && d.pollTimer(d.redialAt) {
 		lost := d.lost[d.random.IntN(len(d.lost))]
 		d.links.Connect(d.now, lost.endpoint, lost.relay)
-		d.redialAt = d.startTimer(d.addJitter(redialInterval * time.Duration(min(1+d.peers.count/peersPerRedialInterval, maxRedialFactor))))
+		d.redialAt = d.startTimer(d.addJitter(redialInterval * time.Duration(min(1+d.peers.count/len(d.lost), maxRedialFactor))))
 	}
 }

@@ -19,6 +19,9 @@ const (
 
 	minSearchDelay = 250 * time.Millisecond
 	maxSearchDelay = time.Minute
+	// A bootstrap relay with many peers becomes an anchor only once the search has backed off to
+	// lastResortSearchDelay. Otherwise a cold start would send all first lookups through it.
+	lastResortSearchDelay = 8 * time.Second
 	// Bootstrap visits back off to maxIsolatedVisitDelay without a peer, and otherwise to maxVisitDelay.
 	minVisitDelay         = 750 * time.Millisecond
 	maxIsolatedVisitDelay = 12 * time.Second
@@ -171,7 +174,7 @@ func (d *discovery) searchAnchors() {
 
 // isUseful reports whether peer can be the first hop of a lookup in the active epoch.
 func (d *discovery) isUseful(peer *peerState) bool {
-	return peer.accountCount > 0 && !peer.host.isDistrusted() && d.holdsActiveEpoch(peer)
+	return peer.isGreeted() && peer.host.accountCount > 0 && !peer.host.isDistrusted() && d.holdsActiveEpoch(peer)
 }
 
 func (d *discovery) countUsefulAnchors() int {
@@ -187,7 +190,7 @@ func (d *discovery) countUsefulAnchors() int {
 func (d *discovery) areAnchorsJoined() bool {
 	balance := 0
 	for _, anchor := range d.anchors {
-		if anchor.isJoined && anchor.accountCount > 0 {
+		if anchor.isJoined && anchor.host.accountCount > 0 {
 			balance++
 		} else {
 			balance--
@@ -214,6 +217,9 @@ func (d *discovery) pickAnchor() *peerState {
 // considerAnchor makes peer an anchor if there is a vacancy, or if it is useful and an anchor is not.
 func (d *discovery) considerAnchor(peer *peerState) {
 	if peer.isPinned() || !peer.isGreeted() || peer.silentSince != 0 {
+		return
+	}
+	if peer.isBusyBootstrap && d.searchDelay < lastResortSearchDelay {
 		return
 	}
 	if len(d.anchors) == anchorCount {
@@ -247,7 +253,7 @@ func (d *discovery) isAlone(waitingSince clock.Instant) bool {
 	switch since := max(d.anchoredAt, waitingSince); {
 	case len(d.anchors) == 0:
 		return len(d.dialer.bootstrap) == 0 && (len(d.remembered) == 0 || d.pollTimer(since.Add(aloneDelay)))
-	case slices.ContainsFunc(d.anchors, func(anchor *peerState) bool { return anchor.accountCount > 0 }):
+	case slices.ContainsFunc(d.anchors, func(anchor *peerState) bool { return anchor.host.accountCount > 0 }):
 		return d.pollTimer(since.Add(maxJoinDelay))
 	default:
 		return d.pollTimer(since.Add(aloneDelay))

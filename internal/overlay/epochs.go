@@ -34,6 +34,7 @@ type viewSet struct {
 	active         *view
 	audits         auditTimer
 	follows        followFiller
+	verifier       ringVerifier
 	reportedNumber uint64        // of the active epoch of the last peer that was ahead of this relay
 	turn           int           // counts calls of advanceRings
 	startedAt      clock.Instant // when a view was last announced
@@ -245,6 +246,7 @@ func (s *viewSet) advanceBackground() {
 	}
 	if s.active != nil {
 		s.follows.advance(s.active)
+		s.verifier.advance(s.active)
 	}
 }
 
@@ -308,6 +310,21 @@ func (s *viewSet) shareEntry(source *view, peer *peerState, entry route.Entry) {
 		if v != source && v.isAnnounced && v.table.isBound(peer) {
 			v.offerEntry(peer, account, entry.Flags&route.Verified, false)
 		}
+	}
+}
+
+// handleTrustChange has the unverified entries of a distrusted peer deleted, or those of a trusted one found again.
+func (s *viewSet) handleTrustChange(peer *peerState) {
+	for _, v := range s.views {
+		v.far.schedulePass(farRepairDelay)
+		if peer.host.isDistrusted() {
+			v.sweeper.sweepNow()
+		} else if v.table.isBound(peer) {
+			v.exchanger.repeatExchange(peer)
+		}
+	}
+	if !peer.host.isDistrusted() {
+		s.holder.renewSubscription(peer)
 	}
 }
 

@@ -90,8 +90,8 @@ func (x *exchanger) isWorthwhile(peer *peerState) bool {
 		levelCount = 1
 	}
 	liveCount := float64(x.countRanks()) * spacingUnit / float64(x.selector.spacing)
-	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.accountCount) / liveCount
-	datagramCount := datagramsPerExchange + min(ownCount, peer.accountCount)/ranksPerDatagram
+	entryCount := missingShare * 2 * float64(levelCount) * float64(ownCount) * float64(peer.host.accountCount) / liveCount
+	datagramCount := datagramsPerExchange + min(ownCount, peer.host.accountCount)/ranksPerDatagram
 	return entryCount > float64(datagramCount) || peer.isSibling && entryCount > 0
 }
 
@@ -105,6 +105,13 @@ func (x *exchanger) considerPeer(peer *peerState) {
 		x.addExchange(peer)
 		x.wanted.pushPeer(peer)
 		x.wakeAt(x.now)
+	}
+}
+
+func (x *exchanger) repeatExchange(peer *peerState) {
+	if x.hasExchanged(peer) {
+		x.exchanged[peer.host.id] = nil
+		x.considerPeer(peer)
 	}
 }
 
@@ -241,7 +248,7 @@ func (x *exchanger) startWantedExchanges() {
 		current := x.running[x.wanted.popPeer()]
 		switch {
 		case current == nil || current.stage != stageWanted:
-		case current.peer.accountCount <= x.members.countMembers():
+		case current.peer.host.accountCount <= x.members.countMembers():
 			current.stage = stageInvited
 			x.invited.pushPeer(current.peer)
 		default:
@@ -257,7 +264,7 @@ func (x *exchanger) sendRequests() {
 		if current := x.running[x.invited.popPeer()]; current != nil && current.stage == stageInvited {
 			current.stage = stageRequested
 			x.outbox.sendFrame(current.peer, exchangeRequest{tag: x.epoch.Tag})
-			x.startWaiting(current, min(max(current.peer.accountCount, minAwaitedRanks), maxAwaitedRanks/8))
+			x.startWaiting(current, min(max(current.peer.host.accountCount, minAwaitedRanks), maxAwaitedRanks/8))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/route"
 )
 
 // claimResponse is what a falseClaimant does with a request for a claim that it lacks.
@@ -150,7 +152,7 @@ func (m *mesh) repeatMessages(group []*testRelay, targets []placedAccount, maxAt
 	return messageCount - len(m.arrived)
 }
 
-// reconnect ends the claim requests that are pending at subjects.
+// reconnect replaces the links on which subjects await claims.
 func (c *falseClaimant) reconnect(subjects []*testRelay) {
 	for _, subject := range subjects {
 		if peer := c.FindPeer(subject.Relay); peer != link.NoPeer {
@@ -181,6 +183,22 @@ func (c *falseClaimant) listFalseAccounts(targets []placedAccount, includesOnlin
 		}
 	}
 	return accounts
+}
+
+// checkFalseEntries reports an entry for one of accounts that leads to claimant, although r has
+// rejected a claim.
+func (r *testRelay) checkFalseEntries(claimant *falseClaimant, accounts []graph.Index) error {
+	counted := r.overlay.counters
+	if counted.unansweredClaim.Value+counted.invalidClaim.Value == 0 {
+		return nil
+	}
+	for _, account := range accounts {
+		entry, exists := r.overlay.views.active.table.getEntry(account)
+		if exists && entry.Host != route.Self && entry.Peer == r.FindPeer(claimant.Relay) {
+			return fmt.Errorf("relay %d keeps the false entry %+v", r.Index, entry)
+		}
+	}
+	return nil
 }
 
 type falseClaimScenario struct {
@@ -246,12 +264,17 @@ func runFalseClaims(t *testing.T, scenario falseClaimScenario) {
 			t.Fatalf("%d messages had not arrived after %d attempts", pendingCount, maxAttempts)
 		}
 	}
-	causes := map[claimResponse]string{responseForge: "invalid_claim", responseDeny: "denied_claim", responseIgnore: "unanswered_claim"}
-	if cause, exists := causes[scenario.response]; exists && m.sumCounters()["overlay_rejected."+cause] == 0 {
+	causes := map[claimResponse]string{responseForge: "invalid_claim", responseDeny: "denied_claim", responseIgnore: "unanswered_claim", responseReconnect: "unanswered_claim"}
+	if cause := causes[scenario.response]; m.sumCounters()["overlay_rejected."+cause] == 0 {
 		t.Errorf("cause %q was not counted", cause)
 	}
+	for _, subject := range correct {
+		if err := subject.checkFalseEntries(claimant, accounts); err != nil {
+			t.Error(err)
+		}
+	}
 	isBanned := slices.ContainsFunc(correct, func(subject *testRelay) bool { return subject.overlay.counters.bans.Value > 0 })
-	if expected := scenario.response == responseForge; isBanned != expected {
+	if expected := scenario.response != responseDeny; isBanned != expected {
 		t.Errorf("banned is %t, expected %t", isBanned, expected)
 	}
 }

@@ -188,25 +188,31 @@ func (f *farLinker) claimKnownEntry(id slotID, level int) bool {
 		return true
 	}
 	entry, gap := f.selector.findBandEntry(own, direction, f.selector.bands[level])
-	if gap == 0 && f.members.isBulk() {
-		return f.awaitsReturn(own, direction, f.selector.bands[level])
+	if gap == 0 {
+		return f.isBandReserved(own, direction, f.selector.bands[level])
 	}
 	// A join leaves former nearest entries at random gaps, which a small relay can afford to replace.
-	if gap == 0 || f.isFirstPassOfJoin() && !f.members.isBulk() && !f.selector.bands[level].isWithinTolerance(gap) {
+	if f.isFirstPassOfJoin() && !f.members.isBulk() && !f.selector.bands[level].isWithinTolerance(gap) {
 		return false
 	}
 	f.table.addFlags(entry, route.Ring)
 	return true
 }
 
-// awaitsReturn reports whether a band has a ring entry of a failed host that is still remembered. A bulk
-// relay has too many of those to replace them for an outage that is usually short.
-func (f *farLinker) awaitsReturn(own graph.Index, direction side, searched band) bool {
+// awaitsReturn reports whether entry is a ring entry that is not replaced while its host is remembered.
+// A bulk relay has too many entries, and is the host of too many, for an outage that is usually short.
+func (f *farLinker) awaitsReturn(entry route.Entry) bool {
+	owner := f.table.getHost(entry)
+	return entry.Flags&route.Ring != 0 && !owner.isForgotten && (f.members.isBulk() || owner.isBulk())
+}
+
+// isBandReserved reports whether a band without a live entry has one that awaitsReturn.
+func (f *farLinker) isBandReserved(own graph.Index, direction side, searched band) bool {
 	for entry := range f.table.walkStored(f.getAccountAtGap(own, searched.minGap-1, direction), direction) {
 		if gap := f.measureGap(own, entry.Account, direction); gap < searched.minGap || gap > searched.maxGap {
 			break
 		}
-		if entry.Flags&route.Ring != 0 && !f.table.getHost(entry).isForgotten {
+		if f.awaitsReturn(entry) {
 			return true
 		}
 	}
@@ -217,29 +223,45 @@ func (f *farLinker) isFirstPassOfJoin() bool { return !f.hasFinished && f.schedu
 
 // claimBackup accepts the second live entry, or a member, if it directly follows the nearest one.
 // If ranks lie between, only the nearest entry's relay can tell. A bulk relay does without that
-// lookup for a short gap, which its exchanges have covered.
+// lookup for a short gap, which its exchanges have covered. While an entry before the second awaitsReturn,
+// any that is near enough stands in.
 func (f *farLinker) claimBackup(id slotID) bool {
 	nearest, _, exists := f.slots.findCandidate(id)
 	if !exists || nearest.Host == route.Self {
+		return true
+	}
+	second, exists := f.table.findNeighbour(nearest.Account, id.getSide())
+	if !exists {
 		return true
 	}
 	maxGap := 1
 	if f.members.isBulk() {
 		maxGap = f.selector.getNearReach()
 	}
-	for second := range f.table.walkStored(nearest.Account, id.getSide()) {
-		if !f.table.isLive(second) {
-			if getEntryKind(second) == entryFar && !f.members.isBulk() { // the backup that an earlier search found has failed
-				f.slots.slots[id].searchedLevels &^= backupLevelBit
-				f.table.setFlags(second, second.Flags&^route.Ring)
-			}
-			continue
+	for _, failed := range f.listFailedEntries(id, second) {
+		if f.awaitsReturn(failed) {
+			maxGap = f.selector.estimateGap(maxBackupOffset)
+		} else if getEntryKind(failed) == entryFar && !f.members.isBulk() { // the backup that an earlier search found
+			f.slots.slots[id].searchedLevels &^= backupLevelBit
+			f.demoteEntry(failed)
 		}
-		isAccepted := f.measureGap(nearest.Account, second.Account, id.getSide()) <= maxGap
-		if isAccepted && second.Host != route.Self {
-			f.table.addFlags(second, route.Ring)
-		}
-		return isAccepted
 	}
-	return true
+	isAccepted := f.measureGap(nearest.Account, second.Account, id.getSide()) <= maxGap
+	if isAccepted && second.Host != route.Self {
+		f.table.addFlags(second, route.Ring)
+	}
+	return isAccepted
+}
+
+// listFailedEntries returns the entries between the member of a slot and last that are not live.
+func (f *farLinker) listFailedEntries(id slotID, last route.Entry) (failed []route.Entry) {
+	for entry := range f.table.walkStored(f.slots.getOwner(id), id.getSide()) {
+		if entry.Account == last.Account {
+			break
+		}
+		if !f.table.isLive(entry) {
+			failed = append(failed, entry)
+		}
+	}
+	return failed
 }

@@ -106,7 +106,7 @@ func (f *followFiller) endBackOff(delay time.Duration) {
 // pollCredit reports whether a lookup may start. Credits arrive on whole seconds.
 func (f *followFiller) pollCredit() bool {
 	if f.credits < 1 && f.pollTimer(f.refillAt) {
-		rate := f.limits.FollowLookupsPerSecond
+		rate := f.holder.getLimits().FollowLookupsPerSecond
 		seconds := math.Ceil(min(1/rate, maxFollowPassDelay.Seconds()))
 		f.refillAt = f.now.Add(time.Duration(seconds-1)*time.Second + 1).RoundUp(time.Second)
 		if !f.isOverloaded() {

@@ -36,8 +36,11 @@ func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 		g.attachPeer(peer, hello.helloIdentity)
 	}
 	peer.host.accountsDigest, peer.isJoined = hello.accountsDigest, hello.isJoined
-	peer.accountCount = int(min(hello.accountCount, math.MaxInt32))
+	peer.host.accountCount = int(min(hello.accountCount, math.MaxInt32))
 	g.compareEpochs(peer, hello)
+	if isFirst {
+		g.claims.restoreRecord(peer)
+	}
 	if !peer.awaitsReferral {
 		g.discovery.considerAnchor(peer)
 	}

@@ -43,10 +43,17 @@ type linkHolder struct {
 
 	isJoined      bool
 	ringPeerCount int
-	heldCount     int        // peers whose hold is not holdNone
-	small         smallPeers // among the held peers, at the last rebalancing
-	rebalanceAt   clock.Instant
-	unbalanced    peerQueue
+	// largestPeerSize is the most accounts that any ring peer has had.
+	largestPeerSize int
+	heldCount       int        // peers whose hold is not holdNone
+	small           smallPeers // among the held peers, at the last rebalancing
+	rebalanceAt     clock.Instant
+	unbalanced      peerQueue
+}
+
+// getLimits returns the limits for this relay's size.
+func (h *linkHolder) getLimits() Limits {
+	return h.limits.Scale(h.accounts.countAccounts(), h.largestPeerSize)
 }
 
 // advance reports whether the shares may have changed.
@@ -86,6 +93,9 @@ func (h *linkHolder) updateHold(peer *peerState) {
 		hold = holdKeepalive
 	case isRingPeer || counts[entryFollow] > 0:
 		hold = holdOpen
+	}
+	if isRingPeer {
+		h.largestPeerSize = max(h.largestPeerSize, peer.host.accountCount)
 	}
 	previous := peer.hold
 	h.setRole(peer, isRingPeer, hold)
@@ -132,6 +142,14 @@ func (h *linkHolder) subscribeTo(peer *peerState) {
 	}
 }
 
+// renewSubscription asks a held peer for its advertisements again.
+func (h *linkHolder) renewSubscription(peer *peerState) {
+	peer.requestedQuota = 0
+	if peer.hold != holdNone {
+		h.subscribeTo(peer)
+	}
+}
+
 // computeQuota is at least 1, because an advertisement can reveal a nearer ring neighbour.
 func (h *linkHolder) computeQuota() int32 {
 	if !h.isJoined {
@@ -143,7 +161,7 @@ func (h *linkHolder) computeQuota() int32 {
 // computeShare returns the most advertised entries of one held peer.
 func (h *linkHolder) computeShare() int {
 	// Departed peers keep their share, so that their absence does not make all others advertise again.
-	limit, peerCount := h.limits.AdvertisedEntries, h.heldCount+len(h.hosts.departed)
+	limit, peerCount := h.getLimits().AdvertisedEntries, h.heldCount+len(h.hosts.departed)
 	// Peers that have linked since countSmallPeers can make a small peer large.
 	return max(h.small.computeShare(limit, peerCount), smallPeers{}.computeShare(limit, peerCount))
 }
@@ -151,7 +169,7 @@ func (h *linkHolder) computeShare() int {
 // countOffered returns the number of advertised entries that a peer could have.
 func (h *linkHolder) countOffered(peer *peerState) int {
 	counts := h.getActiveCounts(peer.host)
-	return max(peer.accountCount-int(counts.sumAll()-counts[entryAdvertised]), 0)
+	return max(peer.host.accountCount-int(counts.sumAll()-counts[entryAdvertised]), 0)
 }
 
 // countSmallPeers recomputes the share, and queues every peer for rebalancePeer.
@@ -165,7 +183,7 @@ func (h *linkHolder) countSmallPeers() {
 			h.unbalanced.pushPeer(peer)
 		}
 	}
-	h.small = findSmallPeers(h.limits.AdvertisedEntries, offeredCounts)
+	h.small = findSmallPeers(h.getLimits().AdvertisedEntries, offeredCounts)
 	h.spendBudget(h.peers.count)
 }
 
@@ -175,13 +193,10 @@ func (h *linkHolder) rebalancePeer(peer *peerState) {
 		h.startKeepalive(peer)
 	}
 	requested, quota := peer.requestedQuota, h.computeQuota()
-	hasMoreAccounts := peer.accountCount > int(max(requested, h.getActiveCounts(peer.host).sumAll()))
+	hasMoreAccounts := peer.host.accountCount > int(max(requested, h.getActiveCounts(peer.host).sumAll()))
 	switch {
-	case peer.hold == holdNone:
-		peer.requestedQuota = 0
-	case quota > requested+requested/2 && hasMoreAccounts:
-		peer.requestedQuota = 0
-		h.subscribeTo(peer)
+	case peer.hold == holdNone, quota > requested+requested/2 && hasMoreAccounts:
+		h.renewSubscription(peer)
 	default:
 		peer.requestedQuota = min(requested, quota)
 	}

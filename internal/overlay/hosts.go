@@ -24,11 +24,13 @@ type host struct {
 	peer    *peerState   // nil after the link has ended
 	address relayAddress // as of the start or the end of its last link
 
-	accountsDigest uint64      // from its last hello
-	entryCounts    entryCounts // in all views
-	requestedQuota int32       // of the link that has ended
-	strikeCount    uint8
-	verifiedCount  uint8 // of its claims, up to probationClaimCount
+	accountsDigest  uint64      // from its last hello
+	entryCounts     entryCounts // in all views
+	requestedQuota  int32       // of the link that has ended
+	accountCount    int         // from its last hello
+	hasOverdueClaim bool
+	strikeCount     uint8
+	verifiedCount   uint8 // of its claims, up to probationClaimCount
 
 	addedAt       clock.Instant
 	hasTimedOut   bool // its link ended in silence
@@ -39,23 +41,22 @@ type host struct {
 
 func (h *host) isLive() bool { return h.peer != nil && !h.peer.isSuspected }
 
+func (h *host) isBulk() bool { return h.accountCount >= minBulkAccountCount }
+
 // failsWith reports whether two hosts are nodes of one process, or the same host.
 func (h *host) failsWith(other *host) bool {
 	return h == other || h.address.endpoint == other.address.endpoint
 }
 
-// isProven reports whether the host has passed its probation.
-func (h *host) isProven() bool { return h.verifiedCount >= probationClaimCount }
-
 // forgiveStrike follows a valid claim, so that rare accidents never add up to distrust.
 func (h *host) forgiveStrike() {
-	if h.strikeCount > 0 && !h.isDistrusted() {
+	if h.strikeCount > 0 && h.strikeCount < distrustStrikeCount {
 		h.strikeCount--
 	}
 }
 
 // isDistrusted reports whether the host gets entries only with a verified claim.
-func (h *host) isDistrusted() bool { return h.strikeCount >= distrustStrikeCount }
+func (h *host) isDistrusted() bool { return h.hasOverdueClaim || h.strikeCount >= distrustStrikeCount }
 
 type departure struct {
 	host *host
@@ -123,7 +124,7 @@ func (s *hostSet) detachPeer(peer *peerState) {
 	departed := peer.host
 	departed.peer, departed.departedAt = nil, s.now
 	departed.requestedQuota = peer.requestedQuota
-	if peer.isBanned || departed.entryCounts == (entryCounts{}) {
+	if peer.isBanned || departed.isDistrusted() || departed.entryCounts == (entryCounts{}) {
 		s.forgetHost(departed)
 		return
 	}

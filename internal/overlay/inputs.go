@@ -51,8 +51,9 @@ func (o *Overlay) HandlePeerDown(now clock.Instant, handle link.Peer) {
 		for _, v := range o.views.views {
 			v.setBound(peer, false)
 		}
+		o.claims.saveRecord(peer)
 		o.hosts.detachPeer(peer)
-		if peer.isBanned {
+		if departed.isForgotten && departed.entryCounts != (entryCounts{}) {
 			o.views.scheduleSweeps()
 		}
 	}

@@ -70,6 +70,9 @@ func (v *view) checkEntries(totalHostCounts []entryCounts) error {
 	if int(counts[entryFollow]) > v.limits.FollowEntries {
 		return fmt.Errorf("there are %d follow entries, expected at most %d", counts[entryFollow], v.limits.FollowEntries)
 	}
+	if limit := max(v.limits.AdvertisedEntries, anchorCount); int(counts[entryAdvertised]) > limit {
+		return fmt.Errorf("there are %d advertised entries, expected at most %d", counts[entryAdvertised], limit)
+	}
 	if counts != v.table.counts || !slices.Equal(hostCounts, v.table.hostCounts) || int(counts[entryHosted]) != v.members.published.Len() {
 		return fmt.Errorf("entry counts are %v, recorded as %v, or differ for a host", counts, v.table.counts)
 	}

@@ -48,6 +48,23 @@ func TestRestartedLargeRelayJoinsByExchanges(t *testing.T) {
 	m.requireDelivery(m.active, m.relays)
 }
 
+func TestFailureOfALargeRelayIsMostlyRepairedWithoutRequests(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	m.RunFor(time.Minute)
+	before := m.sumCounters()
+	large.Pause()
+	m.generateTraffic()
+	m.waitForRing(m.active, 2*suspicionGracePeriod+3*time.Second) // a quiet relay learns of the failure from a request
+	m.RunFor(30 * time.Second)
+	after := m.sumCounters()
+	count := after["overlay_lookups"] + after["overlay_link_requests"] - before["overlay_lookups"] - before["overlay_link_requests"]
+	if limit := len(large.accounts) / 2; int(count) > limit {
+		t.Errorf("the other relays made %d lookups and link requests, expected at most %d", count, limit)
+	}
+	m.requireDelivery(m.active, m.listRunning())
+}
+
 func TestLargeRelayResumesWithItsEntries(t *testing.T) {
 	for name, fault := range map[string]struct{ begin, end func(*mesh, *testRelay) }{
 		"pause":     {func(_ *mesh, r *testRelay) { r.Pause() }, func(_ *mesh, r *testRelay) { r.Resume() }},
@@ -134,7 +151,7 @@ func TestSignatureChecksOfALargeRelayAreBounded(t *testing.T) {
 		}
 		m.RunFor(100 * time.Millisecond)
 	}
-	if count, limit := large.overlay.counters.claimsVerified.Value-before, uint64(2*checkBurst+(firstUseChecksPerSecond+retryChecksPerSecond)*duration/time.Second); count < limit/16 || count > limit {
+	if count, limit := large.overlay.counters.claimsVerified.Value-before, uint64(firstUseCheckBurst+retryCheckBurst+(retryChecksPerSecond+len(large.accounts)/100)*int(duration/time.Second)); count < limit/16 || count > limit {
 		t.Errorf("%d signatures were checked, expected %d to %d", count, limit/16, limit)
 	}
 }

@@ -12,7 +12,7 @@ type Limits struct {
 	// greedy dead ends at popular accounts (journal/ring-offsets.md).
 	RingOffsets []int `json:"ring_offsets"`
 	// MinRingEntries extends RingOffsets by factors of 4 on a relay with few accounts, whose peers
-	// may advertise too few accounts for a route across the ring.
+	// may advertise too few accounts for a route across the ring. See Scale.
 	MinRingEntries int `json:"min_ring_entries"`
 	// MaxRingEntries truncates RingOffsets on a relay with many accounts. Offset 1 is always kept.
 	// The default truncates nothing, so the table grows in proportion to the hosted accounts.
@@ -20,11 +20,12 @@ type Limits struct {
 	// FollowEntries bounds the entries for accounts that hosted accounts follow or are followed by.
 	FollowEntries int `json:"follow_entries"`
 	// AdvertisedEntries bounds the entries for other accounts of ring peers, follow peers and anchors.
+	// See Scale.
 	AdvertisedEntries int `json:"advertised_entries"`
 	// ReducedAdvertisedEntries lowers AdvertisedEntries in a reduced epoch: any but the active
 	// epoch, its predecessor and its successor.
 	ReducedAdvertisedEntries int `json:"reduced_advertised_entries"`
-	// FollowLookupsPerSecond is the rate at which missing follow entries are looked up.
+	// FollowLookupsPerSecond is the rate at which missing follow entries are looked up. See Scale.
 	FollowLookupsPerSecond float64 `json:"follow_lookups_per_second"`
 }
 
@@ -45,6 +46,25 @@ const (
 	maxRingLevels = 12 // length limit of the result of ListRingOffsets
 	maxRingOffset = 1 << 24
 )
+
+// A relay's messages, and so its gain from optional entries, are in proportion to its accounts.
+const (
+	advertisedEntriesPerAccount = 1024
+	fullFollowRateAccountCount  = 50
+)
+
+// Scale returns the limits of a relay with hostedCount accounts, whose largest ring peer has
+// peerAccountCount. A bulk peer has entries all round the ring, which makes further offsets needless.
+func (l Limits) Scale(hostedCount, peerAccountCount int) Limits {
+	if hostedCount < l.AdvertisedEntries/advertisedEntriesPerAccount {
+		l.AdvertisedEntries = max(hostedCount, 1) * advertisedEntriesPerAccount
+	}
+	l.FollowLookupsPerSecond *= min(float64(hostedCount)/fullFollowRateAccountCount, 1)
+	if peerAccountCount >= minBulkAccountCount {
+		l.MinRingEntries = 0
+	}
+	return l
+}
 
 // Validate returns an error that names the first invalid field.
 func (l Limits) Validate() error {

@@ -3,6 +3,7 @@ package overlay
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +20,15 @@ func TestListRingOffsets(t *testing.T) {
 		if offsets := DefaultLimits().ListRingOffsets(hostedCount); !slices.Equal(offsets, expected) {
 			t.Errorf("offsets for %d accounts are %v, expected %v", hostedCount, offsets, expected)
 		}
+	}
+}
+
+func TestLimitsScaleWithTheHostedAccounts(t *testing.T) {
+	if small := DefaultLimits().Scale(4, 25_000); small.AdvertisedEntries != 4096 || small.FollowLookupsPerSecond != 0.02 || len(small.ListRingOffsets(4)) != 7 {
+		t.Errorf("4 accounts beside a bulk relay have the limits %+v", small)
+	}
+	if typical := DefaultLimits().Scale(50, 50); !reflect.DeepEqual(typical, DefaultLimits()) {
+		t.Errorf("50 accounts have the limits %+v, expected the defaults", typical)
 	}
 }
 
@@ -75,7 +85,7 @@ func TestShortestFollowEdgesAreLookedUpFirst(t *testing.T) {
 func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, topologies["small limits"])
-	m.RunFor(3 * trimDelay)
+	m.RunFor(20 * time.Minute) // until the follow entries are complete
 	for _, relay := range m.relays {
 		v := relay.overlay.views.active
 		for peer := range relay.overlay.peers.listAll() {

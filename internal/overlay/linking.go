@@ -33,8 +33,10 @@ func (r *linkResponder) handleRequest(peer *peerState, request linkFields) {
 	}
 	reply.sender, reply.result = v.describeAccount(request.receiver), linkAccepted
 	switch remote := request.sender.account; {
-	case !v.members.isPublished(request.receiver):
+	case !v.members.isMember(request.receiver):
 		reply.result = linkNotHosted
+	case !v.members.isPublished(request.receiver): // the requester has its entry from another epoch
+		reply.result = linkUnknownEpoch
 	case request.kind == linkNearest:
 		v.nearest.handleRequest(peer, request)
 		return

@@ -17,22 +17,7 @@ type claimArbiter struct {
 	// surrenderAccount removes a hosted account that has a newer home.
 	surrenderAccount func(id identity.AccountID, moveCounter uint32)
 
-	// The highest move counters seen, except 0, in two generations of bounded size.
-	moves, olderMoves map[accountKey]homeProof
-}
-
-func (a *claimArbiter) getMove(key accountKey) homeProof {
-	if proof, exists := a.moves[key]; exists {
-		return proof
-	}
-	return a.olderMoves[key]
-}
-
-func (a *claimArbiter) recordMove(key accountKey, proof homeProof) {
-	if a.moves == nil || len(a.moves) == maxMoves {
-		a.moves, a.olderMoves = map[accountKey]homeProof{}, a.moves
-	}
-	a.moves[key] = proof
+	moves boundedMap[accountKey, homeProof] // the highest move counters seen, except 0
 }
 
 // handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
@@ -61,12 +46,21 @@ func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest)
 }
 
 func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
-	switch v := a.views.findView(reply.tag); {
-	case v == nil || !a.claims.finishRequest(v.makeClaimKey(peer, reply.account)):
+	var answered *pendingClaim
+	v := a.views.findView(reply.tag)
+	if v != nil {
+		answered = a.claims.finishRequest(v.makeClaimKey(peer, reply.account))
+	}
+	switch {
+	case answered == nil:
 		a.counters.unsolicitedReply.Increment()
 	case reply.isHosted:
-		a.claims.checkClaim(v.makeClaimKey(peer, reply.account), reply.claim)
-	case v.table.isBound(peer):
+		a.claims.checkClaim(answered.claimKey, reply.claim)
+	case !v.table.isBound(peer): // it does not hold the epoch
+		a.claims.reviewOverdueClaims(peer)
+	case answered.isOverdue(): // or a late denial would give false entries a few seconds each time
+		a.claims.addStrikes(peer, distrustStrikeCount)
+	default:
 		v.handleDenial(peer, reply.account, false)
 	}
 }
@@ -101,7 +95,7 @@ func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {
 // the verified incumbent stays for as long as it responds.
 func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProof) bool {
 	peer, key := claimed.peer, v.getAccountKey(claimed.account)
-	best, hosted := a.getMove(key), v.findHosted(claimed.account)
+	best, hosted := a.moves.get(key), v.findHosted(claimed.account)
 	if hosted != nil {
 		best = homeProof{a.self, hosted.signClaim(a.environment)}
 	}
@@ -117,7 +111,7 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 		v.removeOwnedEntry(peer, claimed.account)
 		return false
 	case proof.claim.MoveCounter > best.claim.MoveCounter:
-		a.recordMove(key, proof)
+		a.moves.put(key, proof, maxMoves)
 		if hosted != nil {
 			return a.acceptMove(key, proof)
 		}
@@ -152,7 +146,7 @@ func (a *claimArbiter) handleMoved(message movedFrame) {
 			case !isValid:
 				a.counters.invalidMove.Increment()
 			case current != nil && proof.claim.MoveCounter > current.MoveCounter:
-				a.recordMove(key, proof)
+				a.moves.put(key, proof, maxMoves)
 				a.acceptMove(key, proof)
 			}
 		})

@@ -41,7 +41,8 @@ type release struct {
 	sendAt clock.Instant
 }
 
-// assignNeighbour settles a slot, and returns the account that neighbour replaces, or noAccount.
+// assignNeighbour settles a slot, and returns the account that neighbour replaces, or noAccount if that
+// needs no notice. A bulk relay that returns reaches both ends of a bridged slot by itself.
 func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *peerState) graph.Index {
 	n.slots.activateSlot(id)
 	n.slots.slots[id].failureCount = 0
@@ -52,7 +53,8 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 		return noAccount
 	}
 	current := &n.slots.slots[id]
-	former := current.account
+	former, wasBridged := current.account, current.flags&slotBridged != 0
+	current.flags &^= slotBridged
 	current.account, current.host = neighbour.Account, neighbour.Host
 	current.searchedLevels &^= backupLevelBit
 	n.verifyEntry(neighbour, checkNearest)
@@ -60,7 +62,7 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 	n.ringRevision++
 	n.changedAt = n.now
 	n.handleChange(neighbour, peer)
-	if former == neighbour.Account {
+	if former == neighbour.Account || wasBridged && n.table.getHost(neighbour) != nil && n.table.getHost(neighbour).isBulk() {
 		return noAccount
 	}
 	return former
@@ -116,7 +118,7 @@ func (n *nearestLinker) agreeWith(peer *peerState, id slotID, neighbour route.En
 	former := n.assignNeighbour(id, neighbour, peer)
 	switch formerPeer := n.findLivePeer(former); {
 	case formerPeer == nil || former == beyond:
-	case peer.accountCount >= minBulkAccountCount && !peer.isJoined:
+	case peer.host.isBulk() && !peer.isJoined:
 		n.queueRelease(id, former)
 	default:
 		n.sendRedirect(formerPeer, id, former)

@@ -34,7 +34,7 @@ func (r *taskRunner) startLookup(running *task, ring *epochRing, request forward
 // among its hosted accounts.
 func (r *taskRunner) sendThroughAnchor(request forward.Request) bool {
 	anchor := r.discovery.pickFirstHop()
-	if anchor == nil || anchor.silentSince != 0 || !anchor.isGreeted() || !r.discovery.isUseful(anchor) {
+	if anchor == nil || anchor.silentSince != 0 || !r.discovery.isUseful(anchor) {
 		return false
 	}
 	request.Via = anchor.handle

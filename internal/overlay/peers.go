@@ -16,7 +16,7 @@ import (
 const (
 	banDuration = time.Hour
 
-	// A denied claim is one strike, since it can cross a withdrawal. An unanswered one reaches the limit.
+	// A denied claim is one strike, since it can cross a withdrawal.
 	distrustStrikeCount = 8
 )
 
@@ -35,9 +35,8 @@ type peerState struct {
 	isBanned  bool
 
 	// From the peer's hello.
-	accountCount int
-	isJoined     bool
-	otherEpochs  []heldEpoch // that this relay had not announced then
+	isJoined    bool
+	otherEpochs []heldEpoch // that this relay had not announced then
 
 	// The fields of each remaining group belong to the part that it names.
 
@@ -48,9 +47,10 @@ type peerState struct {
 	withdrawnCount int // withdrawals sent, or made before the link existed
 
 	// discovery
-	isAnchor       bool
-	awaitsReferral bool
-	closeAt        clock.Instant // of a bootstrap visitor, or 0
+	isAnchor        bool
+	awaitsReferral  bool
+	isBusyBootstrap bool          // a bootstrap relay that has referred this one to enough others
+	closeAt         clock.Instant // of a bootstrap visitor, or 0
 
 	// failureDetector
 	silentSince clock.Instant // or 0
@@ -64,7 +64,7 @@ type peerState struct {
 	isRingPeer     bool  // has a ring entry or is pinned
 
 	// claimChecker
-	pendingClaimCount uint8
+	pendingClaims []*pendingClaim
 
 	// advertiser
 	subscription subscription
@@ -147,11 +147,15 @@ func (s *peerSet) findRelay(relay identity.RelayID) *peerState {
 
 // banPeer ends the link of a peer that sent what no correct relay sends.
 func (s *peerSet) banPeer(peer *peerState, cause *counter.Counter) {
+	s.banPeerFor(peer, cause, banDuration)
+}
+
+func (s *peerSet) banPeerFor(peer *peerState, cause *counter.Counter, duration time.Duration) {
 	cause.Increment()
 	if !peer.isBanned && !peer.isClosed {
 		peer.isBanned = true
 		s.counters.bans.Increment()
 		s.logger.Warn("peer banned", "relay", s.links.Info(peer.handle).Relay, "cause", cause.Cause)
-		s.links.Close(s.now, peer.handle, banDuration)
+		s.links.Close(s.now, peer.handle, duration)
 	}
 }

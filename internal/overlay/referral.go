@@ -76,10 +76,11 @@ func (d *discovery) handleReferral(peer *peerState, referral referralFrame) {
 	}
 	peer.awaitsReferral = false
 	if slices.Contains(d.dialer.bootstrap, d.links.Info(peer.handle).Endpoint) && referral.revisitMillis > 0 {
+		peer.isBusyBootstrap = len(referral.relays) == maxReferrals
 		d.revisitAt = d.now.Add(min(time.Duration(referral.revisitMillis)*time.Millisecond, maxRevisitDelay))
 	}
 	d.probeThrough(peer)
-	if len(referral.relays) < anchorCount { // so a bootstrap relay anchors only its first few visitors
+	if len(referral.relays) < anchorCount {
 		d.considerAnchor(peer)
 	}
 	missingCount := anchorCount - d.countUsefulAnchors()

@@ -85,7 +85,8 @@ func (r *relinker) copyEntry(base *slotTable, entry route.Entry) {
 	if !exists {
 		return
 	}
-	if _, hasEntry := r.table.getStoredEntry(account); !hasEntry {
+	isOverLimit := getEntryKind(entry) == entryAdvertised && int(r.table.counts[entryAdvertised]) >= base.getAdvertisedLimit()
+	if _, hasEntry := r.table.getStoredEntry(account); !hasEntry && !isOverLimit {
 		r.table.insertEntry(account, entry.Host, entry.Flags&^route.Nearest)
 	}
 }

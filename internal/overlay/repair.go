@@ -39,7 +39,8 @@ type repairer struct {
 	recheckedAt  clock.Instant // when the last recheck started
 	recheckAt    clock.Instant
 	isRechecking bool
-	recheckRank  int // of the next member
+	recheckRank  int                 // of the next member
+	notified     map[route.Host]bool // the hosts for which the running recheck has queued a request
 }
 
 // scheduleRecheck has every slot compared with the table, after hosts have failed or returned.
@@ -68,6 +69,7 @@ func (r *repairer) recheckSlots() {
 	earliest := r.recheckedAt.Add(time.Duration(r.members.countMembers()) * recheckIntervalPerMember)
 	if !r.isRechecking && r.pollTimer(max(r.recheckAt, earliest)) {
 		r.recheckAt, r.recheckedAt, r.isRechecking, r.recheckRank = clock.Never, r.now, true, 0
+		r.notified = map[route.Host]bool{}
 	}
 	if !r.isRechecking {
 		return
@@ -80,7 +82,7 @@ func (r *repairer) recheckSlots() {
 		r.recheckSlot(makeSlotID(member, clockwise))
 		r.recheckSlot(makeSlotID(member, counterclockwise))
 	}
-	r.isRechecking = false
+	r.isRechecking, r.notified = false, nil
 	r.wakeAt(r.recheckAt)
 }
 
@@ -109,17 +111,48 @@ func (r *repairer) recheckSlot(id slotID) {
 	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && gap == 1 && current.flags&slotDeferred == 0 && r.isReturningInBulk(candidate):
 		r.nearest.settleSilently(id, candidate)
+	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && r.canBridge(id, candidate, gap):
+		r.nearest.settleSilently(id, candidate)
+		r.slots.slots[id].flags |= slotBridged
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
 		r.slots.addHint(id, contact{current.account, former.address})
 		r.slots.scheduleRepair(id, r.slots.getSearchFlag())
 	case exists && !r.slots.isPassive(id):
+		r.notified[candidate.Host] = true
 		r.slots.scheduleRepair(id, r.slots.getSearchFlag())
 	}
+}
+
+// canBridge reports whether a slot can be settled with candidate, at gap, without a request. Every account
+// between them must be known to be absent, or be on a bulk relay that has failed. The candidate's relay then
+// has a backup entry for the member. It must have had one request, which makes it test the failed relay.
+func (r *repairer) canBridge(id slotID, candidate route.Entry, gap int) bool {
+	own, formerGap := r.slots.getOwner(id), r.slots.measureSlotGap(id)
+	if candidate.Flags&route.Ring == 0 || !r.notified[candidate.Host] || gap <= formerGap || gap > maxScannedRanks {
+		return false
+	}
+	for between := formerGap; between < gap; between++ {
+		r.spendBudget(entryCost)
+		account := r.getAccountAtGap(own, between, id.getSide())
+		entry, exists := r.table.getStoredEntry(account)
+		if exists && !r.isOnFailedBulkRelay(entry) || !exists && r.isEnrolled(account) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *repairer) isOnFailedBulkRelay(entry route.Entry) bool {
+	owner := r.table.getHost(entry)
+	if owner.peer != nil {
+		return owner.isBulk() && owner.peer.isSuspected
+	}
+	return owner.isBulk() && r.peers.findRelay(owner.address.relay) == nil
 }
 
 // isReturningInBulk reports whether candidate is a former neighbour, and one of so many between two
 // relays that a request for each would take long.
 func (r *repairer) isReturningInBulk(candidate route.Entry) bool {
 	return getEntryKind(candidate) == entryNearest &&
-		(r.members.isBulk() || r.table.getHost(candidate).peer.accountCount >= minBulkAccountCount)
+		(r.members.isBulk() || r.table.getHost(candidate).isBulk())
 }

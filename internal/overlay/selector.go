@@ -75,7 +75,7 @@ func (s *ringSelector) updateBands(measuredSpacing int64) {
 	if measuredSpacing > 0 && max(measuredSpacing, s.spacing)*5 > min(measuredSpacing, s.spacing)*8 {
 		s.spacing = measuredSpacing
 	}
-	s.offsets = s.limits.ListRingOffsets(s.members.countMembers())
+	s.offsets = s.holder.getLimits().ListRingOffsets(s.members.countMembers())
 	s.bands = make([]band, len(s.offsets))
 	for level, offset := range s.offsets {
 		if offset <= backupOffset {

@@ -45,6 +45,7 @@ const (
 	slotDeferred                          // in slotTable.deferred
 	slotPassive                           // ignores contacts, since a better one is expected
 	slotNeedsLookup                       // the task starts with a lookup of the member
+	slotBridged                           // the neighbour stands in for one on a failed bulk relay, without a request
 	slotNeedsScan                         // the task starts with a scan of the adjacent ranks
 )
 
@@ -145,7 +146,7 @@ func (t *slotTable) listFacingSlots(account graph.Index) iter.Seq[slotID] {
 // hosted by no live relay.
 func (t *slotTable) isKnownAbsent(account graph.Index) bool {
 	for id := range t.listFacingSlots(account) {
-		if t.slots[id].flags == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
+		if t.slots[id].flags&^slotBridged == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
 			return true
 		}
 	}

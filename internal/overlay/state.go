@@ -104,7 +104,7 @@ func (e *epochState) verifyEntry(entry route.Entry, reason checkReason) {
 
 // admitEntry handles the statement of a bound peer that it hosts account, and returns the account's
 // entry if that now leads to peer. An existing entry gains flags. A new one is made only if
-// flags is not 0 or isAdvertised is true. The statement displaces only a dormant entry: any other
+// flags is not 0, or isAdvertised is true and there is room. The statement displaces only a dormant entry: any other
 // conflict is decided by the hosting claims.
 func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) (route.Entry, bool) {
 	existing, exists := e.table.getStoredEntry(account)
@@ -117,7 +117,7 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 	case exists && existing.Peer != route.Unbound, !e.members.areAllPublished() && e.members.isMember(account):
 		e.claims.requestClaim(e.makeClaimKey(peer, account))
 		return route.Entry{}, false
-	case flags&^route.Verified == 0 && !isAdvertised:
+	case flags&^route.Verified == 0 && !(isAdvertised && e.makeRoomFor(peer, account)):
 		return route.Entry{}, false
 	}
 	if exists {
@@ -127,31 +127,6 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 		e.table.deleteEntry(existing)
 	}
 	return e.table.insertEntry(account, peer.host.id, flags), true
-}
-
-// getAdvertisedLimit returns the most advertised entries that a sweep leaves.
-func (e *epochState) getAdvertisedLimit() int {
-	if e.isReduced {
-		return min(e.limits.AdvertisedEntries, e.limits.ReducedAdvertisedEntries)
-	}
-	return e.limits.AdvertisedEntries
-}
-
-// getAdvertisedShare returns the most advertised entries of one peer.
-func (e *epochState) getAdvertisedShare(peer *peerState) int {
-	if peer.requestedQuota == 0 {
-		return 0
-	}
-	return e.holder.computeShare()
-}
-
-// hasRoomFor reports whether peer may get another advertised entry. Until the next sweep, new peers
-// may take the table to twice its limit. A pinned peer gets one entry whatever the limits, or
-// a relay without accounts could not route.
-func (e *epochState) hasRoomFor(peer *peerState) bool {
-	counts, limit := e.table.getHostCounts(peer.host), e.getAdvertisedLimit()
-	return int(counts[entryAdvertised]) < e.getAdvertisedShare(peer) && int(e.table.counts[entryAdvertised])-limit < limit ||
-		peer.isPinned() && counts.sumAll() == 0
 }
 
 // hasOutsideEntry reports whether any entry leads out of this process.

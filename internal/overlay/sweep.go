@@ -52,17 +52,6 @@ func (s *sweeper) scheduleSweep(delay time.Duration) {
 	}
 }
 
-// enforceLimit schedules a sweep if there are too many advertised entries, before new peers find no room.
-func (s *sweeper) enforceLimit() {
-	switch excess := int(s.table.counts[entryAdvertised]) - s.getAdvertisedLimit(); {
-	case s.isRunning || excess <= 0:
-	case excess > s.getAdvertisedLimit()/2:
-		s.startAt = min(s.startAt, s.startTimer(batchInterval))
-	default:
-		s.scheduleSweep(time.Second)
-	}
-}
-
 func (s *sweeper) sweepNow() { s.startAt = s.startTimer(0) }
 
 func (s *sweeper) advance() {
@@ -155,6 +144,7 @@ func (s *sweeper) reviewEntry(entry route.Entry, selected []route.Entry) {
 		if flags&^entry.Flags&route.Nearest != 0 {
 			s.slots.reviewFacingSlots(entry.Account, 0)
 		}
+	case owner.peer.isPinned() && s.table.getHostCounts(owner).sumAll() == 1: // its only entry keeps its kind
 	default:
 		s.deleteEntry(entry)
 	}
@@ -163,11 +153,12 @@ func (s *sweeper) reviewEntry(entry route.Entry, selected []route.Entry) {
 // takeQuota reports whether entry may stay as an advertised entry.
 func (s *sweeper) takeQuota(entry route.Entry, peer *peerState) bool {
 	counts := s.table.getHostCounts(peer.host)
-	if peer.isPinned() && counts.sumAll() == 1 {
-		return true
-	}
+	isRequired := peer.isPinned() && counts.sumAll() == 1
 	if getEntryKind(entry) != entryAdvertised {
-		return int(counts[entryAdvertised]) < s.getAdvertisedShare(peer) && int(s.table.counts[entryAdvertised]) < s.getAdvertisedLimit()
+		return !s.isAdvertisedLimitReached() && (isRequired || int(counts[entryAdvertised]) < s.getAdvertisedShare(peer))
+	}
+	if isRequired {
+		return true
 	}
 	if int(entry.Host) >= len(s.quotas) { // it arrived during the sweep
 		return true

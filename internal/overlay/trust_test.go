@@ -125,6 +125,59 @@ func TestFalseStatementsAreRejected(t *testing.T) {
 	}
 }
 
+func TestUnansweredClaimOutlastsItsLinkAndEndsInABan(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	subject, start := peer.subject, peer.Now()
+	for subject.overlay.counters.bans.Value == 0 {
+		peer.advertiseAccount(peer.unhosted)
+		peer.subject.forwarder.Send(peer.Now(), forward.Request{Epoch: peer.view.epoch, Target: peer.unhosted})
+		peer.mesh.RunFor(400 * time.Millisecond)
+		elapsed := peer.Now().Sub(start)
+		if _, exists := peer.view.table.getEntry(peer.unhosted); exists && elapsed > 3*time.Second || elapsed > 30*time.Second {
+			t.Fatalf("after %v the peer is not banned; it has its false entry: %t", elapsed, exists)
+		}
+		peer.Transport.Close(peer.Now(), peer.FindPeer(subject.Relay), 0)
+		peer.mesh.RunFor(10 * time.Millisecond)
+		peer.ConnectTo(subject.Relay)
+		peer.sendFrame(helloFrame{accountCount: 1, epochs: []heldEpoch{peer.view.describeEpoch()}})
+	}
+}
+
+func TestLateClaimRestoresTrust(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	subject := m.relays[len(m.relays)-2]
+	owner, isAnswering := subject.overlay.peers.findPeer(subject.FindPeer(large.Relay)).host, false
+	large.Transport.Register(link.ProtocolOverlay, frameFilter{large.overlay, func(peer link.Peer, data []byte) bool {
+		return !isAnswering && frameKind(data[1]) == kindClaimRequest && peer == large.FindPeer(subject.Relay)
+	}})
+	entryCount := owner.entryCounts.sumAll()
+	if !m.RunUntil(time.Minute, owner.isDistrusted) {
+		t.Fatal("the peer is trusted although it answers no claim request")
+	}
+	m.RunFor(time.Second)
+	isAnswering = true
+	m.RunFor(30 * time.Second)
+	if count := owner.entryCounts.sumAll(); owner.isDistrusted() || count < entryCount*9/10 {
+		t.Errorf("the peer has %d of its %d entries; it is distrusted: %t", count, entryCount, owner.isDistrusted())
+	}
+	m.waitForRing(m.active, 0)
+}
+
+func TestEveryRingEntryIsVerifiedWithoutTraffic(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 8, accountCount: 1200, chooseHome: makeZipfChooser(8, 0.3), limits: getSmallLimits()})
+	m.RunFor(time.Hour)
+	for _, relay := range m.relays {
+		for entry := range relay.overlay.Table(m.active).All() {
+			if entry.Flags&route.Ring != 0 && !isVerified(entry) {
+				t.Fatalf("relay %d has the unverified ring entry %+v", relay.Index, entry)
+			}
+		}
+	}
+}
+
 // forgingResponder answers lookups with a fixed function of the target.
 type forgingResponder struct {
 	*testRelay

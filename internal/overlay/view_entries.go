@@ -35,12 +35,9 @@ func (v *view) handleLivenessChange(changed *host, isLive bool) {
 	}
 }
 
-// replaceFarEntries follows the expiry of far entries, which only a bulk relay has waited for.
+// replaceFarEntries follows the expiry of far entries; see farLinker.awaitsReturn.
 func (v *view) replaceFarEntries(entryCount int) {
-	if !v.members.isBulk() {
-		return
-	}
-	if entryCount > v.members.countMembers()/2 {
+	if v.members.isBulk() && entryCount > v.members.countMembers()/2 {
 		v.exchanger.repeatExchanges()
 		v.wakeAt(v.now)
 	}
@@ -97,10 +94,9 @@ func (v *view) removeMember(account graph.Index) {
 // deserves in any case. isAdvertised lets it take room as an advertised entry.
 func (v *view) offerEntry(peer *peerState, account graph.Index, flags route.Flags, isAdvertised bool) {
 	flags |= v.follows.getFlags(route.Entry{Account: account})
-	_, isAdmitted := v.admitEntry(peer, account, flags, isAdvertised && v.hasRoomFor(peer))
+	_, isAdmitted := v.admitEntry(peer, account, flags, isAdvertised)
 	isCovered := isAdvertised && flags&route.Ring == 0 && v.members.isBulk() && v.exchanger.hasExchanged(peer)
 	if !isCovered && (isAdmitted || !peer.host.isDistrusted()) {
 		v.slots.considerContact(contact{account, v.dialer.getPeerAddress(peer)})
 	}
-	v.sweeper.enforceLimit()
 }

@@ -24,7 +24,7 @@ func New(config Config) *Overlay {
 	shared := newServices(env, config)
 	views := &viewSet{
 		services: shared, getActivationTime: config.GetActivationTime,
-		audits: auditTimer{environment: env, auditAt: clock.Never}, follows: followFiller{services: shared},
+		audits: auditTimer{environment: env, auditAt: clock.Never}, follows: followFiller{services: shared}, verifier: ringVerifier{services: shared},
 	}
 	o := &Overlay{
 		services: shared, views: views,
@@ -75,9 +75,9 @@ func newServices(env *environment, config Config) *services {
 	s.worker = &signatureWorker{environment: env, offload: config.Offload}
 	s.claims = &claimChecker{
 		environment: env, peers: s.peers, announcer: s.announcer, worker: s.worker,
-		firstUseBudget: ratelimit.NewBucket(firstUseChecksPerSecond, checkBurst),
-		retryBudget:    ratelimit.NewBucket(retryChecksPerSecond, checkBurst),
-		requested:      map[claimKey]struct{}{}, checking: map[claimKey]struct{}{},
+		firstUseBudget: ratelimit.NewBucket(firstUseChecksPerSecond, firstUseCheckBurst),
+		retryBudget:    ratelimit.NewBucket(retryChecksPerSecond, retryCheckBurst),
+		checking:       map[claimKey]struct{}{},
 	}
 	return s
 }
@@ -89,12 +89,7 @@ func (o *Overlay) connectCallbacks(config Config) {
 	o.holder.getActiveCounts = o.views.getActiveCounts
 	o.views.handleNewMembers = o.advertiser.queueAllPeers
 	o.claims.handleValidClaim = o.arbiter.acceptClaim
-	o.claims.handleDistrust = func() {
-		for _, v := range o.views.views {
-			v.sweeper.sweepNow()
-			v.far.schedulePass(farRepairDelay)
-		}
-	}
+	o.claims.handleTrustChange = o.views.handleTrustChange
 	o.detector.handleSuspicion = func(peer *peerState) {
 		o.discovery.removeAnchor(peer)
 		o.views.handleLivenessChange(peer)

@@ -76,7 +76,8 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 	entries = append(entries, m.hosted[relay]...)
 	var accounts []graph.Index
 	var peers []int32
-	offsets := slices.DeleteFunc(m.limits.ListRingOffsets(len(m.hosted[relay])), func(offset int) bool { return offset > len(m.ring)/2 })
+	limits := m.limits.Scale(len(m.hosted[relay]), m.measureLargestNeighbour(relay))
+	offsets := slices.DeleteFunc(limits.ListRingOffsets(len(m.hosted[relay])), func(offset int) bool { return offset > len(m.ring)/2 })
 	for _, own := range m.hosted[relay] {
 		accounts = append(accounts, own.Account)
 		for side, sign := range [...]int{1, -1} {
@@ -95,16 +96,27 @@ func (m *mesh) appendEntries(entries []route.Entry, relay int32) []route.Entry {
 		}
 	}
 	slices.Sort(peers)
-	return m.appendAdvertisedEntries(entries, relay, slices.Compact(peers))
+	return m.appendAdvertisedEntries(entries, relay, slices.Compact(peers), limits)
+}
+
+// measureLargestNeighbour returns the most accounts on the relay of any nearest entry of relay.
+func (m *mesh) measureLargestNeighbour(relay int32) (accountCount int) {
+	for _, own := range m.hosted[relay] {
+		for _, step := range [...]int{1, len(m.ring) - 1} {
+			neighbour := m.ring[(int(m.ringRanks[own.Account])+step)%len(m.ring)]
+			accountCount = max(accountCount, len(m.hosted[m.homes[neighbour]]))
+		}
+	}
+	return accountCount
 }
 
 // appendAdvertisedEntries takes from each of peers a run of accounts whose start depends on relay.
-func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, peers []int32) []route.Entry {
+func (m *mesh) appendAdvertisedEntries(entries []route.Entry, relay int32, peers []int32, limits overlay.Limits) []route.Entry {
 	offeredCounts := make([]int, len(peers))
 	for index, peer := range peers {
 		offeredCounts[index] = len(m.hosted[peer])
 	}
-	share, remaining := m.limits.ComputeAdvertisedShare(offeredCounts), m.limits.AdvertisedEntries
+	share, remaining := limits.ComputeAdvertisedShare(offeredCounts), limits.AdvertisedEntries
 	for index := range peers {
 		offered := m.hosted[peers[(index+int(relay))%len(peers)]]
 		count := min(len(offered), share, remaining)
