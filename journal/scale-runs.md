@@ -200,6 +200,26 @@ The fetch left out machine 21, and a second one got it.
 
 Not in this run: the tunnels for relays behind NAT, the later changes to acknowledgements and to the relay window (`restored-flow-tests.md`), and `false-entries.md`.
 
-## Next
+### What the counters of run 21 showed later
 
-Reproduce the saturation of run 21 with tens of thousands of senders and a silent hot account, and log which relays are its neighbours. Then repeat it, and run Zipf placement at full size.
+The guess was wrong, and the summaries had held the answer all along: each has every counter for each 10 s. The hot account's ring neighbour was on machine 39, took 9,000 requests
+a second, and coped. There were two other causes.
+
+**A loop of false suspicions on the two slowest machines.** All machines were 65 to 70% busy. When the hubs went silent, every relay pinged all of its 1,500 peers, and the mesh's datagrams rose
+from 2.45 M to 4.29 M a second. Machines 21 and 229 reached 100%, their relays took their own delay for the silence of their peers, and each remedy added load:
+
+| Machine 21, a second | 290 s | 300 s | 310 s | 330 s |
+|---|---|---|---|---|
+| Datagrams sent | 9,164 | 57,462 | 51,965 | 26,378 |
+| Link probes | | 34,708 | 31,157 | 4,040 |
+| Peers suspected | | 8,930 | 4,936 | 516 |
+| Lookups | | 4,079 | 4,142 | 858 |
+| Detours | | 14,109 | 37,345 | 8,169 |
+
+**Blocked logs on machines 164 and 250,** which never saturated. One relay on each could save nothing until the offline tenth returned at second 430. I took them for restarted relays.
+They had been blocked since the cold start, with only two established peers, presumably because a bootstrap relay with a full witness table dropped their announcements in silence.
+
+## 22. Zipf placement on machines that were too small
+
+`e434dfb`, 3,840 relays on 25 machines of 4 cores. I expected small relays to be nearly idle. Before any traffic, 80 to 120 s after the cold start, each used 15 ms of CPU a second, and with the
+machines' own overhead of about a core, half of the machines were saturated. A relay with 9 accounts and 116 peers had fetched 47,515 route entries. I stopped the run at second 65, so it has no summary.
