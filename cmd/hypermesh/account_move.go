@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -110,7 +112,21 @@ func newAccountDiscardCommand(connection *connectionFlags) *cobra.Command {
 	}
 	force := command.Flags().Bool("force", false, "delete them even if no other relay answers for the account")
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
-		return movedAccount{Account: arguments[0]}, admin.DiscardAccount(ctx, arguments[0], *force)
+		return movedAccount{Account: arguments[0]}, discardAccount(ctx, admin, arguments[0], *force)
 	}, writeDeletion)
 	return command
+}
+
+// discardAccount waits for a new home that is still linking to the account's ring neighbours.
+func discardAccount(ctx context.Context, admin *client.Admin, account string, force bool) error {
+	const newHomeTimeout = 15 * time.Second
+	deadline := time.Now().Add(newHomeTimeout)
+	for {
+		err := admin.DiscardAccount(ctx, account, force)
+		refusal, isRefusal := errors.AsType[*client.Error](err)
+		if !isRefusal || refusal.RetryAfter() == 0 || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(refusal.RetryAfter())
+	}
 }

@@ -51,6 +51,38 @@ func TestMoveToASlowerClockWithAnUnknownOffsetDoesNotDelayTheNotice(t *testing.T
 	}
 }
 
+func TestMoveWithAnUnknownOffsetFailsNoMessageAtOnce(t *testing.T) {
+	const skew = 48 * time.Hour
+	for _, c := range []struct {
+		oldSkew, newSkew       time.Duration
+		isOldKnown, isNewKnown bool
+		lifetime               time.Duration // after the import, 100 s after the send
+	}{
+		{newSkew: skew, isNewKnown: true, lifetime: 165 * time.Second},
+		{oldSkew: -skew, isOldKnown: true, lifetime: 165 * time.Second},
+		{newSkew: -90 * time.Second, isNewKnown: true, lifetime: 165 * time.Second},
+		{oldSkew: skew, newSkew: skew, isOldKnown: true, lifetime: 165 * time.Second},
+		{newSkew: skew, isOldKnown: true, lifetime: 20 * time.Second},
+		{newSkew: skew, lifetime: 20 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			recipient.home.crash()
+			sender.home.clockSkew, w.relays[2].clockSkew, w.knowsClockOffsets = c.oldSkew, c.newSkew, c.isOldKnown
+			saved := sender.send(recipient, "a")
+			w.runFor(40 * time.Second)
+			moveCounter, pieces := sender.exportPieces()
+			w.runFor(time.Minute)
+			w.knowsClockOffsets = c.isNewKnown
+			w.check(sender.importPieces(w.relays[2], moveCounter, pieces))
+			w.runFor(c.lifetime - time.Second)
+			expectEqual(t, "state before the end of the lifetime", sender.getStatus(saved.ID).State, message.StatePending)
+			w.runFor(2 * time.Second)
+			expectEqual(t, "state after it", sender.getStatus(saved.ID).State, message.StateFailed)
+		})
+	}
+}
+
 func TestDataLossRejectsNoMessageWhateverTheClocks(t *testing.T) {
 	for _, skew := range []time.Duration{0, 5 * time.Minute, -5 * time.Minute} {
 		t.Run(skew.String(), func(t *testing.T) {

@@ -44,13 +44,32 @@ func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (de
 	return restated.UnixMicro(), e.measureClockOffset(now)
 }
 
-// adoptDeadline converts the deadline of an imported message from a clock that read writtenAt during the
-// export. Without both offsets, it still leaves the message no more time than it had then.
+// adoptDeadline converts the deadline of an imported message from a clock that read writtenAt during the export.
 func (e *environment) adoptDeadline(now clock.Instant, imported *record.Event, writtenAt int64) {
-	offset, wall := e.measureClockOffset(now), e.wall(now).UnixMicro()
-	shift := offset.Sub(imported.ClockOffset).Microseconds()
+	offset, wall := e.measureClockOffset(now), e.wall(now)
+	remaining := e.limits.MessageTimeout.Duration // at the export, which pieces of version 1 do not date
 	if writtenAt != 0 {
-		shift = min(shift, wall-writtenAt)
+		remaining = min(remaining, time.UnixMicro(imported.Deadline).Sub(time.UnixMicro(writtenAt)))
 	}
-	imported.Deadline, imported.ClockOffset = min(imported.Deadline+shift, wall+e.limits.MessageTimeout.Microseconds()), offset
+	uncorrected := time.UnixMicro(imported.Deadline).Sub(wall)
+	corrected := time.UnixMicro(imported.Deadline).Add(offset.Duration() - imported.ClockOffset.Duration()).Sub(wall)
+	if offset.IsKnown() && imported.ClockOffset.IsKnown() {
+		remaining = min(remaining, corrected)
+	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
+		remaining = min(remaining, e.chooseRemainingTime(uncorrected, corrected))
+	}
+	imported.Deadline, imported.ClockOffset = wall.Add(remaining).UnixMicro(), offset
+}
+
+// chooseRemainingTime decides between two readings of an unconfirmed clock. The earlier deadline keeps the notice
+// in time. One that has passed is no reason to fail at once: if it is right, the account had no home then, and the
+// deadline was the notice. So the message gets at least what is left of 5 minutes after the default timeout.
+func (e *environment) chooseRemainingTime(first, second time.Duration) time.Duration {
+	switch {
+	case min(first, second) > 0:
+		return min(first, second)
+	case max(first, second) > 0:
+		return max(first, second)
+	}
+	return 5 * e.limits.getNoticeMargin()
 }

@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	sampleCount = 7
+	// sampleCount lets a majority outvote wrong clocks even if a quarter of all relays have one.
+	sampleCount = 21
 	// tolerance is how far two clocks may differ and still agree, and the longest usable round trip.
 	tolerance = 2 * time.Second
 	// settleTimeout is how long a start waits for answers after the first query.
 	settleTimeout = time.Second
-	// refreshInterval is the least time between two rounds of queries while the local clock is outvoted.
+	// refreshInterval is the least time between two rounds of queries while no majority confirms the local clock.
 	refreshInterval = time.Minute
 )
 
@@ -56,7 +57,7 @@ func New(links link.Links, local clock.Wall) *Clock {
 }
 
 // MeasureOffset returns how far the local clock is ahead of the peers'. A wrong offset is worse than an
-// unknown one, so at least two peers must agree, and at most one may dissent.
+// unknown one, so it needs the clear majority of findConsensus.
 func (c *Clock) MeasureOffset(now clock.Instant) clock.Offset {
 	if c.consensus.IsZero() {
 		return 0
@@ -74,7 +75,7 @@ func (c *Clock) IsSettled() bool { return c.settleAt == clock.Never }
 
 func (c *Clock) countAgreeing(origin time.Time) (count int) {
 	for _, other := range c.samples {
-		if other.origin.Sub(origin).Abs() <= tolerance {
+		if isAgreeing(other.origin, origin) {
 			count++
 		}
 	}
@@ -89,7 +90,15 @@ func (c *Clock) Deadline() clock.Instant {
 	case c.settleAt == 0:
 		return clock.Never
 	}
-	return c.settleAt
+	return min(c.settleAt, c.getRetryTime())
+}
+
+// getRetryTime returns when the queries are repeated because they have found no consensus.
+func (c *Clock) getRetryTime() clock.Instant {
+	if !c.IsSettled() || !c.consensus.IsZero() {
+		return clock.Never
+	}
+	return c.queriedAt.Add(refreshInterval)
 }
 
 // Advance ends the wait for answers, and repeats the queries if that is due.
@@ -97,7 +106,7 @@ func (c *Clock) Advance(now clock.Instant) {
 	if c.settleAt != 0 && c.settleAt <= now {
 		c.settleAt = clock.Never
 	}
-	if !c.isRefreshDue {
+	if !c.isRefreshDue && now < c.getRetryTime() {
 		return
 	}
 	c.isRefreshDue, c.queriedAt = false, now
@@ -145,6 +154,7 @@ func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 		if roundTrip := now.Sub(queriedAt); roundTrip <= tolerance {
 			reading := time.UnixMicro(int64(binary.LittleEndian.Uint64(frame[querySize:])))
 			c.addSample(sample{c.links.Info(peer).Endpoint, reading.Add(roundTrip/2 - time.Duration(now))})
+			c.consensus = c.findConsensus(c.local(now).Add(-time.Duration(now)))
 			if c.MeasureOffset(now) == clock.NewOffset(0) {
 				c.settleAt = clock.Never
 			}
@@ -154,11 +164,33 @@ func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 
 func (c *Clock) addSample(added sample) {
 	c.samples = append(slices.DeleteFunc(c.samples, func(old sample) bool { return old.endpoint == added.endpoint }), added)
-	c.samples, c.consensus = c.samples[max(0, len(c.samples)-sampleCount):], time.Time{}
+	c.samples = c.samples[max(0, len(c.samples)-sampleCount):]
+}
+
+// findConsensus returns the origin that at least two peers agree on, or zero. With the local clock if it
+// agrees, they must outnumber the dissenting peers, and be twice as many as any group of dissenters.
+func (c *Clock) findConsensus(localOrigin time.Time) time.Time {
+	var leader time.Time
 	for _, candidate := range c.samples {
-		if c.countAgreeing(candidate.origin) >= max(2, len(c.samples)-1) {
-			c.consensus = candidate.origin
-			return
+		if c.countVotes(candidate.origin, localOrigin) > c.countVotes(leader, localOrigin) {
+			leader = candidate.origin
 		}
 	}
+	peerCount, voteCount := c.countAgreeing(leader), c.countVotes(leader, localOrigin)
+	hasRival := slices.ContainsFunc(c.samples, func(rival sample) bool {
+		return !isAgreeing(rival.origin, leader) && 2*c.countVotes(rival.origin, localOrigin) > voteCount
+	})
+	if peerCount < 2 || voteCount <= len(c.samples)-peerCount || hasRival {
+		return time.Time{}
+	}
+	return leader
 }
+
+func (c *Clock) countVotes(origin, localOrigin time.Time) int {
+	if isAgreeing(origin, localOrigin) {
+		return c.countAgreeing(origin) + 1
+	}
+	return c.countAgreeing(origin)
+}
+
+func isAgreeing(origin, other time.Time) bool { return origin.Sub(other).Abs() <= tolerance }

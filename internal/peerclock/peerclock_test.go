@@ -40,6 +40,10 @@ func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
 		{[]time.Duration{-90 * time.Second, 0, 0}, clock.NewOffset(-90 * time.Second)},
 		{[]time.Duration{-57 * year, 0, 0, 0}, clock.NewOffset(-57 * year)},
 		{[]time.Duration{0, hour, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{48 * hour, hour, -hour, 0, 0, 0, 0, 0}, clock.NewOffset(48 * hour)},
+		{[]time.Duration{48 * hour, hour, 2 * hour, 3 * hour, 48 * hour, 0, 0, 0, 0, 0, 0, 0}, clock.NewOffset(48 * hour)},
+		{[]time.Duration{0, hour, -hour, 0, 0}, clock.NewOffset(0)},
+		{[]time.Duration{0, 0, hour, hour}, unknown},
 		{[]time.Duration{hour, 0}, unknown},
 		{[]time.Duration{0, hour, hour, 0, 0}, unknown},
 		{[]time.Duration{0, 0, 0, hour, hour, hour, hour, hour}, unknown},
@@ -50,6 +54,15 @@ func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
 				t.Errorf("offset is %v (known: %t), expected %v (known: %t) and a settled clock", actual.Duration(), actual.IsKnown(), c.expected.Duration(), c.expected.IsKnown())
 			}
 		})
+	}
+}
+
+func TestQueriesAreRepeatedUntilThePeersAgree(t *testing.T) {
+	network, relays, measured := startStar(time.Hour, 0, -time.Hour)
+	relays[2].ClockSkew = 0
+	network.RunFor(refreshInterval)
+	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour {
+		t.Errorf("offset is %v, expected 1h", actual)
 	}
 }
 

@@ -17,7 +17,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
-const newHomeProbeTimeout = 5 * time.Second
+const (
+	newHomeProbeTimeout = 5 * time.Second
+	clockPollInterval   = 100 * time.Millisecond
+)
 
 // ExportAccount does not hold changeMutex while it writes, because an owner can call it and read slowly.
 func (a *administration) ExportAccount(ctx context.Context, account string, requested client.Move, output io.Writer) error {
@@ -83,7 +86,7 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
 		return move, message.Refuse(message.CodeInvalid, "to: %v", err)
 	}
-	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.isReachable(ctx, described.Account) {
+	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described.Account) == nil {
 		return move, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
 	}
 	return move, nil
@@ -99,6 +102,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)
+	home.waitForClock(ctx)
 	err = importPieces(ctx, home, header, export)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
@@ -116,6 +120,19 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		})
 	}
 	return a.describeAccount(record), err
+}
+
+// waitForClock gives a shard that has just started the time to measure the offset of its clock, which converts
+// imported deadlines. That takes a second at most once it has a peer, and without one it cannot import.
+func (s *shard) waitForClock(ctx context.Context) {
+	for ctx.Err() == nil {
+		var isMeasuring bool
+		s.query(func(n *node.Node) { isMeasuring = n.IsRecovered() && !n.Clock.IsSettled() })
+		if !isMeasuring {
+			return
+		}
+		time.Sleep(clockPollInterval)
+	}
 }
 
 func (a *administration) storeImportedKeys(header exportfile.Header, home *shard) (accountstore.Record, error) {
@@ -167,17 +184,26 @@ func importPieces(ctx context.Context, home *shard, header exportfile.Header, ex
 }
 
 func (a *administration) DiscardAccount(ctx context.Context, account string, force bool) error {
-	a.changeMutex.Lock()
-	defer a.changeMutex.Unlock()
 	record, err := a.findRecord(account)
 	if err != nil {
 		return err
 	}
-	if described := a.describeAccount(record); !force && described.State == client.AccountRetired && !a.isReachable(ctx, described.Account) {
-		return message.Refuse(message.CodeConflict,
-			"no other relay answers for account %q, so this may be the only copy of its data; import the export first, or repeat this in a few seconds if you just have (force discards it regardless)", account)
+	described := a.describeAccount(record)
+	if !force && described.State == client.AccountRetired {
+		if refusal := a.findNewHome(ctx, described.Account); refusal != nil {
+			return refusal
+		}
 	}
-	return a.removeAccount(ctx, record, (*delivery.Engine).DiscardExport)
+	a.changeMutex.Lock()
+	defer a.changeMutex.Unlock()
+	current, err := a.findRecord(record.ID.String())
+	if err != nil {
+		return err
+	}
+	if !force && current.MoveCounter != record.MoveCounter {
+		return message.Refuse(message.CodeConflict, "account %.80q has been imported here again", account)
+	}
+	return a.removeAccount(ctx, current, (*delivery.Engine).DiscardExport)
 }
 
 func (a *administration) DeleteAccount(ctx context.Context, account string) error {
@@ -203,9 +229,20 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 	return a.deleteRecord(record.ID)
 }
 
-func (a *administration) isReachable(ctx context.Context, handle string) bool {
+// findNewHome returns nil if another relay answers for an account, and otherwise says why none does.
+func (a *administration) findNewHome(ctx context.Context, handle string) *message.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
 	trace, err := a.relay.TraceRoute(ctx, handle)
-	return err == nil && trace.Reached
+	if err != nil {
+		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %.80q, and the relay cannot search for its new home: %v; "+
+			"once its export is imported, use force", handle, err)
+	}
+	if trace.Reached {
+		return nil
+	}
+	refusal := message.Refuse(message.CodeConflict, "no other relay answers for account %.80q yet, so this may be the only copy of its data; "+
+		"check that its export is imported and that the new home is ready, which is found within seconds (force discards it regardless)", handle)
+	refusal.RetryAfter = time.Second
+	return refusal
 }

@@ -147,6 +147,24 @@ func TestFloodedMailboxIsNamedAndStopsNobodyElse(t *testing.T) {
 	}
 }
 
+func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
+	const newHome, skew = 7, 48 * time.Hour
+	c := startCluster(t, 9)
+	for index, offset := range map[int]time.Duration{3: time.Hour, 4: -time.Hour, 5: 90 * time.Second, newHome: skew} {
+		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
+		c.restartRelay(index)
+	}
+	c.restartRelay(0) // so that it measures those clocks too
+	c.setLimit(newHome, "process", "accounts_per_shard", 4)
+	c.killRelay(1)
+	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits"})
+	c.moveAccount("alice", 0, newHome)
+	status, err := c.Processes[newHome].Client.Account("alice", c.Processes[0].Accounts["alice"]).GetMessageStatus(t.Context(), saved.ID)
+	if err != nil || status.State != client.StatePending || status.Deadline.Sub(saved.Deadline.Add(skew)).Abs() > 2*time.Second {
+		t.Errorf("the status is %+v with error %v, expected pending until %v plus %v", status, err, saved.Deadline, skew)
+	}
+}
+
 func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
 	c := startCluster(t, 5)
 	setClock := func(index int, offset time.Duration) {

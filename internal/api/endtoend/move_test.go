@@ -83,6 +83,7 @@ func TestAccountMovesAndReturnsUnderTraffic(t *testing.T) {
 
 	c.runCommand("account export bob --relay 3 --out return.export --to", c.getRelayID(1))
 	c.runCommand("account import return.export --relay 1")
+	c.runCommand("account discard bob --relay 3")
 	count := stopTraffic()
 	for index, event := range waitForEvents(t, oldHome, client.EventMessage, count) {
 		if event.Body != strconv.Itoa(index) {
@@ -93,7 +94,6 @@ func TestAccountMovesAndReturnsUnderTraffic(t *testing.T) {
 	if events := waitForEvents(t, c.openAccount("carol"), client.EventMessage, 1); len(events) != 1 {
 		t.Errorf("carol received %+v, expected the pending message once", events)
 	}
-	apitest.WaitUntil(t, "the former home finds the new one", func() bool { return c.newCommand("account discard bob --relay 3").Run() == nil })
 	c.expectFailure("holds no key", "account export bob --relay 3 --out again.export --to", c.getRelayID(1))
 }
 
