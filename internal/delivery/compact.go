@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -18,6 +19,7 @@ const (
 	compactionStepInterval = time.Millisecond
 	examineCost            = 16   // of examining one item, relative to copying one byte
 	readCost               = 1024 // of reading one record
+	maxExaminedCount       = 4096 // items in a search for the next records to load
 	// Copies share one queue to the replicas with messages, and a burst would wait for the link's window to
 	// grow. So a pass copies as much as is appended meanwhile, which keeps up with a log that is half dead,
 	// and minCompactionRate more. It pauses while the log is backlogged.
@@ -193,9 +195,8 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 		return c.compactMessage(c.outbox.byAge.oldest, emit)
 	case c.phase == phaseHistory && max(c.index, firstChunk) < endChunk:
 		c.index = max(c.index, firstChunk)
-		if chunk := c.outbox.history.GetChunk(c.index); chunk.Position < c.mark {
-			chunk.Position = c.log.End()
-			c.snapshots.emitHistory(chunk.Entries, emit)
+		if chunk := c.outbox.history.FindChunk(c.index); chunk.Position < c.mark {
+			return c.compactChunk(now, chunk, emit)
 		}
 	default:
 		c.phase, c.index = c.phase+1, 0
@@ -216,6 +217,18 @@ func (c *compactor) compactMessage(retained *outgoing, emit emitRecord) error {
 	c.outbox.byAge.remove(retained)
 	c.outbox.byAge.pushNewest(retained)
 	c.budget -= readCost
+	return nil
+}
+
+func (c *compactor) compactChunk(now clock.Instant, chunk *history.Chunk, emit emitRecord) error {
+	if chunk.IsEvicted() && c.startLoad(chunk.Position, c.listUpcomingChunks) {
+		return nil
+	}
+	if err := c.snapshots.emitHistory(now, chunk, nil, emit); err != nil {
+		return err
+	}
+	c.outbox.history.RelocateChunk(chunk, c.lastPosition)
+	c.index++
 	return nil
 }
 
@@ -243,8 +256,16 @@ func (c *compactor) listUpcomingMessages(yield func(store.Position) bool) {
 	}
 }
 
+func (c *compactor) listUpcomingChunks(yield func(store.Position) bool) {
+	for number := c.index; number < c.index+maxExaminedCount; number++ {
+		chunk := c.outbox.history.FindChunk(number)
+		if chunk == nil || chunk.IsEvicted() && chunk.Position < c.mark && !yield(chunk.Position) {
+			return
+		}
+	}
+}
+
 func (c *compactor) listUpcomingEvents(yield func(store.Position) bool) {
-	const maxExaminedCount = 4096
 	stamp, examinedCount := c.stamp, 0
 	for _, owner := range c.accounts.all[c.index:] {
 		var entries []mailbox.Entry

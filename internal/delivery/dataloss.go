@@ -139,7 +139,7 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 }
 
 func (l *lossHandler) absorbSent(now clock.Instant, sender *account, event *record.Event) {
-	if _, found := l.outbox.findSaved(sender, event.ID); found {
+	if _, found, _ := l.outbox.findSaved(sender, event.ID); found { // after a read error, a second notice is harmless
 		return
 	}
 	event.Roles, event.Outcome, event.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss

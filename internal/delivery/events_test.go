@@ -121,7 +121,10 @@ func TestOneSenderCannotFillAMailbox(t *testing.T) {
 
 func TestLogAndIndexesStayBoundedUnderSteadyTraffic(t *testing.T) {
 	const slack = 16 << 10
-	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes, limits.HistoryMessages = slack, 100 })
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) {
+		limits.CompactionSlackBytes, limits.HistoryMessages = slack, 100
+		limits.MessageTimeout.Duration, limits.Retention.Duration = 135*time.Second, 270*time.Second
+	})
 	idle := w.users[4]
 	unread := w.users[2].sendNumbered(idle, "unread", 30)
 	for round := range 300 {

@@ -1,11 +1,8 @@
 package delivery
 
 import (
-	"slices"
-
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -43,11 +40,11 @@ type mover struct {
 // moveProgress is the volatile state of an export or import.
 type moveProgress struct {
 	// records holds the encoded settings and the pairs that need more than one record.
-	records    [][]byte
-	pairs      []dedup.Slot
-	history    []history.Entry
-	messages   []*outgoing
-	nextOffset uint64 // of the piece that an import expects
+	records       [][]byte
+	pairs         []dedup.Slot
+	historyChunks []uint64
+	messages      []*outgoing
+	nextOffset    uint64 // of the piece that an import expects
 }
 
 // BeginExport implements message.Mover.
@@ -57,7 +54,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		done(message.Export{}, err)
 		return
 	}
-	progress := &moveProgress{history: m.outbox.history.ListEntries(owner.index), messages: m.hosting.suspendMessages(owner)}
+	progress := &moveProgress{historyChunks: m.outbox.history.ListChunks(owner.index), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
 	emitOwnerSettings(owner, !move.IsLocal, encode)
@@ -136,7 +133,7 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 		if piece.Next >= sectionEnd || len(piece.Records) > message.MaxExportPieceSize-2*record.MaxSize {
 			break
 		}
-		if position, isStored := owner.findExportRecord(piece.Next); isStored && piece.Next != offset && m.log.FindLoad(position) != nil {
+		if position, isStored := m.findExportRecord(owner, piece.Next); isStored && piece.Next != offset && m.log.FindLoad(position) != nil {
 			break
 		}
 		if piece.Next, err = m.exportItem(now, owner, &piece); err != nil {
@@ -151,7 +148,7 @@ func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func(
 	owner := m.accounts.byID[id]
 	return findLoads(m.log, func(yield func(store.Position) bool) {
 		for next := offset; owner != nil && owner.getState().move != nil; next++ {
-			if position, isStored := owner.findExportRecord(next); !isStored || !yield(position) {
+			if position, isStored := m.findExportRecord(owner, next); !isStored || !yield(position) {
 				return
 			}
 		}
@@ -159,9 +156,13 @@ func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func(
 }
 
 // findExportRecord returns the position of the item at offset, if exportItem reads it from the log.
-func (a *account) findExportRecord(offset uint64) (position store.Position, isStored bool) {
+func (m *mover) findExportRecord(owner *account, offset uint64) (position store.Position, isStored bool) {
 	index := offset % (1 << sectionShift)
-	switch messages, entries := a.state.move.messages, a.state.mailbox.Entries(); {
+	switch chunks, messages, entries := owner.state.move.historyChunks, owner.state.move.messages, owner.state.mailbox.Entries(); {
+	case offset-index == sectionHistory && index < uint64(len(chunks)):
+		if chunk := m.outbox.history.FindChunk(chunks[index]); chunk != nil && chunk.IsEvicted() {
+			return chunk.Position, true
+		}
 	case offset-index == sectionMessages && index < uint64(len(messages)):
 		return messages[index].position, true
 	case offset-index == sectionEvents && index < uint64(len(entries)):
@@ -185,9 +186,10 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 		if pair := m.inbox.pairs.At(progress.pairs[index]); pair.Slot != 0 && pair.Recipient == owner.index {
 			m.snapshots.emitPair(pair, emit)
 		}
-	case section == sectionHistory && index*history.ChunkSize < uint64(len(progress.history)):
-		remaining := progress.history[index*history.ChunkSize:]
-		m.snapshots.emitHistory(slices.Values(remaining[:min(len(remaining), history.ChunkSize)]), emit)
+	case section == sectionHistory && index < uint64(len(progress.historyChunks)):
+		if chunk := m.outbox.history.FindChunk(progress.historyChunks[index]); chunk != nil {
+			err = m.snapshots.emitHistory(now, chunk, owner, emit)
+		}
 	case section == sectionMessages && index < uint64(len(progress.messages)):
 		retained := progress.messages[index]
 		err = m.snapshots.emitMessage(retained, func(exported *record.Record) {

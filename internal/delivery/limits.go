@@ -49,10 +49,10 @@ type Limits struct {
 	QueuedSubmissionBytes int64 `json:"queued_submission_bytes"`
 	// FailedMessages limits the failed messages that are kept for settlement and retry.
 	FailedMessages int `json:"failed_messages"`
-	// HistoryMessages is the number of delivered messages above which the statuses and
-	// idempotency keys of the busiest senders are kept only for MessageTimeout.
+	// HistoryMessages is the number of delivered messages above which statuses and idempotency keys
+	// are evicted to the log, and charged to the storage of the busiest senders.
 	HistoryMessages int `json:"history_messages"`
-	// MaxHistoryMessages is the number of delivered messages above which sends are refused.
+	// MaxHistoryMessages is the number of delivered messages above which the busiest senders are refused.
 	MaxHistoryMessages int `json:"max_history_messages"`
 
 	// MailboxBytes limits an account's unacknowledged received messages, and separately the
@@ -101,7 +101,7 @@ func DefaultLimits() Limits {
 		QueuedSubmissionBytes: 64 << 20,
 		FailedMessages:        1 << 18,
 		HistoryMessages:       1 << 21,
-		MaxHistoryMessages:    1 << 25,
+		MaxHistoryMessages:    1 << 27,
 		MailboxBytes:          4 << 30,
 		TotalMailboxBytes:     16 << 30,
 		Pairs:                 1 << 23,

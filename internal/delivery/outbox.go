@@ -81,10 +81,9 @@ func (m *outgoing) summarize() history.Entry {
 // outbox indexes the messages of all hosted senders, and records their outcomes.
 type outbox struct {
 	*environment
-	events           *eventLog
-	scheduler        *scheduler
-	ledger           *quota.Ledger
-	getHistoryPolicy func() history.Policy
+	events    *eventLog
+	scheduler *scheduler
+	ledger    *quota.Ledger
 
 	messages map[history.Key]*outgoing
 	byAge    messageList
@@ -110,15 +109,15 @@ func (o *outbox) findMessage(sender *account, id message.ID) *outgoing {
 }
 
 // findSaved returns the message, in any state, that has the same idempotency key as id.
-func (o *outbox) findSaved(sender *account, id message.ID) (history.Entry, bool) {
-	key := o.history.GetKey(sender.index, id)
-	if retained := o.messages[key]; retained != nil {
-		return retained.summarize(), true
+func (o *outbox) findSaved(sender *account, id message.ID) (saved history.Entry, found bool, err error) {
+	if retained := o.messages[o.history.GetKey(sender.index, id)]; retained != nil {
+		return retained.summarize(), true, nil
 	}
-	if delivered := o.history.Find(key); delivered != nil {
-		return *delivered, true
+	saved, found, err = o.history.Find(sender.index, id)
+	if err != nil {
+		return saved, false, refuseTemporarily(message.CodeUnavailable, "%v", err)
 	}
-	return history.Entry{}, false
+	return saved, found, nil
 }
 
 // listMessages returns the retained messages that satisfy keep, by sender and then by sequence.
@@ -186,7 +185,7 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 			o.forgetMessage(expired)
 		}
 	}
-	o.expireHistoryChunk(now)
+	o.history.ExpireChunk(now)
 }
 
 // chargeMessage adds a pending or failed message to the quotas if sign is 1, and removes it if sign is -1.
@@ -203,16 +202,12 @@ func (o *outbox) listOwnMessages(sender *account) []*outgoing {
 	return o.listMessages(func(retained *outgoing) bool { return retained.sender == sender })
 }
 
-func (o *outbox) expireHistoryChunk(now clock.Instant) (hasExpired bool) {
-	return o.history.ExpireChunk(now, o.getHistoryPolicy())
-}
-
 func (o *outbox) findOwnMessage(sender *account, id message.ID) (history.Entry, error) {
-	saved, found := o.findSaved(sender, id)
-	if !found || saved.ID != id {
+	saved, found, err := o.findSaved(sender, id)
+	if err == nil && (!found || saved.ID != id) {
 		return saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
 	}
-	return saved, nil
+	return saved, err
 }
 
 func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status, error) {

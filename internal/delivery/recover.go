@@ -62,6 +62,7 @@ type replayer struct {
 	compactor *compactor
 	settings  *settings
 	hosting   *hosting
+	stored    historyReader
 
 	next       store.Position
 	replayedAt clock.Instant // 0 before the first call of ReplayRecords
@@ -107,11 +108,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
 	case record.KindTick:
 		r.applyTick(now)
-	case record.KindHistory:
-		for _, entry := range applied.History {
-			entry.Account = r.accounts.getOrCreate(entry.Sender).index
-			r.outbox.history.Add(now, entry.Entry, position)
-		}
+	case record.KindHistory, record.KindAgedHistory:
+		r.outbox.history.AddRecord(now, applied.HistoryAge, r.stored.listEntries(applied), position)
 	case record.KindPair, record.KindAgedPair:
 		pair := r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position)
 		if r.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {

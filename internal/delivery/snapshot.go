@@ -1,14 +1,12 @@
 package delivery
 
 import (
-	"iter"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
-	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // snapshotter restates live state as self-contained records. Compaction appends those to the log, and an
@@ -18,6 +16,7 @@ type snapshotter struct {
 	accounts *accountTable
 	events   *eventLog
 	inbox    *inbox
+	history  *history.History
 }
 
 // emitRecord consumes a record that is valid only during the call.
@@ -63,18 +62,6 @@ func (s *snapshotter) emitPair(pair *dedup.Pair, emit emitRecord) {
 		count := min(len(remaining), record.MaxAccepted)
 		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
 		emit(part)
-	}
-}
-
-// emitHistory emits up to history.ChunkSize entries.
-func (s *snapshotter) emitHistory(entries iter.Seq[history.Entry], emit emitRecord) {
-	emitted := &s.buffers.emitted
-	emitted.Kind, emitted.Account, emitted.History = record.KindHistory, identity.AccountID{}, emitted.History[:0]
-	for entry := range entries {
-		emitted.History = append(emitted.History, record.HistoryEntry{Sender: s.accounts.all[entry.Account].id, Entry: entry})
-	}
-	if len(emitted.History) > 0 {
-		emit(emitted)
 	}
 }
 

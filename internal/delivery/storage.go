@@ -3,15 +3,13 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
-	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// minHistoryShare is the number of delivered messages that every account can have in the history for
-// the whole of Limits.Retention.
+// minHistoryShare is the least result of getHistoryShare.
 const minHistoryShare = 64
 
 var (
@@ -41,11 +39,11 @@ func (s *storage) getAllowance() int64 {
 func (s *storage) checkStorage(now clock.Instant, owner *account, hasAutoRetry bool) error {
 	usage := &owner.state.usage
 	eventBytes := usage[quota.ClassOwn]
-	excessCount := max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryPolicy().ShareCount)
+	excessCount := max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryShare())
 	otherBytes := usage[quota.ClassRetained] + int64(excessCount)*historyEntrySize
 	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !s.log.HasRoom() || s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
+	case !s.log.HasRoom() || excessCount > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
 	case hasAutoRetry && 2*usage[quota.ClassRetained] >= s.getAllowance():
 	case eventBytes < s.limits.MailboxBytes && eventBytes+otherBytes < s.getAllowance():
@@ -84,13 +82,11 @@ func (l *eventLog) chargeEntry(owner *account, entry mailbox.Entry, sign int) {
 	l.inbox.ledger.Charge(owner.id, &owner.state.usage, class, charge)
 }
 
-// getHistoryPolicy gives statuses and idempotency keys an eighth of the log's capacity.
-func (s *storage) getHistoryPolicy() history.Policy {
-	maxCount := int(min(int64(s.limits.HistoryMessages), s.log.GetCapacity()/8/historyEntrySize))
-	return history.Policy{
-		Retention: s.limits.Retention.Duration, MinRetention: s.limits.MessageTimeout.Duration,
-		MaxCount: maxCount, ShareCount: max(minHistoryShare, maxCount/max(1, s.accounts.countHosted())),
-	}
+// getHistoryShare returns how many statuses and idempotency keys an account has free of charge. Together
+// those take up to an eighth of the log's capacity.
+func (s *storage) getHistoryShare() int {
+	totalCount := int(min(int64(s.limits.HistoryMessages), s.log.GetCapacity()/8/historyEntrySize))
+	return max(minHistoryShare, totalCount/max(1, s.accounts.countHosted()))
 }
 
 // StorageUse is what one account stores, with the overhead that byte limits count for each item.

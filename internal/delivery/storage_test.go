@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 func TestNoAccountTakesMoreThanItsShareOfTheLog(t *testing.T) {
@@ -52,18 +53,44 @@ func TestNoAccountTakesMoreThanItsShareOfTheLog(t *testing.T) {
 	}
 }
 
-func TestIdempotencyKeysOutlastABusyRelay(t *testing.T) {
-	w, busy, recipient := newPair(t, func(limits *delivery.Limits) { limits.HistoryMessages, limits.StrangerMessages = 500, 1<<20 })
-	quiet := w.users[3]
-	quiet.deliverEach(recipient, "once")
-	for minute := range 59 {
-		busy.sendNumbered(w.users[2], fmt.Sprint(minute, "."), 300)
+func TestBusySenderKeepsItsIdempotencyKeysForAnHour(t *testing.T) {
+	const messagesPerMinute = 300
+	w, busy, recipient := newPair(t, func(limits *delivery.Limits) { limits.HistoryMessages, limits.CompactionSlackBytes = 500, 64<<10 })
+	for _, relay := range w.relays {
+		relay.log.loaded = map[store.Position]bool{}
+	}
+	first := busy.send(recipient, "first")
+	for minute := range 180 {
+		busy.sendNumbered(recipient, fmt.Sprint(minute, "."), messagesPerMinute)
 		w.runFor(time.Minute)
+		for _, reader := range []*user{busy, recipient} {
+			reader.readNewEvents()
+			reader.acknowledge()
+		}
 		if minute%25 == 20 {
 			busy.home.restart()
 		}
+		if minute == 50 {
+			coldReadCount := busy.home.log.coldReadCount
+			busy.moveTo(w.relays[2])
+			expectEqual(t, "reads of the disk under the mutex during the export", w.relays[0].log.coldReadCount, coldReadCount)
+		}
+		if minute == 58 {
+			expectEqual(t, "reply to a repetition", busy.send(recipient, "first").Saved, first.Saved)
+			expectEqual(t, "state", busy.getStatus(first.ID).State, message.StateDelivered)
+			expectCode(t, busy.send(w.users[2], "first").err, message.CodeConflict)
+		}
+		busy.sendNumbered(recipient, fmt.Sprint(max(0, minute-58), "."), messagesPerMinute)
+		expectEqual(t, "pending messages after the repetitions", busy.home.engine.Status().PendingMessages, 0)
 	}
-	expectBetween(t, "history size", busy.home.engine.Status().HistoryMessages, 1000, 3000)
-	quiet.deliverEach(recipient, "once")
-	recipient.expectBodies("once")
+	expectBetween(t, "history size", busy.home.engine.Status().HistoryMessages, 60*messagesPerMinute, 100*messagesPerMinute)
+}
+
+func TestFullHistoryRefusesOnlyTheBusySender(t *testing.T) {
+	w, busy, recipient := newPair(t, func(limits *delivery.Limits) { limits.HistoryMessages, limits.MaxHistoryMessages = 100, 500 })
+	busy.sendNumbered(recipient, "a", 500)
+	w.runFor(5 * time.Second)
+	expectCode(t, busy.send(recipient, "b").err, message.CodeOverloaded)
+	w.check(busy.send(recipient, "a0").err)
+	w.users[3].deliverEach(recipient, "quiet")
 }

@@ -9,7 +9,7 @@ import (
 // uses only the sending side and parts that are built before it.
 func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	shared, accounts, events, inbox, outbox := e.environment, &e.accounts, e.events, &e.inbox, e.outbox
-	snapshots := &snapshotter{environment: shared, accounts: accounts, events: events, inbox: inbox}
+	snapshots := &snapshotter{environment: shared, accounts: accounts, events: events, inbox: inbox, history: outbox.history}
 	e.compactor = &compactor{environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, snapshots: snapshots, stepAt: clock.Never}
 	e.storage = &storage{environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, compactor: e.compactor}
 	e.replier = &replier{environment: shared, events: events, dispatcher: e.dispatcher, network: dependencies.Sender, sealer: e.sealer}
@@ -23,7 +23,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings}
 	e.replayer = &replayer{
 		environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, scheduler: e.scheduler,
-		compactor: e.compactor, settings: e.settings, hosting: e.hosting,
+		compactor: e.compactor, settings: e.settings, hosting: e.hosting, stored: historyReader{environment: shared, accounts: accounts},
 	}
 	e.mover = &mover{
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox,
@@ -34,6 +34,6 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	}
 
 	// The sending side calls back into two of them.
-	outbox.getHistoryPolicy, e.submitter.checkStorage = e.getHistoryPolicy, e.checkStorage
+	e.submitter.checkStorage = e.checkStorage
 	e.dispatcher.transmitter.local = e.receiver
 }

@@ -82,12 +82,14 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 
 // answerRepetition calls done if an earlier submission has the idempotency key of added, and reports whether it did.
 func (s *submitter) answerRepetition(now clock.Instant, added *submission, key string, done func(message.Saved, error)) bool {
-	earlier, isSaved := s.outbox.findSaved(added.sender, added.id)
+	earlier, isSaved, err := s.outbox.findSaved(added.sender, added.id)
 	queued := s.submissions.byKey[s.outbox.history.GetKey(added.sender.index, added.id)]
 	if queued != nil {
 		earlier.ID = queued.id
 	}
 	switch {
+	case err != nil:
+		done(message.Saved{}, err)
 	case isSaved && earlier.ID == added.id:
 		s.counters.repeated.Increment()
 		s.confirmSaved(now, earlier, done)

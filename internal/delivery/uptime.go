@@ -25,6 +25,6 @@ func (r *replayer) applyTick(replayedAt clock.Instant) {
 	r.inbox.pairs.AddAge(tickInterval)
 	r.outbox.history.AddAge(tickInterval)
 	for hasExpired := true; hasExpired; {
-		hasExpired = r.outbox.expireHistoryChunk(replayedAt.Add(-tickInterval))
+		hasExpired = r.outbox.history.ExpireChunk(replayedAt.Add(-tickInterval))
 	}
 }

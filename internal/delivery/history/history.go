@@ -1,9 +1,13 @@
 // Package history remembers the messages that a relay's accounts have recently had delivered, to
 // answer status requests and to recognise repeated idempotency keys.
+//
+// An entry takes 40 bytes, and its index about 21. Once a log record holds a chunk of entries, the
+// chunk can be evicted. Only the index then stays in memory, and a lookup that matches it reads the record.
 package history
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +20,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// ChunkSize is the number of entries that are expired and compacted together.
+// ChunkSize is the number of entries that are expired, compacted and evicted together.
 const ChunkSize = 256
 
 // KeyPrefixSize is the size of the part of a message ID that depends only on the sender and the
@@ -35,62 +39,73 @@ type Entry struct {
 	Attempts uint32
 }
 
-// item is an entry in a chunk. Its ID is zero if a later entry with the same Key replaced it.
-type item struct {
-	Entry
-	previous     uint32 // serial of the account's preceding item
-	addedSeconds uint32 // History.getUptime when the entry was first added
+// link puts an entry in the list of its account.
+type link struct {
+	account  uint32
+	previous uint32 // serial of the account's preceding entry
 }
 
 // Chunk is a run of consecutive entries.
 type Chunk struct {
-	Position store.Position // the entries can be rebuilt from the log records from here on
-	items    []item
-	addedAt  clock.Instant // History.getUptime when the newest item was added
+	// Position is that of the record with the entries if the chunk is evicted. Otherwise they can be
+	// rebuilt from the records from there on.
+	Position store.Position
+	entries  []Entry // nil if the chunk is evicted
+	links    []link
+	addedAt  clock.Instant // History.getUptime when the newest entry was delivered
 }
 
-// Entries yields the chunk's entries.
-func (c *Chunk) Entries(yield func(Entry) bool) {
-	for index := range c.items {
-		if !c.items[index].ID.IsZero() && !yield(c.items[index].Entry) {
-			return
-		}
-	}
-}
+// IsEvicted reports whether the chunk's entries are only in the log.
+func (c *Chunk) IsEvicted() bool { return c.entries == nil }
 
-// accountItems is the list of one account's items, from the newest to the oldest.
-type accountItems struct{ newest, count uint32 }
+// accountList is the list of one account's entries, from the newest to the oldest.
+type accountList struct{ newest, count uint32 }
+
+// Config is what a History uses.
+type Config struct {
+	Salt      uint64 // a secret, which keeps accounts from causing collisions of Keys
+	Retention time.Duration
+	// Above MaxResidentCount entries in memory, chunks are evicted.
+	MaxResidentCount int
+	// ReadRecord returns the entries of the record at position. They are valid until the next call.
+	ReadRecord func(position store.Position) ([]Entry, error)
+}
 
 // History is a FIFO of entries with an index by Key. Chunks are numbered from 0 as they are created.
 type History struct {
-	salt uint64
-	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With several
-	// indexes, growing one takes little time.
-	indexes    [16]index
-	accounts   []accountItems
-	entryCount int
-	chunks     deque.Deque[*Chunk]
-	firstChunk uint64
-	addedAge   time.Duration
+	config Config
+	// A serial is the low half of chunk number * ChunkSize + index in the chunk. With many indexes, rebuilding
+	// one takes little time, and a new key matches one of 20 million others once in 27,000 lookups.
+	indexes                   [256]index
+	accounts                  []accountList
+	entryCount, residentCount int
+	chunks                    deque.Deque[*Chunk]
+	firstChunk                uint64
+	addedAge                  time.Duration
 }
 
-// New returns an empty history. The secret salt keeps accounts from causing collisions of Keys.
-func New(salt uint64) *History { return &History{salt: salt} }
+// New returns an empty history.
+func New(config Config) *History { return &History{config: config} }
 
-// Len returns the number of entries.
+// Len returns the number of entries, including those that a later one has replaced.
 func (h *History) Len() int { return h.entryCount }
+
+// CountEntries returns how many of those belong to account.
+func (h *History) CountEntries(account uint32) int {
+	if int(account) >= len(h.accounts) {
+		return 0
+	}
+	return int(h.accounts[account].count)
+}
 
 // GetKey returns the Key of a message of account.
 func (h *History) GetKey(account uint32, id message.ID) Key {
-	return Key(binary.LittleEndian.Uint64(id[:KeyPrefixSize]) ^ fixed.Hash(h.salt+uint64(account)))
+	return Key(binary.LittleEndian.Uint64(id[:KeyPrefixSize]) ^ fixed.Hash(h.config.Salt+uint64(account)))
 }
 
-// Find returns the entry for key, or nil.
-func (h *History) Find(key Key) *Entry {
-	if selected, offset, found := h.findSlot(key); found {
-		return &h.getItem(selected.slots[offset].serial).Entry
-	}
-	return nil
+func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
+	mixed := fixed.Hash(uint64(key))
+	return &h.indexes[mixed%uint64(len(h.indexes))], uint32(mixed>>32) | 1
 }
 
 // PrefetchKey loads the part of the index that Find and Add read into the processor's cache.
@@ -103,55 +118,67 @@ func (h *History) PrefetchKey(key Key) {
 // PrefetchAccount is PrefetchKey for what CountEntries and Add read about account.
 func (h *History) PrefetchAccount(account uint32) { prefetch.Elements(h.accounts, []uint32{account}) }
 
-// CountEntries returns the number of entries of account, including those that were replaced.
-func (h *History) CountEntries(account uint32) int {
-	if int(account) >= len(h.accounts) {
-		return 0
-	}
-	return int(h.accounts[account].count)
+func (h *History) getLiveSerials() serialRange {
+	return serialRange{uint32(h.firstChunk) * ChunkSize, uint32(h.chunks.Len()) * ChunkSize}
 }
 
-// ListEntries returns the entries of account, oldest first.
-func (h *History) ListEntries(account uint32) (entries []Entry) {
+func (h *History) getChunkOffset(serial uint32) int {
+	return int((serial - h.getLiveSerials().first) / ChunkSize)
+}
+
+// Find returns the newest entry of account whose ID has the Key of id.
+func (h *History) Find(account uint32, id message.ID) (found Entry, exists bool, err error) {
+	return h.findEntry(account, id, h.ReadChunk)
+}
+
+func (h *History) findEntry(account uint32, id message.ID, readChunk func(*Chunk) ([]Entry, error)) (found Entry, exists bool, err error) {
+	selected, hash := h.selectIndex(h.GetKey(account, id))
+	live, newestOffset := h.getLiveSerials(), uint32(0)
+	for _, serial := range selected.appendSerials(make([]uint32, 0, 4), hash, live) {
+		chunk, index := h.chunks.At(h.getChunkOffset(serial)), int(serial%ChunkSize)
+		if chunk.links[index].account != account || serial-live.first < newestOffset {
+			continue
+		}
+		entries, err := readChunk(chunk)
+		if err != nil {
+			return Entry{}, false, err
+		}
+		if index < len(entries) && [KeyPrefixSize]byte(entries[index].ID[:]) == [KeyPrefixSize]byte(id[:]) {
+			found, exists, newestOffset = entries[index], true, serial-live.first
+		}
+	}
+	return found, exists, nil
+}
+
+// ReadChunk returns the entries of chunk. They are valid until the next call.
+func (h *History) ReadChunk(chunk *Chunk) ([]Entry, error) {
+	if !chunk.IsEvicted() {
+		return chunk.entries, nil
+	}
+	entries, err := h.config.ReadRecord(chunk.Position)
+	if err == nil && len(entries) != len(chunk.links) {
+		err = fmt.Errorf("the record at log position %d has %d history entries, expected %d", chunk.Position, len(entries), len(chunk.links))
+	}
+	return entries, err
+}
+
+func getResidentEntries(chunk *Chunk) ([]Entry, error) { return chunk.entries, nil }
+
+// ListChunks returns the ascending numbers of the chunks that have entries of account.
+func (h *History) ListChunks(account uint32) (numbers []uint64) {
 	if h.CountEntries(account) == 0 {
 		return nil
 	}
 	serial := h.accounts[account].newest
 	for range h.accounts[account].count {
-		listed := h.getItem(serial)
-		if !listed.ID.IsZero() {
-			entries = append(entries, listed.Entry)
+		offset := h.getChunkOffset(serial)
+		if number := h.firstChunk + uint64(offset); len(numbers) == 0 || numbers[len(numbers)-1] != number {
+			numbers = append(numbers, number)
 		}
-		serial = listed.previous
+		serial = h.chunks.At(offset).links[serial%ChunkSize].previous
 	}
-	slices.Reverse(entries)
-	return entries
-}
-
-func (h *History) selectIndex(key Key) (selected *index, hash uint32) {
-	mixed := fixed.Hash(uint64(key))
-	return &h.indexes[mixed%uint64(len(h.indexes))], uint32(mixed>>32) | 1
-}
-
-func (h *History) findSlot(key Key) (selected *index, offset int, found bool) {
-	selected, hash := h.selectIndex(key)
-	offset, found = selected.findOffset(hash, func(serial uint32) bool {
-		candidate := h.getItem(serial)
-		return h.GetKey(candidate.Account, candidate.ID) == key
-	})
-	return selected, offset, found
-}
-
-func (h *History) getItem(serial uint32) *item {
-	return &h.chunks.At(int((serial - uint32(h.firstChunk)*ChunkSize) / ChunkSize)).items[serial%ChunkSize]
-}
-
-func (h *History) removeEntry(entry *Entry) {
-	if selected, offset, found := h.findSlot(h.GetKey(entry.Account, entry.ID)); found {
-		selected.deleteSlot(offset)
-		h.entryCount--
-	}
-	entry.ID = message.ID{}
+	slices.Reverse(numbers)
+	return numbers
 }
 
 // getUptime returns now on a clock that AddAge advances.
@@ -160,34 +187,74 @@ func (h *History) getUptime(now clock.Instant) clock.Instant { return now.Add(h.
 // AddAge makes every present entry older by age.
 func (h *History) AddAge(age time.Duration) { h.addedAge += age }
 
-// Add inserts entry, whose log record is at position, unless it is present.
-func (h *History) Add(now clock.Instant, entry Entry, position store.Position) {
-	if existing := h.Find(h.GetKey(entry.Account, entry.ID)); existing != nil {
-		if *existing == entry {
-			return
-		}
-		h.removeEntry(existing)
-	}
-	h.appendItem(now, item{Entry: entry, addedSeconds: uint32(h.getUptime(now)/clock.Instant(time.Second)) + 1}, position)
+// MeasureAge returns the age of the newest entry of chunk.
+func (h *History) MeasureAge(now clock.Instant, chunk *Chunk) time.Duration {
+	return max(0, h.getUptime(now).Sub(chunk.addedAt))
 }
 
-func (h *History) appendItem(now clock.Instant, added item, position store.Position) {
-	if h.chunks.Len() == 0 || len(h.chunks.Back().items) == ChunkSize {
-		h.chunks.PushBack(&Chunk{items: make([]item, 0, ChunkSize), Position: position})
+// Add inserts entry, whose log record is at position, unless it is in memory already.
+func (h *History) Add(deliveredAt clock.Instant, entry Entry, position store.Position) {
+	if existing, _, _ := h.findEntry(entry.Account, entry.ID, getResidentEntries); existing == entry {
+		return
 	}
-	_, end := h.GetChunkRange()
+	if h.chunks.Len() == 0 || len(h.chunks.Back().links) == ChunkSize {
+		h.appendChunk(deliveredAt, position).entries = make([]Entry, 0, ChunkSize)
+	}
 	chunk := h.chunks.Back()
-	serial := uint32(end-1)*ChunkSize + uint32(len(chunk.items))
-	selected, hash := h.selectIndex(h.GetKey(added.Account, added.ID))
-	selected.insertSlot(slot{hash, serial})
-	h.entryCount++
-	if missingCount := int(added.Account) + 1 - len(h.accounts); missingCount > 0 {
-		h.accounts = append(h.accounts, make([]accountItems, missingCount)...)
+	chunk.entries, chunk.Position = append(chunk.entries, entry), min(chunk.Position, position)
+	chunk.addedAt = max(chunk.addedAt, h.getUptime(deliveredAt))
+	h.residentCount++
+	h.indexEntry(&entry)
+}
+
+// AddRecord inserts the entries of the record at position, which were delivered at least age before now.
+func (h *History) AddRecord(now clock.Instant, age time.Duration, entries []Entry, position store.Position) {
+	switch {
+	case age > h.config.Retention:
+	case len(entries) == ChunkSize && h.residentCount >= h.config.MaxResidentCount:
+		h.appendChunk(now.Add(-age), position)
+		for index := range entries {
+			h.PrefetchKey(h.GetKey(entries[index].Account, entries[index].ID))
+		}
+		for index := range entries {
+			h.indexEntry(&entries[index])
+		}
+	default:
+		for _, entry := range entries {
+			h.Add(now.Add(-age), entry, position)
+		}
 	}
-	list := &h.accounts[added.Account]
-	added.previous, list.newest = list.newest, serial
+}
+
+func (h *History) appendChunk(deliveredAt clock.Instant, position store.Position) *Chunk {
+	h.chunks.PushBack(&Chunk{Position: position, links: make([]link, 0, ChunkSize), addedAt: h.getUptime(deliveredAt)})
+	return h.chunks.Back()
+}
+
+// indexEntry makes entry the next one of the newest chunk.
+func (h *History) indexEntry(entry *Entry) {
+	chunk, live := h.chunks.Back(), h.getLiveSerials()
+	serial := live.first + live.count - ChunkSize + uint32(len(chunk.links))
+	selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
+	selected.insertSlot(slot{hash, serial}, live)
+	if missingCount := int(entry.Account) + 1 - len(h.accounts); missingCount > 0 {
+		h.accounts = append(h.accounts, make([]accountList, missingCount)...)
+	}
+	list := &h.accounts[entry.Account]
+	chunk.links = append(chunk.links, link{entry.Account, list.newest})
+	list.newest = serial
 	list.count++
-	chunk.items, chunk.addedAt, chunk.Position = append(chunk.items, added), h.getUptime(now), min(chunk.Position, position)
+	h.entryCount++
+}
+
+// RelocateChunk records that the record at position now holds exactly the entries of chunk, and evicts
+// the chunk if too many entries are in memory.
+func (h *History) RelocateChunk(chunk *Chunk, position store.Position) {
+	chunk.Position = position
+	if h.residentCount > h.config.MaxResidentCount && chunk != h.chunks.Back() {
+		h.residentCount -= len(chunk.entries)
+		chunk.entries = nil
+	}
 }
 
 // GetChunkRange returns the number of the oldest chunk, and one more than that of the newest.
@@ -195,42 +262,25 @@ func (h *History) GetChunkRange() (first, end uint64) {
 	return h.firstChunk, h.firstChunk + uint64(h.chunks.Len())
 }
 
-// GetChunk returns a chunk in GetChunkRange.
-func (h *History) GetChunk(number uint64) *Chunk { return h.chunks.At(int(number - h.firstChunk)) }
-
-// Policy says how long entries are kept.
-type Policy struct {
-	Retention time.Duration
-	// Above MaxCount entries, those of an account with over ShareCount are kept for only MinRetention.
-	MaxCount, ShareCount int
-	MinRetention         time.Duration
+// FindChunk returns the chunk with that number, or nil if it is not in GetChunkRange.
+func (h *History) FindChunk(number uint64) *Chunk {
+	if offset := number - h.firstChunk; offset < uint64(h.chunks.Len()) {
+		return h.chunks.At(int(offset))
+	}
+	return nil
 }
 
-// ExpireChunk drops the oldest chunk if it is due. The entries that policy keeps go to the newest chunk.
-func (h *History) ExpireChunk(now clock.Instant, policy Policy) (hasExpired bool) {
-	retention := policy.Retention
-	if h.entryCount > policy.MaxCount {
-		retention = policy.MinRetention
-	}
-	if h.chunks.Len() == 0 || h.getUptime(now).Sub(h.chunks.Front().addedAt) <= retention {
+// ExpireChunk drops the oldest chunk if its retention has ended.
+func (h *History) ExpireChunk(now clock.Instant) (hasExpired bool) {
+	if h.chunks.Len() == 0 || h.MeasureAge(now, h.chunks.Front()) <= h.config.Retention {
 		return false
 	}
-	oldest := h.chunks.Front()
-	for _, dropped := range oldest.items {
-		if !dropped.ID.IsZero() {
-			h.removeEntry(&dropped.Entry)
-		}
-	}
-	h.chunks.PopFront()
+	oldest := h.chunks.PopFront()
 	h.firstChunk++
-	for _, dropped := range oldest.items {
-		list := &h.accounts[dropped.Account]
-		age := time.Duration(h.getUptime(now)) - time.Duration(dropped.addedSeconds)*time.Second
-		isKept := !dropped.ID.IsZero() && int(list.count) <= policy.ShareCount && age < policy.Retention
-		list.count--
-		if isKept {
-			h.appendItem(now, dropped, oldest.Position)
-		}
+	h.entryCount -= len(oldest.links)
+	h.residentCount -= len(oldest.entries)
+	for _, dropped := range oldest.links {
+		h.accounts[dropped.account].count--
 	}
 	return true
 }

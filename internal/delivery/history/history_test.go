@@ -4,59 +4,83 @@ import (
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-func TestHistoryMatchesMapWhileSerialsWrap(t *testing.T) {
+func newEntry(account uint32, key, epoch uint64) Entry {
+	entry := Entry{Account: account, Epoch: epoch}
+	binary.LittleEndian.PutUint64(entry.ID[:], key)
+	return entry
+}
+
+func TestHistoryMatchesMapWhileChunksAreEvictedAndSerialsWrap(t *testing.T) {
 	const firstChunk = 1<<32/ChunkSize - 50
-	random, actual, expected := rand.New(rand.NewPCG(1, 2)), New(3), map[Key]Entry{}
+	var records [][]Entry
+	actual := New(Config{Salt: 3, MaxResidentCount: 4 * ChunkSize, ReadRecord: func(position store.Position) ([]Entry, error) { return records[position], nil }})
 	actual.firstChunk = firstChunk
+	random, expected := rand.New(rand.NewPCG(1, 2)), map[Key]Entry{}
 	for serial := range uint64(200 * ChunkSize) {
-		entry := Entry{Epoch: serial, Account: random.Uint32N(3)}
-		binary.LittleEndian.PutUint64(entry.ID[:], 1+random.Uint64N(3000))
+		entry := newEntry(random.Uint32N(3), 1+random.Uint64N(3000), serial)
 		key := actual.GetKey(entry.Account, entry.ID)
-		if earlier, exists := expected[key]; exists != (actual.Find(key) != nil) || exists && *actual.Find(key) != earlier || actual.Len() != len(expected) {
-			t.Fatalf("serial %d: found %v among %d entries, expected %v among %d", serial, actual.Find(key), actual.Len(), earlier, len(expected))
+		if found, _, err := actual.Find(entry.Account, entry.ID); err != nil || found != expected[key] {
+			t.Fatalf("serial %d: found %v with error %v, expected %v", serial, found, err, expected[key])
 		}
 		actual.Add(0, entry, 0)
 		actual.Add(0, entry, 0)
-		if expected[key] = entry; actual.chunks.Len() > 12 && actual.ExpireChunk(clock.Instant(1), Policy{}) {
+		expected[key] = entry
+		if relocated := actual.chunks.At(random.IntN(actual.chunks.Len())); serial%64 == 0 {
+			entries, _ := actual.ReadChunk(relocated)
+			records = append(records, slices.Clone(entries))
+			actual.RelocateChunk(relocated, store.Position(len(records)-1))
+		}
+		if actual.chunks.Len() > 12 && actual.ExpireChunk(clock.Instant(1)) {
 			maps.DeleteFunc(expected, func(_ Key, stored Entry) bool { return stored.Epoch/ChunkSize < actual.firstChunk-firstChunk })
 		}
 	}
+	listed := map[Key]Entry{}
 	for account := range uint32(3) {
-		for _, entry := range actual.ListEntries(account) {
-			key := actual.GetKey(account, entry.ID)
-			if expected[key] != entry {
-				t.Fatalf("ListEntries(%d) has %v, expected %v", account, entry, expected[key])
+		for _, number := range actual.ListChunks(account) {
+			entries, _ := actual.ReadChunk(actual.FindChunk(number))
+			for _, entry := range entries {
+				listed[actual.GetKey(entry.Account, entry.ID)] = entry
 			}
-			delete(expected, key)
 		}
 	}
-	if len(expected) > 0 {
-		t.Errorf("ListEntries omits %d entries", len(expected))
+	if !maps.Equal(listed, expected) || actual.residentCount > 6*ChunkSize {
+		t.Errorf("listed %d entries with %d in memory, expected %d with at most %d", len(listed), actual.residentCount, len(expected), 6*ChunkSize)
 	}
 }
 
-func TestBusyAccountDoesNotShortenTheRetentionOfAQuietOne(t *testing.T) {
-	const quiet, busy = 0, 1
-	policy := Policy{Retention: time.Hour, MaxCount: 1000, ShareCount: 64, MinRetention: 270 * time.Second}
-	history, first := New(3), Entry{ID: [16]byte{1}, Account: quiet}
-	history.Add(1, first, 0)
-	for second := range 3600 + 600 {
-		now := clock.Instant(time.Duration(second) * time.Second)
-		for index := range 10 {
-			entry := Entry{Account: busy}
-			binary.LittleEndian.PutUint64(entry.ID[:], uint64(second*10+index+1))
-			history.Add(now, entry, 0)
-			history.ExpireChunk(now, policy)
+// BenchmarkEvictedHour adds an hour's entries of a shard at 5,600 messages a second, as a replay does.
+func BenchmarkEvictedHour(b *testing.B) {
+	const entryCount, lookupCount = 5600 * 3600, 1_000_000
+	for b.Loop() {
+		readCount, entries := 0, make([]Entry, ChunkSize)
+		filled := New(Config{Retention: time.Hour, ReadRecord: func(store.Position) ([]Entry, error) {
+			readCount++
+			return entries, nil
+		}})
+		for range entryCount / ChunkSize {
+			for index := range entries {
+				entries[index] = newEntry(0, rand.Uint64(), 1)
+			}
+			filled.AddRecord(0, 0, entries, 0)
 		}
-		isKept := history.Find(history.GetKey(quiet, first.ID)) != nil
-		if second <= 3600 && !isKept || second >= 3600+330 && isKept || history.Len() > 2700+2*ChunkSize {
-			t.Fatalf("after %d s the quiet account's entry is kept: %t, among %d entries", second, isKept, history.Len())
+		for range lookupCount {
+			if _, _, err := filled.Find(0, newEntry(0, rand.Uint64(), 1).ID); err != nil {
+				b.Fatal(err)
+			}
 		}
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		b.ReportMetric(float64(statistics.HeapAlloc)/float64(filled.Len()), "bytes/entry")
+		b.ReportMetric(float64(readCount), "reads/million-new-keys")
 	}
 }

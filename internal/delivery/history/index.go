@@ -1,9 +1,9 @@
 package history
 
-// index is a hash table with linear probing. Every message is looked up twice in a history that is
-// far larger than the processor's caches, and a map's slot cannot be prefetched.
+// index is a hash table with linear probing. A slot is never deleted: it expires with its chunk, and is
+// dropped when the table is next rebuilt. So expiry needs no key, and reads nothing from the log.
 type index struct {
-	slots []slot // at most three quarters are used
+	slots []slot // a half to three quarters are used
 	count int
 }
 
@@ -12,41 +12,55 @@ type slot struct {
 	serial uint32
 }
 
+// serialRange is the serials of the entries that have not expired. It may wrap around.
+type serialRange struct{ first, count uint32 }
+
+func (r serialRange) contains(serial uint32) bool { return serial-r.first < r.count }
+
 func (x *index) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(x.slots)) >> 32) }
 
-func (x *index) wrapOffset(offset int) int { return offset & (len(x.slots) - 1) }
-
-// findOffset returns the slot with hash whose serial matches, or else the free slot for hash.
-func (x *index) findOffset(hash uint32, matches func(serial uint32) bool) (offset int, found bool) {
-	for offset = x.getHome(hash); len(x.slots) > 0 && x.slots[offset].hash != 0; offset = x.wrapOffset(offset + 1) {
-		if x.slots[offset].hash == hash && matches(x.slots[offset].serial) {
-			return offset, true
-		}
+func (x *index) getNextOffset(offset int) int {
+	if offset+1 == len(x.slots) {
+		return 0
 	}
-	return offset, false
+	return offset + 1
 }
 
-func (x *index) insertSlot(added slot) {
-	if previous := x.slots; x.count >= len(previous)/4*3 {
-		*x = index{slots: make([]slot, max(8, 2*len(previous)))}
-		for _, moved := range previous {
-			if moved.hash != 0 {
-				x.insertSlot(moved)
-			}
+// appendSerials appends the serials in live that were inserted with hash.
+func (x *index) appendSerials(serials []uint32, hash uint32, live serialRange) []uint32 {
+	for offset := x.getHome(hash); len(x.slots) > 0 && x.slots[offset].hash != 0; offset = x.getNextOffset(offset) {
+		if candidate := x.slots[offset]; candidate.hash == hash && live.contains(candidate.serial) {
+			serials = append(serials, candidate.serial)
 		}
 	}
-	offset, _ := x.findOffset(added.hash, func(uint32) bool { return false })
+	return serials
+}
+
+func (x *index) insertSlot(added slot, live serialRange) {
+	if 4*x.count >= 3*len(x.slots) {
+		x.rebuildSlots(live)
+	}
+	x.storeSlot(added)
+}
+
+func (x *index) storeSlot(added slot) {
+	offset := x.getHome(added.hash)
+	for x.slots[offset].hash != 0 {
+		offset = x.getNextOffset(offset)
+	}
 	x.slots[offset] = added
 	x.count++
 }
 
-// deleteSlot moves later slots back, so that no free one separates a slot from its home.
-func (x *index) deleteSlot(free int) {
-	for offset := x.wrapOffset(free + 1); x.slots[offset].hash != 0; offset = x.wrapOffset(offset + 1) {
-		if x.wrapOffset(offset-x.getHome(x.slots[offset].hash)) >= x.wrapOffset(offset-free) {
-			x.slots[free], free = x.slots[offset], offset
+func (x *index) rebuildSlots(live serialRange) {
+	kept := x.slots[:0]
+	for _, candidate := range x.slots {
+		if candidate.hash != 0 && live.contains(candidate.serial) {
+			kept = append(kept, candidate)
 		}
 	}
-	x.slots[free] = slot{}
-	x.count--
+	*x = index{slots: make([]slot, 2*len(kept)+8)}
+	for _, moved := range kept {
+		x.storeSlot(moved)
+	}
 }

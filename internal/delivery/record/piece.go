@@ -76,7 +76,7 @@ func (r *Record) isExportOf(account identity.AccountID) bool {
 		return true
 	case r.Credentials != nil:
 		return false
-	case r.Kind == KindHistory:
+	case r.Kind == KindHistory || r.Kind == KindAgedHistory:
 		return !slices.ContainsFunc(r.History, func(entry HistoryEntry) bool { return entry.Sender != account || entry.ID.IsZero() })
 	case r.Kind == KindEvent && r.Event.HasContent():
 		_, err := protocol.DecodeContent(r.Event.Content)

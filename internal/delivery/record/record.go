@@ -8,6 +8,7 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
@@ -46,6 +47,7 @@ const (
 	KindDevice                  // Device
 	KindPolicy                  // Policy
 	KindRewoundPair             // Peer, Pair: the watermark and floor that replace forged ones
+	KindAgedHistory             // as KindHistory, and HistoryAge
 	kindLimit
 )
 
@@ -76,7 +78,7 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in KindHistory and KindTick
+	Account identity.AccountID // zero in the kinds of history and KindTick
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
@@ -91,6 +93,7 @@ type Record struct {
 	Home    Home
 
 	Credentials        *Credentials        // nil if the keys directory has the only copy, and Home.Lineage is 0
+	HistoryAge         time.Duration       // in whole seconds; at least so long ago were the messages delivered
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
 }
@@ -114,6 +117,9 @@ func (r *Record) Append(buffer []byte) []byte {
 		for _, accepted := range r.Pair.Accepted {
 			buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
 		}
+	case KindAgedHistory:
+		buffer = binary.AppendUvarint(buffer, uint64(r.HistoryAge/time.Second))
+		fallthrough
 	case KindHistory:
 		for index := range r.History {
 			entry := &r.History[index]
@@ -166,7 +172,7 @@ func (r *Record) Decode(data []byte) error {
 		fallthrough
 	case KindPair, KindRewoundPair:
 		r.readPair(&reader, found)
-	case KindHistory:
+	case KindHistory, KindAgedHistory:
 		r.readHistory(&reader)
 	case KindGaps:
 		r.Gaps, r.NotifiedGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint()
@@ -214,7 +220,10 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 }
 
 func (r *Record) readHistory(reader *wire.Reader) {
-	r.History = r.History[:0]
+	r.History, r.HistoryAge = r.History[:0], 0
+	if r.Kind == KindAgedHistory {
+		r.HistoryAge = time.Duration(uint32(reader.Uvarint())) * time.Second
+	}
 	for reader.Len() > 0 {
 		var entry HistoryEntry
 		reader.Fill(entry.Sender[:])
