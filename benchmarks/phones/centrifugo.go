@@ -9,12 +9,15 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -30,6 +33,7 @@ const centrifugoConfiguration = `{
 	"usage_stats": {"disabled": true}, "log": {"level": "warn"},
 	"engine": {"type": "redis", "redis": {"address": "127.0.0.1:%d"}},
 	"http_server": {"address": "127.0.0.1", "port": %d, "tls": {"enabled": true, "cert_pem": %[3]q, "key_pem": %[3]q}},
+	"sse": {"enabled": true},
 	"client": {"token": {"hmac_secret_key": %q}},
 	"channel": {"without_namespace": {"allow_publish_for_client": true, "history_size": 100, "history_ttl": "300s", "force_recovery": true}}
 }`
@@ -50,7 +54,7 @@ func (c *centrifugo) start(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	c.secret, c.url = rand.Text(), fmt.Sprintf("wss://127.0.0.1:%d/connection/websocket", ports[1])
+	c.secret, c.url = rand.Text(), fmt.Sprint("https://127.0.0.1:", ports[1])
 	if err := os.WriteFile(filepath.Join(directory, "config.json"), fmt.Appendf(nil, centrifugoConfiguration, ports[0], ports[1], certificateFile, c.secret), 0o600); err != nil {
 		return err
 	}
@@ -104,49 +108,93 @@ func (c *centrifugo) signToken(handle string) string {
 	return content + "." + encode(signer.Sum(nil))
 }
 
+// centrifugoClient speaks Centrifugo's JSON protocol over any transport.
+type centrifugoClient struct {
+	events        clientEvents
+	writeCommand  func(command string) // the reader reports a failure
+	isConnected   bool
+	session, node string // from the reply to "connect"
+}
+
 func (c *centrifugo) connect(ctx context.Context, clientIndex int, events clientEvents) (func(string), error) {
-	dialer := &http.Client{Transport: &http.Transport{TLSClientConfig: c.trust}}
-	connection, _, err := websocket.Dial(ctx, c.url, &websocket.DialOptions{HTTPClient: dialer}) //nolint:bodyclose // the connection owns it
+	connected, open := &centrifugoClient{events: events}, c.openWebSocket
+	if c.usesHTTP2() {
+		open = c.openEventStream
+	}
+	readReplies, err := open(ctx, connected, fmt.Sprintf(`{"id":1,"connect":{"token":%q}}`, c.signToken(getHandle(clientIndex))))
+	handleNext := func() error {
+		text, err := readReplies()
+		return errors.Join(err, connected.handleReplies(text))
+	}
+	for err == nil && !connected.isConnected {
+		err = handleNext()
+	}
 	if err != nil {
-		return nil, err
-	}
-	writeCommand := func(format string, arguments ...any) { // readReplies reports a failure
-		_ = connection.Write(context.Background(), websocket.MessageText, fmt.Appendf(nil, format, arguments...))
-	}
-	writeCommand(`{"id":1,"connect":{"token":%q}}`, c.signToken(getHandle(clientIndex)))
-	if err := readReplies(connection, events); err != nil {
 		return nil, err
 	}
 	go func() {
 		var err error
 		for err == nil {
-			err = readReplies(connection, events)
+			err = handleNext()
 		}
 		events.handleError(err)
 	}()
 	commandID := 1
 	return func(body string) {
 		commandID++
-		writeCommand(`{"id":%d,"publish":{"channel":%q,"data":%q}}`, commandID, getHandle(clientIndex^1), body)
+		connected.writeCommand(fmt.Sprintf(`{"id":%d,"publish":{"channel":%q,"data":%q}}`, commandID, getHandle(clientIndex^1), body))
 	}, nil
 }
 
-// readReplies handles the lines of one WebSocket message.
-func readReplies(connection *websocket.Conn, events clientEvents) error {
-	_, text, err := connection.Read(context.Background())
+func (c *centrifugo) openWebSocket(ctx context.Context, connected *centrifugoClient, firstCommand string) (readReplies func() ([]byte, error), err error) {
+	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: c.trust}}}
+	connection, _, err := websocket.Dial(ctx, c.url+"/connection/websocket", options) //nolint:bodyclose // the connection owns it
+	if err != nil {
+		return nil, err
+	}
+	connected.writeCommand = func(command string) {
+		_ = connection.Write(context.Background(), websocket.MessageText, []byte(command))
+	}
+	connected.writeCommand(firstCommand)
+	return func() ([]byte, error) {
+		_, text, err := connection.Read(context.Background())
+		return text, err
+	}, nil
+}
+
+// openEventStream makes each command a request to the emulation endpoint, on the stream's connection.
+func (c *centrifugo) openEventStream(ctx context.Context, connected *centrifugoClient, firstCommand string) (readReplies func() ([]byte, error), err error) {
+	transport := newHTTP2Transport(c.trust)
+	connected.writeCommand = func(command string) {
+		body := fmt.Sprintf(`{"session":%q,"node":%q,"data":%q}`, connected.session, connected.node, command)
+		connected.events.startRequest(func() error {
+			response, err := (&http.Client{Transport: transport}).Post(c.url+"/emulation", "application/json", strings.NewReader(body))
+			if err != nil {
+				return err
+			}
+			return response.Body.Close() // a refused command fails the run as a missing message
+		})
+	}
+	return openEventStream(ctx, transport, c.url+"/connection/sse?cf_connect="+url.QueryEscape(firstCommand), "")
+}
+
+func (c *centrifugoClient) handleReplies(text []byte) error {
 	for line := range bytes.Lines(text) {
 		var reply struct {
-			Error any
-			Push  struct{ Pub struct{ Data string } }
+			Error   any
+			Connect *struct{ Session, Node string }
+			Push    struct{ Pub struct{ Data string } }
 		}
 		switch {
 		case json.Unmarshal(line, &reply) != nil || reply.Error != nil:
 			return fmt.Errorf("unexpected reply %s", line)
+		case reply.Connect != nil:
+			c.isConnected, c.session, c.node = true, reply.Connect.Session, reply.Connect.Node
 		case reply.Push.Pub.Data != "":
-			events.handleBody(reply.Push.Pub.Data)
+			c.events.handleBody(reply.Push.Pub.Data)
 		case string(bytes.TrimSpace(line)) == "{}": // a ping
-			err = connection.Write(context.Background(), websocket.MessageText, []byte("{}"))
+			c.writeCommand("{}")
 		}
 	}
-	return err
+	return nil
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -31,6 +33,27 @@ func openResponse(ctx context.Context, transport http.RoundTripper, url, token s
 	return response.Body, nil
 }
 
+func newHTTP2Transport(trust *tls.Config) *http.Transport {
+	return &http.Transport{TLSClientConfig: trust.Clone(), ForceAttemptHTTP2: true}
+}
+
+// openEventStream returns a function that returns the data of the next server-sent event. The stream ends with ctx.
+func openEventStream(ctx context.Context, transport http.RoundTripper, url, token string) (readData func() ([]byte, error), err error) {
+	body, err := openResponse(ctx, transport, url, token)
+	if err != nil {
+		return nil, err
+	}
+	lines := bufio.NewScanner(body)
+	return func() ([]byte, error) {
+		for lines.Scan() {
+			if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found {
+				return data, nil
+			}
+		}
+		return nil, fmt.Errorf("an event stream has ended with error %w", cmp.Or(lines.Err(), io.EOF))
+	}, nil
+}
+
 // connectHTTP2 reads server-sent events, and makes each send and acknowledgement a request on the same connection.
 func connectHTTP2(ctx context.Context, transport http.RoundTripper, home *cluster.Process, handle, partner string, events clientEvents) (func(string), error) {
 	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
@@ -38,30 +61,25 @@ func connectHTTP2(ctx context.Context, transport http.RoundTripper, home *cluste
 		return nil, err
 	}
 	account := relay.Account(handle, home.Accounts[handle])
-	body, err := openResponse(ctx, transport, home.APIURL+"/v1/accounts/"+handle+"/events?types=message", home.Accounts[handle])
+	readData, err := openEventStream(ctx, transport, home.APIURL+"/v1/accounts/"+handle+"/events?types=message", home.Accounts[handle])
 	if err != nil {
 		return nil, err
 	}
-	startRequest := func(call func() error) {
-		go func() {
-			if err := call(); err != nil {
-				events.handleError(err)
-			}
-		}()
-	}
-	startRequest(func() error {
-		defer body.Close()
-		for lines := bufio.NewScanner(body); lines.Scan(); {
+	events.startRequest(func() error {
+		for {
 			var event client.Event
-			if data, found := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); found && json.Unmarshal(data, &event) == nil && event.Type == client.EventMessage {
+			data, err := readData()
+			if err = cmp.Or(err, json.Unmarshal(data, &event)); err != nil {
+				return err
+			}
+			if event.Type == client.EventMessage {
 				events.handleBody(event.Body)
-				startRequest(func() error { return account.Acknowledge(ctx, event.Cursor) })
+				events.startRequest(func() error { return account.Acknowledge(ctx, event.Cursor) })
 			}
 		}
-		return fmt.Errorf("the event stream of %s has ended", handle)
 	})
 	return func(text string) {
-		startRequest(func() error {
+		events.startRequest(func() error {
 			_, err := account.SendOnce(ctx, client.Message{To: partner, Body: text, IdempotencyKey: text[:indexSize]})
 			return err
 		})

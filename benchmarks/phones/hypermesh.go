@@ -90,9 +90,8 @@ func (p *relayPair) listProcessIDs() []int {
 
 func (p *relayPair) connect(ctx context.Context, clientIndex int, events clientEvents) (func(string), error) {
 	handle, partner, home := getHandle(clientIndex), getHandle(clientIndex^1), p.cluster.Processes[p.getHomeIndex(clientIndex)]
-	if p.server == "hypermesh-http2" {
-		transport := &http.Transport{TLSClientConfig: p.trust.Clone(), ForceAttemptHTTP2: true}
-		return connectHTTP2(ctx, transport, home, handle, partner, events)
+	if p.usesHTTP2() {
+		return connectHTTP2(ctx, newHTTP2Transport(p.trust), home, handle, partner, events)
 	}
 	socket, err := home.Client.Account(handle, home.Accounts[handle]).OpenSocket(ctx, client.SocketOptions{Types: []client.EventType{client.EventMessage, client.EventFailed}})
 	if err != nil {

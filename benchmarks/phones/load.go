@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +38,14 @@ type server interface {
 type clientEvents struct {
 	handleBody  func(body string)
 	handleError func(error)
+}
+
+func (e clientEvents) startRequest(call func() error) {
+	go func() {
+		if err := call(); err != nil {
+			e.handleError(err)
+		}
+	}()
 }
 
 func getHandle(clientIndex int) string { return "p" + strconv.Itoa(clientIndex) }
@@ -112,6 +122,9 @@ func measureLoad(ctx context.Context, target server, settings options) (result, 
 		CPUPerConnect: (connected.cpuSeconds - baseline.cpuSeconds) * 1e6 / clientCount, IdleMemory: (connected.anonymousKiB - baseline.anonymousKiB) / clientCount,
 	}
 
+	// The clients' collections would count as the server's latency, so none runs during the load.
+	runtime.GC()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	firstMeasured, _ := slices.BinarySearch(l.scheduledAt, settings.warmup)
 	measured.Messages, l.start = len(l.scheduledAt)-firstMeasured, time.Now()
 	workers.Go(func() error {
@@ -147,9 +160,12 @@ func (l *load) summarizeLatency(ctx context.Context, firstMeasured int) (p50, p9
 		}
 	}
 	var latencies []float64
+	if ctx.Err() != nil {
+		return 0, 0, context.Cause(ctx)
+	}
 	for index := firstMeasured; index < len(l.receivedAt); index++ {
 		latencies = append(latencies, (time.Duration(l.receivedAt[index].Load())-l.scheduledAt[index]).Seconds()*1000)
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], context.Cause(ctx)
+	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], nil
 }

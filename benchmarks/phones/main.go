@@ -15,7 +15,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"strings"
 	"time"
 )
 
@@ -27,9 +27,11 @@ type options struct {
 	isSplit                         bool
 }
 
+func (o options) usesHTTP2() bool { return strings.HasSuffix(o.server, "-http2") }
+
 func main() {
 	var settings options
-	flag.StringVar(&settings.server, "server", "hypermesh", "hypermesh (WebSocket), hypermesh-http2 (server-sent events and single requests) or centrifugo (WebSocket)")
+	flag.StringVar(&settings.server, "server", "hypermesh", "hypermesh or centrifugo, over WebSocket; with the suffix -http2, over server-sent events and single requests")
 	flag.StringVar(&settings.serverCPUs, "server-cpus", "", "confine all server processes to this taskset list")
 	flag.IntVar(&settings.clientCount, "clients", 8000, "number of clients")
 	flag.IntVar(&settings.rate, "rate", 2000, "messages per second, open loop, with Poisson arrivals")
@@ -43,7 +45,6 @@ func main() {
 		return nil
 	})
 	flag.Parse()
-	debug.SetGCPercent(400) // the clients' collections would count as the server's latency
 	if err := runBenchmark(settings); err != nil {
 		fmt.Fprintln(os.Stderr, "phones:", err)
 		os.Exit(1)
@@ -69,10 +70,10 @@ func runBenchmark(settings options) error {
 	switch settings.server {
 	case "hypermesh", "hypermesh-http2":
 		target = &relayPair{options: settings, trust: trust}
-	case "centrifugo":
+	case "centrifugo", "centrifugo-http2":
 		target = &centrifugo{options: settings, trust: trust}
 	default:
-		return fmt.Errorf("-server is %q, expected hypermesh, hypermesh-http2 or centrifugo", settings.server)
+		return fmt.Errorf("-server is %q, expected hypermesh, hypermesh-http2, centrifugo or centrifugo-http2", settings.server)
 	}
 	defer target.stop()
 	if err := target.start(ctx, directory); err != nil {

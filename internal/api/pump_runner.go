@@ -2,8 +2,8 @@ package api
 
 import "sync/atomic"
 
-// maxIdlePumpWorkers serves a commit that completes both a result and an event.
-const maxIdlePumpWorkers = 2
+// maxIdlePumpWorkers serves a commit of 16 messages, each of which completes a result and an event.
+const maxIdlePumpWorkers = 32
 
 // pumpRunner runs each pump on a goroutine of its own, and keeps a few of those for later pumps.
 // A new goroutine would grow its stack twice in every write, which on a quiet relay is every message.
