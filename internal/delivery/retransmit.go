@@ -61,6 +61,8 @@ func (s *scheduler) applyFailureReport(now clock.Instant, c *conversation, failu
 		c.loss.reportedFailure = failure
 		c.retryAt = min(c.retryAt, now.Add(s.flow.RecordReport(now, &c.flow)))
 		s.markReady(c)
+	} else {
+		s.flow.RecordLateReport(now, &c.destination.flow)
 	}
 }
 

@@ -15,13 +15,16 @@ const (
 	suspicionQueueDelays = 8
 	// maxStallDuration separates the silence of an overloaded peer from that of a paused or cut-off one.
 	maxStallDuration = 3 * time.Second
+	// A peer whose last silence has ended within flapMemory is probably overloaded, and each repair around it would add
+	// lookups to its load. It is suspected only after maxStallDuration.
+	flapMemory = 30 * time.Second
 )
 
 // Failures are correlated, so each suspicion pings other peers, and more of them if a ping caused
 // it. That dies out after one failure, and reaches every peer if over about 1/pingsPerFailedPing of
 // them have failed. Otherwise each dead link would be found by a message, at the cost of a detour.
 const (
-	pingsPerSuspicion  = 12
+	pingsPerSuspicion  = 2
 	pingsPerFailedPing = 24
 
 	minPingInterval      = time.Second // for one peer
@@ -39,7 +42,8 @@ type failureDetector struct {
 	announcer       *announcer
 	handleSuspicion func(*peerState)
 
-	silences     deque.Deque[silence]
+	silences, repeatedSilences deque.Deque[silence]
+
 	pingCount    int // that suspicions have paid for
 	pingAt       clock.Instant
 	pingedHandle [holdKeepalive + 1]int // by holdLevel, of the last peer pinged
@@ -52,23 +56,34 @@ type silence struct {
 
 func (d *failureDetector) beginSilence(peer *peerState) {
 	peer.silentSince = d.now
-	d.silences.PushBack(silence{peer, d.now})
+	if peer.answeredAt != 0 && d.now.Sub(peer.answeredAt) < flapMemory {
+		d.repeatedSilences.PushBack(silence{peer, d.now})
+	} else {
+		d.silences.PushBack(silence{peer, d.now})
+	}
 }
 
 // endSilence returns whether peer was suspected, and for how long it was silent.
 func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool, duration time.Duration) {
 	wasSuspected, duration = peer.isSuspected, d.now.Sub(peer.silentSince)
-	peer.isSuspected, peer.silentSince = false, 0
+	peer.isSuspected, peer.silentSince, peer.answeredAt = false, 0, d.now
 	return wasSuspected, duration
 }
 
 func (d *failureDetector) advance() {
-	for ; d.silences.Len() > 0 && d.hasBudget(); d.silences.PopFront() {
-		oldest := d.silences.Front()
+	d.suspectPeers(&d.silences, suspicionDelay)
+	d.suspectPeers(&d.repeatedSilences, maxStallDuration)
+	d.sendPings()
+}
+
+// suspectPeers suspects the peers in silences that have been silent for delay.
+func (d *failureDetector) suspectPeers(silences *deque.Deque[silence], delay time.Duration) {
+	for ; silences.Len() > 0 && d.hasBudget(); silences.PopFront() {
+		oldest := silences.Front()
 		if oldest.peer.isClosed || oldest.peer.silentSince != oldest.since {
 			continue
 		}
-		if !d.pollTimer(oldest.since.Add(suspicionDelay + suspicionQueueDelays*d.getQueueDelay())) {
+		if !d.pollTimer(oldest.since.Add(delay + suspicionQueueDelays*d.getQueueDelay())) {
 			break
 		}
 		d.counters.suspicions.Increment()
@@ -76,7 +91,6 @@ func (d *failureDetector) advance() {
 		d.handleSuspicion(oldest.peer)
 		d.addPings(oldest.peer)
 	}
-	d.sendPings()
 }
 
 func (d *failureDetector) addPings(suspected *peerState) {

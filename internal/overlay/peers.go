@@ -54,6 +54,7 @@ type peerState struct {
 
 	// failureDetector
 	silentSince clock.Instant // or 0
+	answeredAt  clock.Instant // when its latest silence ended
 	pingedAt    clock.Instant
 	isSuspected bool // silent for suspicionDelay
 	wasLost     bool // the previous link timed out, so this one may lead to another ring

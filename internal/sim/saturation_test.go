@@ -23,11 +23,11 @@ const (
 	saturatedRelayCount = 8
 	saturatedMachine    = 2 // the first has the bootstrap relays
 	// spareCapacityFactor is the capacity of the saturated machine after the fault, over its steady load.
-	spareCapacityFactor = 1.5
+	spareCapacityFactor = 2.5
 
 	saturationStart    = 10 * time.Second
 	saturationDuration = 10 * time.Second
-	saturationTraceEnd = 70 * time.Second
+	saturationTraceEnd = 60 * time.Second
 	saturationInterval = 2 * time.Second // between samples
 )
 
@@ -42,13 +42,18 @@ type saturation struct {
 
 // saturationFaults start each kind of shortage, and return the longest delay in the machine's queue.
 var saturationFaults = map[string]func(s *saturation) (maxDelay time.Duration){
-	"delay": func(s *saturation) time.Duration { return s.setCapacity(0.5, time.Minute) },
-	"loss":  func(s *saturation) time.Duration { return s.setCapacity(0.5, 50*time.Millisecond) },
+	"delay": func(s *saturation) time.Duration {
+		const step = 10 * time.Millisecond
+		for offset := time.Duration(0); offset < saturationDuration; offset += step {
+			s.network.After(offset, func() { s.machine.Occupy(s.network.Now(), step*4/5) })
+		}
+		return s.setCapacity(spareCapacityFactor, time.Minute)
+	},
+	"loss": func(s *saturation) time.Duration { return s.setCapacity(0.5, 50*time.Millisecond) },
 	// No datagram passes, so no acknowledgement shows the queue.
 	"stall": func(s *saturation) time.Duration {
-		s.machine.Capacity = simnet.Capacity{DatagramTime: saturationDuration}
-		s.network.After(100*time.Millisecond, func() { s.setCapacity(spareCapacityFactor, time.Minute) })
-		return time.Minute
+		s.machine.Occupy(s.network.Now(), saturationDuration)
+		return s.setCapacity(spareCapacityFactor, time.Minute)
 	},
 	// Each relay waits up to 3 s for a processor, and then runs for 5 ms.
 	"starvation": func(s *saturation) time.Duration {
@@ -115,7 +120,7 @@ func (s *saturation) getRate(name string, start, end time.Duration) float64 {
 func (s *saturation) formatTimeline() string {
 	var text strings.Builder
 	for _, name := range []string{
-		"link_datagrams_sent", "link_datagrams_received", "link_probes_sent", "link_silences", "link_closed.timeout", "link_handshakes_started",
+		"link_datagrams_sent", "link_datagrams_received", "link_probes_sent", "link_frames_received", "link_frames_sent", "replica_recruitments", "link_opened", "overlay_claims_verified", "link_silences", "link_closed.timeout", "link_handshakes_started",
 		"overlay_peers_suspected", "overlay_link_requests", "overlay_lookups", "forward_transits.lookup", "forward_transits.delivery", "forward_detours",
 		"forward_originated.delivery", "forward_originated.hint", "delivery_packets_rejected.duplicate", "delivery_messages_received",
 	} {
@@ -159,11 +164,12 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 					t.Errorf("%d messages failed and Err() = %v, expected 0 and nil", result.Failed, result.Err())
 				}
 				if *printsSaturation {
-					t.Log(s.formatTimeline())
+					t.Log(name, s.formatTimeline())
 				}
 				const sent = "link_datagrams_sent"
 				amplification := s.getRate(sent, saturationStart, saturationStart+saturationDuration) / s.getRate(sent, 0, saturationStart)
-				t.Logf("%.1f times the steady datagrams during the fault; recovery after %v", amplification, s.measureRecovery())
+				t.Logf("%s: %.1f times the steady datagrams during the fault; recovery after %v", name, amplification, s.measureRecovery())
+				expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, 2.3)
 			})
 		})
 	}

@@ -11,6 +11,7 @@ type counters struct {
 	framesReceived      *counter.Counter
 	congestionEvents    *counter.Counter
 	probesSent          *counter.Counter
+	probesDeferred      *counter.Counter
 	keepalivesSent      *counter.Counter
 	refreshesSent       *counter.Counter
 	silences            *counter.Counter
@@ -69,6 +70,7 @@ func registerCounters(set *counter.Set) counters {
 		framesReceived:      set.Register("link_frames_received"),
 		congestionEvents:    set.Register("link_congestion_events"),
 		probesSent:          set.Register("link_probes_sent"),
+		probesDeferred:      set.Register("link_probes_deferred"),
 		keepalivesSent:      set.Register("link_keepalives_sent"),
 		refreshesSent:       set.Register("link_refreshes_sent"),
 		silences:            set.Register("link_silences"),

@@ -46,6 +46,11 @@ func (t *Transport) detectPause(now clock.Instant) {
 	t.resumingUntil = now.Add(resumeDuration)
 }
 
+// isStarved reports whether the latest pause followed another. Such pauses are waits for a processor, which count as queueing delay.
+func (t *Transport) isStarved() bool {
+	return t.resumingUntil.Sub(t.redialingUntil) > 2*resumeDuration
+}
+
 // IsResuming reports whether the process has just run again after a pause.
 func (t *Transport) IsResuming(now clock.Instant) bool {
 	t.detectPause(now)
@@ -97,6 +102,12 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	}
 	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
 		t.closeLink(s, t.counters.closedTimeout)
+		return
+	}
+	// The gateway's link carries all others, so its failure looks like a stall.
+	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince) {
+		t.counters.probesDeferred.Increment()
+		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)
 		return
 	}
 	t.counters.probesSent.Increment()

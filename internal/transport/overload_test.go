@@ -65,18 +65,52 @@ func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	paused.expectCount(t, "cookies_sent", 1)
 }
 
-func TestPartitionIsNotCongestion(t *testing.T) {
-	network, hub, _ := newPair(1, 80*time.Millisecond)
+// newStar returns a relay with links to 64 others.
+func newStar() (network *simnet.Network, hub *testRelay, peers []*testRelay) {
+	network, hub, _ = newPair(1, 80*time.Millisecond)
 	for range 64 {
-		hub.ConnectTo(addRelay(network).Relay)
+		peers = append(peers, addRelay(network))
+		hub.ConnectTo(peers[len(peers)-1].Relay)
 	}
 	network.RunFor(time.Second)
-	network.Partition(hub.Host)
-	for peer := range hub.Transport.Peers() {
-		hub.Transport.Send(hub.Now(), peer, makeFrame(0, 100))
+	return network, hub, peers
+}
+
+func (r *testRelay) sendToAll() {
+	for peer := range r.Transport.Peers() {
+		r.Transport.Send(r.Now(), peer, makeFrame(0, 100))
 	}
+}
+
+func TestPartitionIsNotCongestionWhileOnePeerAnswers(t *testing.T) {
+	network, hub, peers := newStar()
+	network.Partition(hub.Host, peers[0].Host)
+	hub.sendToAll()
 	network.RunFor(time.Second / 2)
 	if congestion := hub.Transport.GetCongestion(hub.Now()); congestion.IsPresent() {
 		t.Errorf("congestion = %v, expected under 1", congestion)
+	}
+	hub.expectCount(t, "silences", 63)
+}
+
+func TestStalledRelaySendsFewProbesAndRecoversAtOnce(t *testing.T) {
+	const stallDuration, maxProbeCount = 20 * time.Second, 100
+	network, hub, _ := newStar()
+	network.Partition(hub.Host)
+	hub.sendToAll()
+	network.RunFor(stallDuration)
+	congestion, probeCount := hub.Transport.GetCongestion(hub.Now()), hub.Counters.Values()["link_probes_sent"]
+	if !congestion.IsPresent() || congestion.IsSevere() || probeCount > maxProbeCount {
+		t.Errorf("congestion = %v after %d probes, expected 1 to 20 and at most %d", congestion, probeCount, maxProbeCount)
+	}
+	network.Heal()
+	network.RunFor(5 * time.Second)
+	for peer := range hub.Transport.Peers() {
+		if hub.Transport.Backlog(peer) > 0 {
+			t.Fatalf("peer %d has not acknowledged its frame 5 s after the stall", peer)
+		}
+	}
+	if congestion := hub.Transport.GetCongestion(hub.Now()); congestion.IsPresent() {
+		t.Errorf("congestion = %v after the stall, expected under 1", congestion)
 	}
 }

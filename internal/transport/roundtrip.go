@@ -27,13 +27,16 @@ type gatewayCounts struct{ sent, received, sampledSent, sampledReceived uint8 }
 // trip or 0. Its sentAt is 0 if a probe has replaced that packet. Every acknowledgement is like that
 // once the delay exceeds the timeout, so the length of the wait stands in for the round trip.
 func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Instant, ackDelay time.Duration) time.Duration {
-	if t.IsResuming(now) {
-		return 0
-	}
-	t.monitor.AddAcknowledgement(now, s.probeCount)
 	if s.probeCount > 0 {
 		sentAt = cmp.Or(sentAt, s.waitingSince)
 	}
+	if !s.isSibling {
+		t.monitor.RecordDelivery(sentAt)
+	}
+	if t.IsResuming(now) && !t.isStarved() {
+		return 0
+	}
+	t.monitor.AddAcknowledgement(now, s.probeCount)
 	sample := now.Sub(sentAt) - ackDelay
 	if sentAt == 0 || sample < 0 {
 		return 0

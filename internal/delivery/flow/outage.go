@@ -106,10 +106,10 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 func (c *Controller) scheduleProbe(d *Destination) {
 	age := d.outage.probedAt.Sub(d.outage.startedAt)
 	spacing := time.Duration(c.outages.counts[d.state]) * ProbeSpacing
-	if d.isBusy() {
-		age *= busyBackoffFactor
-	}
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
+	if d.isBusy() {
+		interval = min(age*busyBackoffFactor, c.config.MaxProbeInterval)
+	}
 	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
 	}
@@ -154,6 +154,15 @@ func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destinatio
 		return rareProbeInterval
 	}
 	return minProbeInterval
+}
+
+// RecordLateReport records a relay's report that it has dropped a request which had already timed out. If that
+// request was queued, d is not busy any more, and its next probe need not wait for the queue.
+func (c *Controller) RecordLateReport(now clock.Instant, d *Destination) {
+	if d.state != StateOpen && d.isBusy() {
+		d.reportedQueuedAt = 0
+		c.advanceProbe(now, d, c.AddJitter(c.config.ProbeInterval))
+	}
 }
 
 // RecordReturnHint handles a neighbour's untrusted report that d has a route again.

@@ -36,6 +36,11 @@ func (h *Host) SetCapacity(capacity Capacity) { h.bottleneck.Capacity = capacity
 // GetDelay returns how long a datagram that arrives at now waits.
 func (b *Bottleneck) GetDelay(now clock.Instant) time.Duration { return max(0, b.idleAt.Sub(now)) }
 
+// Occupy puts other work of that duration in the queue.
+func (b *Bottleneck) Occupy(now clock.Instant, duration time.Duration) {
+	b.idleAt = max(b.idleAt, now).Add(duration)
+}
+
 // admitDatagram returns the time until a datagram leaves the queue, or false if it is dropped.
 func (b *Bottleneck) admitDatagram(now clock.Instant) (delay time.Duration, isAdmitted bool) {
 	if b.Capacity.DatagramTime == 0 {

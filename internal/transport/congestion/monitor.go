@@ -34,12 +34,14 @@ const (
 // timeout adds a retransmission, a detour and a repair to that load. The zero value is ready for use.
 //
 // A long queue shows as delay. A short one overflows before it delays, and shows as acknowledgements
-// that needed a probe. Dead peers acknowledge nothing, so they count in neither.
+// that needed a probe. Dead peers acknowledge nothing, so they count in neither. A stall of this relay or its network
+// leaves no acknowledgement at all: see localHealth.
 type Monitor struct {
 	queueDelay time.Duration // the mean part of a round trip above its link's minimum
 	probeShare float64
 	sampledAt  clock.Instant // of queueDelay
 	decayAt    clock.Instant
+	health     localHealth
 }
 
 // AddAcknowledgement takes an acknowledgement that came after probeCount probes.
@@ -49,6 +51,9 @@ func (m *Monitor) AddAcknowledgement(now clock.Instant, probeCount uint8) {
 		m.probeShare += (float64(min(probeCount, 1)) - m.probeShare) / probeSampleCount
 	}
 }
+
+// RecordDelivery records that another machine has acknowledged a packet that was sent at sentAt or later.
+func (m *Monitor) RecordDelivery(sentAt clock.Instant) { m.health.recordAcknowledgement(sentAt) }
 
 // AddQueueDelay takes the part of an acknowledgement's round trip above its link's minimum.
 func (m *Monitor) AddQueueDelay(now clock.Instant, delay time.Duration) {
@@ -76,6 +81,9 @@ func (m *Monitor) applyDecay(now clock.Instant) {
 func (m *Monitor) GetLevel(now clock.Instant) ratelimit.Congestion {
 	m.applyDecay(now)
 	level := ratelimit.Congestion(m.queueDelay) / ratelimit.Congestion(ratelimit.CongestedDelay)
+	if m.health.isStalled(now) {
+		level = max(level, stallLevel)
+	}
 	if m.IsLossHeavy() {
 		return max(level, ratelimit.Congestion(m.probeShare/congestedProbeShare))
 	}

@@ -1,0 +1,68 @@
+package congestion
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/ratelimit"
+)
+
+const (
+	// The budget is a tenth of a typical relay's datagrams, and one probe for every second acknowledgement.
+	probesPerSecond, probeBurst = 4, 16
+	probesPerAcknowledgement    = 0.5
+
+	// A stall lasts for stallHoldTime after its latest deferred probe, which is retried sooner than that.
+	stallHoldTime = 4 * ProbeDeferral
+	// stallLevel extends the other protocols' timeouts to a few seconds, and causes no refusal.
+	stallLevel ratelimit.Congestion = 4
+)
+
+// ProbeDeferral is how long a link waits after AdmitProbe has returned false.
+const ProbeDeferral = 250 * time.Millisecond
+
+// localHealth tells a peer's failure from this relay's own. A timeout is evidence against a peer only if another
+// has acknowledged a packet that was sent no earlier, as in RACK (RFC 8985). Without that, or during congestion, this
+// relay may be the cause, and probes come from a budget. A link is silent only after a probe, so the budget also bounds the detours
+// and repairs that follow. The zero value has spent none of it.
+type localHealth struct {
+	acknowledgedSentAt clock.Instant // of the latest packet that any peer has acknowledged
+	spentProbes        float64
+	refilledAt         clock.Instant
+	// The relay is stalled while probes are deferred for waits that began after acknowledgedSentAt.
+	stalledSince, stalledUntil clock.Instant
+}
+
+func (h *localHealth) recordAcknowledgement(sentAt clock.Instant) {
+	h.acknowledgedSentAt = max(h.acknowledgedSentAt, sentAt)
+	h.spentProbes = max(h.spentProbes-probesPerAcknowledgement, 0)
+}
+
+func (h *localHealth) isStalled(now clock.Instant) bool {
+	return now < h.stalledUntil && h.acknowledgedSentAt < h.stalledSince
+}
+
+func (h *localHealth) takeProbe(now clock.Instant) bool {
+	h.spentProbes, h.refilledAt = max(h.spentProbes-now.Sub(h.refilledAt).Seconds()*probesPerSecond, 0), now
+	if h.spentProbes+1 > probeBurst {
+		return false
+	}
+	h.spentProbes++
+	return true
+}
+
+// AdmitProbe reports whether a link that has awaited an acknowledgement since waitingSince may send a probe.
+func (m *Monitor) AdmitProbe(now, waitingSince clock.Instant) bool {
+	health := &m.health
+	isPeerAtFault := health.acknowledgedSentAt >= waitingSince
+	if isPeerAtFault && !m.GetLevel(now).IsPresent() || health.takeProbe(now) {
+		return true
+	}
+	if !isPeerAtFault {
+		if !health.isStalled(now) {
+			health.stalledSince = waitingSince
+		}
+		health.stalledUntil = now.Add(stallHoldTime)
+	}
+	return false
+}
