@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -98,6 +99,9 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	s.expiries.scheduleExpiry(c)
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
+		if !c.destination.isOpen() && s.shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
+			s.applyReturnHint(now, c.destination.id)
+		}
 	}
 	s.markReady(c)
 }

@@ -36,7 +36,10 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 	if t.IsResuming(now) && !t.isStarved() {
 		return 0
 	}
-	t.monitor.AddAcknowledgement(now, s.probeCount)
+	if !s.wasStalled {
+		t.monitor.AddAcknowledgement(now, s.probeCount)
+	}
+	s.wasStalled = false
 	sample := now.Sub(sentAt) - ackDelay
 	if sentAt == 0 || sample < 0 {
 		return 0

@@ -49,6 +49,7 @@ type session struct {
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
+	wasStalled         bool // a stall has deferred a probe since the last acknowledgement, so probeCount does not measure loss
 	isHeldByPeer       bool
 	wasPinged          bool // the latest packet from the peer was a ping
 	isFlushQueued      bool

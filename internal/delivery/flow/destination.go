@@ -40,6 +40,7 @@ type Destination struct {
 
 	// reportedQueuedAt is the time of the latest queue report, or 0 if an answer or a report of no route has followed it.
 	reportedQueuedAt clock.Instant
+	isCopyQueued     bool // that report says that the request waits, and not that it was refused
 
 	outage outage // valid unless state is StateOpen
 }

@@ -95,8 +95,8 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 // queue in or before the recipient's relay. A copy would only join it, so the report takes the place of the
 // first timeout and its retry. That relay may host many destinations, so the report also counts as congestion
 // for this one request: together with the growth at its end, the relay's window loses a quarter of it.
-func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64) {
-	f.destination.reportedQueuedAt = now
+func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64, isRefused bool) {
+	f.destination.reportedQueuedAt, f.destination.isCopyQueued = now, !isRefused
 	if f.scheduledBytes > 0 {
 		c.queuedUntil = now.Add(maxBackoffTimeout)
 	}

@@ -106,9 +106,12 @@ func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failu
 func (c *Controller) scheduleProbe(d *Destination) {
 	age := d.outage.probedAt.Sub(d.outage.startedAt)
 	spacing := time.Duration(c.outages.counts[d.state]) * ProbeSpacing
-	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
 	if d.isBusy() {
-		interval = min(age*busyBackoffFactor, c.config.MaxProbeInterval)
+		age *= busyBackoffFactor
+	}
+	interval := min(age, c.config.MaxProbeInterval)
+	if !d.isBusy() || !d.isCopyQueued { // a queue would otherwise get copies in proportion to its delay
+		interval = min(interval, max(spacing, c.config.ProbeInterval))
 	}
 	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)

@@ -51,6 +51,9 @@ func (h *localHealth) takeProbe(now clock.Instant) bool {
 	return true
 }
 
+// IsStalled reports whether probes are deferred because no peer answers.
+func (m *Monitor) IsStalled(now clock.Instant) bool { return m.health.isStalled(now) }
+
 // AdmitProbe reports whether a link that has awaited an acknowledgement since waitingSince may send a probe.
 func (m *Monitor) AdmitProbe(now, waitingSince clock.Instant) bool {
 	health := &m.health
