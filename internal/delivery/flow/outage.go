@@ -109,10 +109,10 @@ func (c *Controller) scheduleProbe(d *Destination) {
 	if d.isBusy() {
 		age *= busyBackoffFactor
 	}
-	interval := min(age, c.config.MaxProbeInterval)
-	if !d.isBusy() || !d.isCopyQueued { // a queue would otherwise get copies in proportion to its delay
-		interval = min(interval, max(spacing, c.config.ProbeInterval))
+	if d.isBusy() && d.isCopyQueued { // a queue gets copies in proportion to its delay over this interval
+		spacing = max(spacing, c.config.MaxProbeInterval/2)
 	}
+	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
 	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
 	}
