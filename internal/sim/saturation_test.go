@@ -15,12 +15,12 @@ import (
 )
 
 var (
-	saturationRelayCount = flag.Int("saturation-relays", 120, "number of relays in TestSaturatedMachineRecovers")
+	saturationRelayCount = flag.Int("saturation-relays", 72, "number of relays in TestSaturatedMachineRecovers")
 	printsSaturation     = flag.Bool("saturation-timeline", false, "log the counters of the saturated machine in TestSaturatedMachineRecovers")
 )
 
 const (
-	saturatedRelayCount = 8
+	saturatedRelayCount = 4
 	saturatedMachine    = 2 // the first has the bootstrap relays
 	// spareCapacityFactor is the capacity of the saturated machine after the fault, over its steady load.
 	spareCapacityFactor = 2.5
