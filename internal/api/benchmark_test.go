@@ -94,10 +94,12 @@ func (s *nullShard) Authenticate(handle string, _ message.TokenHash) (session me
 	return session, nil
 }
 
-func (s *nullShard) Watch(session message.Session, notify func()) (func(), error) {
-	s.accounts[session.Account].notify = notify
-	return func() {}, nil
+func (s *nullShard) Watch(session message.Session, watcher message.Watcher) error {
+	s.accounts[session.Account].notify = watcher.NotifyOfEvents
+	return nil
 }
+
+func (*nullShard) Unwatch(message.Session, message.Watcher) {}
 
 func (s *nullShard) Submit(_ clock.Instant, session message.Session, _ *message.Submission, done func(message.Saved, error)) {
 	done(message.Saved{Epoch: 1, Deadline: s.now}, nil)

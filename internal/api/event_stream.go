@@ -262,7 +262,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		if err == nil && existing == nil && len(f.subscriptions) >= client.MaxSubscriptions {
 			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", client.MaxSubscriptions)
 		}
-		f.endLocked(existing)
+		f.endLocked(service, existing)
 		switch {
 		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
@@ -274,7 +274,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 	case existing == nil:
 		return false
 	case command.Operation == client.OperationUnsubscribe:
-		f.endLocked(existing)
+		f.endLocked(service, existing)
 	default:
 		if err := acknowledgeLazily(now, service, existing.session, command.Cursor); err != nil {
 			existing.failure = err

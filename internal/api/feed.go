@@ -52,17 +52,20 @@ func (f typeFilter) acceptsType(eventType message.EventType) bool {
 
 // subscription is one account's position in a feed.
 type subscription struct {
-	handle      string
-	session     message.Session
-	cursor      message.Cursor
-	cancelWatch func()
-	failure     error // ends the subscription when the feed reports it
-	isQueued    bool
-	isEnded     bool
+	owner    *feed
+	handle   string
+	session  message.Session
+	cursor   message.Cursor
+	failure  error // ends the subscription when the feed reports it
+	isQueued bool
+	isEnded  bool
 	// omittedCount counts the events filtered out since the client last got a cursor.
 	// Only the goroutine that encodes events accesses it.
 	omittedCount int
 }
+
+// NotifyOfEvents implements message.Watcher.
+func (s *subscription) NotifyOfEvents() { s.owner.enqueueLocked(s) }
 
 // eventRun is a subscription's share of a batch: a range of the page, or its failure.
 type eventRun struct {
@@ -128,9 +131,9 @@ func (f *feed) subscribe(account caller, after message.Cursor) {
 
 // subscribeLocked starts a subscription, which replaces any other of that handle.
 func (f *feed) subscribeLocked(service message.Service, handle string, session message.Session, after message.Cursor) {
-	f.endLocked(f.subscriptions[handle])
-	added := &subscription{handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
-	added.cancelWatch, added.failure = service.Watch(session, func() { f.enqueueLocked(added) })
+	f.endLocked(service, f.subscriptions[handle])
+	added := &subscription{owner: f, handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
+	added.failure = service.Watch(session, added)
 	f.subscriptions[added.handle] = added
 	f.enqueueLocked(added)
 }
@@ -150,15 +153,13 @@ func (f *feed) enqueueFailureLocked(handle string, failure error) {
 	f.enqueueLocked(&subscription{handle: strings.Clone(handle), failure: failure})
 }
 
-func (f *feed) endLocked(source *subscription) {
+func (f *feed) endLocked(service message.Service, source *subscription) {
 	if source == nil || f.subscriptions[source.handle] != source {
 		return
 	}
 	source.isEnded = true
 	delete(f.subscriptions, source.handle)
-	if source.cancelWatch != nil {
-		source.cancelWatch()
-	}
+	service.Unwatch(source.session, source)
 }
 
 // readBatch fills batch with at most limit events.
@@ -191,6 +192,7 @@ func (f *feed) countFreeEvents() int {
 
 func (f *feed) fillBatchLocked(service message.Service) {
 	f.isLarge = len(f.subscriptions) >= manySubscriptions
+	f.queue.SetBaseCap(min(f.queue.Cap(), maxBatchSize)) // or it would shrink and grow in every batch
 	for count := range max(f.limit, maxBatchSize) {
 		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {
 			break
@@ -259,21 +261,21 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 	}
 	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
 	if source.failure != nil {
-		f.endLocked(source)
+		f.endLocked(service, source)
 	}
 }
 
 // close ends every subscription, a bounded number per hold of the mutex.
 func (f *feed) close() {
 	for hasMore := true; hasMore; {
-		f.shard.Query(func(message.Service) {
+		f.shard.Query(func(service message.Service) {
 			remainingCount := 4 * maxBatchSize
 			for _, source := range f.subscriptions {
 				if remainingCount == 0 {
 					break
 				}
 				remainingCount--
-				f.endLocked(source)
+				f.endLocked(service, source)
 			}
 			hasMore = len(f.subscriptions) > 0
 		})

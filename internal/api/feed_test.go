@@ -19,7 +19,7 @@ func (s *diskShard) Query(work func(message.Service)) { work(s) }
 
 func (*diskShard) PrefetchSessions([]*message.Session) {}
 
-func (s *diskShard) Watch(message.Session, func()) (cancel func(), err error) { return nil, nil }
+func (s *diskShard) Watch(message.Session, message.Watcher) error { return nil }
 
 func (s *diskShard) ReadEvents(session message.Session, after message.Cursor, _ int, page *message.Page) (message.Cursor, error) {
 	switch index := session.Account[0]; {

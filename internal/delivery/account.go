@@ -25,16 +25,21 @@ type account struct {
 	keys                 []*identity.PrivateKey // one per public key that the account has had
 	initialTokens        []message.TokenHash
 	state                *accountState // nil until the account is first used
+
+	// These back the usual keys and initialTokens, which saves two objects and their cache misses.
+	inlineKeys   [1]*identity.PrivateKey
+	inlineTokens [1]message.TokenHash
 }
 
 type accountState struct {
 	// checkedToken is the valid token that was last checked, or zero. It saves two cache misses a call.
 	checkedToken message.TokenHash
 
-	counter  uint64 // of the latest sequence number
-	mailbox  mailbox.Mailbox
-	watchers []*watcher
-	location location
+	counter        uint64 // of the latest sequence number
+	mailbox        mailbox.Mailbox
+	watchers       []message.Watcher
+	inlineWatchers [1]message.Watcher
+	location       location
 
 	tokens     []record.Token
 	blocked    []identity.AccountID // sorted
@@ -78,6 +83,7 @@ func (t *accountTable) getOrCreate(id identity.AccountID) *account {
 	found := t.byID[id]
 	if found == nil {
 		found = &account{id: id, index: uint32(len(t.all))}
+		found.initialTokens = found.inlineTokens[:0]
 		t.byID[id], t.all = found, append(t.all, found)
 	}
 	return found
@@ -100,6 +106,7 @@ func (a *account) findKey(public identity.PublicKey) *identity.PrivateKey {
 func (a *account) getState() *accountState {
 	if a.state == nil {
 		a.state = &accountState{settingsPosition: noPosition}
+		a.state.watchers = a.state.inlineWatchers[:0]
 	}
 	return a.state
 }

@@ -139,7 +139,7 @@ func newDirectLoad(b *testing.B, accountsPerRelay int) *directLoad {
 			session := message.Session{Account: hosted.ID, Token: message.HashToken(handle)}
 			relay.AddAccount(1, hosted, []message.TokenHash{session.Token})
 			relay.sessions, relay.handles = append(relay.sessions, session), append(relay.handles, handle)
-			_, err := relay.Watch(session, func() { relay.unread = append(relay.unread, number) })
+			err := relay.Watch(session, &funcWatcher{func() { relay.unread = append(relay.unread, number) }})
 			expectEqual(b, "error of Watch", err, nil)
 		}
 	}

@@ -22,27 +22,28 @@ type eventReader struct {
 	settings *settings
 }
 
-type watcher struct{ notify func() }
-
 func (a *account) notifyWatchers() {
 	if a.state != nil {
-		for _, watching := range a.state.watchers {
-			watching.notify()
+		for _, watcher := range a.state.watchers {
+			watcher.NotifyOfEvents()
 		}
 	}
 }
 
 // Watch implements message.Service.
-func (r *eventReader) Watch(session message.Session, notify func()) (cancel func(), err error) {
+func (r *eventReader) Watch(session message.Session, watcher message.Watcher) error {
 	owner, err := r.sessions.checkSession(session)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		owner.state.watchers = append(owner.state.watchers, watcher)
 	}
-	state, added := owner.state, &watcher{notify}
-	state.watchers = append(state.watchers, added)
-	return func() {
-		state.watchers = slices.DeleteFunc(state.watchers, func(watching *watcher) bool { return watching == added })
-	}, nil
+	return err
+}
+
+// Unwatch implements message.Service.
+func (r *eventReader) Unwatch(session message.Session, watcher message.Watcher) {
+	if owner := r.sessions.accounts.byID[session.Account]; owner != nil && owner.state != nil {
+		owner.state.watchers = slices.DeleteFunc(owner.state.watchers, func(other message.Watcher) bool { return other == watcher })
+	}
 }
 
 func newMailboxEntry(event *record.Event, position store.Position, size int, pair dedup.Slot) mailbox.Entry {

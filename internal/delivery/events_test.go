@@ -59,22 +59,25 @@ func TestTokenOpensOneAccountUntilItIsRevoked(t *testing.T) {
 	expectCode(t, err, message.CodeUnauthorized)
 
 	notificationCount := 0
-	_, err = home.engine.Watch(session, func() { notificationCount++ })
-	w.check(err)
+	w.check(home.engine.Watch(session, &funcWatcher{func() { notificationCount++ }}))
 	w.check(w.await(func(done func(error)) { home.engine.RevokeToken(w.now, session.Account, session.Token, done) }))
 	expectEqual(t, "notifications", notificationCount, 1)
 	home.restart() // supplies the initial token again
 	expectCode(t, owner.send(owner, "a").err, message.CodeUnauthorized)
 }
 
+type funcWatcher struct{ notify func() }
+
+func (w *funcWatcher) NotifyOfEvents() { w.notify() }
+
 func TestWatcherIsNotifiedOncePerCommitUntilCancelled(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	notificationCount := 0
-	cancel, err := recipient.home.engine.Watch(recipient.session, func() { notificationCount++ })
-	w.check(err)
+	watcher := &funcWatcher{func() { notificationCount++ }}
+	w.check(recipient.home.engine.Watch(recipient.session, watcher))
 	sender.sendNumbered(recipient, "m", 10)
 	w.runFor(time.Second)
-	cancel()
+	recipient.home.engine.Unwatch(recipient.session, watcher)
 	sender.send(recipient, "later")
 	w.runFor(time.Second)
 	expectEqual(t, "notifications", notificationCount, 1)

@@ -159,7 +159,10 @@ func (t *accountTable) restoreHome(owner *account, replayed *record.Record) {
 
 func (t *accountTable) setKeys(owner *account, keys []*identity.PrivateKey) {
 	t.hostedCount += min(1, len(keys)) - min(1, len(owner.keys))
-	owner.keys = keys[max(0, len(keys)-record.MaxKeys):]
+	owner.keys = append(owner.inlineKeys[:0], keys[max(0, len(keys)-record.MaxKeys):]...)
+	if len(owner.keys) != len(owner.inlineKeys) {
+		clear(owner.inlineKeys[:]) // so that no dropped key stays in memory
+	}
 }
 
 // lacksKeys reports whether the log has data of an active account whose keys are nowhere on this relay.

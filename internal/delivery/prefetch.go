@@ -147,10 +147,7 @@ func (p *prefetcher) prefetchOwners(prefetchMore func(*account)) {
 	}
 }
 
-func prefetchTokens(owner *account) {
-	prefetch.Slice(owner.initialTokens)
-	prefetch.Slice(owner.state.tokens)
-}
+func prefetchTokens(owner *account) { prefetch.Slice(owner.state.tokens) }
 
 func (p *prefetcher) prefetchMessageKeys() {
 	for _, key := range p.keys {
@@ -203,7 +200,7 @@ func (p *prefetcher) prefetchPublications(publications *deque.Deque[publication]
 			p.conversations = append(p.conversations, published.conversation)
 		}
 	}
-	p.prefetchOwners(func(owner *account) { prefetch.Slice(owner.state.watchers) })
+	p.prefetchOwners(func(*account) {})
 	for _, c := range p.conversations {
 		prefetch.Object(c.destination)
 	}

@@ -12,6 +12,10 @@ type Session struct {
 	Token   TokenHash
 }
 
+// Watcher is told of an account's events. It must be comparable. It is no closure, because a large relay has
+// one for each account, and the garbage collector pays for every object.
+type Watcher interface{ NotifyOfEvents() }
+
 // Service is what a relay does for its accounts' clients.
 //
 // It is not safe for concurrent use: the driver serialises calls with all other input of the
@@ -38,8 +42,10 @@ type Service interface {
 	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
 	// to continue from. It appends fewer than limit only if no more events are visible, or it sets page.Load.
 	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)
-	// Watch calls notify whenever the account has new visible events or the session ends.
-	Watch(session Session, notify func()) (cancel func(), err error)
+	// Watch notifies watcher whenever the account has new visible events or the session ends.
+	Watch(session Session, watcher Watcher) error
+	// Unwatch undoes Watch, if that succeeded. The session may have ended.
+	Unwatch(session Session, watcher Watcher)
 	// Acknowledge records that the session's token has processed every event up to cursor.
 	Acknowledge(now clock.Instant, session Session, cursor Cursor, done func(error))
 	// AcknowledgeLazily is Acknowledge without a commit of its own. It is durable within about a second.

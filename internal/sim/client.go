@@ -70,11 +70,14 @@ func (c *client) scheduleInput(delay time.Duration, action func(now clock.Instan
 	})
 }
 
+// NotifyOfEvents implements message.Watcher.
+func (c *client) NotifyOfEvents() { c.scheduleRead() }
+
 func (c *client) openSession(now clock.Instant) {
 	service, handle := c.relay.node.Delivery, c.relay.world.plan.Workload.Handles[c.account]
 	session, err := service.Authenticate(handle, message.HashToken(handle))
 	if err == nil {
-		_, err = service.Watch(session, c.scheduleRead)
+		err = service.Watch(session, c)
 	}
 	if err != nil { // the account may be in no epoch that the relay holds yet
 		c.scheduleInput(pollInterval, c.openSession)

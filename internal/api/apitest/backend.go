@@ -25,7 +25,7 @@ type account struct {
 	acknowledged int
 	loadedCount  int // see Backend.LoadEvent
 	isRevoked    bool
-	watchers     map[*func()]bool
+	watchers     map[message.Watcher]bool
 	savedByKey   map[string]message.Saved
 }
 
@@ -95,7 +95,7 @@ func (b *Backend) getAccount(handle string) *account {
 		b.accounts = map[identity.AccountID]*account{}
 	}
 	if b.accounts[id] == nil {
-		b.accounts[id] = &account{handle: strings.Clone(handle), watchers: map[*func()]bool{}, savedByKey: map[string]message.Saved{}}
+		b.accounts[id] = &account{handle: strings.Clone(handle), watchers: map[message.Watcher]bool{}, savedByKey: map[string]message.Saved{}}
 	}
 	return b.accounts[id]
 }
@@ -145,8 +145,8 @@ func (a *account) appendEvent(event message.Event) {
 }
 
 func (a *account) notifyWatchers() {
-	for notify := range a.watchers {
-		(*notify)()
+	for watcher := range a.watchers {
+		watcher.NotifyOfEvents()
 	}
 }
 
@@ -227,10 +227,13 @@ func (s service) ReadEvents(session message.Session, after message.Cursor, limit
 	return message.Cursor(strconv.Itoa(end)), nil
 }
 
-func (s service) Watch(session message.Session, notify func()) (func(), error) {
-	watchers := s.backend.accounts[session.Account].watchers
-	watchers[&notify] = true
-	return func() { delete(watchers, &notify) }, nil
+func (s service) Watch(session message.Session, watcher message.Watcher) error {
+	s.backend.accounts[session.Account].watchers[watcher] = true
+	return nil
+}
+
+func (s service) Unwatch(session message.Session, watcher message.Watcher) {
+	delete(s.backend.accounts[session.Account].watchers, watcher)
 }
 
 func (s service) Acknowledge(_ clock.Instant, session message.Session, cursor message.Cursor, done func(error)) {
