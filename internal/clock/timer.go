@@ -1,6 +1,7 @@
 package clock
 
-import "container/heap"
+// heapArity is high, because each level of a large heap costs two cache misses: its entries, and the Timer of the one that moves.
+const heapArity = 8
 
 // Timer is a position in a TimerHeap. The zero value is stopped. A running Timer must not be copied.
 type Timer struct {
@@ -12,7 +13,7 @@ func (t *Timer) IsRunning() bool { return t.slot != 0 }
 
 // TimerHeap orders the owners of timers by deadline. A stopped timer leaves no entry behind, and
 // so causes no wake-up. The zero value is empty.
-type TimerHeap[Owner any] struct{ entries timerEntries[Owner] }
+type TimerHeap[Owner any] struct{ entries []timerEntry[Owner] }
 
 // Len returns the number of running timers.
 func (h *TimerHeap[Owner]) Len() int { return len(h.entries) }
@@ -27,24 +28,27 @@ func (h *TimerHeap[Owner]) Deadline() Instant {
 
 // SetTimer starts or moves the timer of owner, or stops it if deadline is Never.
 func (h *TimerHeap[Owner]) SetTimer(timer *Timer, owner Owner, deadline Instant) {
-	if deadline == Never {
+	switch entry := (timerEntry[Owner]{deadline, timer, owner}); {
+	case deadline == Never:
 		h.StopTimer(timer)
-		return
-	}
-	if !timer.IsRunning() { // heap.Push would allocate
-		h.entries = append(h.entries, timerEntry[Owner]{Never, timer, owner})
-		timer.slot = int32(len(h.entries))
-	}
-	if index := int(timer.slot - 1); h.entries[index].deadline != deadline {
-		h.entries[index].deadline = deadline
-		heap.Fix(&h.entries, index)
+	case !timer.IsRunning():
+		h.entries = append(h.entries, entry)
+		h.placeEntry(entry, len(h.entries)-1)
+	case h.entries[timer.slot-1].deadline != deadline:
+		h.placeEntry(entry, int(timer.slot-1))
 	}
 }
 
 // StopTimer stops timer if it is running.
 func (h *TimerHeap[Owner]) StopTimer(timer *Timer) {
-	if timer.IsRunning() {
-		heap.Remove(&h.entries, int(timer.slot-1))
+	if !timer.IsRunning() {
+		return
+	}
+	index, lastIndex := int(timer.slot-1), len(h.entries)-1
+	last := h.entries[lastIndex]
+	timer.slot, h.entries[lastIndex], h.entries = 0, timerEntry[Owner]{}, h.entries[:lastIndex]
+	if index < lastIndex {
+		h.placeEntry(last, index)
 	}
 }
 
@@ -61,22 +65,31 @@ type timerEntry[Owner any] struct {
 	owner    Owner
 }
 
-// timerEntries implements heap.Interface.
-type timerEntries[Owner any] []timerEntry[Owner]
-
-func (e timerEntries[Owner]) Len() int           { return len(e) }
-func (e timerEntries[Owner]) Less(i, j int) bool { return e[i].deadline < e[j].deadline }
-
-func (e timerEntries[Owner]) Swap(i, j int) {
-	e[i], e[j] = e[j], e[i]
-	e[i].timer.slot, e[j].timer.slot = int32(i+1), int32(j+1)
+// placeEntry overwrites the entry at index with placed, and restores the heap order.
+func (h *TimerHeap[Owner]) placeEntry(placed timerEntry[Owner], index int) {
+	for index > 0 && placed.deadline < h.entries[(index-1)/heapArity].deadline {
+		parent := (index - 1) / heapArity
+		h.storeEntry(h.entries[parent], index)
+		index = parent
+	}
+	for child := h.findEarliestChild(index); child >= 0 && h.entries[child].deadline < placed.deadline; child = h.findEarliestChild(index) {
+		h.storeEntry(h.entries[child], index)
+		index = child
+	}
+	h.storeEntry(placed, index)
 }
 
-func (e *timerEntries[Owner]) Push(any) { panic("clock: entries are added by SetTimer") }
+// findEarliestChild returns -1 if the entry at index is a leaf.
+func (h *TimerHeap[Owner]) findEarliestChild(index int) int {
+	earliest, deadline := -1, Never
+	for child := heapArity*index + 1; child < min(heapArity*(index+1)+1, len(h.entries)); child++ {
+		if h.entries[child].deadline < deadline {
+			earliest, deadline = child, h.entries[child].deadline
+		}
+	}
+	return earliest
+}
 
-func (e *timerEntries[Owner]) Pop() any {
-	last := len(*e) - 1
-	(*e)[last].timer.slot = 0
-	(*e)[last], *e = timerEntry[Owner]{}, (*e)[:last]
-	return nil
+func (h *TimerHeap[Owner]) storeEntry(stored timerEntry[Owner], index int) {
+	h.entries[index], stored.timer.slot = stored, int32(index+1)
 }
