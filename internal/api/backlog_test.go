@@ -21,6 +21,8 @@ type slowBackend struct{ apitest.Backend }
 
 func (b *slowBackend) GetShard(int) api.Shard { return b }
 
+func (b *slowBackend) DoInBatch(work func(clock.Instant, message.Service)) { b.Do(work) }
+
 func (b *slowBackend) Do(work func(clock.Instant, message.Service)) {
 	time.Sleep(time.Second)
 	b.Backend.Do(work)

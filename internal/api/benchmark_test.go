@@ -86,6 +86,8 @@ func (s *nullShard) Do(work func(clock.Instant, message.Service)) {
 	work(1, s)
 }
 
+func (s *nullShard) DoInBatch(work func(clock.Instant, message.Service)) { s.Do(work) }
+
 func (s *nullShard) Authenticate(handle string, _ message.TokenHash) (session message.Session, _ error) {
 	copy(session.Account[:], handle)
 	if s.accounts[session.Account] == nil {

@@ -24,10 +24,13 @@ type Executor interface {
 	Do(work func(now clock.Instant, service message.Service))
 }
 
-// Shard is the part of a relay that hosts a subset of its accounts under one mutex. Both methods
+// Shard is the part of a relay that hosts a subset of its accounts under one mutex. Its methods
 // return after work has.
 type Shard interface {
 	Executor
+	// DoInBatch is Do, but waits for the shard's next batch if there is one. Its packets and log writes
+	// would wait for that anyway. One goroutine at a time may call it.
+	DoInBatch(work func(now clock.Instant, service message.Service))
 	// Query is Do for work that causes no packet and no log write.
 	Query(work func(service message.Service))
 }
@@ -62,6 +65,7 @@ type shardQueue struct {
 	// Owned by the goroutine that runs tasks.
 	taken       []task
 	submissions []message.SubmissionFrom // of taken
+	hasBacklog  bool                     // the latest step ended at maxCallsPerStep
 }
 
 // Do implements Executor. It returns before work has run.
@@ -84,7 +88,11 @@ func (q *shardQueue) pushTask(added task) {
 func (q *shardQueue) runTasks() {
 	runBatch := q.runBatchLocked
 	for q.waitForTask() {
-		q.shard.Do(runBatch)
+		if q.hasBacklog {
+			q.shard.Do(runBatch)
+		} else {
+			q.shard.DoInBatch(runBatch)
+		}
 	}
 }
 
@@ -109,7 +117,8 @@ func (q *shardQueue) waitForTask() bool {
 func (q *shardQueue) runBatchLocked(now clock.Instant, service message.Service) {
 	for callCount := 0; callCount < maxCallsPerStep; {
 		q.takeTasks()
-		if len(q.taken) == 0 {
+		q.hasBacklog = len(q.taken) > 0
+		if !q.hasBacklog {
 			return
 		}
 		service.PrefetchSubmissions(q.submissions)

@@ -103,6 +103,8 @@ func (b delayedBackend) GetShard(index int) api.Shard {
 	return b.Shards[index]
 }
 
+func (s delayedShard) DoInBatch(work func(clock.Instant, message.Service)) { s.Do(work) }
+
 func (s delayedShard) Do(work func(clock.Instant, message.Service)) {
 	time.Sleep(time.Second)
 	s.Shard.Do(work)

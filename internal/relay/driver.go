@@ -53,6 +53,11 @@ type driver struct {
 	batcher      batcher
 	hasDatagram  bool // in this step
 
+	// See runInBatch. defersInput changes under the mutex.
+	defersInput       atomic.Bool
+	deferredInput     func(now clock.Instant)
+	deferredInputDone chan struct{} // has room for one signal
+
 	stepDurations *counter.Histogram
 	busyTime      time.Duration
 	inboxDrops    *counter.Counter
@@ -86,6 +91,45 @@ func (d *driver) run(input func(now clock.Instant)) {
 	defer d.mutex.Unlock()
 	d.batcher.followsPeer = false
 	d.runStep(input)
+}
+
+// runInBatch is run, but a shard that batches beside others calls input at the start of its next batch.
+// That saves a step for each burst of a client, and the batch finds what input has touched in its own
+// core's cache. A single shard gets the same by sleeping between batches.
+func (d *driver) runInBatch(input func(now clock.Instant)) {
+	if d.deferInput(input) {
+		<-d.deferredInputDone
+	} else {
+		d.run(input)
+	}
+}
+
+func (d *driver) deferInput(input func(now clock.Instant)) (isDeferred bool) {
+	if !d.defersInput.Load() { // so that other relays take the mutex only once
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.defersInput.Load() {
+		d.deferredInput = input
+	}
+	return d.deferredInput != nil
+}
+
+// runDeferredInput ends a call of runInBatch, if one waits.
+func (d *driver) runDeferredInput(now clock.Instant) {
+	if input := d.deferredInput; input != nil {
+		d.deferredInput = nil
+		input(now)
+		d.batcher.recordStep()
+		d.deferredInputDone <- struct{}{}
+	}
+}
+
+// stop makes the driver ignore its timer and completions.
+func (d *driver) stop() {
+	d.stopped = true
+	d.defersInput.Store(false)
 }
 
 // post is run for completions of background work, which are dropped once the relay has stopped.
@@ -163,6 +207,7 @@ func (d *driver) updateCatchUp(now clock.Instant, hasBacklog bool) (isCatchingUp
 }
 
 func (d *driver) advance(now clock.Instant) {
+	d.runDeferredInput(now)
 	if d.stopped {
 		return
 	}
@@ -174,7 +219,7 @@ func (d *driver) advance(now clock.Instant) {
 	d.node.Advance(now)
 	d.output.flush()
 	if err := d.node.Err(); err != nil {
-		d.stopped = true
+		d.stop()
 		d.fail(err)
 		return
 	}
@@ -188,6 +233,7 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	if d.hasSiblings {
 		d.inbox.setPolled(d.batcher.active)
+		d.defersInput.Store(d.batcher.active)
 	}
 	d.setDeadline(deadline)
 	d.lease.extend(now, deadline, d.node)

@@ -40,7 +40,7 @@ type knownEndpoints struct {
 func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
-	s.hasSocketBacklog, s.inbox = &r.hasSocketBacklog, newInbox()
+	s.hasSocketBacklog, s.inbox, s.deferredInputDone = &r.hasSocketBacklog, newInbox(), make(chan struct{}, 1)
 	s.streams = tcpcarrier.New(r.running, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
 		s.post(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
 	})
@@ -133,8 +133,9 @@ func (s *shard) isRecovered() (isRecovered bool) {
 // close tells the shard's peers and releases its resources. It accepts a shard that failed to open.
 func (s *shard) close() {
 	s.mutex.Lock()
-	s.stopped = true
+	s.stop()
 	if s.node != nil {
+		s.runDeferredInput(s.beginStep())
 		s.output.isClosing = true
 		s.node.Transport.CloseAll(s.beginStep())
 		s.output.flush()

@@ -30,10 +30,17 @@ func (r *Relay) FindShards(handles []string, shardIndexes []int) {
 
 // Do implements api.Shard.
 func (s *shard) Do(work func(now clock.Instant, service message.Service)) {
-	s.run(func(now clock.Instant) {
-		s.node.DetectResume(now) // before the sends of the pause are admitted
-		work(now, s.node.Delivery)
-	})
+	s.run(func(now clock.Instant) { s.serveClients(now, work) })
+}
+
+// DoInBatch implements api.Shard.
+func (s *shard) DoInBatch(work func(now clock.Instant, service message.Service)) {
+	s.runInBatch(func(now clock.Instant) { s.serveClients(now, work) })
+}
+
+func (s *shard) serveClients(now clock.Instant, work func(now clock.Instant, service message.Service)) {
+	s.node.DetectResume(now) // before the sends of the pause are admitted
+	work(now, s.node.Delivery)
 }
 
 // GetPlacementVersion implements api.Backend.

@@ -250,3 +250,6 @@ func (s service) AcknowledgeLazily(now clock.Instant, session message.Session, c
 
 func (service) PrefetchSubmissions([]message.SubmissionFrom) {}
 func (service) PrefetchSessions([]*message.Session)          {}
+
+// DoInBatch implements api.Shard.
+func (b *Backend) DoInBatch(work func(clock.Instant, message.Service)) { b.Do(work) }
