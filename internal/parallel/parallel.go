@@ -1,4 +1,4 @@
-// Package parallel splits index ranges among goroutines.
+// Package parallel splits index ranges among goroutines, and reuses goroutines for short tasks.
 package parallel
 
 import (

@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/parallel"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
@@ -37,6 +38,7 @@ type driver struct {
 	fail             context.CancelCauseFunc // stops the relay
 	hasSocketBacklog *atomic.Bool            // the latest read did not empty the socket
 	inbox            *inbox
+	workers          *parallel.Spawner
 	lease            lease
 
 	mutex        sync.Mutex
@@ -163,13 +165,23 @@ func (d *driver) query(read func(*node.Node)) {
 
 func (d *driver) offload(work func(), done func(now clock.Instant)) {
 	d.processors.addJob(d.readClock(), d.batcher.active)
-	go func() {
-		work()
-		d.post(func(now clock.Instant) {
-			done(now)
-			d.processors.jobCount-- // after done, so that a job and its successor overlap
-		})
-	}()
+	d.workers.Start(&job{d, work, done})
+}
+
+// job is the arguments of a call of offload.
+type job struct {
+	driver *driver
+	work   func()
+	done   func(now clock.Instant)
+}
+
+// Run implements parallel.Task.
+func (j *job) Run() {
+	j.work()
+	j.driver.post(func(now clock.Instant) {
+		j.done(now)
+		j.driver.processors.jobCount-- // after done, so that a job and its successor overlap
+	})
 }
 
 func (d *driver) handleDatagram(now clock.Instant, source netip.AddrPort, payload []byte) {

@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/parallel"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/tcpcarrier"
 	"mosaiccommons.example/hypermesh/internal/transport"
@@ -41,6 +42,7 @@ func (r *Relay) newShard(index int) *shard {
 	s := &shard{index: index}
 	s.systemClock, s.fail, s.stopped = r.systemClock, r.fail, true
 	s.hasSocketBacklog, s.inbox, s.deferredInputDone = &r.hasSocketBacklog, newInbox(), make(chan struct{}, 1)
+	s.workers = parallel.NewSpawner(r.limits.Delivery.AgreementWorkers, r.running.Done())
 	s.streams = tcpcarrier.New(r.running, bulk.DialDatagrams, func(from netip.AddrPort, datagram []byte) {
 		s.post(func(now clock.Instant) { s.node.Transport.HandleStreamDatagram(now, from, datagram) })
 	})
