@@ -97,8 +97,13 @@ func (c *compactor) getCompactionSlack() int64 {
 	return min(c.limits.CompactionSlackBytes, c.log.GetCapacity()/8)
 }
 
-// checkCompaction ends a pass whose copies are committed, and starts one if more than half of the
-// log is dead. When the log is nearly full, a smaller gain is worth a pass.
+// getTargetSize returns the size of the log from which a pass is due. Each appended byte causes about
+// live / (size - live) bytes of copies, which also go to both replicas, but each start reads the whole log.
+// So up to three quarters of a small log may be dead, and half of a large one.
+func getTargetSize(live, slack int64) int64 { return 2*live + slack + 2*min(live, slack) }
+
+// checkCompaction ends a pass whose copies are committed, and starts one if the log has reached its
+// target size. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
 	if c.phase == phaseCommit && c.log.Committed() >= c.end {
 		c.log.Trim(now, c.mark)
@@ -110,7 +115,7 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
-	if live := c.estimateLiveBytes(); size < 2*live+slack {
+	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) {
 		hasRoom := c.log.HasRoom()
 		if hasRoom && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
