@@ -101,7 +101,7 @@ func TestSchedulingDelaysCauseFewFailovers(t *testing.T) {
 
 	owner.latencies = nil
 	owner.listMembers()[0].stop()
-	if c.RunFor(5 * time.Second); slices.Max(owner.latencies) > maxFailoverDelay+500*time.Millisecond {
+	if c.RunFor(5 * time.Second); slices.Max(owner.latencies) > 800*time.Millisecond {
 		t.Errorf("the slowest commit after a crash of the primary took %v", slices.Max(owner.latencies))
 	}
 }

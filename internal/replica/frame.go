@@ -132,12 +132,12 @@ func readRewindFrame(reader *wire.Reader) rewindFrame {
 	return rewindFrame{term(reader.Uint64()), readPosition(reader), reader.Bool(), readPosition(reader), reader.Uint64(), reader.Bool()}
 }
 
-// urgency says when a replica syncs and how it acknowledges.
+// urgency says when a replica syncs and how it acknowledges. An unreliable acknowledgement saves a packet.
 type urgency uint8
 
 const (
-	urgencyLazy   urgency = iota // sync within lazySyncDelay; reliable acknowledgement
-	urgencyCommit                // sync now; unreliable acknowledgement, which saves a packet
+	urgencyLazy   urgency = iota // sync within lazySyncInterval
+	urgencyCommit                // sync now
 	urgencyProbe                 // sync now; reliable acknowledgement, even if nothing is new
 )
 

@@ -141,10 +141,10 @@ func (h *heldLog) appendBatch(now clock.Instant, header appendHeader, batch stor
 	h.log.AppendBatch(batch)
 	syncAt := now
 	if header.urgency == urgencyLazy && h.log.End()-h.log.Synced() < lazySyncSize {
-		syncAt = now.Add(lazySyncDelay - time.Second).RoundUp(time.Second)
+		syncAt = now.Add(lazySyncInterval)
 	}
 	h.log.ScheduleSync(syncAt)
-	if header.urgency != urgencyCommit {
+	if header.urgency == urgencyProbe {
 		h.reliableEnd = h.log.End()
 	}
 	h.isProbed = h.isProbed || header.urgency == urgencyProbe && h.acknowledged == h.log.End()

@@ -81,7 +81,7 @@ func (o *owner) getLinkBacklogLimit(now clock.Instant, r *remote) int {
 func (o *owner) getExpectedLag(r *remote, isUrgent bool) time.Duration {
 	lag := backlogDelay/2 + r.minRoundTrip + o.getOverloadMargin()
 	if !isUrgent {
-		lag += lazyFlushInterval + lazySyncDelay
+		lag += lazySyncInterval
 	}
 	return lag
 }

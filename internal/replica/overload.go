@@ -36,8 +36,11 @@ func (o *owner) hasTimedOut(now, start clock.Instant, timeout time.Duration) boo
 }
 
 const (
-	maxFailoverDelay    = time.Second
-	failoverDelayMemory = 30 * time.Second
+	// maxFailoverDelay keeps the stall of a real failure under a second. An overloaded owner, which cannot
+	// judge its members, waits for up to maxOverloadedFailoverDelay.
+	maxFailoverDelay           = 400 * time.Millisecond
+	maxOverloadedFailoverDelay = time.Second
+	failoverDelayMemory        = 30 * time.Second
 )
 
 // failoverDelay is how long a member must be late or silent before it counts as failed, beyond the usual
@@ -55,9 +58,17 @@ func (d *failoverDelay) getDuration(now clock.Instant) time.Duration {
 	return d.duration
 }
 
+func (o *owner) getFailoverDelay(now clock.Instant) time.Duration {
+	if o.isOverloaded(now) {
+		return o.failoverDelay.getDuration(now)
+	}
+	return min(o.failoverDelay.getDuration(now), maxFailoverDelay)
+}
+
 // recordFalseAlarm ignores a lateness that justified a failover.
 func (d *failoverDelay) recordFalseAlarm(now clock.Instant, lateness time.Duration) {
-	if duration := min(2*lateness, maxFailoverDelay); lateness < 2*maxFailoverDelay && 2*duration >= d.getDuration(now) {
+	duration := min(2*lateness, maxOverloadedFailoverDelay)
+	if lateness < 2*maxOverloadedFailoverDelay && 2*duration >= d.getDuration(now) {
 		d.duration, d.expiresAt = max(duration, d.getDuration(now)), now.Add(failoverDelayMemory)
 	}
 }

@@ -130,7 +130,7 @@ func (o *owner) advance(now clock.Instant) {
 func (o *owner) review(now clock.Instant) {
 	o.reviewAt = clock.Never
 	for _, r := range o.remotes {
-		if r.silentSince != 0 && o.hasPassed(now, r.silentSince.Add(o.failoverDelay.getDuration(now))) {
+		if r.silentSince != 0 && o.hasPassed(now, r.silentSince.Add(o.getFailoverDelay(now))) {
 			r.isSilent = true
 		}
 	}

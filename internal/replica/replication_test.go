@@ -49,7 +49,7 @@ func TestLazyRecordsReachEveryReplica(t *testing.T) {
 	owner.appendRecord(false)
 	c.waitUntil("the record is committed", lazyFlushInterval+100*time.Millisecond, func() bool { return len(owner.pending) == 0 })
 	follower := owner.listMembers()[1].findCopy(owner)
-	c.waitUntil("the second replica has synced it", lazyFlushInterval+lazySyncDelay, func() bool { return follower.log.Synced() == owner.getLog().End() })
+	c.waitUntil("the second replica has synced it", lazySyncInterval, func() bool { return follower.log.Synced() == owner.getLog().End() })
 }
 
 func TestCommitsContinueWhenReplicasFail(t *testing.T) {
@@ -264,4 +264,38 @@ func TestAbandonedLogExpiresOnlyWhenItsRoomIsNeeded(t *testing.T) {
 			t.Fatalf("after %v: deleted %t, newcomer ready %t", newcomerDelay, isDeleted, c.nodes[2].isRecovered)
 		}
 	}
+}
+
+func TestSecondReplicaCostsOneExchangeAnInterval(t *testing.T) {
+	const intervalCount = 20
+	c := startCluster(t, 3)
+	c.RunFor(time.Minute)
+	owner, datagramCount := c.nodes[0], 0
+	second := owner.listMembers()[1]
+	c.Filter = func(from *simnet.Host, to netip.AddrPort, _ []byte) bool {
+		if from == owner.Host && to == second.Endpoint || from == second.Host && to == owner.Endpoint {
+			datagramCount++
+		}
+		return true
+	}
+	owner.maxRecordSize, owner.writeInterval = 20, 500*time.Millisecond
+	if c.RunFor(intervalCount * lazySyncInterval); datagramCount > 2*intervalCount+5 {
+		t.Errorf("%d intervals took %d datagrams, expected 2 each", intervalCount, datagramCount)
+	}
+}
+
+func TestLostAcknowledgementOfTheSecondReplicaIsRepeated(t *testing.T) {
+	c := startCluster(t, 3)
+	owner := c.nodes[0]
+	second := owner.listMembers()[1]
+	owner.commitRecords(1)
+	c.waitUntil("the second replica has the record", lazySyncInterval+time.Second, func() bool { return second.findCopy(owner).log.End() == owner.getLog().End() })
+	c.Cut(second.Host, owner.Host)
+	c.RunFor(50 * time.Millisecond)
+	c.Heal()
+	isAcknowledged := func() bool { return owner.replicator.owner.getAcknowledged(second.ID) == owner.getLog().End() }
+	if isAcknowledged() {
+		t.Fatal("the acknowledgement was not lost")
+	}
+	c.waitUntil("the owner knows that", lazySyncInterval+time.Second, isAcknowledged)
 }

@@ -16,8 +16,9 @@ type stream struct {
 	acknowledged, requested, sent store.Position
 	catchUpEnd                    store.Position // a recent required end; it stays once the member has reached it
 	suffixStart                   store.Position // zero if the copy is whole
-	lazyEnd                       store.Position // what is due to be sent even in a small batch
-	lazyAt                        clock.Instant  // when lazyEnd next moves; zero if it is at the end
+	lazyEnd                       store.Position // what is due to be synced by a member that commits do not wait for
+	lazyAt                        clock.Instant  // when lazyEnd next moves; zero if all is acknowledged
+	pacedUntil                    clock.Instant  // see sendPaced
 
 	// A trim reaches the member only after it has acknowledged trimGuard, so that its copy always
 	// includes the records that replace the dead ones.
@@ -105,13 +106,14 @@ func (o *owner) advanceStreams(now clock.Instant) {
 	o.applyTrim()
 	primary := o.findRemoteByID(o.membership.primary)
 	if primary != nil && primary.stream.id != 0 {
-		o.advanceStream(now, primary, true)
+		o.advanceStream(now, primary, modeUrgent)
 	}
-	needsFailover := !o.isPrimaryResponsive() || primary.stream.acknowledged < o.getRequiredEnd()
+	// The others catch up as soon as the primary is late, so that a failover finds them ready, or known to have failed.
+	mayFailOver := !o.isPrimaryResponsive() || primary.stream.probedAt != 0 || primary.stream.acknowledged < o.getRequiredEnd()
 	for _, r := range o.remotes {
 		if r != primary && r.stream.id != 0 {
 			isNext := r.id == o.placement.preferredPrimary || o.saving != nil && r.id == o.saving.membership.primary
-			o.advanceStream(now, r, needsFailover || isNext || !r.isCaughtUp())
+			o.advanceStream(now, r, o.chooseMode(r, mayFailOver || isNext))
 		}
 	}
 }
@@ -165,7 +167,7 @@ func (o *owner) applyTrim() {
 	}
 }
 
-func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
+func (o *owner) advanceStream(now clock.Instant, r *remote, mode streamMode) {
 	s := &r.stream
 	if s.sent < o.log.Start() {
 		o.failRemote(now, r)
@@ -175,33 +177,22 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, isUrgent bool) {
 		s.trim, s.stagedTrim, s.trimGuard = s.stagedTrim, o.log.Start(), o.committed
 	}
 	switch {
-	case isUrgent:
+	case mode == modeUrgent:
 		for s.requested < o.flushed && o.sendAppend(now, r, urgencyCommit, o.flushed) {
 			s.requested = s.sent
 		}
-	case s.sent < o.flushed:
+	case mode == modePaced:
+		o.sendPaced(now, r)
+	case s.acknowledged < o.flushed:
 		o.sendLazily(now, r)
+	default:
+		s.lazyAt = 0
 	}
 	if int64(s.trim-s.sentTrim) >= o.Limits.MinSegmentBytes {
 		o.sendAppend(now, r, urgencyLazy, s.sent)
 	}
-	o.checkProgress(now, r, isUrgent)
-	o.checkLag(now, r, isUrgent)
-}
-
-func (o *owner) sendLazily(now clock.Instant, r *remote) {
-	s := &r.stream
-	if s.lazyAt == 0 {
-		s.lazyAt = now.RoundUp(lazyFlushInterval)
-	}
-	if now >= s.lazyAt || o.flushed-s.sent >= lazyBatchSize {
-		s.lazyEnd, s.lazyAt = o.flushed, 0
-	} else {
-		o.streamAt = min(o.streamAt, s.lazyAt)
-	}
-	for isSent := true; isSent && s.sent < s.lazyEnd; {
-		isSent = o.sendAppend(now, r, urgencyLazy, s.lazyEnd)
-	}
+	o.checkProgress(now, r, mode == modeUrgent)
+	o.checkLag(now, r, mode != modeLazy)
 }
 
 // sendAppend sends r the next batch of records before end, which may be empty. It returns false if
@@ -248,7 +239,7 @@ func (o *owner) checkProgress(now clock.Instant, r *remote, isUrgent bool) {
 		s.probedAt = now
 		o.counters.probes.Increment()
 	}
-	switch overdueAt := s.probedAt.Add(o.failoverDelay.getDuration(now)); {
+	switch overdueAt := s.probedAt.Add(o.getFailoverDelay(now)); {
 	case s.probedAt == 0 && now < probeAt:
 		o.streamAt = min(o.streamAt, probeAt)
 	case s.probedAt == 0: // sendAppend has scheduled another attempt

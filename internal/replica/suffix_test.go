@@ -213,3 +213,42 @@ func TestOverloadedOwnerKeepsItsReplicas(t *testing.T) {
 		t.Fatalf("%d recruitments and %d slow members, expected none", counters.recruitments.Value, counters.slowMembers.Value)
 	}
 }
+
+func TestReplacementOfTheSecondReplicaIsPaced(t *testing.T) {
+	const logSize = 4 << 20
+	c, owner, _ := startClusterWithWitnesses(t, 8)
+	owner.fillLog(logSize)
+	c.RunFor(10 * time.Second)
+	owner.maxRecordSize, owner.writeInterval = 300, 30*time.Millisecond
+	owner.listMembers()[1].stop()
+	counters := owner.replicator.counters
+	counters.recruitments.Value, counters.probes.Value = 0, 0
+	c.waitUntil("a replica is recruited", time.Minute, func() bool { return counters.recruitments.Value > 0 })
+	if copyTime, expected := c.waitUntilStable(), logSize*time.Second/minPacedRate; copyTime < expected*3/4 || copyTime > expected*3/2 {
+		t.Errorf("the copy took %v, expected about %v", copyTime, expected)
+	}
+	if counters.probes.Value+counters.slowMembers.Value > 0 {
+		t.Errorf("%d probes and %d slow members, expected none", counters.probes.Value, counters.slowMembers.Value)
+	}
+}
+
+// A false alarm has raised the failover delay, and the log commits 1 MB a second.
+func TestBusyLogSurvivesItsReplicasQuickly(t *testing.T) {
+	for stoppedCount, maxLatency := range map[int]time.Duration{1: 800 * time.Millisecond, 2: 2 * time.Second} {
+		c := newCluster(t, 1)
+		c.limits, c.Conditions.Latency = DefaultLimits(), 40*time.Millisecond
+		c.addNodes(12)
+		c.waitUntilStable()
+		owner := c.nodes[0]
+		owner.maxRecordSize, owner.writeInterval = 10_000, 5*time.Millisecond
+		c.RunFor(5 * time.Second)
+		owner.replicator.owner.failoverDelay.recordFalseAlarm(c.Now(), time.Second)
+		owner.latencies = nil
+		applyToNodes((*node).stop, owner.listMembers()[:stoppedCount])
+		c.RunFor(15 * time.Second)
+		t.Logf("without %d replicas, the slowest commit took %v", stoppedCount, slices.Max(owner.latencies))
+		if slices.Max(owner.latencies) > maxLatency || len(owner.pending) > 100 {
+			t.Errorf("expected at most %v, and %d records are pending", maxLatency, len(owner.pending))
+		}
+	}
+}

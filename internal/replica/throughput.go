@@ -33,6 +33,11 @@ func (m *throughputMeter) getBacklogLimit(now clock.Instant) store.Position {
 	return max(rotated.current, rotated.previous, minBacklogSize)
 }
 
+// getRate returns the bytes a second of the last whole window.
+func (m *throughputMeter) getRate(now clock.Instant) float64 {
+	return float64(m.rotateWindows(now).previous) / backlogDelay.Seconds()
+}
+
 func (m *throughputMeter) rotateWindows(now clock.Instant) throughputMeter {
 	switch {
 	case now < m.windowEnd:

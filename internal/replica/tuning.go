@@ -8,11 +8,11 @@ const (
 	maxMembers   = 5  // while replicas are being replaced
 	maxRemotes   = 16 // members, and former members that still hold a copy
 
-	// A record that is not urgent is synced within lazyFlushInterval. Records are sent to the other
-	// members on the next multiple of that. Those sync them within lazySyncDelay.
+	// A record that is not urgent is committed within lazyFlushInterval. The members other than the primary sync
+	// it within lazySyncInterval. That is below keepaliveInterval, so their links need no keepalive meanwhile.
 	lazyFlushInterval = time.Second
-	lazySyncDelay     = 4 * time.Second
-	// Either happens earlier once this many bytes have accumulated.
+	lazySyncInterval  = 5 * time.Second
+	// Records are committed and sent earlier once lazyBatchSize bytes have accumulated, and synced at lazySyncSize.
 	lazyBatchSize = 48 << 10
 	lazySyncSize  = 1 << 20
 
