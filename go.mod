@@ -10,6 +10,8 @@ require (
 	github.com/flynn/noise v1.1.0
 	github.com/gammazero/deque v1.2.6
 	github.com/getkin/kin-openapi v0.153.0
+	github.com/huin/goupnp v1.3.1
+	github.com/jackpal/go-nat-pmp v1.1.1
 	github.com/kballard/go-shellquote v0.0.0-20180428030007-95032a82bc51
 	github.com/klauspost/compress v1.20.5
 	github.com/prometheus/client_golang v1.25.0

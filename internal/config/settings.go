@@ -17,6 +17,8 @@ type Settings struct {
 	// Advertise is the host and port at which peers reach Listen. If it is empty, peers use the
 	// source address of this relay's datagrams.
 	Advertise string `json:"advertise,omitzero"`
+	// DisablePortMapping keeps a relay behind NAT from asking its router to forward a port.
+	DisablePortMapping bool `json:"disable_port_mapping,omitzero"`
 	// APIListen is the host and port of the HTTP API.
 	APIListen string `json:"api_listen"`
 	// Bootstrap, if not empty, replaces the network file's bootstrap endpoints.

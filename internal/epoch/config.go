@@ -71,7 +71,7 @@ func (l Limits) getSurveyLifetime() time.Duration {
 // Source is a peer that says it has a snapshot.
 type Source struct {
 	Relay    identity.RelayID
-	Endpoint netip.AddrPort
+	Endpoint netip.AddrPort // zero if only the link leads to the peer
 }
 
 // FetchRequest asks for the snapshot of a manifest. The Loader may retain it.

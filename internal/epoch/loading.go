@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const MaxBases = 4
 const (
 	maxSources    = 4
 	maxRetryDelay = time.Minute
+	// A tunnelled peer's upload also loads its gateway, so other peers get fallbackDelay to offer the snapshot.
+	fallbackDelay = 2 * time.Second
 	// failuresPerSecondOfDelay slows fetch retries gently: sources are often just busy for a while.
 	failuresPerSecondOfDelay = 30
 
@@ -52,6 +55,9 @@ func (m *Manager) startFetch(now clock.Instant) {
 	r := m.selectRecord(now, stageManifest)
 	if r == nil {
 		return
+	}
+	if len(r.sources) == 0 && r.fallbackAt != 0 && now >= r.fallbackAt {
+		r.sources, r.fallbackAt = []Source{r.fallback}, 0
 	}
 	request := FetchRequest{Manifest: &r.manifest.Manifest, Sources: r.sources, Bases: m.listBases(r)}
 	m.fetching, r.busy, r.sources = true, true, nil
@@ -92,10 +98,12 @@ func (m *Manager) listBases(target *record) []graph.Hash {
 
 func (m *Manager) addSource(now clock.Instant, r *record, peer link.Peer) {
 	info := m.config.Links.Info(peer)
+	source := Source{info.Relay, info.Server}
 	if !info.Server.IsValid() {
+		r.fallback, r.fallbackAt = source, cmp.Or(r.fallbackAt, now.Add(fallbackDelay))
+		r.retryAt, m.scheduleAt = min(r.retryAt, max(r.fallbackAt, now)), now
 		return
 	}
-	source := Source{info.Relay, info.Server}
 	if len(r.sources) < maxSources && !slices.Contains(r.sources, source) {
 		r.sources = append(r.sources, source)
 	}

@@ -44,8 +44,10 @@ type record struct {
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
 	busy         bool   // the Loader is working on it, or it awaits addsAt
 	supported    bool
-	sources      []Source // not tried yet
-	awaitsSource bool     // the last fetch failed for lack of sources, so a new source ends the retry delay
+	sources      []Source      // not tried yet
+	fallback     Source        // the latest tunnelled peer that has offered the snapshot
+	fallbackAt   clock.Instant // when it may be used; 0 if there is none
+	awaitsSource bool          // the last fetch failed for lack of sources, so a new source ends the retry delay
 	retryAt      clock.Instant
 	failureCount int
 	lastError    error

@@ -44,6 +44,7 @@ const (
 	ProtocolEpoch
 	ProtocolShortcut // holds links, and has no frames
 	ProtocolClock
+	ProtocolConnection
 	ProtocolLimit // one above the highest protocol
 )
 

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -14,12 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/smallfile"
-	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -32,11 +29,13 @@ const (
 // maintainEndpoints does the slow work that keeps the relay findable: it saves some peers' endpoints
 // for the next start, checks the receive buffer and has a peer dial back.
 func (r *Relay) maintainEndpoints(ctx context.Context) {
+	checker := reachabilityChecker{Relay: r}
+	defer checker.removeMapping(context.WithoutCancel(ctx))
 	var saved []netip.AddrPort
 	warnOfOverflow := sync.OnceFunc(func() {
 		r.logger.Warn("the UDP receive buffer has overflowed; raise net.core.rmem_max and restart the relay", "required_bytes", udp.BufferSize)
 	})
-	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = min(4*interval, maxMaintenanceInterval) {
+	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = checker.limitInterval(min(4*interval, maxMaintenanceInterval)) {
 		remembered := saved
 		r.primary.post(func(clock.Instant) { remembered = r.primary.node.Overlay.ListRememberedEndpoints() })
 		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
@@ -46,35 +45,7 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 		if r.socket.HasCappedBufferOverflowed() {
 			warnOfOverflow()
 		}
-		r.checkReachability(ctx)
-	}
-}
-
-// checkReachability has peers dial back. A relay leaves its tunnel only if TCP works too, because some
-// routers let in any UDP datagram from the address of a linked peer.
-func (r *Relay) checkReachability(ctx context.Context) {
-	_, port := splitEndpoint(cmp.Or(r.settings.Advertise, r.settings.Listen))
-	reachability, err := r.distribution.CheckReachability(ctx, port)
-	if err != nil {
-		return
-	}
-	verdict := transport.VerdictNone
-	if !reachability.UDP {
-		verdict = transport.VerdictUnreachable
-	} else if reachability.TCP {
-		verdict = transport.VerdictReachable
-	}
-	r.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetVerdict(now, verdict) })
-	r.primary.post(func(clock.Instant) { r.reachabilityProblem = reachability.DescribeProblem() })
-}
-
-// addReachability says how the relay is reached. A closed port is a problem unless a tunnel replaces it.
-// The caller holds the mutex of the first shard.
-func (r *Relay) addReachability(status *client.RelayStatus) {
-	reachability := r.primary.node.Transport.GetReachability()
-	status.Reached = reachability.String()
-	if r.reachabilityProblem != "" && !reachability.Gateway.IsValid() {
-		status.Problems = append(status.Problems, r.reachabilityProblem)
+		checker.checkReachability(ctx)
 	}
 }
 

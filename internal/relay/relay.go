@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 	"mosaiccommons.example/hypermesh/internal/udp"
@@ -44,6 +45,7 @@ type Relay struct {
 	distribution   *distribution.Service
 	epochs         *sharedEpochs
 	pusher         *webpush.Pusher
+	linkListener   *linkconn.Listener
 	apiListener    net.Listener
 	background     sync.WaitGroup
 	cleanups       []func() // run in reverse order
@@ -60,7 +62,7 @@ type Relay struct {
 	exchangeCount       atomic.Int64 // see api.Config
 	hasSocketBacklog    atomic.Bool  // see driver
 
-	reachabilityProblem string // guarded by the mutex of primary
+	reachability reachabilityReport // guarded by the mutex of primary
 }
 
 // Run runs the relay whose keys are in directory. When ctx ends it drains the relay and returns
@@ -101,7 +103,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 func newRelay(running context.Context, fail context.CancelCauseFunc, loaded configuration, logger *slog.Logger) *Relay {
 	r := &Relay{
 		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), running: running, fail: fail, logger: logger,
-		maintenanceRequests: make(chan struct{}, 1),
+		linkListener: linkconn.NewListener(), maintenanceRequests: make(chan struct{}, 1),
 	}
 	r.administration.relay = r
 	r.conditions.Store(&conditions{})

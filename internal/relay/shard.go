@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/parallel"
 	"mosaiccommons.example/hypermesh/internal/rawio"
@@ -24,11 +27,12 @@ import (
 // relay's socket and epochs, and no lock on the path of a message.
 type shard struct {
 	driver
-	index    int
-	relayID  identity.RelayID
-	streams  *tcpcarrier.Carrier
-	counters counter.Set // guarded by the driver's mutex
-	cleanups []func()    // run in reverse order
+	index       int
+	relayID     identity.RelayID
+	connections *linkconn.Multiplexer
+	streams     *tcpcarrier.Carrier
+	counters    counter.Set // guarded by the driver's mutex
+	cleanups    []func()    // run in reverse order
 }
 
 // knownEndpoints is what a node needs to join the mesh. See node.Config.
@@ -92,8 +96,20 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	if s.node, err = node.New(s.beginStep(), config); err != nil {
 		return err
 	}
+	s.connections = linkconn.New(r.running, s.node.Transport, s.post, r.linkListener)
+	s.node.Transport.Register(link.ProtocolConnection, s.connections)
 	s.timer.Reset(0)
 	return nil
+}
+
+// dialOverLink uses the first shard that has a link to relay.
+func (r *Relay) dialOverLink(relay identity.RelayID) (net.Conn, error) {
+	for _, s := range r.listShards() {
+		if connection, err := s.connections.Dial(relay); err == nil {
+			return connection, nil
+		}
+	}
+	return nil, linkconn.ErrNoLink
 }
 
 func (s *shard) openDirectory(path string) (disk.Directory, error) {

@@ -18,6 +18,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/replica"
@@ -95,6 +96,10 @@ func (r *relay) deriveAccounts(hosted []workload.Account) {
 }
 
 func (r *relay) canDownloadFrom(source epoch.Source) bool {
+	if !source.Endpoint.IsValid() {
+		peer := r.node.Transport.FindByTag(source.Relay.Tag())
+		return peer != link.NoPeer && !r.node.Transport.Info(peer).Silent
+	}
 	return r.CanDial(source.Endpoint) && r.canExchangeWith(r.world.network.FindHost(source.Endpoint))
 }
 

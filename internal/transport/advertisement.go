@@ -13,7 +13,7 @@ type advertisementKind uint8
 
 const (
 	advertisesObserved   advertisementKind = iota // what peers observe, which may be out of date or unknown
-	advertisesConfigured                          // by the operator
+	advertisesConfigured                          // by the operator, or as a forwarded port
 	advertisesGateway
 )
 
@@ -74,15 +74,11 @@ func (t *Transport) findServer(s *session) netip.AddrPort {
 	}
 }
 
-// Verdict is the result of a test in which a peer dials this relay from another port.
-type Verdict uint8
-
-// The verdicts.
-const (
-	VerdictNone Verdict = iota
-	VerdictReachable
-	VerdictUnreachable
-)
+// Verdict is the result of a test in which a peer dials this relay from another port. The zero value says nothing.
+type Verdict struct {
+	Reached       netip.AddrPort // where that succeeded
+	IsUnreachable bool
+}
 
 // ownAddress is what a relay knows of how others can reach it.
 type ownAddress struct {
@@ -90,6 +86,7 @@ type ownAddress struct {
 	local                []netip.AddrPort // see Config.LocalEndpoints
 	observed4, observed6 endpointVote
 	verdict              Verdict
+	dialledCount         int // see TakeDialledCount
 
 	advertisement advertisement
 	advertisedAt  clock.Instant // of its last change
@@ -112,8 +109,8 @@ func (t *Transport) isDialable() bool {
 		return true
 	case t.usesStreams():
 		return false
-	case own.verdict != VerdictNone:
-		return own.verdict == VerdictReachable
+	case own.verdict != Verdict{}:
+		return !own.verdict.IsUnreachable
 	}
 	return !observed.hasOutboundVote || len(own.local) == 0 || observed.endpoint.Addr().IsLoopback() || slices.Contains(own.local, observed.endpoint)
 }
@@ -129,7 +126,11 @@ func (t *Transport) getDirectEndpoint() netip.AddrPort {
 	if t.own.configured.IsValid() {
 		return t.own.configured
 	}
-	return t.own.getObserved().endpoint
+	observed := t.own.getObserved().endpoint
+	if reached := t.own.verdict.Reached; reached.Addr().Is4() && observed.Addr().Is4() {
+		return netip.AddrPortFrom(observed.Addr(), reached.Port()) // a router may give outbound datagrams other ports than the one that it forwards
+	}
+	return observed
 }
 
 // GetOwnEndpoint implements link.Links.
@@ -152,15 +153,30 @@ func (t *Transport) SetVerdict(now clock.Instant, verdict Verdict) {
 	t.scheduleTunnelCheck(now)
 }
 
+// TakeDialledCount returns the number of links since its last call that peers opened unasked, by UDP, to an
+// address of this machine. Each is evidence that the relay can be dialled.
+func (t *Transport) TakeDialledCount() (count int) {
+	count, t.own.dialledCount = t.own.dialledCount, 0
+	return count
+}
+
+// countIfDialled takes a link that is about to open on the path used.
+func (t *Transport) countIfDialled(s *session, used path) {
+	isUnasked := s.isInbound && t.dialer.byEndpoint[s.endpoint] == 0 && t.byEndpoint[s.endpoint] == nil
+	if isUnasked && used.isDirect() && !used.isStream && t.tunnel.gateway == nil && slices.Contains(t.own.local, s.observed.unpack()) {
+		t.own.dialledCount++
+	}
+}
+
 func (t *Transport) makeAdvertisement() advertisement {
 	if gateway := t.tunnel.gateway; gateway != nil {
 		return advertisement{kind: advertisesGateway, endpoint: packEndpoint(gateway.advertised)}
 	}
-	made := advertisement{kind: advertisesConfigured, endpoint: packEndpoint(t.own.configured)}
-	if !t.own.configured.IsValid() {
-		made.kind = advertisesObserved
-	}
-	if !t.own.configured.IsValid() && t.isDialable() && t.workingFamilies&familyIPv6 != 0 { // peers on IPv4 see it themselves
+	var made advertisement
+	switch direct := t.getDirectEndpoint(); {
+	case t.own.configured.IsValid() || direct != t.own.getObserved().endpoint:
+		made = advertisement{kind: advertisesConfigured, endpoint: packEndpoint(direct)}
+	case t.isDialable() && t.workingFamilies&familyIPv6 != 0: // peers on IPv4 see it themselves
 		made.endpoint = packEndpoint(t.own.observed4.endpoint)
 	}
 	for _, local := range t.own.local {

@@ -72,6 +72,8 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	case s.advertisement.kind == advertisesGateway && !s.hasFreshDirectPath(now):
 		gateway := s.advertised
 		return path{endpoint: gateway, client: s.relay.Tag(), isViaGateway: hasGateway && !t.canSendTo(gateway)}
+	case s.advertisement.kind == advertisesConfigured && s.probeCount%2 == 1 && !s.hasFreshDirectPath(now) && t.canSendTo(s.advertised):
+		return path{endpoint: s.advertised} // the router that forwards this port may have forgotten the peer's source
 	case s.directAt != 0 && (!s.isStream || !hasGateway):
 		return direct
 	case hasGateway && s.probeCount%2 == 1: // the untried direct path may be closed

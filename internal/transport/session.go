@@ -148,6 +148,7 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 // openLink makes an authenticated session the link to its relay, in place of any earlier one.
 // used is the path of the handshake.
 func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip time.Duration) {
+	t.countIfDialled(s, used)
 	if previous := t.findLink(s.relay); previous != nil {
 		t.closeLink(previous, t.counters.closedReplaced)
 	}

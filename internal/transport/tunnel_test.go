@@ -163,25 +163,41 @@ func TestVerdictOverridesThePresumption(t *testing.T) {
 	relay := joinThrough(network, simnet.PreservingNAT, gateway)
 	relay.Transport.Hold(relay.Now(), 1, link.ProtocolForward, time.Second)
 	tunnelled := "through a tunnel at 10.0.0.1:7400, because it is behind NAT or a firewall"
+	forwarded := netip.AddrPortFrom(relay.Endpoint.Addr(), 17400)
 	for _, step := range []struct {
 		verdict    transport.Verdict
 		expected   string
 		advertised netip.AddrPort
 	}{
-		{transport.VerdictNone, tunnelled, gateway.Endpoint},
-		{transport.VerdictReachable, "directly", relay.Endpoint},
-		{transport.VerdictUnreachable, tunnelled, gateway.Endpoint},
+		{transport.Verdict{}, tunnelled, gateway.Endpoint},
+		{transport.Verdict{Reached: relay.Endpoint}, "directly", relay.Endpoint},
+		{transport.Verdict{Reached: forwarded}, "directly", forwarded},
+		{transport.Verdict{IsUnreachable: true}, tunnelled, gateway.Endpoint},
 	} {
 		relay.Transport.SetVerdict(relay.Now(), step.verdict)
 		network.RunFor(time.Second)
 		if actual := relay.Transport.GetReachability().String(); actual != step.expected || gateway.Transport.Info(1).Advertised != step.advertised {
-			t.Errorf("verdict %d: reached %s at %v, expected %s at %v", step.verdict, actual, gateway.Transport.Info(1).Advertised, step.expected, step.advertised)
+			t.Errorf("verdict %v: reached %s at %v, expected %s at %v", step.verdict, actual, gateway.Transport.Info(1).Advertised, step.expected, step.advertised)
 		}
 	}
 	gateway.Kill()
 	network.RunFor(time.Minute)
 	if actual := relay.Transport.GetReachability().String(); !strings.Contains(actual, "no peer has granted a tunnel") {
 		t.Errorf("without peers, the relay is reached %s", actual)
+	}
+}
+
+func TestOnlyUnaskedDirectLinksShowThatARelayCanBeDialled(t *testing.T) {
+	network := newSlowNetwork()
+	gateway := addGateway(network)
+	client, other := joinThrough(network, simnet.PreservingNAT, gateway), joinThrough(network, simnet.Public, gateway)
+	other.Transport.Connect(other.Now(), gateway.Endpoint, client.Relay.ID)
+	network.RunFor(time.Second)
+	client.expectEvents(t, "up", "up")
+	for relay, expected := range map[*testRelay]int{gateway: 2, client: 0, other: 0} {
+		if actual := relay.Transport.TakeDialledCount(); actual != expected || relay.Transport.TakeDialledCount() != 0 {
+			t.Errorf("relay %d was dialled %d times, expected %d", relay.Index, actual, expected)
+		}
 	}
 }
 

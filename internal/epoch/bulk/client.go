@@ -30,6 +30,8 @@ type Client struct {
 	Endpoint string           // HOST:PORT
 	Relay    identity.RelayID // if zero, any relay at Endpoint is accepted
 	SourceIP net.IP           // if nil, the operating system chooses
+	// Dial, if set, replaces TCP. Endpoint is then only a name.
+	Dial func(identity.RelayID) (net.Conn, error)
 }
 
 // FetchProbe returns the relay's description of itself.
@@ -100,16 +102,23 @@ func (c Client) sendRequest(ctx context.Context, current call) (*http.Response, 
 	if current.header != nil {
 		request.Header = current.header
 	}
-	dialer := net.Dialer{Timeout: handshakeTimeout}
-	if c.SourceIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: c.SourceIP}
-	}
 	transport := &http.Transport{
-		DialContext:     dialer.DialContext,
+		DialContext:     c.dialRelay,
 		TLSClientConfig: newClientTLSConfig(c.Relay), TLSHandshakeTimeout: handshakeTimeout,
 		DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderSize,
 	}
 	return transport.RoundTrip(request)
+}
+
+func (c Client) dialRelay(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.Dial != nil {
+		return c.Dial(c.Relay)
+	}
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	if c.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: c.SourceIP}
+	}
+	return dialer.DialContext(ctx, network, address)
 }
 
 // readError quotes the server's message, which is untrusted text.

@@ -70,6 +70,8 @@ type ServerConfig struct {
 	Logger               *slog.Logger
 	// ServeDatagrams, if set, takes each connection from DialDatagrams, and returns when it has ended.
 	ServeDatagrams func(net.Conn)
+	// LinkListener, if set, has further connections, from clients that could not use TCP.
+	LinkListener net.Listener
 }
 
 type server struct {
@@ -98,6 +100,9 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	acceptDatagrams(httpServer, tlsConfig, config.ServeDatagrams)
 	httpServer.SetKeepAlivesEnabled(false)
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if config.LinkListener != nil {
+		go func() { _ = httpServer.Serve(tls.NewListener(config.LinkListener, tlsConfig)) }() // fails only when it is closed
+	}
 	if err := httpServer.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), tlsConfig)); ctx.Err() == nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) 
 	ctx, cancel := context.WithTimeout(s.ctx, s.downloadTimeout)
 	defer cancel()
 	start, client := time.Now(), bulk.Client{Endpoint: source.Endpoint.String(), Relay: source.Relay}
+	if !source.Endpoint.IsValid() {
+		client.Endpoint, client.Dial = source.Relay.Tag().String(), s.config.DialOverLink
+	}
 	missing := s.cache.FindMissingPart(request.Manifest.SnapshotReference())
 	err := client.DownloadDelta(ctx, missing.Hash, s.cache.ListKnownSnapshots(request.Bases), func(transfer io.Reader) error {
 		return s.cache.StoreTransfer(s.ctx, missing, transfer)

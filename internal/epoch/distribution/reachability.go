@@ -27,11 +27,14 @@ type Reachability struct {
 	UDP      bool           `json:"udp"`
 }
 
+// IsComplete reports whether both protocols are reachable.
+func (r Reachability) IsComplete() bool { return r.TCP && r.UDP }
+
 // DescribeProblem returns a sentence for the operator, or "" if both protocols are reachable.
 func (r Reachability) DescribeProblem() string {
 	protocols := "TCP and UDP"
 	switch {
-	case r.TCP && r.UDP:
+	case r.IsComplete():
 		return ""
 	case r.TCP:
 		protocols = "UDP"
@@ -64,7 +67,7 @@ func (s *Service) CheckReachability(ctx context.Context, port uint16) (Reachabil
 			continue
 		}
 		reachability = Reachability{result.Endpoint, reachability.TCP || result.TCPReachable, reachability.UDP || s.awaitNonce(request.Nonce)}
-		if reachability.TCP && reachability.UDP {
+		if reachability.IsComplete() {
 			break
 		}
 	}

@@ -44,9 +44,12 @@ type Config struct {
 	// from the Service's goroutines, and may drop action once the relay is stopping.
 	Post           func(action func(now clock.Instant))
 	ServeDatagrams func(net.Conn) // see bulk.ServerConfig
-	Limits         Limits
-	Counters       *counter.Set
-	Logger         *slog.Logger
+	LinkListener   net.Listener   // likewise
+	// DialOverLink opens a connection to the LinkListener of a peer.
+	DialOverLink func(identity.RelayID) (net.Conn, error)
+	Limits       Limits
+	Counters     *counter.Set
+	Logger       *slog.Logger
 }
 
 // Service is the epoch.Loader of a real relay, and the backend of its bulk server.
@@ -109,7 +112,7 @@ func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links lin
 		s.publishInstalledManifest()
 		err := bulk.Serve(s.ctx, listener, bulk.ServerConfig{
 			Keys: append([]*identity.PrivateKey{s.config.Key}, s.config.ShardKeys...), Backend: backend{s}, Logger: s.config.Logger,
-			ServeDatagrams:       s.config.ServeDatagrams,
+			ServeDatagrams: s.config.ServeDatagrams, LinkListener: s.config.LinkListener,
 			UploadBytesPerSecond: limits.UploadBytesPerSecond,
 			MaxUploads:           min(limits.MaxUploads, limits.UploadBytesPerSecond/bulk.MinBytesPerSecondPerUpload),
 		})

@@ -26,6 +26,11 @@ const (
 	preservingNAT
 	symmetricNAT
 	noUDP
+	forwardedOtherPort // the relay advertises it
+	forwardedSamePort  // by a symmetric NAT; the relay has no setting for it
+	routerWithNATPMP
+	routerWithPCP
+	routerWithUPnP
 )
 
 const namespaceVariable = "FAULTTEST_IN_NAMESPACE"
@@ -95,11 +100,13 @@ ip -n relay$N route add default via 192.168.0.1
 ip netns exec $EDGE nft -f - <<END
 table ip router {
   chain translate { type nat hook postrouting priority srcnat; oifname wan masquerade $MASQUERADE; }
-  chain input { type filter hook input priority filter; policy drop; }
+  chain input { type filter hook input priority filter; policy drop; $SERVICES }
+  chain ports { type nat hook prerouting priority dstnat; $PORTS }
   chain pass { type filter hook forward priority filter; $FILTER }
 }
 END
 ip netns exec $EDGE sh -ec 'cd /proc/sys/net; echo 1 >ipv4/ip_forward; echo 30 >netfilter/nf_conntrack_udp_timeout_stream'`
+	mappingRouterScript = "\nSERVICES='iifname lan accept;'" + routerScript + cableScript + ipv4Script
 )
 
 var accessScripts = map[access]string{
@@ -109,6 +116,12 @@ var accessScripts = map[access]string{
 	preservingNAT: routerScript + cableScript + ipv4Script,
 	symmetricNAT:  "\nMASQUERADE=fully-random" + routerScript + cableScript + ipv4Script,
 	noUDP:         "\nFILTER='meta l4proto udp drop;'" + routerScript + cableScript + ipv4Script,
+
+	forwardedOtherPort: "\nPORTS='iifname wan meta l4proto {tcp, udp} th dport 17400 dnat to 192.168.0.2:7400;'" + routerScript + cableScript + ipv4Script,
+	forwardedSamePort:  "\nMASQUERADE=fully-random PORTS='iifname wan meta l4proto {tcp, udp} th dport 7400 dnat to 192.168.0.2;'" + routerScript + cableScript + ipv4Script,
+	routerWithNATPMP:   mappingRouterScript,
+	routerWithPCP:      mappingRouterScript,
+	routerWithUPnP:     mappingRouterScript,
 }
 
 // connectRelay moves a relay into its namespace. Its settings name only the bootstrap relays.
@@ -120,6 +133,9 @@ func connectRelay(t *testing.T, process *cluster.Process, kind access) {
 	requireNoError(t, err)
 	settings.Listen, settings.Advertise, settings.APIListen = ":7400", "", fmt.Sprintf("172.16.%d.2:7401", index)
 	settings.Bootstrap = []string{"203.0.113.1:7400", "[2001:db8::1]:7400"}
+	if kind == forwardedOtherPort {
+		settings.Advertise = fmt.Sprintf("203.0.113.%d:17400", index+1)
+	}
 	if index == 0 {
 		settings.Bootstrap = nil
 	} else {
@@ -171,7 +187,12 @@ func runAccessScenario(t *testing.T, kinds ...access) {
 		},
 	}.runScript(t, func(m *mesh) {
 		m.replaceGraph()
-		m.publishEpoch(0, nil)
+		// The publisher's relay is the last, which has a tunnel unless all are public. It takes the upload on its own network.
+		home := m.cluster.Processes[m.load.RelayCount-1]
+		endpoint := home.Endpoint
+		home.Endpoint = fmt.Sprintf("172.16.%d.2:7400", home.Index)
+		m.publishEpoch(home.Index, nil)
+		home.Endpoint = endpoint
 		m.waitForEpoch(m.listRelaysExcept())
 		time.Sleep(selectByForm(0, 40*time.Second))
 		victim := m.killBusiestGateway(kinds)
