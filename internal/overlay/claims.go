@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	maxPendingClaims        = 4096
 	maxPendingClaimsPerPeer = 64
 
-	// A claim is overdue after overdueRequestCount requests that the peer probably received, on any number
+	// A claim is overdue after overdueRequestCount requests that the peer has acknowledged, on any number
 	// of links. After banRequestCount the peer is banned, but only for overdueBanDuration, since the
 	// reply of a correct relay can wait that long on a saturated uplink.
 	overdueRequestCount = 3
@@ -63,8 +64,8 @@ func (k claimKey) isObsolete() bool { return k.peer.isClosed || k.ring.isRemoved
 // pendingClaim is a claim that has been requested and not received.
 type pendingClaim struct {
 	claimKey
-	sentAt, deadline clock.Instant
-	requestCount     int
+	deadline     clock.Instant
+	requestCount int
 }
 
 func (p *pendingClaim) isOverdue() bool { return p.requestCount > overdueRequestCount }
@@ -122,13 +123,12 @@ func (c *claimChecker) startRequest(pending *pendingClaim) {
 	c.sendRequest(pending)
 }
 
-// sendRequest counts a request only if the peer has been heard since the last, which it has then
-// probably received.
+// sendRequest sends and counts a request only if the peer has received the last.
 func (c *claimChecker) sendRequest(pending *pendingClaim) {
 	peer := pending.peer
-	isResponsive := peer.silentSince == 0 && c.links.Info(peer.handle).LastHeard > pending.sentAt
+	isResponsive := peer.silentSince == 0 && !c.isUnacknowledged(pending)
 	if isResponsive && c.announcer.transmitFrame(peer, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 0}) {
-		pending.requestCount, pending.sentAt = pending.requestCount+1, c.now
+		pending.requestCount++
 	}
 	c.startRequestTimer(pending)
 	if pending.isOverdue() && !peer.host.hasOverdueClaim {
@@ -140,6 +140,20 @@ func (c *claimChecker) sendRequest(pending *pendingClaim) {
 		pending.requestCount = overdueRequestCount // the next link has as long again
 		c.peers.banPeerFor(peer, c.counters.unansweredClaim, overdueBanDuration)
 	}
+}
+
+func (c *claimChecker) isUnacknowledged(pending *pendingClaim) bool {
+	if pending.requestCount == 0 {
+		return false
+	}
+	request := encodeFrame(nil, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 1})
+	for _, frame := range c.links.Unacknowledged(pending.peer.handle) {
+		c.spendBudget(1)
+		if bytes.Equal(frame, request) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *claimChecker) startRequestTimer(pending *pendingClaim) {

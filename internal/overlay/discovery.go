@@ -187,16 +187,13 @@ func (d *discovery) countUsefulAnchors() int {
 	return count
 }
 
-func (d *discovery) areAnchorsJoined() bool {
-	balance := 0
+// isRingFormed reports whether at least half of the anchors, or of all peers, had joined at their last hello.
+func (d *discovery) isRingFormed() bool {
+	joinedCount := 0
 	for _, anchor := range d.anchors {
-		if anchor.isJoined && anchor.host.accountCount > 0 {
-			balance++
-		} else {
-			balance--
-		}
+		joinedCount += countTrue(anchor.isJoined && anchor.host.accountCount > 0)
 	}
-	return balance >= 0
+	return 2*joinedCount >= len(d.anchors) || 2*d.peers.joinedCount >= max(d.peers.count, 4*anchorCount)
 }
 
 // pickFirstHop returns a random peer whose choice does not depend on the ring, or nil.

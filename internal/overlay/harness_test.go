@@ -58,7 +58,8 @@ type testRelay struct {
 	movedAway   []identity.AccountID
 	overlay     *Overlay
 	forwarder   *forward.Forwarder
-	baseline    map[string]uint64 // counters at the start of a benchmark phase
+	baseline    map[string]uint64        // counters at the start of a benchmark phase
+	frameCounts [kindAccountList + 1]int // received since then, by kind
 	advances    advanceStatistics
 	nextBatchAt clock.Instant
 	joinedAt    clock.Instant // or 0
@@ -137,6 +138,9 @@ func (r *testRelay) boot(host *simnet.Relay) {
 	r.forwarder.Register(forward.ServiceDelivery, r)
 	host.Transport.Register(link.ProtocolForward, r.forwarder)
 	host.Transport.Register(link.ProtocolOverlay, r.overlay)
+	if r.mesh.isLarge {
+		host.Transport.Register(link.ProtocolOverlay, frameFilter{r.overlay, r.countFrame})
+	}
 	host.AddMachine(r.forwarder)
 	host.AddMachine(r)
 	r.baseline, r.joinedAt = nil, 0
@@ -144,6 +148,11 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		r.addEpoch(held)
 	}
 	r.overlay.ActivateEpoch(host.Now(), r.mesh.active)
+}
+
+func (r *testRelay) countFrame(_ link.Peer, data []byte) (isConsumed bool) {
+	r.frameCounts[data[1]]++
+	return false
 }
 
 func (r *testRelay) getQueueDelay(now clock.Instant) time.Duration {

@@ -35,7 +35,8 @@ func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 	if isFirst {
 		g.attachPeer(peer, hello.helloIdentity)
 	}
-	peer.host.accountsDigest, peer.isJoined = hello.accountsDigest, hello.isJoined
+	peer.host.accountsDigest = hello.accountsDigest
+	g.peers.setJoined(peer, hello.isJoined)
 	peer.host.accountCount = int(min(hello.accountCount, math.MaxInt32))
 	g.compareEpochs(peer, hello)
 	if isFirst {

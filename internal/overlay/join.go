@@ -24,7 +24,8 @@ const (
 // joiner links members into a view's own ring: each is looked up, and then published.
 //
 // If the anchors are joining too, there is no ring yet to route those lookups. The number of members
-// then doubles round by round, so that each round starts from a smaller sorted ring.
+// then doubles round by round, so that each round starts from a smaller sorted ring. A bulk relay does
+// not wait: its accounts give the others a dense ring at once, which they would otherwise relink to.
 type joiner struct {
 	*epochState
 	selector *ringSelector
@@ -70,7 +71,7 @@ func (j *joiner) beginRound() bool {
 	if !canStart {
 		return false
 	}
-	if j.isBuilt || j.discovery.areAnchorsJoined() || !j.hasOutsideEntry() {
+	if j.isBuilt || j.members.isBulk() || j.discovery.isRingFormed() || !j.hasOutsideEntry() {
 		j.roundLimit = memberCount
 	}
 	isBulk := j.roundLimit-j.startedCount >= minBulkAccountCount || j.publishedCount > j.startedCount
@@ -145,7 +146,7 @@ func (j *joinTask) runStep(running *task) bool {
 		return false
 	}
 	if running.contacts == nil && j.lookupCount < maxJoinLookups && j.needsLookup() {
-		request := forward.Request{Target: account, Scatter: j.lookupCount > 0, Unreliable: j.lookupCount == 0 && !j.discovery.areAnchorsJoined()}
+		request := forward.Request{Target: account, Scatter: j.lookupCount > 0, Unreliable: j.lookupCount == 0 && !j.discovery.isRingFormed()}
 		j.lookupCount++
 		if j.tasks.startLookup(running, j.epochRing, request) {
 			return true

@@ -84,9 +84,10 @@ func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }
 // peerSet holds the peers by handle.
 type peerSet struct {
 	*environment
-	states   []*peerState // nil where there is no link
-	count    int
-	siblings []*peerState
+	states      []*peerState // nil where there is no link
+	count       int
+	joinedCount int // of the peers with isJoined
+	siblings    []*peerState
 }
 
 func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
@@ -108,7 +109,13 @@ func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
 func (s *peerSet) removePeer(peer *peerState) {
 	s.states[peer.handle], peer.isClosed = nil, true
 	s.count--
+	s.setJoined(peer, false)
 	s.siblings = slices.DeleteFunc(s.siblings, func(sibling *peerState) bool { return sibling == peer })
+}
+
+func (s *peerSet) setJoined(peer *peerState, isJoined bool) {
+	s.joinedCount += countTrue(isJoined) - countTrue(peer.isJoined)
+	peer.isJoined = isJoined
 }
 
 // listAll yields every peer in ascending order of handle.

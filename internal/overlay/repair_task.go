@@ -41,6 +41,11 @@ func (r *repairTask) runStep(running *task) bool {
 		r.slots.deferRepair(r.id, maxFailureCount) // the neighbour links to the member when it has the addresses
 	case r.slots.isSettled(r.id):
 		current.failureCount = 0
+	case r.wasRedirected && r.hasSilentNeighbour():
+		// The candidate now tests that neighbour, and sends a request itself if it agrees. A lookup would
+		// only end at the silent relay, which may be overloaded.
+		current.failureCount = min(max(current.failureCount+1, silentFailureCount), maxFailureCount)
+		r.slots.deferRepair(r.id, current.failureCount)
 	default:
 		current.failureCount = min(current.failureCount+1, maxFailureCount)
 		// After a redirect the neighbour has yet to notice a failure, or can reach a relay that this one
@@ -51,6 +56,13 @@ func (r *repairTask) runStep(running *task) bool {
 		r.slots.deferRepair(r.id, current.failureCount)
 	}
 	return false
+}
+
+// hasSilentNeighbour reports whether the slot's last neighbour is suspected and still linked.
+func (r *repairTask) hasSilentNeighbour() bool {
+	current := r.slots.slots[r.id]
+	former := r.hosts.byID[current.host]
+	return current.account != noAccount && former != nil && former.peer != nil && former.peer.isSuspected
 }
 
 // challengeCandidate requests the claim of a peer that named an account and does not answer for it.

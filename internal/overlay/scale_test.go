@@ -137,6 +137,7 @@ func (m *mesh) resetBaselines() {
 	m.baselineAt = m.Now()
 	for _, relay := range m.relays {
 		relay.baseline, relay.advances = relay.Counters.Values(), advanceStatistics{}
+		clear(relay.frameCounts[:])
 	}
 }
 
@@ -246,6 +247,14 @@ func formatCosts(relays []*testRelay, divisor float64) string {
 	} {
 		_, name, _ := strings.Cut(key, "_")
 		text += fmt.Sprintf("%s=%.3g ", cmp.Or(name, key), totals[key]/float64(len(relays))/divisor)
+	}
+	text += "frames_by_kind="
+	for kind := kindHello; kind <= kindAccountList; kind++ {
+		count := 0
+		for _, relay := range relays {
+			count += relay.frameCounts[kind]
+		}
+		text += fmt.Sprintf("%d:%.2g ", kind, float64(count)/float64(len(relays))/divisor)
 	}
 	return text
 }

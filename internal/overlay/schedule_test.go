@@ -13,9 +13,10 @@ import (
 )
 
 var (
-	keptCountFlag = flag.Int("keep-largest", 0, "if positive, only that many of the largest relays run in BenchmarkSchedule")
-	bootstrapFlag = flag.Duration("bootstrap-datagram-time", 0, "time that a bootstrap relay needs for a datagram")
-	stagesFlag    = flag.String("stages", "offline,churn,epoch,churn,pause,kill", "stages of BenchmarkSchedule after the cold start")
+	keptCountFlag  = flag.Int("keep-largest", 0, "if positive, only that many of the largest relays run in BenchmarkSchedule")
+	bootstrapFlag  = flag.Duration("bootstrap-datagram-time", 0, "time that a bootstrap relay needs for a datagram")
+	rankOffsetFlag = flag.Float64("rank-offset", 2.6, "flattens the head of real placement; the default puts a tenth on the largest relay")
+	stagesFlag     = flag.String("stages", "offline,churn,epoch,churn,pause,kill", "stages of BenchmarkSchedule after the cold start")
 )
 
 const (
@@ -25,10 +26,10 @@ const (
 	departureRate = 1.0 / 40_000
 )
 
-// makeRealChooser gives each relay one account, and the rest by Zipf's law with exponent 1.25 and a tenth on
-// the last relay. At 50 accounts a relay, the median relay then has 4.
+// makeRealChooser gives each relay one account, and the rest by Zipf's law with exponent 1.25, the last
+// relay first. At 50 accounts a relay, the median relay then has 4.
 func makeRealChooser(relayCount, accountCount int) func(*mesh) int {
-	const rankOffset = 2.6
+	rankOffset := *rankOffsetFlag
 	weightSums, callCount := []float64{0}, 0
 	for rank := range relayCount {
 		weightSums = append(weightSums, weightSums[rank]+math.Pow(rankOffset/(float64(rank)+rankOffset), 1.25))

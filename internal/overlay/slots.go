@@ -14,8 +14,9 @@ import (
 
 const (
 	// A slot whose task has failed n times in a row waits minRetryDelay << (n - 1), at most 32 s.
-	minRetryDelay   = 250 * time.Millisecond
-	maxFailureCount = 8
+	minRetryDelay      = 250 * time.Millisecond
+	maxFailureCount    = 8
+	silentFailureCount = 4 // where the back-off starts while the neighbour is only silent
 	// retriesPerSecond bounds the retries of all slots. While a large relay can reach only some of its
 	// peers, the others have thousands of slots that cannot be settled.
 	retriesPerSecond = 32
