@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// keepaliveInterval costs a relay with keepalivePeerCount nearest peers 10 packets a second, in and out.
-	// A relay with more extends it in proportion, and so detects mass failures just as soon.
-	keepaliveInterval  = 20 * time.Second
-	keepalivePeerCount = 100
-	maxKeepaliveFactor = 6
+	// A relay probes one of its nearest links and anchors every keepaliveSpacing, within these intervals for
+	// each link. A dead link that is not yet found costs a message one detour. At one departure a second
+	// among 40,000 relays, that is at most 0.15% of the links.
+	keepaliveSpacing     = 4 * time.Second
+	keepaliveInterval    = 20 * time.Second
+	maxKeepaliveInterval = 2 * time.Minute
 
 	// trimDelay is how long unneeded entries and outdated quotas stay, so that one pass changes many.
 	trimDelay = 20 * time.Second
@@ -129,8 +130,8 @@ func countTrue(condition bool) int {
 }
 
 func (h *linkHolder) startKeepalive(peer *peerState) {
-	nearestPeerBound := min(2*h.accounts.countAccounts(), h.ringPeerCount, maxKeepaliveFactor*keepalivePeerCount)
-	interval := keepaliveInterval * time.Duration(max(nearestPeerBound, keepalivePeerCount)) / keepalivePeerCount
+	linkCount := min(2*h.accounts.countAccounts()+anchorCount, h.ringPeerCount)
+	interval := min(max(time.Duration(linkCount)*keepaliveSpacing, keepaliveInterval), maxKeepaliveInterval)
 	h.links.Hold(h.now, peer.handle, link.ProtocolOverlay, h.addJitter(interval))
 }
 

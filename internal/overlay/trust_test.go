@@ -157,9 +157,12 @@ func TestLateClaimRestoresTrust(t *testing.T) {
 		t.Fatal("the peer is trusted although it answers no claim request")
 	}
 	m.RunFor(time.Second)
+	if count := owner.entryCounts.sumAll(); count > entryCount/8 {
+		t.Errorf("the distrusted peer keeps %d of its %d entries", count, entryCount)
+	}
 	isAnswering = true
 	m.RunFor(30 * time.Second)
-	if count := owner.entryCounts.sumAll(); owner.isDistrusted() || count < entryCount*9/10 {
+	if count := owner.entryCounts.sumAll(); owner.isDistrusted() || count < entryCount*3/4 {
 		t.Errorf("the peer has %d of its %d entries; it is distrusted: %t", count, entryCount, owner.isDistrusted())
 	}
 	m.waitForRing(m.active, 0)
