@@ -99,6 +99,8 @@ func (c *centrifugo) listProcessIDs() []int {
 
 func (*centrifugo) profile(context.Context) error { return nil }
 
+func (*centrifugo) restart() error { return errors.ErrUnsupported }
+
 // signToken returns a JSON Web Token that subscribes its client to the channel named handle.
 func (c *centrifugo) signToken(handle string) string {
 	encode := base64.RawURLEncoding.EncodeToString

@@ -15,6 +15,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
@@ -68,7 +69,8 @@ func (p *relayPair) start(ctx context.Context, directory string) error {
 		settings.API.TLSKeyFile = settings.API.TLSCertificateFile
 		relay.CPUs, relay.APIURL = p.serverCPUs, strings.Replace(relay.APIURL, "http:", "https:", 1)
 		relay.Client, err = client.New(relay.APIURL, client.Options{TLS: p.trust})
-		if err := errors.Join(err, relay.KeysDirectory.WriteSettings(settings)); err != nil {
+		addDelay := func(conditions *config.Conditions) { conditions.RoundTrip.Duration = p.roundTrip }
+		if err := errors.Join(err, relay.KeysDirectory.WriteSettings(settings), relay.UpdateConditions(addDelay)); err != nil {
 			return err
 		}
 	}
@@ -93,31 +95,23 @@ func (p *relayPair) connect(ctx context.Context, clientIndex int, events clientE
 	if p.usesHTTP2() {
 		return connectHTTP2(ctx, newHTTP2Transport(p.trust), home, handle, partner, events)
 	}
-	socket, err := home.Client.Account(handle, home.Accounts[handle]).OpenSocket(ctx, client.SocketOptions{Types: []client.EventType{client.EventMessage, client.EventFailed}})
-	if err != nil {
+	connected := &phone{account: home.Client.Account(handle, home.Accounts[handle]), partner: partner, events: events}
+	if err := connected.connect(ctx); err != nil {
 		return nil, err
 	}
-	go func() { events.handleError(readSocket(socket, events)) }()
-	return func(body string) { // readSocket reports a failure
-		_ = socket.Send(client.SendRequest{Message: client.Message{To: partner, Body: body, IdempotencyKey: body[:indexSize]}})
-	}, nil
+	if p.restarts {
+		events.startRequest(func() error { return connected.readAndReconnect(ctx) })
+	} else {
+		events.startRequest(connected.readEvents)
+	}
+	return connected.sendBody, nil
 }
 
-// readSocket acknowledges each event.
-func readSocket(socket *client.Socket, events clientEvents) error {
-	for event := (client.SocketEvent{}); ; {
-		switch err := socket.Receive(&event); {
-		case err != nil:
-			return err
-		case event.Error != nil:
-			return event.Error
-		case event.Type == client.EventResult:
-			continue
-		case event.Type == client.EventMessage:
-			events.handleBody(event.Body)
-		}
-		_ = socket.Acknowledge(event.Cursor) // Receive reports a failure
-	}
+func (p *relayPair) restart() error {
+	home := p.cluster.Processes[0]
+	home.Signal(syscall.SIGKILL)
+	home.WaitExit()
+	return home.Start()
 }
 
 func (p *relayPair) profile(ctx context.Context) error {

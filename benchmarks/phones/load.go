@@ -28,6 +28,8 @@ const (
 type server interface {
 	start(ctx context.Context, directory string) error
 	stop()
+	// restart kills the process that has the clients, and starts it again.
+	restart() error
 	listProcessIDs() []int
 	// connect returns a function that sends a body to the client's partner without blocking.
 	connect(ctx context.Context, clientIndex int, events clientEvents) (send func(body string), err error)
@@ -57,11 +59,13 @@ type result struct {
 	Messages           int     `json:"messages"`
 	P50                float64 `json:"p50_ms"`
 	P99                float64 `json:"p99_ms"`
-	CPUPerMessage      float64 `json:"cpu_us_per_message"`
+	CPUPerMessage      float64 `json:"cpu_us_per_message,omitzero"`
 	CPUPerConnect      float64 `json:"cpu_us_per_connect"`
 	IdleMemory         float64 `json:"idle_kib_per_client"`
-	LoadedMemory       float64 `json:"loaded_kib_per_client"` // the highest of the measurement
+	LoadedMemory       float64 `json:"loaded_kib_per_client,omitzero"` // the highest of the measurement
 	ConnectedInSeconds float64 `json:"connected_in_seconds"`
+	// P99BySecond groups the messages by the second of their scheduled send.
+	P99BySecond []int `json:"p99_ms_by_second"`
 }
 
 type usage struct{ cpuSeconds, anonymousKiB float64 }
@@ -129,6 +133,9 @@ func measureLoad(ctx context.Context, target server, settings options) (result, 
 	measured.Messages, l.start = len(l.scheduledAt)-firstMeasured, time.Now()
 	workers.Go(func() error {
 		clock.Sleep(ctx, settings.warmup)
+		if settings.restarts {
+			return target.restart()
+		}
 		workers.Go(func() error { return target.profile(ctx) })
 		first, last := measureUsage(target), usage{}
 		for range settings.duration / time.Second {
@@ -147,25 +154,38 @@ func measureLoad(ctx context.Context, target server, settings options) (result, 
 	if err := workers.Wait(); err != nil {
 		return result{}, err
 	}
-	var err error
-	measured.P50, measured.P99, err = l.summarizeLatency(ctx, firstMeasured)
-	return measured, err
+	if err := l.waitForMessages(ctx); err != nil {
+		return result{}, err
+	}
+	end := settings.warmup + settings.duration
+	measured.P50, measured.P99 = l.summarizeLatency(settings.warmup, end)
+	for start := settings.warmup; start < end; start += time.Second {
+		_, p99 := l.summarizeLatency(start, start+time.Second)
+		measured.P99BySecond = append(measured.P99BySecond, int(p99))
+	}
+	return measured, nil
 }
 
-// summarizeLatency waits for every message. Latency counts from the scheduled send, in milliseconds.
-func (l *load) summarizeLatency(ctx context.Context, firstMeasured int) (p50, p99 float64, err error) {
+func (l *load) waitForMessages(ctx context.Context) error {
 	for deadline := time.Now().Add(drainTimeout); int(l.receivedCount.Load()) < len(l.receivedAt) && clock.Sleep(ctx, 10*time.Millisecond); {
 		if time.Now().After(deadline) {
-			return 0, 0, fmt.Errorf("%d of %d messages arrived", l.receivedCount.Load(), len(l.receivedAt))
+			return fmt.Errorf("%d of %d messages arrived", l.receivedCount.Load(), len(l.receivedAt))
 		}
 	}
+	return context.Cause(ctx)
+}
+
+// summarizeLatency covers the messages scheduled from start to end. Latency counts from the scheduled send, in milliseconds.
+func (l *load) summarizeLatency(start, end time.Duration) (p50, p99 float64) {
 	var latencies []float64
-	if ctx.Err() != nil {
-		return 0, 0, context.Cause(ctx)
+	for index, offset := range l.scheduledAt {
+		if start <= offset && offset < end {
+			latencies = append(latencies, (time.Duration(l.receivedAt[index].Load())-offset).Seconds()*1000)
+		}
 	}
-	for index := firstMeasured; index < len(l.receivedAt); index++ {
-		latencies = append(latencies, (time.Duration(l.receivedAt[index].Load())-l.scheduledAt[index]).Seconds()*1000)
+	if len(latencies) == 0 {
+		return 0, 0
 	}
 	slices.Sort(latencies)
-	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], nil
+	return latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 }

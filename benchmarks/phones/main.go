@@ -23,8 +23,8 @@ type options struct {
 	server, serverCPUs, profilePath string
 	limits                          []string
 	clientCount, rate, bodySize     int
-	warmup, duration                time.Duration
-	isSplit                         bool
+	warmup, duration, roundTrip     time.Duration
+	isSplit, restarts               bool
 }
 
 func (o options) usesHTTP2() bool { return strings.HasSuffix(o.server, "-http2") }
@@ -39,6 +39,8 @@ func main() {
 	flag.DurationVar(&settings.warmup, "warmup", 10*time.Second, "load before the measurement")
 	flag.DurationVar(&settings.duration, "duration", 20*time.Second, "length of the measurement")
 	flag.BoolVar(&settings.isSplit, "split", false, "hypermesh: host partners on different relays; by default the second relay is only a replica")
+	flag.DurationVar(&settings.roundTrip, "rtt", 0, "hypermesh: round trip between the relays")
+	flag.BoolVar(&settings.restarts, "restart", false, "hypermesh over WebSocket: kill and restart the first relay when the measurement begins; CPU and memory are not reported")
 	flag.StringVar(&settings.profilePath, "profile", "", "hypermesh: write the first relay's CPU profile to this file, and its heap profile beside it")
 	flag.Func("limit", "hypermesh: override a limit, as SECTION.NAME=JSON", func(limit string) error {
 		settings.limits = append(settings.limits, limit)
@@ -54,6 +56,9 @@ func main() {
 func runBenchmark(settings options) error {
 	if settings.clientCount < 2 || settings.clientCount%2 != 0 || settings.rate < 1 || settings.bodySize < indexSize || settings.duration < time.Second {
 		return errors.New("-clients must be even and positive, -rate positive, -body-bytes at least 10, and -duration at least 1s")
+	}
+	if settings.restarts && settings.server != "hypermesh" {
+		return fmt.Errorf("-restart needs -server hypermesh, not %q", settings.server)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
