@@ -786,12 +786,13 @@ components:
             auth: {type: string}
     Preferences:
       type: object
-      required: [accept]
+      description: In a request, an omitted field keeps its value.
       properties:
         accept: {type: string, enum: [anyone, followed]}
         stranger_quota: {type: integer, format: int64, minimum: 0, description: Unacknowledged messages from each account that this one does not follow. 0 selects the relay's default.}
     Restriction:
       type: object
+      description: In a request, an omitted field keeps its value.
       properties:
         suspended: {type: boolean}
         messages_per_hour: {type: integer, format: int64, minimum: 0, description: 0 is unlimited.}

@@ -3,11 +3,16 @@ package api
 import (
 	"errors"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
+
+// relayTagLength is the number of hexadecimal digits in the short form of a relay ID.
+const relayTagLength = 16
 
 // listOwnerRoutes returns the operations with which an owner manages an account.
 func (h *Handler) listOwnerRoutes() []route {
@@ -130,7 +135,7 @@ func savePushSubscription(w http.ResponseWriter, r *http.Request, account caller
 	})
 }
 
-func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) error {
+func readPreferences(account caller) (client.Preferences, error) {
 	stored, err := queryService(account.shard, func(service message.Service) (message.Preferences, error) {
 		return service.GetPreferences(account.session)
 	})
@@ -138,11 +143,19 @@ func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) erro
 	if stored.RefusesStrangers {
 		preferences.Accept = client.AcceptFollowed
 	}
+	return preferences, err
+}
+
+func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) error {
+	preferences, err := readPreferences(account)
 	return writeResult(w, preferences, err)
 }
 
 func setPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
-	request, err := decodeRequest[client.Preferences](w, r, maxRequestSize)
+	request, err := readPreferences(account)
+	if err == nil {
+		err = decodeUpdate(w, r, maxRequestSize, &request)
+	}
 	if err != nil {
 		return err
 	}
@@ -165,13 +178,29 @@ func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
+	if err := h.checkDestination(r.URL.Query()); err != nil {
+		return err
+	}
 	return h.serveAccount(w, r, account, streamRequest, func(w http.ResponseWriter, r *http.Request, account caller) error {
 		return h.writeExport(w, r, account.session.Account.String())
 	})
 }
 
+// checkDestination keeps an owner from retiring an account in favour of the relay that it is on.
+// With "redirect", that takes back an earlier export.
+func (h *Handler) checkDestination(query url.Values) error {
+	destination := strings.ToLower(query.Get("to"))
+	if len(destination) >= relayTagLength && query.Get("redirect") != "true" && strings.HasPrefix(h.backend.GetStatus().RelayID, destination) {
+		return message.Refuse(message.CodeInvalid, "to is this relay's own ID, expected that of the new relay")
+	}
+	return nil
+}
+
 func (h *Handler) setRestriction(w http.ResponseWriter, r *http.Request) error {
-	request, err := decodeRequest[client.Restriction](w, r, maxRequestSize)
+	request, err := h.config.Administration.GetRestriction(r.Context(), r.PathValue("account"))
+	if err == nil {
+		err = decodeUpdate(w, r, maxRequestSize, &request)
+	}
 	if err != nil {
 		return err
 	}

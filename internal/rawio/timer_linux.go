@@ -21,6 +21,7 @@ type Timer struct {
 	file       *os.File
 	descriptor int
 	expire     func() (suspend bool)
+	suspend    func(descriptor uintptr) unix.Errno // awaitReadable, except in tests
 
 	// Owned by the goroutine that calls expire.
 	isSuspending, wasInterrupted bool
@@ -37,7 +38,7 @@ func NewTimer(expire func() (suspend bool)) (*Timer, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	timer := &Timer{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor, expire: expire}
+	timer := &Timer{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor, expire: expire, suspend: awaitReadable}
 	raw, err := timer.file.SyscallConn()
 	if err != nil {
 		timer.Close()
@@ -61,9 +62,10 @@ func (t *Timer) handleReadiness(descriptor uintptr) (done bool) {
 	if t.isSuspending {
 		runtime.Gosched() // to the goroutines whose input arrived meanwhile
 	}
-	if t.isSuspending = t.expire(); t.isSuspending {
+	t.isSuspending = t.expire()
+	if t.isSuspending {
 		runtime.Gosched()
-		t.wasInterrupted = !t.wasInterrupted && !t.hasRunnableGoroutines() && awaitReadable(descriptor) == unix.EINTR
+		t.wasInterrupted = !t.wasInterrupted && !t.hasRunnableGoroutines() && t.suspend(descriptor) == unix.EINTR
 	}
 	return false
 }

@@ -140,7 +140,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 	_, _ = admin.ListTokens(ctx, "newcomer")
 	_ = admin.RevokeToken(ctx, "newcomer", created.ID)
 	var export bytes.Buffer
-	_ = alice.Export(ctx, client.Move{To: status.RelayID}, io.Discard)
+	_ = alice.Export(ctx, client.Move{To: status.RelayID, Redirect: true}, io.Discard)
 	_, _ = alice.ListDevices(ctx) // an error with moved_to
 	_ = admin.ExportAccount(ctx, "alice", client.Move{To: status.RelayID}, &export)
 	_, _ = admin.ImportAccount(ctx, &export)

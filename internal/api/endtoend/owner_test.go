@@ -82,11 +82,31 @@ func TestPreferencesAndRestrictionsStopMessages(t *testing.T) {
 	expectText(t, fmt.Sprint(err), "1 messages an hour", "429")
 }
 
+func TestOmittedSettingsKeepTheirValues(t *testing.T) {
+	home := startShardedCluster(t).findHome("alice")
+	for _, testCase := range []struct{ path, token, first, second, expected string }{
+		{"/v1/accounts/alice/preferences", home.Accounts["alice"], `{"stranger_quota":2}`, `{"accept":"followed"}`, `{"accept":"followed","stranger_quota":2}`},
+		{"/v1/admin/accounts/alice/restriction", home.AdminToken, `{"suspended":true}`, `{"messages_per_hour":3}`, `{"suspended":true,"messages_per_hour":3}`},
+	} {
+		var text []byte
+		for _, body := range []string{testCase.first, testCase.second, "{}"} {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, home.APIURL+testCase.path, strings.NewReader(body))
+			request.Header.Set("Authorization", "Bearer "+testCase.token)
+			response, err := http.DefaultClient.Do(request)
+			apitest.RequireNoError(t, err)
+			text, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+		expectText(t, string(text), testCase.expected)
+	}
+}
+
 func TestOwnerLeavesAndTheOldHomeSaysWhere(t *testing.T) {
 	c := startShardedCluster(t)
 	oldHome, newHome := c.findHome("alice"), c.findHome("bob")
 	destination := runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", newHome.Index)).RelayID
 	c.runCommand("send --wait --from carol --to alice before the move")
+	c.expectFailure("own ID", "leave alice --out own --to", runJSON[client.RelayStatus](c, fmt.Sprint("status --relay ", oldHome.Index)).RelayID)
 	for _, file := range []string{"interrupted", "complete"} {
 		c.runCommand("leave alice --to " + destination + " --out " + file)
 	}
