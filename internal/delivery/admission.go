@@ -1,8 +1,11 @@
 package delivery
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -19,7 +22,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient i
 	if err := s.checkStorage(now, sender, hasAutoRetry); err != nil {
 		return err
 	}
-	if err := s.scheduler.checkQueues(now, sender, recipient); err != nil {
+	if err := s.checkQueues(now, sender, recipient); err != nil {
 		return err
 	}
 	sender.state.chargeSendBudget(now)
@@ -45,20 +48,46 @@ func refuseOverloaded(detail string) *message.Refusal {
 }
 
 // checkQueues applies the limits on pending messages.
-func (s *scheduler) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
+func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient identity.AccountID) error {
 	var empty admission.Queue
-	queues, isStalled := admission.Queues{Sender: &sender.state.sending.pending, Destination: &empty, Pair: &empty}, false
-	if target := s.destinations[recipient]; target != nil {
-		queues.Destination, isStalled = &target.pending, !target.isOpen()
-		if c := s.findConversation(sender, target); c != nil {
-			queues.Pair, isStalled = &c.pending, c.isStalled()
+	request := admission.Request{
+		Queues:         admission.Queues{Sender: &sender.state.sending.pending, Destination: &empty, Pair: &empty},
+		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
+		Congestion:     s.scheduler.getCongestion(now), CommitWait: s.measureCommitWait(now),
+	}
+	if target := s.scheduler.destinations[recipient]; target != nil {
+		request.Destination, request.IsStalled = &target.pending, !target.isOpen()
+		if c := s.scheduler.findConversation(sender, target); c != nil {
+			request.Pair, request.IsStalled = &c.pending, c.isStalled()
 		}
 	}
-	s.admission.SetAccountCount(s.accounts.hostedCount)
-	cause := s.admission.Check(now, queues, isStalled, s.getCongestion(now))
+	controller := s.scheduler.admission
+	controller.SetAccountCount(s.scheduler.accounts.hostedCount)
+	cause := controller.Check(now, &request)
 	if cause == admission.CauseNone {
 		return nil
 	}
+	controller.RecordRefusal(now, cause)
 	s.counters.refusedByQueues[cause].Increment()
 	return queueRefusals[cause].err
+}
+
+// needsAgreement reports whether a message in the active epoch would start a key agreement.
+func (s *submitter) needsAgreement(sender *account, recipient identity.AccountID) bool {
+	active := s.epochs.active
+	index, isListed := active.Snapshot.FindID(recipient)
+	if !isListed || s.scheduler.accounts.byID[recipient].isServed() {
+		return false
+	}
+	pair := sealing.Pair{Local: sender.locate(active).key, Remote: active.Snapshot.PublicKey(index)}
+	return pair.Local != nil && !s.keyring.HasKey(pair)
+}
+
+// measureCommitWait returns how long the oldest client has waited for its write to be committed.
+func (s *submitter) measureCommitWait(now clock.Instant) time.Duration {
+	completions := &s.events.commits.completions
+	if completions.Len() == 0 {
+		return 0
+	}
+	return s.limits.CommitTimeout.Duration - completions.Front().expiresAt.Sub(now)
 }

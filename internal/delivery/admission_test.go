@@ -83,6 +83,46 @@ func TestStandingQueueRefusesBusySendersButNotABurst(t *testing.T) {
 	w.check(busy.send(stranger, "after the queue").err)
 }
 
+// newOverloadedSender returns a sender that has a cached key for the returned recipient, and has just been
+// refused. Its queue has then shrunk from three seconds of work to two and a quarter.
+func newOverloadedSender(t *testing.T, overload func(*testRelay)) (w *world, sender, known *user) {
+	w = newWorld(t, 1, 3, 1200, nil)
+	sender, known = w.users[0], w.users[1]
+	sender.send(known, "agreement")
+	w.runFor(time.Second)
+	w.relays[1].log.isReplicaStalled, w.relays[2].log.isReplicaStalled = true, true
+	overload(sender.home)
+	var err error
+	for number := 1; number < 400 && err == nil; number++ {
+		recipient := w.users[3*number+1]
+		if number%4 == 0 {
+			recipient = w.users[3*number+2]
+		}
+		err = sender.send(recipient, strconv.Itoa(number)).err
+		w.runFor(time.Millisecond)
+	}
+	expectCode(t, err, message.CodeOverloaded)
+	w.relays[2].log.resumeReplica()
+	w.runFor(100 * time.Millisecond)
+	return w, sender, known
+}
+
+func TestOverloadRefusesNewPairsOfBusySendersFirst(t *testing.T) {
+	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.log.isReplicaStalled = true })
+	sender.sendNumbered(known, "known", 20)
+	sender.sendNumbered(w.users[3], "local", 20)
+	idle, stranger := w.users[6], w.users[len(w.users)-1]
+	w.check(idle.send(stranger, "first").err)
+	expectCode(t, sender.send(stranger, "new").err, message.CodeOverloaded)
+}
+
+func TestLastingOverloadHalvesTheLimitsWhileLinksAreCongested(t *testing.T) {
+	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.congestion = 3 })
+	expectCode(t, sender.send(known, "a").err, message.CodeOverloaded)
+	sender.home.congestion = 0
+	w.check(sender.send(known, "a").err)
+}
+
 func TestQueueLimitGrowsWithTheHostedAccounts(t *testing.T) {
 	w := newWorld(t, 1, 2, 2000, nil)
 	w.relays[0].congestion = 3
@@ -115,6 +155,43 @@ func TestWaitingMessagesAreNoStandingQueueEvenDuringCongestion(t *testing.T) {
 		sender.sendNumbered(w.users[2], strconv.Itoa(second)+"-live", 100)
 		w.runFor(time.Second)
 	}
+}
+
+// Only memory limits the messages for a stalled recipient.
+func TestStalledQueueOfOneRecipientRefusesNoOtherConversation(t *testing.T) {
+	w := newWorld(t, 1, 4, 4, func(limits *delivery.Limits) { limits.PendingMessages = 2000 })
+	sender, hot, stalled, live := w.users[0], w.users[1], w.users[2], w.users[3]
+	for _, recipient := range []*user{hot, stalled} {
+		recipient.home.isCutOff = true
+		sender.send(recipient, recipient.handle)
+	}
+	w.runFor(3 * time.Second)
+	sender.home.congestion = 5
+	sender.sendUntilRefused(hot, 0, 1000)
+	expectEqual(t, "refusals", sender.home.getCount("sends_refused.waiting_messages"), 1)
+	sender.sendNumbered(stalled, "stalled", 100)
+	bodies := sender.sendNumbered(live, "live", 100)
+	w.runFor(time.Second)
+	live.expectBodies(bodies...)
+}
+
+// The backlog neither causes refusals, nor hides the standing queue of a recipient that is up but slow.
+func TestBacklogForOfflineRecipientCausesNoRefusalInBriefCongestion(t *testing.T) {
+	w := newWorld(t, 1, 4, 4, nil)
+	sender, offline, stalled, slow := w.users[0], w.users[1], w.users[2], w.users[3]
+	offline.home.isCutOff = true
+	sender.sendNumbered(offline, "a", 1000)
+	w.runFor(time.Minute)
+	stalled.home.isCutOff = true
+	sender.sendNumbered(stalled, "b", 1)
+	w.runFor(3 * time.Second)
+	sender.home.congestion = 5
+	sender.sendNumbered(stalled, "c", 200)
+
+	slow.home.log.isReplicaStalled = true
+	sender.sendNumbered(slow, "d", 100)
+	sender.sendUntilRefused(slow, 0, 200)
+	expectEqual(t, "refusals", sender.home.getCount("sends_refused.slow_destination"), 1)
 }
 
 func TestBurstAfterALongPauseMayLastFiveSeconds(t *testing.T) {

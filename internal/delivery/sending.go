@@ -30,7 +30,7 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	}
 	e.submitter = &submitter{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
-		checkAdmission: dependencies.CheckAdmission,
+		keyring: e.keyring, checkAdmission: dependencies.CheckAdmission,
 	}
 }
 

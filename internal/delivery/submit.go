@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -25,6 +26,7 @@ type submitter struct {
 	events         *eventLog
 	scheduler      *scheduler
 	outbox         *outbox
+	keyring        *sealing.Keyring
 	checkAdmission func(now clock.Instant) *message.Refusal
 	checkStorage   func(now clock.Instant, owner *account, hasAutoRetry bool) error
 	submissions    submissionQueue

@@ -4,7 +4,10 @@
 // adds no other. A queue is standing if it holds over three seconds of work and has not been short for
 // a second. By Little's law the seconds of work are its length divided by the relay's deliveries a second.
 // A burst is admitted, however long, because a queue that drains is no overload (RFC 8289). Congested
-// links drain no burst, so the queue is then standing at once.
+// links or a slow log drain no burst, so the queue is then standing at once.
+//
+// Three seconds leave room for a stall to end. While refusals go on, it has not, and a shorter queue stands:
+// see isTooLong. journal/overload-admission.md has what each part of the rule gains.
 //
 // Messages for stalled recipients are in no such queue. They wait, and only memory limits them.
 package admission
@@ -17,10 +20,13 @@ import (
 )
 
 const (
-	burstDuration   = time.Second
-	maxShortSojourn = 500 * time.Millisecond
-	resumeDuration  = 5 * time.Second
-	maxQueueSeconds = 3
+	burstDuration = time.Second
+	// maxBurstCommitWait ends a burst before the links show congestion, which takes them a second.
+	maxBurstCommitWait = 200 * time.Millisecond
+	maxShortSojourn    = 500 * time.Millisecond
+	resumeDuration     = 5 * time.Second
+	maxQueueSeconds    = 3
+	maxNewPairSeconds  = 2
 	// Deliveries understate what a relay can do when it has been idle or cut off. So one second of work
 	// is at least minWorkCount messages, plus one for every accountsPerMessage hosted accounts.
 	minWorkCount       = 64
@@ -83,13 +89,24 @@ func (q *Queue) CountWaiting() int { return int(q.counts[ClassWaiting]) }
 // Queues holds the queues that one message is in, beside the relay's.
 type Queues struct{ Sender, Destination, Pair *Queue }
 
+// Request describes a message that a client sends, and the relay's load at that moment.
+type Request struct {
+	Queues
+	IsStalled bool // the recipient does not take the pair's messages at present
+	// NeedsAgreement reports whether the relay lacks the pair's key. It is called only in overload.
+	NeedsAgreement func() bool
+	Congestion     ratelimit.Congestion
+	CommitWait     time.Duration // of the oldest write that a client awaits
+}
+
 // Controller is the admission control of one relay.
 type Controller struct {
-	limits       Limits
-	total        Queue
-	accountCount int
-	throughput   throughputMeter
-	resumedUntil clock.Instant // see RecordResume
+	limits          Limits
+	total           Queue
+	accountCount    int
+	throughput      throughputMeter
+	resumedUntil    clock.Instant // see RecordResume
+	overloadedUntil clock.Instant // one burstDuration after the latest CauseOverload
 }
 
 // New returns a Controller without pending messages.
@@ -116,6 +133,13 @@ func (c *Controller) RecordSojourn(now clock.Instant, sojourn time.Duration) {
 // once and has to replace its links first, so this burst lasts longer than others.
 func (c *Controller) RecordResume(now clock.Instant) { c.resumedUntil = now.Add(resumeDuration) }
 
+// RecordRefusal records a result of Check.
+func (c *Controller) RecordRefusal(now clock.Instant, cause Cause) {
+	if cause == CauseOverload {
+		c.overloadedUntil = now.Add(burstDuration)
+	}
+}
+
 // getWorkCount returns the number of messages in one second of work.
 func (c *Controller) getWorkCount() int {
 	return max(minWorkCount+c.accountCount/accountsPerMessage, c.throughput.getRate())
@@ -125,34 +149,47 @@ func (c *Controller) hasLongQueue(destination *Queue) bool {
 	return destination.CountActive() >= c.getWorkCount()/2
 }
 
-// Check returns why one more message for queues must be refused, or CauseNone.
-func (c *Controller) Check(now clock.Instant, queues Queues, isStalled bool, congestion ratelimit.Congestion) Cause {
-	sender, destination, total := queues.Sender, queues.Destination, &c.total
+// Check returns why the message of request must be refused, or CauseNone.
+func (c *Controller) Check(now clock.Instant, request *Request) Cause {
+	sender, destination, pair, total := request.Sender, request.Destination, request.Pair, &c.total
 	switch {
-	case ExceedsShare(queues.Pair.Len(), destination.Len(), c.limits.PerDestination):
+	case ExceedsShare(pair.Len(), destination.Len(), c.limits.PerDestination):
 		return CauseDestinationFull
-	case congestion.IsSevere():
+	case request.Congestion.IsSevere():
 		return CauseCongestion
-	case isStalled && ExceedsShare(max(sender.Len(), destination.Len()), total.Len(), c.limits.Pending/4*3):
+	// A sender's share of a limit is larger than a destination's, so that one destination cannot fill it.
+	case request.IsStalled && ExceedsShare(max(sender.Len()/3, destination.Len()), total.Len(), c.limits.Pending/4*3):
 		return CauseWaitingFull
-	case isStalled:
+	case request.IsStalled:
 		return CauseNone
 	case total.Len() >= c.limits.Pending:
 		return CausePendingFull
-	// A sender's share is larger than a destination's, so that one destination cannot fill it.
 	case ExceedsShare(max(sender.CountActive()/3, destination.CountActive()), total.CountActive(), c.limits.Active+2*c.throughput.getRate()):
 		return CauseActiveFull
-	case queues.Pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, congestion):
+	case pair.CountActive() >= minPairCount && c.hasLongQueue(destination) && c.isStanding(now, total.CountActive(), destination.shortAt, request):
 		return CauseSlowDestination
-	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, congestion):
+	case sender.CountActive() > 0 && c.isStanding(now, int(total.counts[ClassShared]), total.shortAt, request):
 		return CauseOverload
 	}
 	return CauseNone
 }
 
-func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant, congestion ratelimit.Congestion) bool {
-	isBurst := now.Sub(shortAt) <= burstDuration && !congestion.IsPresent()
-	return length >= maxQueueSeconds*c.getWorkCount() && !isBurst && now >= c.resumedUntil
+func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant, request *Request) bool {
+	isBurst := now.Sub(shortAt) <= burstDuration && !request.Congestion.IsPresent() && request.CommitWait < maxBurstCommitWait
+	return !isBurst && now >= c.resumedUntil && c.isTooLong(now, length, request)
+}
+
+// isTooLong compares length with the limit. In lasting overload, a message that needs a key agreement has a lower
+// one, because it costs about twice as much as another, and congestion halves both.
+func (c *Controller) isTooLong(now clock.Instant, length int, request *Request) bool {
+	if now >= c.overloadedUntil {
+		return length >= maxQueueSeconds*c.getWorkCount()
+	}
+	if request.Congestion.IsPresent() {
+		length *= 2
+	}
+	seconds := length / c.getWorkCount()
+	return seconds >= maxQueueSeconds || seconds >= maxNewPairSeconds && request.NeedsAgreement()
 }
 
 // Add counts a pending message, and returns its class for Remove.

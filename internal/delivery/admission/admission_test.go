@@ -34,7 +34,7 @@ func TestEachLimitHasItsOwnCause(t *testing.T) {
 			if test.hasNewDestination {
 				queues.Destination, queues.Pair = new(Queue), new(Queue)
 			}
-			cause = c.Check(now, queues, test.isStalled, test.congestion)
+			cause = c.Check(now, &Request{Queues: queues, IsStalled: test.isStalled, Congestion: test.congestion})
 			if cause != CauseNone {
 				break
 			}
@@ -58,7 +58,7 @@ func TestQuickReceiptShowsThatTheQueueIsNotStanding(t *testing.T) {
 		expected Cause
 	}{{2 * time.Second, CauseOverload}, {200 * time.Millisecond, CauseNone}} {
 		c.RecordSojourn(now, step.sojourn)
-		if cause := c.Check(now, Queues{sender, new(Queue), new(Queue)}, false, 0); cause != step.expected {
+		if cause := c.Check(now, &Request{Queues: Queues{sender, new(Queue), new(Queue)}}); cause != step.expected {
 			t.Errorf("after a receipt in %v the cause is %d, expected %d", step.sojourn, cause, step.expected)
 		}
 	}

@@ -133,6 +133,13 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 	return key, true
 }
 
+// HasKey reports whether the pair's key is cached.
+func (k *Keyring) HasKey(pair Pair) bool {
+	_, isCurrent := k.current[pair.getName()]
+	_, isPrevious := k.previous[pair.getName()]
+	return isCurrent || isPrevious
+}
+
 // PrefetchKeys loads the cached keys of pairs into the processor's cache.
 func (k *Keyring) PrefetchKeys(pairs []Pair) {
 	for index := range pairs {
