@@ -112,6 +112,9 @@ func (r *relay) canExchangeWith(host *simnet.Host) bool {
 func (r *relay) scheduleInput(delay time.Duration, action func(now clock.Instant)) {
 	r.After(delay, func() {
 		r.hasInput = true
+		if r.node != nil {
+			r.node.DetectResume(r.Now()) // as package relay does before it serves clients
+		}
 		action(r.Now())
 	})
 }
