@@ -47,17 +47,11 @@ type droppingHandler struct {
 	dropCount int
 }
 
-// selectMessage draws whether to drop a message. A policy that drops any also drops the first, because
-// so few pass through the relay that a share of 0.1 can select none.
-func (h *droppingHandler) selectMessage() bool {
-	return h.random.Float64() < h.messageShare || h.messageShare > 0 && h.dropCount == 0
-}
-
 func (h *droppingHandler) HandleFrame(now clock.Instant, source link.Peer, frame []byte) {
 	switch {
 	case forwardtest.IsReceipt(frame) && h.random.Float64() < h.receiptShare:
 		h.dropCount++
-	case forwardtest.IsMessage(frame) && h.selectMessage():
+	case forwardtest.IsMessage(frame) && h.random.Float64() < h.messageShare:
 		if h.dropCount++; h.sendsReport {
 			h.links.Send(now, source, forwardtest.ParseRequest(frame).BuildResponse(h.reportedFailure, nil))
 		}
@@ -67,13 +61,13 @@ func (h *droppingHandler) HandleFrame(now clock.Instant, source link.Peer, frame
 }
 
 // newTransitPlan returns traffic in which no message starts or ends at the last relay.
-// That one has three times the accounts of the others, and so is on many paths.
+// That one has nine times the accounts of the others, and so is on many paths.
 // Each of the first busyPairCount pairs sends 20 messages a second.
 func newTransitPlan(t *testing.T, seed uint64) *Plan {
 	t.Helper()
 	const relayCount, busyPairCount, duration = 24, 30, 30 * time.Second
 	content := epochtest.New(4*relayCount, seed)
-	scenario := workload.NewScenario(seed, relayCount+2, workload.Phase{Rate: 50, Duration: duration})
+	scenario := workload.NewScenario(seed, relayCount+8, workload.Phase{Rate: 50, Duration: duration})
 	load, err := scenario.Generate(content.Snapshot, workload.Shard{})
 	if err != nil {
 		t.Fatal(err)
