@@ -195,3 +195,38 @@ func TestTrueReportsOfAbsenceCostFewDeflectedProbes(t *testing.T) {
 	t.Logf("%d attempts, of which %d are deflected", w.requestCount, deflectedCount)
 	expectBetween(t, "deflected attempts", deflectedCount, 0, 5*destinationCount)
 }
+
+// Every relay of the network sends to a popular account, so what each adds must be little more than one request.
+func TestCrowdedDestinationGetsFewProbesAndReturnsOnItsHint(t *testing.T) {
+	w := newWorld(t, 1, 2, 2*absentDestinationCount, nil)
+	sender, recipient := w.users[0], w.users[1]
+	w.reportAbsence(func(forward.Request) bool { return true })
+	for index := 3; index < len(w.users); index += 2 { // these reports are confirmed, so later ones are rarely audited
+		sender.send(w.users[index], strconv.Itoa(index))
+	}
+	w.runFor(10 * time.Second)
+
+	target, _ := w.epochs[0].Snapshot.FindHandle(recipient.handle)
+	reportOther, requestCount, hasReturned := w.dropRequest, 0, false
+	w.dropRequest = func(request forward.Request) bool {
+		if request.Target != target {
+			return reportOther(request)
+		}
+		if !hasReturned {
+			requestCount++
+			w.transmit(func() { w.relays[0].engine.HandleFailure(w.now, request.Token, forward.FailureTargetCrowded) })
+		}
+		return !hasReturned
+	}
+	var bodies []string
+	for number := range 8 {
+		bodies = append(bodies, "new"+strconv.Itoa(number))
+		w.check(sender.send(recipient, bodies[number]).err)
+		w.runFor(5 * time.Second)
+	}
+	expectEqual(t, "attempts in 40 s", requestCount, 2)
+	hasReturned = true
+	w.reportRouteChange(recipient)
+	w.runFor(time.Second)
+	recipient.expectBodies(bodies...)
+}

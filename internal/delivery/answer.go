@@ -16,6 +16,8 @@ func (d *dispatcher) handleFailure(now clock.Instant, token uint64, failure forw
 		c.reason = record.ReasonNetworkOverloaded
 	case failure == forward.FailureTargetAbsent:
 		d.scheduler.applyFailureReport(now, c, flow.FailureAbsent)
+	case failure == forward.FailureTargetCrowded:
+		d.scheduler.applyFailureReport(now, c, flow.FailureCrowded)
 	default:
 		d.scheduler.applyFailureReport(now, c, flow.FailureNoRoute)
 	}

@@ -10,7 +10,7 @@ func (s Service) String() string {
 }
 
 func (f Failure) String() string {
-	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent"}[f]
+	return [failureLimit]string{"none", "no_route", "unknown_epoch", "overloaded", "hop_limit", "target_absent", "target_crowded"}[f]
 }
 
 type counters struct {

@@ -1,6 +1,8 @@
 package forward
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -77,11 +79,20 @@ func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *
 	}
 	if !found && packet.service != ServiceLookup {
 		host, exists := table.Get(target)
-		if exists && host.Peer != link.NoPeer && !f.getPeerState(host.Peer).isClosing && !packet.excludesPeer(f.links.Info(host.Peer)) {
+		if exists && host.Peer != link.NoPeer && f.canQueue(now, host.Peer, packet) {
 			return host, route.Progress{Mode: packet.progress.Mode}, true
 		}
 	}
 	return entry, progress, found
+}
+
+// canQueue reports whether packet may wait on the link to the silent host of its target. Behind a long queue and
+// a long silence it fails instead, so that the senders of a popular account wait for a hint and do not retry.
+func (f *Forwarder) canQueue(now clock.Instant, host link.Peer, packet *requestPacket) bool {
+	const maxQueuedBytes, maxSilence = 64 << 10, 2 * time.Second
+	info := f.links.Info(host)
+	isStuck := f.links.Backlog(host) > maxQueuedBytes && now.Sub(info.LastHeard) > maxSilence
+	return !isStuck && !f.getPeerState(host).isClosing && !packet.excludesPeer(info)
 }
 
 // isLastChoice reports whether peer is busy, or is in the half of all relays that a varied attempt

@@ -136,8 +136,8 @@ func (f *Forwarder) forwardOrEnd(now clock.Instant, held *epoch.Epoch, packet *r
 	switch failure := f.forward(now, held, *packet); {
 	case failure == FailureNoRoute && packet.service == ServiceLookup && len(packet.path) > 0:
 		f.arrive(now, held, packet)
-	case failure == FailureNoRoute && f.watchTarget(now, held, packet):
-		f.fail(now, packet, FailureTargetAbsent)
+	case failure == FailureNoRoute:
+		f.fail(now, packet, f.watchTarget(now, held, packet))
 	case failure != 0:
 		f.fail(now, packet, failure)
 	}

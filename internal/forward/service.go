@@ -76,11 +76,12 @@ type Failure uint8
 
 // The causes of a negative acknowledgement.
 const (
-	FailureNoRoute      Failure = iota + 1 // no unvisited neighbour is closer to the target
-	FailureUnknownEpoch                    // a relay on the path does not hold the epoch
-	FailureOverloaded                      // every usable next hop is over its budget
-	FailureHopLimit                        // the attempt used up its hops or detours
-	FailureTargetAbsent                    // the target's ring neighbour has no route to it, and watches for one
+	FailureNoRoute       Failure = iota + 1 // no unvisited neighbour is closer to the target
+	FailureUnknownEpoch                     // a relay on the path does not hold the epoch
+	FailureOverloaded                       // every usable next hop is over its budget
+	FailureHopLimit                         // the attempt used up its hops or detours
+	FailureTargetAbsent                     // the target's ring neighbour has no route to it, and watches for one
+	FailureTargetCrowded                    // the same, and so many origins wait for it that their probes must be rare
 	failureLimit
 )
 

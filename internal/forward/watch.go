@@ -18,6 +18,8 @@ import (
 const (
 	maxWatches    = 1 << 17           // every relay may be waiting for one popular account; backups get half
 	watchLifetime = 150 * time.Second // above the interval at which an origin probes an absent target
+	// Up to crowdedWatchCount origins of one target cause about 100 probes a second.
+	crowdedWatchCount = 1024
 	// A watch that is renewed sooner than minRenewalInterval is not sent to the backup again.
 	minRenewalInterval = 10 * time.Second
 	// backupDelay is how long a backup waits for its release once the target has a route.
@@ -88,17 +90,17 @@ func (f *Forwarder) findNeighbours(held *epoch.Epoch, angle geometry.Angle) (nea
 	return near, far, found
 }
 
-// watchTarget registers a delivery that found no next hop. It returns false if only the request's
-// own path was in the way, or if the list is full.
-func (f *Forwarder) watchTarget(now clock.Instant, held *epoch.Epoch, packet *requestPacket) bool {
+// watchTarget registers a delivery that found no next hop. It returns the failure to report, which is
+// FailureNoRoute if only the request's own path was in the way, or if the list is full.
+func (f *Forwarder) watchTarget(now clock.Instant, held *epoch.Epoch, packet *requestPacket) Failure {
 	if packet.service != ServiceDelivery || f.config.ParseSender == nil {
-		return false
+		return FailureNoRoute
 	}
 	angle := held.Addresses.Address(packet.target).Angle
 	near, far, found := f.findNeighbours(held, angle)
 	sender, err := f.config.ParseSender(packet.payload)
 	if !found || near.Peer != link.NoPeer || err != nil || !isAccount(held, sender) {
-		return false
+		return FailureNoRoute
 	}
 	added := watchPacket{watchKey{packet.epochTag, packet.target, 0}, sender, geometry.AngularGap(angle, near.Address.Angle), f.selfTag}
 	if len(packet.path) > 0 {
@@ -110,7 +112,13 @@ func (f *Forwarder) watchTarget(now clock.Instant, held *epoch.Epoch, packet *re
 		f.frameBuffer = added.appendFrame(f.frameBuffer[:0], kindWatch)
 		f.links.SendUnreliable(now, far.Peer, f.frameBuffer)
 	}
-	return watched != nil
+	switch {
+	case watched == nil:
+		return FailureNoRoute
+	case len(watched.watches) > crowdedWatchCount:
+		return FailureTargetCrowded
+	}
+	return FailureTargetAbsent
 }
 
 // receiveWatch handles a frame of kindWatch or kindRelease.

@@ -115,3 +115,30 @@ func TestReleasedBackupLeavesNoTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestTargetWithManyWaitingOriginsIsReportedAsCrowded(t *testing.T) {
+	mesh, restoreTarget := newWatchedMesh(t)
+	for origin := range crowdedWatchCount {
+		mesh.relays[4].forwarder.addWatch(mesh.Now(), &watchPacket{watchKey: watchKey{mesh.epoch.Tag, 5, 0}, sender: 1, origin: identity.RelayTag(origin)})
+	}
+	mesh.sendRequest(0, Request{Target: 5})
+	assertEqual(t, "latest failure", mesh.relays[0].failures[2:], FailureTargetCrowded)
+	restoreTarget()
+	mesh.RunFor(5 * time.Second)
+	assertEqual(t, "hints", mesh.relays[0].hints, 5)
+}
+
+func TestLongQueueForASilentHostEndsInAWatch(t *testing.T) {
+	mesh := newTestMesh(t, DefaultLimits(), [][2]int{{0, 4}, {4, 5}}...)
+	mesh.relays[5].Pause()
+	for range 8 {
+		mesh.relays[0].forwarder.Send(mesh.Now(), Request{Epoch: mesh.epoch, Target: 5, Payload: make([]byte, MaxPayloadSize/2)})
+	}
+	mesh.RunFor(3 * time.Second)
+	assertEqual(t, "failures at the start of the silence", mesh.relays[0].failures)
+	mesh.sendRequest(0, Request{Target: 5})
+	assertEqual(t, "later failures", mesh.relays[0].failures, FailureTargetAbsent)
+	mesh.relays[5].Resume()
+	mesh.RunFor(2 * time.Second)
+	assertEqual(t, "hints", mesh.relays[0].hints, 5)
+}

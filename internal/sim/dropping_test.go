@@ -37,6 +37,7 @@ var dropPolicies = []dropPolicy{
 	{name: "no route", messageShare: 1, sendsReport: true, reportedFailure: forward.FailureNoRoute},
 	{name: "overloaded", messageShare: 1, sendsReport: true, reportedFailure: forward.FailureOverloaded},
 	{name: "target absent", messageShare: 1, sendsReport: true, reportedFailure: forward.FailureTargetAbsent},
+	{name: "target crowded", messageShare: 1, sendsReport: true, reportedFailure: forward.FailureTargetCrowded},
 }
 
 type droppingHandler struct {

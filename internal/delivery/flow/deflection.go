@@ -31,7 +31,8 @@ func (c *Controller) scheduleDeflection(d *Destination) {
 		return
 	}
 	maxInterval := c.config.MessageLifetime / 25 * 12 // leaves 4% of the lifetime for the second pair's answer
-	schedule.dueAt = schedule.pairAt.Add(min(time.Duration(c.outages.counts[StateAbsent])*c.config.MaxProbeInterval, maxInterval))
+	interval := max(time.Duration(c.outages.counts[StateAbsent])*c.config.MaxProbeInterval, d.getMinAbsentInterval())
+	schedule.dueAt = schedule.pairAt.Add(min(interval, maxInterval))
 	if d.state != StateAbsent || schedule.dueAt > schedule.endsAt { // every probe in StateProbing takes a new path
 		schedule.dueAt = clock.Never
 	}

@@ -50,6 +50,7 @@ type outage struct {
 	probedAt, probeAt clock.Instant // of the latest and the next probe
 	absentAt          clock.Instant // of the latest report of absence
 	isAudited         bool          // see maxAuditHalvings
+	isCrowded         bool          // that report was FailureCrowded
 	isHinted          bool          // a return hint has come since probedAt
 	probeCount        int
 	deflection        deflectionSchedule

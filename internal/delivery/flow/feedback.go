@@ -71,11 +71,18 @@ const (
 	FailureTimeout Failure = iota + 1
 	FailureNoRoute         // a relay on the path reported it
 	FailureAbsent          // the recipient's ring neighbour reported it, and will send a return hint
+	FailureCrowded         // the same, and it has reported that to over a thousand other relays
 )
 
+func (f Failure) isAbsence() bool { return f == FailureAbsent || f == FailureCrowded }
+
+// getLimit returns after how many failures of one flow in a row, the last of this kind, a destination leaves
+// StateOpen. A timeout has taken longer than a report of no route, and a report of absence is more definite.
+func (f Failure) getLimit() uint8 {
+	return [...]uint8{FailureNoRoute: maxFailureCount, FailureTimeout: 2, FailureAbsent: 2, FailureCrowded: 1}[f]
+}
+
 const (
-	// A destination leaves StateOpen after maxFailureCount failures of one flow in a row. A timeout has
-	// taken longer and a report of absence is more definite, so one less is enough for those.
 	maxFailureCount = 3
 	// firstReportDelay gives the overlay time to repair a route.
 	firstReportDelay = 20 * time.Millisecond
@@ -119,18 +126,18 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	const maxBackoffCount = 4
 	d := f.destination
 	f.failureCount = min(f.failureCount+1, maxBackoffCount)
+	if failure == FailureCrowded && c.outages.auditHalvings < minCrowdedHalvings {
+		failure = FailureAbsent
+	}
+	wasBusy := d.isBusy()
 	if failure != FailureTimeout {
-		if d.state == StateProbing && d.isBusy() && failure == FailureNoRoute {
-			// The previous probe reached the relay, so this one's varied path is at fault, not the destination.
-			c.advanceProbe(now, d, minProbeInterval)
-		}
 		d.reportedQueuedAt = 0
 	}
 	switch {
 	case d.state != StateOpen:
-		c.recordProbeFailure(now, d, failure)
+		c.recordProbeFailure(now, d, failure, wasBusy)
 	case d.answeredSentAt > sentAt: // a later request has been answered, so only this one was lost
-	case f.failureCount >= maxFailureCount || f.failureCount == maxFailureCount-1 && failure != FailureNoRoute:
+	case f.failureCount >= failure.getLimit():
 		c.startOutage(now, d, sentAt, failure)
 	case failure == FailureTimeout:
 		d.window.shrink(f.scheduledBytes/2, minWindowBytes)

@@ -19,6 +19,8 @@ const (
 	// report halves the share that is audited, and a false report restores it. Later probes are audits at
 	// the same share, each by itself.
 	initialProbeCount, maxAuditHalvings = 3, 4
+	// A false FailureCrowded delays a message most, so it counts only after minCrowdedHalvings confirmed reports.
+	minCrowdedHalvings = 2
 	// Probes that end elsewhere do not outdate a report of absence for absenceLifetime: its watch remains.
 	absenceLifetime     = 30 * time.Second
 	absentBackoffFactor = 8
@@ -29,6 +31,8 @@ const (
 	// New messages probe an absent or busy destination this rarely. If each did, the whole traffic of a popular
 	// account would end at its ring neighbour, or reach its overloaded relay as copies of older messages.
 	rareProbeInterval = 10 * time.Second
+	// crowdedProbeInterval keeps the probes of 40,000 relays for one account to 1,300 a second.
+	crowdedProbeInterval = 30 * time.Second
 
 	// probesPerReturn makes probing spread like an epidemic once over an eighth of the unreachable
 	// destinations have returned, as when a partition heals.
@@ -67,8 +71,8 @@ func (s *outageSet) setState(d *Destination, state State) {
 func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock.Instant, failure Failure) {
 	d.outage = outage{startedAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
 	d.outage.deflection = deflectionSchedule{pairAt: sentAt, endsAt: now.Add(c.config.MessageLifetime)}
-	if failure == FailureAbsent {
-		d.outage.absentAt = now
+	if failure.isAbsence() {
+		d.outage.absentAt, d.outage.isCrowded = now, failure == FailureCrowded
 	}
 	c.outages.setState(d, selectState(failure))
 	c.scheduleProbe(d)
@@ -80,7 +84,7 @@ func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock
 func (c *Controller) drawAudit() bool { return c.config.Random.IntN(1<<c.outages.auditHalvings) == 0 }
 
 func selectState(failure Failure) State {
-	if failure == FailureAbsent {
+	if failure.isAbsence() {
 		return StateAbsent
 	}
 	return StateProbing
@@ -88,9 +92,13 @@ func selectState(failure Failure) State {
 
 // recordProbeFailure keeps an early probe that advanceProbe has scheduled, unless the state changes.
 // A hint can overtake the failure of an earlier probe, and no second hint would follow.
-func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failure Failure) {
-	if failure == FailureAbsent {
-		d.outage.absentAt = now
+func (c *Controller) recordProbeFailure(now clock.Instant, d *Destination, failure Failure, wasBusy bool) {
+	if d.state == StateProbing && wasBusy && failure == FailureNoRoute {
+		// The previous probe reached the relay, so this one's varied path is at fault, not the destination.
+		c.advanceProbe(now, d, minProbeInterval)
+	}
+	if failure.isAbsence() {
+		d.outage.absentAt, d.outage.isCrowded = now, failure == FailureCrowded
 		if d.outage.isAudited && d.outage.probeCount == initialProbeCount && !c.isLongOutage(now, d) {
 			c.outages.auditHalvings = min(c.outages.auditHalvings+1, maxAuditHalvings)
 		}
@@ -115,6 +123,7 @@ func (c *Controller) scheduleProbe(d *Destination) {
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
 	if d.state == StateAbsent && (!d.outage.isAudited || d.outage.probeCount >= initialProbeCount || c.isLongOutage(d.outage.probedAt, d)) {
 		interval = min(absentBackoffFactor*max(age, urgentDuration), max(absentSpacingFactor*spacing, c.config.MaxProbeInterval), maxAbsentInterval)
+		interval = max(interval, d.getMinAbsentInterval())
 	}
 	c.scheduleDeflection(d)
 	if dueAt := d.outage.deflection.dueAt; dueAt <= d.outage.probedAt.Add(interval+interval/8) { // it replaces a probe shortly before it
@@ -153,10 +162,21 @@ func (c *Controller) advanceProbe(now clock.Instant, d *Destination, interval ti
 }
 
 func (c *Controller) getNewMessageProbeInterval(now clock.Instant, d *Destination) time.Duration {
-	if (d.state == StateAbsent || d.isBusy()) && c.isLongOutage(now, d) {
+	switch isLong := c.isLongOutage(now, d); {
+	case d.state == StateAbsent && d.outage.isCrowded && (isLong || !d.outage.isAudited):
+		return crowdedProbeInterval
+	case isLong && (d.state == StateAbsent || d.isBusy()):
 		return rareProbeInterval
 	}
 	return minProbeInterval
+}
+
+// getMinAbsentInterval is the lower bound of the pause between scheduled probes in StateAbsent, except in an audit.
+func (d *Destination) getMinAbsentInterval() time.Duration {
+	if d.outage.isCrowded {
+		return 3 * crowdedProbeInterval // they may be pairs, and leave room for the probes of new messages
+	}
+	return 0
 }
 
 // RecordLateReport records a relay's report that it has dropped a request which had already timed out. If that
