@@ -13,10 +13,20 @@ const (
 	maxLinkLimitFactor = 4
 )
 
-// scaleLinkLimits multiplies the limits of links and handshakes for a node with accountCount
-// accounts, which needs a link to the home of each of their ring neighbours.
-func scaleLinkLimits(limits transport.Limits, accountCount int) transport.Limits {
-	factor := computeLinkFactor(accountCount)
+// linkLimits grows with a node's accounts, because it needs a link to the home of each of their ring neighbours.
+type linkLimits struct {
+	configured   transport.Limits
+	accountCount int // those that have left since the start included
+}
+
+func (l *linkLimits) addAccount() transport.Limits {
+	l.accountCount++
+	return l.scale()
+}
+
+// scale returns the limits with those of links and handshakes multiplied.
+func (l *linkLimits) scale() transport.Limits {
+	limits, factor := l.configured, computeLinkFactor(l.accountCount)
 	for _, limit := range []*int{
 		&limits.MaxLinks, &limits.MaxInboundLinks, &limits.MaxHandshakes, &limits.HandshakesPerSecond, &limits.MaxQueuedConnects,
 		&limits.TotalReceiveBytes,
@@ -31,7 +41,7 @@ func computeLinkFactor(accountCount int) int {
 }
 
 // scaleShortcutLimits adds the configured entries again for every accountsPerShortcutLimit accounts.
-// Links grow faster than in scaleLinkLimits, because a large node is in a conversation with most relays.
+// Links grow faster than in linkLimits, because a large node is in a conversation with most relays.
 func scaleShortcutLimits(limits shortcut.Limits, accountCount int) shortcut.Limits {
 	const accountsPerShortcutLimit = 1024
 	factor := computeLinkFactor(accountCount)

@@ -85,6 +85,7 @@ type Node struct {
 
 	handleOutdatedAccounts func([]identity.AccountID)
 	siblings               siblings
+	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
@@ -131,12 +132,13 @@ func New(now clock.Instant, config Config) (*Node, error) {
 
 func (n *Node) buildMesh(config Config) {
 	self := identity.RelayID(config.Key.Public())
+	n.linkLimits = linkLimits{config.Limits.Transport, len(config.Accounts)}
 	n.Transport = transport.New(transport.Config{
 		Key: config.Key, NetworkID: config.Network.ID(), Instance: config.Instance, Advertise: config.Advertise, Logger: config.Logger,
 		LocalEndpoints: config.LocalEndpoints, Streams: config.Streams,
 		AdmitTransit: func(now clock.Instant, size int) bool { return n.Forwarder.AdmitTunnelled(now, size) },
 		Output:       config.Output, Offload: config.Offload, KeyAgreement: config.KeyAgreement,
-		Limits: scaleLinkLimits(config.Limits.Transport, len(config.Accounts)), Random: config.Random, Counters: config.Counters,
+		Limits: n.linkLimits.scale(), Random: config.Random, Counters: config.Counters,
 	})
 	n.Forwarder = forward.New(forward.Config{
 		Self: self, Links: n.Transport, Limits: config.Limits.Forward, Random: config.Random, Counters: config.Counters,

@@ -179,8 +179,18 @@ func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 		return
 	}
 	s.dial.timeoutCount++
-	t.timers.SetTimer(&s.timer, s, now.Add(time.Duration(s.dial.timeoutCount)*handshakeRetryStep))
+	t.timers.SetTimer(&s.timer, s, now.Add(s.getHandshakeTimeout()))
 	t.sendOnDialPaths(now, s)
+}
+
+// getHandshakeTimeout spreads the retries to a busy responder, which takes only one burst from those that come
+// together, over 0.5 to 1.5 times the usual timeout. The session's index is random.
+func (s *session) getHandshakeTimeout() time.Duration {
+	timeout := time.Duration(s.dial.timeoutCount) * handshakeRetryStep
+	if s.dial.wasDeferred {
+		return timeout/2 + timeout/256*time.Duration(s.localIndex>>24)
+	}
+	return timeout
 }
 
 // sendOnDialPaths sends a hello or an initiation directly. Unless UDP is known to work in that family,

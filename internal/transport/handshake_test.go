@@ -290,3 +290,17 @@ func TestOwnEndpointIsWhatMostPeersObserve(t *testing.T) {
 		t.Fatalf("own endpoint is %v after a change, expected %v", actual, a.Endpoint)
 	}
 }
+
+func TestRaisedLimitAdmitsARefusedPeer(t *testing.T) {
+	network, hub, first := newPair(1, 20*time.Millisecond)
+	second := addRelay(network)
+	hub.Limits.MaxInboundLinks = 1
+	hub.Restart()
+	if first.ConnectTo(hub.Relay) == link.NoPeer || second.ConnectTo(hub.Relay) != link.NoPeer {
+		t.Fatalf("the hub has %d links, expected only the first", hub.Transport.PeerCount())
+	}
+	hub.Transport.RaiseLimits(transport.DefaultLimits())
+	if second.ConnectTo(hub.Relay) == link.NoPeer {
+		t.Fatal("the second peer is still refused")
+	}
+}

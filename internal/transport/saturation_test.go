@@ -58,7 +58,7 @@ func (r *saturatedRelay) Advance(now clock.Instant) {
 func startSaturatedRelay(network *simnet.Network, stepDuration time.Duration) *saturatedRelay {
 	relay, limits := &saturatedRelay{host: network.AddHost(), counters: new(counter.Set), stepDuration: stepDuration}, transport.DefaultLimits()
 	key := identity.NewPrivateKey(identity.Seed{byte(relay.host.Index)})
-	limits.MaxHandshakes, limits.HandshakesPerSecond = 2048, 4000 // as for a large relay
+	limits.MaxLinks, limits.MaxInboundLinks, limits.MaxHandshakes, limits.HandshakesPerSecond = 65536, 49152, 2048, 4000 // as for a large relay
 	relay.id, relay.Transport = identity.RelayID(key.Public()), transport.New(transport.Config{
 		Key: key, Limits: limits, Random: network.NewRandom(), Counters: relay.counters, Output: relay.host, Offload: relay.offload,
 	})
@@ -135,5 +135,28 @@ func TestSaturatedRelayLinksToAllReturningPeers(t *testing.T) {
 		if hub.PeerCount() < peerCount {
 			t.Errorf("expected %d links within %v", peerCount, timeout)
 		}
+	}
+}
+
+// BenchmarkHandshakeStorm has 36,000 peers dial one shard of a large relay at once, and again each second.
+func BenchmarkHandshakeStorm(b *testing.B) {
+	const peerCount = 36_000
+	for b.Loop() {
+		network := simnet.New(1)
+		network.Conditions.Latency = 40 * time.Millisecond
+		hub, peers := startSaturatedRelay(network, 20*time.Millisecond), make([]*testRelay, peerCount)
+		for index := range peers {
+			peers[index] = addRelay(network)
+		}
+		start := network.Now()
+		for hub.PeerCount() < peerCount && network.Now().Sub(start) < 5*time.Minute {
+			for _, peer := range peers {
+				peer.Transport.Connect(network.Now(), hub.host.Endpoint, hub.id)
+			}
+			network.RunFor(time.Second)
+		}
+		b.ReportMetric(float64(hub.PeerCount()), "links")
+		b.ReportMetric(network.Now().Sub(start).Seconds(), "simulated-s")
+		b.ReportMetric(float64(hub.counters.Values()["link_datagrams_received"])/peerCount, "datagrams/peer")
 	}
 }

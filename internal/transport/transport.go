@@ -95,6 +95,13 @@ func New(config Config) *Transport {
 	return t
 }
 
+// RaiseLimits replaces Config.Limits with limits that are no lower.
+func (t *Transport) RaiseLimits(limits Limits) {
+	if limits != t.limits {
+		t.limits, t.dialer.rate, t.listener.rate = limits, limits.newHandshakeBucket(), limits.newHandshakeBucket()
+	}
+}
+
 // Register sets the handler of a protocol. Handlers receive peer events in protocol order.
 func (t *Transport) Register(protocol link.Protocol, handler link.Handler) {
 	t.handlers[protocol] = handler
