@@ -61,7 +61,7 @@ func requireNoError(t *testing.T, err error) {
 const (
 	accountsPerRelay = 50
 	maxTraceDuration = 20 * time.Minute
-	roundTrip        = 10 * time.Millisecond // keeps messages in flight when a fault starts
+	defaultRoundTrip = 10 * time.Millisecond // keeps messages in flight when a fault starts
 )
 
 // scenario describes a cluster and its traffic. The zero value is the default.
@@ -70,6 +70,7 @@ type scenario struct {
 	hostedShare float64          // of the accounts; the default is all
 	hotShare    float64          // of the messages, to one recipient
 	phases      []workload.Phase // the default is a constant rate
+	roundTrip   time.Duration    // between any two relays
 	limits      []string         // see cluster.Options
 	relayCPUs   string           // see bench.Options
 	// changeSettings edits one relay's settings before its first start.
@@ -97,7 +98,7 @@ func (s scenario) runScript(t *testing.T, script func(*mesh)) *bench.Result {
 	m.historyPath = filepath.Join(directory, "history")
 
 	options := bench.DefaultOptions()
-	options.Cluster.Directory, options.Cluster.Limits, options.Cluster.Conditions.RoundTrip.Duration = directory, s.limits, roundTrip
+	options.Cluster.Directory, options.Cluster.Limits, options.Cluster.Conditions.RoundTrip.Duration = directory, s.limits, cmp.Or(s.roundTrip, defaultRoundTrip)
 	options.HistoryPath, options.SentEvents, options.Warmup, options.AcknowledgeInterval = m.historyPath, true, 0, time.Second
 	options.Drain, options.RelayCPUs = conditionTimeout, s.relayCPUs
 	options.Script = &bench.Script{
