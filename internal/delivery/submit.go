@@ -54,7 +54,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.log):
 		s.saveSubmission(now, &added, done)
-	case s.submissions.hasRoom(now, own, s.limits.QueuedSubmissionBytes):
+	case s.submissions.hasRoom(now, own, s.limits.QueuedSubmissionBytes, s.scheduler.admission.IsResuming(now)):
 		s.counters.queuedSubmissions.Increment()
 		key := s.outbox.history.GetKey(added.sender.index, added.id)
 		s.submissions.push(own, &queuedSubmission{submission: added, key: key, queuedAt: now, done: done})

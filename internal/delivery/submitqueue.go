@@ -83,9 +83,9 @@ func (s *senderSubmissions) mustWait(now clock.Instant, log Log) bool {
 	return s.first != nil || !s.canAppend(now, log)
 }
 
-// hasRoom reports whether the queue takes another submission of s.
-func (q *submissionQueue) hasRoom(now clock.Instant, s *senderSubmissions, maxBytes int64) bool {
-	isStanding := s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait
+// hasRoom reports whether the queue takes another submission of s. No queue is standing while the relay isResuming.
+func (q *submissionQueue) hasRoom(now clock.Instant, s *senderSubmissions, maxBytes int64, isResuming bool) bool {
+	isStanding := !isResuming && s.first != nil && now.Sub(s.first.queuedAt) > maxSubmissionWait
 	return !isStanding && !admission.ExceedsShare(s.queuedBytes, q.byteCount, maxBytes)
 }
 

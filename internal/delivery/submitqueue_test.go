@@ -80,3 +80,14 @@ func TestQueuedSubmissionsAreBoundedAndEndWithTheirAccount(t *testing.T) {
 	w.runFor(time.Second)
 	expectCode(t, burst[30].err, message.CodeUnauthorized)
 }
+
+func TestLogQueueRefusesNoSendWhileTheRelayResumes(t *testing.T) {
+	w, bulk, recipient := newPair(t, nil)
+	bulk.home.engine.HandleResume(w.now)
+	bulk.home.log.isReplicaStalled = true
+	bulk.sendLarge(recipient, 50)
+	w.runFor(4 * time.Second)
+	w.check(bulk.submit(newLargeSubmission(recipient, 50)).err)
+	w.runFor(1100 * time.Millisecond)
+	expectCode(t, bulk.submit(newLargeSubmission(recipient, 51)).err, message.CodeOverloaded)
+}

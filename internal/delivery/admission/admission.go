@@ -133,6 +133,9 @@ func (c *Controller) RecordSojourn(now clock.Instant, sojourn time.Duration) {
 // once and has to replace its links first, so this burst lasts longer than others.
 func (c *Controller) RecordResume(now clock.Instant) { c.resumedUntil = now.Add(resumeDuration) }
 
+// IsResuming reports whether the burst after a pause may still last.
+func (c *Controller) IsResuming(now clock.Instant) bool { return now < c.resumedUntil }
+
 // RecordRefusal records a result of Check.
 func (c *Controller) RecordRefusal(now clock.Instant, cause Cause) {
 	if cause == CauseOverload {
@@ -176,7 +179,7 @@ func (c *Controller) Check(now clock.Instant, request *Request) Cause {
 
 func (c *Controller) isStanding(now clock.Instant, length int, shortAt clock.Instant, request *Request) bool {
 	isBurst := now.Sub(shortAt) <= burstDuration && !request.Congestion.IsPresent() && request.CommitWait < maxBurstCommitWait
-	return !isBurst && now >= c.resumedUntil && c.isTooLong(now, length, request)
+	return !isBurst && !c.IsResuming(now) && c.isTooLong(now, length, request)
 }
 
 // isTooLong compares length with the limit. In lasting overload, a message that needs a key agreement has a lower
