@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward/forwardtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/bench"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -226,22 +227,24 @@ func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...str
 	m.t.Logf("the slowest message took %v", maxLatency.Round(time.Millisecond))
 }
 
-// With shortcuts, few messages pass through the peer, and each misbehaviour would take about a minute.
 func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
 	t.Parallel()
-	testMisbehavingPeer(t, []string{"shortcut.max_entries=0"}, len(misbehaviours))
+	testMisbehavingPeer(t, []string{"shortcut.max_entries=0"})
 }
 
-func TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits(t *testing.T) {
+// The shortcut table is scaled down like the route tables. At its default size it would hold every
+// account of this network, and no message would pass through the peer.
+func TestMisbehavingPeerIsRejectedOrRoutedAroundWithShortcuts(t *testing.T) {
 	t.Parallel()
-	const joiningCount = 5 // the first misbehaviours, which need no message to pass through the peer
-	testMisbehavingPeer(t, nil, joiningCount)
+	if result := testMisbehavingPeer(t, []string{"shortcut.max_entries=128"}); result.Counters["forward_shortcuts"] == 0 {
+		t.Error("no message took a shortcut")
+	}
 }
 
-func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) {
+func testMisbehavingPeer(t *testing.T, limits []string) *bench.Result {
 	t.Helper()
 	result := scenario{hostedShare: 0.9, limits: limits, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
-		for index, misbehaviour := range misbehaviours[:misbehaviourCount] {
+		for index, misbehaviour := range misbehaviours {
 			t.Log(misbehaviour.name)
 			peer := m.newTestPeer(uint32(index))
 			misbehaviour.applyTo(peer)
@@ -251,6 +254,7 @@ func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) {
 	if len(result.Digests) != 1 || result.Counters["epoch_manifests_accepted"] > 0 {
 		t.Errorf("the relays accepted %d manifests and hold the epochs %v, expected only the first", result.Counters["epoch_manifests_accepted"], result.Digests)
 	}
+	return result
 }
 
 func TestReplayedManifestDoesNotRestoreRemovedEpoch(t *testing.T) {
