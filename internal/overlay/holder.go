@@ -11,7 +11,7 @@ const (
 	// A relay probes one of its nearest links and anchors every keepaliveSpacing, within these intervals for
 	// each link. A dead link that is not yet found costs a message one detour. At one departure a second
 	// among 40,000 relays, that is at most 0.15% of the links.
-	keepaliveSpacing     = 4 * time.Second
+	keepaliveSpacing     = 2 * time.Second
 	keepaliveInterval    = 20 * time.Second
 	maxKeepaliveInterval = 2 * time.Minute
 

@@ -20,8 +20,8 @@ const (
 	flapMemory = 30 * time.Second
 )
 
-// Failures are correlated, so each suspicion pings other peers, and more of them if a ping caused
-// it. That dies out after one failure, and reaches every peer if over about 1/pingsPerFailedPing of
+// Failures are correlated, so each suspicion pings other peers, and more of them if a ping or keepalive
+// caused it. That dies out after one failure, and reaches every peer if over about 1/pingsPerFailedPing of
 // them have failed. Otherwise each dead link would be found by a message, at the cost of a detour.
 const (
 	pingsPerSuspicion  = 2
@@ -95,7 +95,8 @@ func (d *failureDetector) suspectPeers(silences *deque.Deque[silence], delay tim
 
 func (d *failureDetector) addPings(suspected *peerState) {
 	count := pingsPerSuspicion
-	if d.now.Sub(suspected.pingedAt) < maxStallDuration {
+	isKeepaliveLost := d.links.Backlog(suspected.handle) == 0
+	if isKeepaliveLost || d.now.Sub(suspected.pingedAt) < maxStallDuration {
 		count = pingsPerFailedPing
 	}
 	d.pingCount = min(d.pingCount+count, maxPingBatches*d.getPingBatchSize())

@@ -67,11 +67,14 @@ const (
 	urgentPause     = time.Millisecond
 	backgroundPause = 4 * time.Millisecond
 
-	// Work on nearest entries gets another workPerAdvance for each accountsPerBudget hosted accounts,
-	// and for each latenessPerBudget by which a driver that batches calls Advance late.
-	accountsPerBudget = 16384
-	latenessPerBudget = 2 * time.Millisecond
-	maxBudgetFactor   = 8
+	// Work on nearest entries gets another workPerAdvance for each accountsPerBudget hosted accounts, up to
+	// maxBudgetFactor in all. A busy driver calls Advance late, so it also gets 1/ringLatenessDivisor of that
+	// lateness, and other work at least 1/backgroundLatenessDivisor.
+	accountsPerBudget         = 16384
+	maxBudgetFactor           = 8
+	ringLatenessDivisor       = 2
+	backgroundLatenessDivisor = 8
+	maxLateness               = 64 * time.Millisecond
 )
 
 // Overlay is the state machine that maintains links and route tables. It implements link.Handler,
@@ -91,11 +94,21 @@ type Overlay struct {
 // Deadline returns when Advance is next needed.
 func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUntil) }
 
+// computeBudgets returns the work units of an Advance at now. No message can be served before the active
+// ring is built, so maxBudgetFactor does not apply until then.
+func (o *Overlay) computeBudgets(now clock.Instant) (ringBudget, backgroundBudget int) {
+	lateness := int(min(now.Sub(min(o.Deadline(), now)), maxLateness) / workUnit)
+	ringBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance + lateness/ringLatenessDivisor
+	if o.views.active == nil || o.views.active.isBuilt {
+		ringBudget = min(ringBudget, maxBudgetFactor*workPerAdvance)
+	}
+	return ringBudget, max(workPerAdvance, lateness/backgroundLatenessDivisor)
+}
+
 // Advance runs due timers and a bounded amount of queued work, most urgent first.
 func (o *Overlay) Advance(now clock.Instant) {
-	lateness := min(now.Sub(min(o.Deadline(), now)), maxBudgetFactor*latenessPerBudget)
-	factor := min(1+o.accounts.countAccounts()/accountsPerBudget+int(lateness/latenessPerBudget), maxBudgetFactor)
-	o.now, o.deadline, o.budget = now, clock.Never, factor*workPerAdvance
+	ringBudget, backgroundBudget := o.computeBudgets(now)
+	o.now, o.deadline, o.budget = now, clock.Never, ringBudget
 	o.detector.advance()
 	o.dialer.advance()
 	o.claims.advance()
@@ -107,7 +120,7 @@ func (o *Overlay) Advance(now clock.Instant) {
 	isExhausted := !o.hasBudget()
 
 	// Delivery does not depend on the rest, of which a large relay can have a minute's worth.
-	o.budget = min(max(o.budget, workPerAdvance/8), workPerAdvance)
+	o.budget = min(max(o.budget, backgroundBudget/8), backgroundBudget)
 	isRebalanced, hasExpired := o.holder.advance(), o.hosts.expireHosts()
 	if isRebalanced || hasExpired {
 		o.views.scheduleSweeps()

@@ -108,9 +108,9 @@ func (r *repairer) recheckSlot(id slotID) {
 	candidate, gap, exists := r.slots.findCandidate(id)
 	switch {
 	case exists && r.slots.hasAgreed(id, candidate):
-	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
-	case exists && gap == 1 && current.flags&slotDeferred == 0 && r.isReturningInBulk(candidate):
+	case exists && gap == 1 && r.isReturningInBulk(candidate):
 		r.nearest.settleSilently(id, candidate)
+	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
 	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && r.canBridge(id, candidate, gap):
 		r.nearest.settleSilently(id, candidate)
 		r.slots.slots[id].flags |= slotBridged
@@ -125,10 +125,11 @@ func (r *repairer) recheckSlot(id slotID) {
 
 // canBridge reports whether a slot can be settled with candidate, at gap, without a request. Every account
 // between them must be known to be absent, or be on a bulk relay that has failed. The candidate's relay then
-// has a backup entry for the member. It must have had one request, which makes it test the failed relay.
+// has a backup entry for the member. Unless it is a bulk relay, whose traffic shows it the failure, it must
+// have had one request, which makes it test the failed relay.
 func (r *repairer) canBridge(id slotID, candidate route.Entry, gap int) bool {
 	own, formerGap := r.slots.getOwner(id), r.slots.measureSlotGap(id)
-	if candidate.Flags&route.Ring == 0 || !r.notified[candidate.Host] || gap <= formerGap || gap > maxScannedRanks {
+	if candidate.Flags&route.Ring == 0 || !r.notified[candidate.Host] && !r.table.getHost(candidate).isBulk() || gap <= formerGap || gap > maxScannedRanks {
 		return false
 	}
 	for between := formerGap; between < gap; between++ {

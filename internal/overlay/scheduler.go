@@ -10,8 +10,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 )
 
-// Queued work is metered in units of about 100 ns, so that one Advance takes about 1 ms.
+// Queued work is metered in units of about workUnit, so that one Advance takes about 1 ms.
 const (
+	workUnit       = 100 * time.Nanosecond
 	workPerAdvance = 10_000
 	entryCost      = 4 // one search or update of a table
 	frameCost      = 50
