@@ -30,13 +30,14 @@ type checker struct {
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
 	violations []string
-	// keyedSends holds the sends that a client may repeat with an idempotency key.
-	keyedSends map[history.Number]*keyedSend
+	// repeatableSends holds the sends that a client may repeat with an idempotency key, or its relay with auto-retry.
+	repeatableSends map[history.Number]*repeatableSend
 }
 
-type keyedSend struct {
+type repeatableSend struct {
 	submissions                           []submissionState
 	firstEpoch, savedEpoch, receivedEpoch uint64 // 0 until observed
+	hasAutoRetry                          bool
 }
 
 // submissionState describes the sender's relay at one submission.
@@ -44,7 +45,7 @@ type submissionState struct{ activeEpoch, generation uint64 }
 
 // hasRestartBetweenEpochs reports whether an earlier process got a submission in receivedEpoch than
 // one that got a submission in savedEpoch.
-func (s *keyedSend) hasRestartBetweenEpochs() bool {
+func (s *repeatableSend) hasRestartBetweenEpochs() bool {
 	index := slices.IndexFunc(s.submissions, func(first submissionState) bool { return first.activeEpoch == s.receivedEpoch })
 	return index >= 0 && slices.ContainsFunc(s.submissions[index+1:], func(later submissionState) bool {
 		return later.activeEpoch == s.savedEpoch && later.generation != s.submissions[index].generation
@@ -59,6 +60,10 @@ type messageState struct {
 	receiveCount        int
 	outcome             message.Outcome // in the sender's latest notice
 
+	isOverdue   bool // a failure notice has announced automatic retries
+	isCancelled bool
+	isLate      bool // it has arrived in a later epoch than it was saved in
+
 	// A retry starts a second life, with another epoch and position in the pair's order. The history
 	// covers only the first.
 	isRetried          bool
@@ -69,22 +74,23 @@ type messageState struct {
 }
 
 func newChecker() checker {
-	return checker{messages: map[message.ID]*messageState{}, keyedSends: map[history.Number]*keyedSend{}}
+	return checker{messages: map[message.ID]*messageState{}, repeatableSends: map[history.Number]*repeatableSend{}}
 }
 
-func (c *checker) recordSubmission(number history.Number, state submissionState) {
-	if c.keyedSends[number] == nil {
-		c.keyedSends[number] = new(keyedSend)
+func (c *checker) recordSubmission(number history.Number, state submissionState, hasAutoRetry bool) {
+	if c.repeatableSends[number] == nil {
+		c.repeatableSends[number] = &repeatableSend{hasAutoRetry: hasAutoRetry}
 	}
-	c.keyedSends[number].submissions = append(c.keyedSends[number].submissions, state)
+	c.repeatableSends[number].submissions = append(c.repeatableSends[number].submissions, state)
 }
 
 // reconcileEpoch returns the epoch to record for a reply or event, which the history requires to
-// be the same for all of one message. There is one exception. A relay forwards a submission before
+// be the same for all of one message. There are two exceptions. A relay forwards a submission before
 // it is saved, and can then crash; the client's repetition is saved in the epoch of its own time.
 // So a message may be received in the epoch of an earlier submission than the one that was saved.
-func (c *checker) reconcileEpoch(number history.Number, observed uint64, isReception bool) uint64 {
-	s := c.keyedSends[number]
+// And an automatic retry uses the active epoch, for which checkMessages requires the notice.
+func (c *checker) reconcileEpoch(m *messageState, number history.Number, observed uint64, isReception bool) uint64 {
+	s := c.repeatableSends[number]
 	if s == nil {
 		return observed
 	}
@@ -93,7 +99,8 @@ func (c *checker) reconcileEpoch(number history.Number, observed uint64, isRecep
 		own = &s.receivedEpoch
 	}
 	s.firstEpoch, *own = cmp.Or(s.firstEpoch, observed), cmp.Or(*own, observed)
-	if *own == observed && s.hasRestartBetweenEpochs() {
+	m.isLate = s.hasAutoRetry && s.savedEpoch != 0 && s.receivedEpoch > s.savedEpoch && !s.hasRestartBetweenEpochs()
+	if *own == observed && (m.isLate || s.hasRestartBetweenEpochs()) {
 		return s.firstEpoch
 	}
 	return observed
@@ -123,13 +130,14 @@ func (w *world) recordSaved(offset time.Duration, number history.Number, saved m
 	if m.isRetried { // a repeated send was answered after the retry, so the reply describes the second life
 		return
 	}
-	saved.Epoch = w.checker.reconcileEpoch(number, saved.Epoch, false)
+	saved.Epoch = w.checker.reconcileEpoch(m, number, saved.Epoch, false)
 	w.recorder.RecordSaved(offset, number, saved)
 	sender := w.clients[w.plan.Workload.Trace[number].Sender].relay
 	// The reply to a repeated send comes later than the save that its deadline refers to.
 	remaining := saved.Deadline.Sub(sender.Wall(w.traceStart.Add(offset)))
 	m.number, m.savedAt = number, offset
-	if w.isDeliverable(number) && offset+remaining-w.plan.Limits.Delivery.MessageTimeout.Duration+minMessageLifetime >= w.getArrivalDeadline(m) {
+	attemptedUntil := offset + remaining - w.plan.Limits.Delivery.MessageTimeout.Duration + minMessageLifetime
+	if w.isDeliverable(number) && (attemptedUntil >= w.getArrivalDeadline(m) || w.plan.hasAutoRetry(number)) {
 		w.checker.saved = append(w.checker.saved, m)
 	}
 }
@@ -169,13 +177,13 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 	case message.EventFailed, message.EventSettled:
 		recipient := w.plan.Workload.FindAccount(event.Peer)
 		m.isRecipientHosted = m.isRecipientHosted || recipient != workload.NoAccount && w.clients[recipient] != nil
-		m.sender, m.outcome = account, event.Outcome
+		m.sender, m.outcome, m.isOverdue = account, event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
 	}
 	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
 		m.hasRetryNotice = true
 	}
 	if !m.isRetried {
-		event.Epoch = w.checker.reconcileEpoch(w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
+		event.Epoch = w.checker.reconcileEpoch(m, w.recorder.IdentifyContent(&event.Content), event.Epoch, event.Type == message.EventMessage)
 		w.recorder.RecordEvent(offset, account, event)
 	}
 }
@@ -218,6 +226,12 @@ func (w *world) checkMessages() {
 		}
 	}
 	for _, m := range w.checker.saved {
+		if m.isLate && !m.isOverdue {
+			w.checker.addViolation("P4: message %d (%s) arrived in a later epoch without a failure notice", m.number, m.id)
+		}
+		if m.isCancelled {
+			continue
+		}
 		if deadline := w.getArrivalDeadline(m); m.receiveCount == 0 || m.receivedAt > deadline {
 			w.checker.addViolation("liveness: message %d (%s), saved at %v, had not arrived by %v; arrival: %v",
 				m.number, m.id, m.savedAt, deadline, m.receivedAt)

@@ -128,12 +128,13 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	load := c.relay.world.plan.Workload
 	row := load.Trace[s.number]
 	submission := message.Submission{To: load.Handles[row.Recipient], Content: history.BuildContent(nil, uint32(s.number), int(row.BodySize))}
+	submission.AutoRetry = c.relay.world.plan.hasAutoRetry(s.number)
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
-		if active := c.relay.node.Epochs.Active(); active != nil {
-			state := submissionState{active.Number, c.relay.node.Replicator.Log().Generation()}
-			c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, state) })
-		}
+	}
+	if active := c.relay.node.Epochs.Active(); active != nil && (c.profile.RepeatsUnconfirmed || submission.AutoRetry) {
+		state := submissionState{active.Number, c.relay.node.Replicator.Log().Generation()}
+		c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, state, submission.AutoRetry) })
 	}
 	s.attemptCount++
 	s.isWaiting = true
@@ -210,7 +211,11 @@ func (c *client) handleEvent(event *message.Event) {
 	if event.Type == message.EventSent && c.profile.RetriesFailed {
 		c.retryable[event.ID] = true
 	}
-	if event.Type == message.EventFailed && c.retryable[event.ID] {
+	isOverdue := !event.RetryUntil.IsZero()
+	if isOverdue && c.profile.CancelsOverdue && event.ID[1]%4 == 0 {
+		c.scheduleCancel(event.ID)
+	}
+	if event.Type == message.EventFailed && !isOverdue && c.retryable[event.ID] {
 		c.retryable[event.ID], c.retries = false, append(c.retries, event.ID)
 		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(event) })
 		c.scheduleRetry(event.ID)
@@ -239,6 +244,14 @@ func (c *client) scheduleRetry(id message.ID) {
 			}
 			c.repeatOrReport("Retry", err, func(clock.Instant) { c.scheduleRetry(id) })
 		})
+	})
+}
+
+// scheduleCancel waits up to 4 minutes, so that some cancellations race with the recipient's return.
+func (c *client) scheduleCancel(id message.ID) {
+	c.scheduleInput(time.Duration(id[0])*time.Second, func(now clock.Instant) {
+		c.relay.RunShared(func() { c.relay.world.checker.getMessage(id).isCancelled = true })
+		c.relay.node.Delivery.Cancel(now, c.connection.session, id, func(err error) { c.relay.logger.Debug("cancel", "id", id, "error", err) })
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/fixed"
+	"mosaiccommons.example/hypermesh/internal/lab/history"
 	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
@@ -69,7 +71,14 @@ type RelayProfile struct {
 type ClientProfile struct {
 	RepeatsUnconfirmed bool // uses idempotency keys, and repeats a send whose reply was lost
 	RetriesFailed      bool // asks its relay to retry a failed message, once
+	AutoRetryPercent   int  // of its messages
+	CancelsOverdue     bool // cancels some messages after a failure notice with retry_until
 	ReadDelay          time.Duration
+}
+
+// hasAutoRetry reports whether the message of a row of the trace is sent with auto-retry.
+func (p *Plan) hasAutoRetry(number history.Number) bool {
+	return int(fixed.Hash(uint64(number))%100) < getProfile(p.Clients, int(p.Workload.Trace[number].Sender)).AutoRetryPercent
 }
 
 // NewPlan returns a plan with default limits, uniform machines and no faults but those of load.

@@ -43,9 +43,12 @@ func NewRandomPlan(seed uint64) *Plan {
 	g.placeAccounts()
 	g.drawEnvironment()
 	g.scaleLimits()
-	if seed >= FirstAccountSeed {
+	switch {
+	case seed >= FirstAutoRetrySeed:
+		g.addAutoRetryFaults()
+	case seed >= FirstAccountSeed:
 		g.addAccountFaults()
-	} else {
+	default:
 		g.addRelayFaults()
 	}
 	slices.SortStableFunc(g.load.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.Offset, b.Offset) })

@@ -16,10 +16,14 @@ const FirstAccountSeed = 1 << 32
 // quietPeriod is how long before and after the replacement of its key an account has no traffic.
 const quietPeriod = 25 * time.Second
 
-func (g *generator) addAccountFaults() {
+func (g *generator) resetClocks() {
 	for index := range g.plan.Relays {
 		g.plan.Relays[index].ClockSkew = 0
 	}
+}
+
+func (g *generator) addAccountFaults() {
+	g.resetClocks()
 	choose(g, g.addMoves, g.addReplacement, g.addSuspend, g.addClockStep)()
 }
 

@@ -29,7 +29,7 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	if err := sweep.Err(); err != nil {
 		t.Fatal(err)
 	}
-	for _, key := range []string{"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced"} {
+	for _, key := range []string{"forward_detours", "forward_transits.delivery", "replica_failovers", "link_closed.replaced", "delivery_overdue_messages_delivered"} {
 		if sweep.Counters[key] == 0 {
 			t.Errorf("counter %s is 0: the scenarios do not exercise it", key)
 		}
