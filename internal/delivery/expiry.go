@@ -10,9 +10,9 @@ const (
 	// expiriesPerAdvance is far above stepsPerAdvance, because an expiry costs about a microsecond and
 	// has a deadline.
 	expiriesPerAdvance = 4096
-	// A notice needs four turns of the driver's mutex: the step in progress, the expiry, and two reads of
-	// a client that has a backlog. noticeTurnCount doubles that, for turns longer than any so far.
-	noticeTurnCount = 8
+	// noticeTurnCount is how many times the lag a notice may take. Most of that is its read: a stream
+	// takes one batch in each turn of the driver's mutex, and gets fewer turns than the timers do.
+	noticeTurnCount = 32
 	// lagDecayTime is the time constant with which a lag is forgotten.
 	lagDecayTime = 5 * time.Minute
 )
@@ -47,10 +47,11 @@ func (q *expiryQueue) scheduleExpiry(c *conversation) {
 // lag, so a single pause of any length leaves the lead at 0.
 func (q *expiryQueue) updateLead(now, dueAt clock.Instant, limits *Limits) {
 	margin := limits.getNoticeMargin()
+	firstLag := margin * 4 / 5 / noticeTurnCount
 	q.lag -= time.Duration(float64(q.lag) * min(1, float64(now.Sub(q.advancedAt))/float64(lagDecayTime)))
 	if dueAt < now {
 		sample := now.Sub(max(dueAt, q.advancedAt))
-		q.lag = max(q.lag, min(sample, 2*q.lag+margin/10, limits.MessageTimeout.Duration/2/noticeTurnCount))
+		q.lag = max(q.lag, min(sample, 2*q.lag+firstLag, limits.MessageTimeout.Duration/2/noticeTurnCount))
 	}
 	q.lead, q.advancedAt = max(0, noticeTurnCount*q.lag-margin), now
 }
