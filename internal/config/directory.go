@@ -77,7 +77,7 @@ func (d Directory) Create(settings Settings, network []byte) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(string(d), 0o700); err != nil {
 		return err
 	}
 	if err := errors.Join(

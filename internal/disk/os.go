@@ -30,13 +30,8 @@ type OS struct {
 
 // OpenOS opens the directory at path, and creates it if it does not exist.
 func OpenOS(path string, post Post) (*OS, error) {
-	if _, err := os.Stat(path); err != nil {
-		if err := os.MkdirAll(path, 0o700); err != nil {
-			return nil, err
-		}
-		if err := atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
-			return nil, err
-		}
+	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
+		return nil, err
 	}
 	return &OS{path: path, post: post, descriptors: newDescriptorCache()}, nil
 }

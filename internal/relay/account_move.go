@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	newHomeProbeTimeout = 5 * time.Second
-	clockPollInterval   = 100 * time.Millisecond
+	newHomeProbeTimeout   = 5 * time.Second
+	conditionPollInterval = 100 * time.Millisecond
 )
 
 // ExportAccount does not hold changeMutex while it writes, because an owner can call it and read slowly.
@@ -102,7 +102,8 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)
-	home.waitForClock(ctx)
+	// The offset of the clock converts the imported deadlines. A shard that has just started needs a second to measure it.
+	home.waitUntil(ctx, func(n *node.Node) bool { return n.Clock.IsSettled() || !n.IsRecovered() })
 	err = importPieces(ctx, home, header, export)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
@@ -122,16 +123,15 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	return a.describeAccount(record), err
 }
 
-// waitForClock gives a shard that has just started the time to measure the offset of its clock, which converts
-// imported deadlines. That takes a second at most once it has a peer, and without one it cannot import.
-func (s *shard) waitForClock(ctx context.Context) {
+// waitUntil returns once condition holds or ctx ends.
+func (s *shard) waitUntil(ctx context.Context, condition func(*node.Node) bool) {
 	for ctx.Err() == nil {
-		var isMeasuring bool
-		s.query(func(n *node.Node) { isMeasuring = n.IsRecovered() && !n.Clock.IsSettled() })
-		if !isMeasuring {
+		var holds bool
+		s.query(func(n *node.Node) { holds = condition(n) })
+		if holds {
 			return
 		}
-		time.Sleep(clockPollInterval)
+		clock.Sleep(ctx, conditionPollInterval)
 	}
 }
 

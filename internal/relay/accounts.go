@@ -32,16 +32,23 @@ type administration struct {
 	isRebalancing atomic.Bool
 }
 
-func (a *administration) ConfirmFirstStart(context.Context) error {
-	return a.applyOverride((*replica.Replicator).ConfirmFirstStart)
+func (a *administration) ConfirmFirstStart(ctx context.Context) error {
+	return a.applyOverride(ctx, (*replica.Replicator).ConfirmFirstStart)
 }
 
-func (a *administration) AcceptDataLoss(context.Context) error {
-	return a.applyOverride((*replica.Replicator).AcceptDataLoss)
+func (a *administration) AcceptDataLoss(ctx context.Context) error {
+	return a.applyOverride(ctx, (*replica.Replicator).AcceptDataLoss)
 }
 
 // applyOverride succeeds if any shard was waiting for override. The others refuse it, and are unchanged.
-func (a *administration) applyOverride(override func(*replica.Replicator, clock.Instant) error) error {
+// A shard that is still verifying its log does not know yet what it waits for.
+func (a *administration) applyOverride(ctx context.Context, override func(*replica.Replicator, clock.Instant) error) error {
+	for _, s := range a.relay.listShards() {
+		s.waitUntil(ctx, func(n *node.Node) bool { return n.Replicator.Status().State != "verifying" })
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	var results []error
 	for _, s := range a.relay.listShards() {
 		s.run(func(now clock.Instant) { results = append(results, override(s.node.Replicator, now)) })

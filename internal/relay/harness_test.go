@@ -47,6 +47,17 @@ type testRelay struct {
 
 // startRelays returns ready relays, each with as many shards as shardCounts says. alice is on the first.
 func startRelays(t *testing.T, shardCounts ...int) []*testRelay {
+	relays := createRelays(t, shardCounts...)
+	for _, r := range relays {
+		r.start()
+	}
+	for _, r := range relays {
+		r.waitForShards(shardCounts[r.Index])
+	}
+	return relays
+}
+
+func createRelays(t *testing.T, shardCounts ...int) []*testRelay {
 	t.Parallel()
 	snapshot, placement, err := cluster.BuildDemo(len(shardCounts))
 	apitest.RequireNoError(t, err)
@@ -57,12 +68,8 @@ func startRelays(t *testing.T, shardCounts ...int) []*testRelay {
 	for index, process := range network.Processes {
 		r := &testRelay{Process: process, t: t, admin: process.Client.Admin(process.AdminToken), stop: func() {}}
 		r.reinitialize(shardCounts[index])
-		r.start()
 		t.Cleanup(func() { r.stop() })
 		relays = append(relays, r)
-	}
-	for _, r := range relays {
-		r.waitForShards(shardCounts[r.Index])
 	}
 	return relays
 }
@@ -138,7 +145,9 @@ func (r *testRelay) waitForBodies(handle string, count int) (bodies []string) {
 		}
 		cursor = cmp.Or(page.Cursor, cursor)
 		for _, event := range page.Events {
-			bodies = append(bodies, event.Body)
+			if event.Type == client.EventMessage { // no filter omits data_loss
+				bodies = append(bodies, event.Body)
+			}
 		}
 		return len(bodies) >= count
 	})

@@ -114,7 +114,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 	for peer, info := range o.listPeers() {
 		relay := newMember(info)
 		switch c := o.getPeerCost(peer, info, replaced); {
-		case !c.isMuchBetterThan(bound) || !acceptsLocal && o.isLocal(relay) || slices.ContainsFunc(o.membership.members, relay.sharesProcess):
+		case !c.isMuchBetterThan(bound) || !acceptsLocal && o.isLocal(relay) || o.duplicatesMember(relay):
 			continue
 		case slices.Contains(p.exclusions, relay.id):
 			hasExcluded = true
@@ -142,6 +142,14 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 		o.scheduleReview(now.Add(maxContactInterval).RoundUp(time.Second))
 	}
 	return candidate, totalWeight > 0
+}
+
+// duplicatesMember reports whether candidate is a member, or another shard of one. If no member responds, a
+// peer at the endpoint of one may instead have been installed in its place.
+func (o *owner) duplicatesMember(candidate member) bool {
+	sharesProcess := slices.ContainsFunc(o.membership.members, candidate.sharesProcess)
+	isMember := slices.ContainsFunc(o.membership.members, func(relay member) bool { return relay.id == candidate.id })
+	return isMember || sharesProcess && o.hasRemote(func(r *remote) bool { return r.isMember && isResponsive(r) })
 }
 
 // sharesProcess reports whether the two are one relay, or shards of one large relay.
