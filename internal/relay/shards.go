@@ -32,6 +32,7 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 	if err != nil {
 		return err
 	}
+	reserveHugeHeap(len(records))
 	r.placement.shards = make(map[identity.AccountID]uint8, len(records))
 	var accounts [api.MaxShards][]node.Account
 	for _, record := range records {
