@@ -25,9 +25,10 @@ const (
 	// maxBundleSize bounds what is decrypted to read one old record. A larger record is a bundle by itself.
 	maxBundleSize = 4 << 10
 
-	// Nearly every record is read just after its commit, so the latest bundles stay in memory as plaintext.
-	recentBundleLifetime = 250 * time.Millisecond
-	maxRecentBundles     = 256
+	// Nearly every record is read just after its commit, so the latest bundles stay in memory as plaintext. Their
+	// number covers that lifetime at the 16 MB/s of a saturated node, where each miss would add to the overload.
+	recentBundleLifetime = 500 * time.Millisecond
+	maxRecentBundles     = 2048
 )
 
 // bundle is the consecutive records that are sealed, stored and replicated as one entry. A record's
