@@ -72,4 +72,7 @@ dropped nothing, and the test failed its own check that the fault had occurred. 
 
 Giving it nine times the accounts of the others instead of three, 28% of the ring, restores 200 to 400 drops. That is a harsher fault than the test had.
 Every message was then delivered in all 18 cases, but false queue reports without shortcuts gave a p99 of 2,048 ms against the limit of 2 s, and
-the slowest message of any case took 77 s. That variant is not committed, and its tail is not fixed.
+the slowest message of any case took 77 s. That variant was not committed then.
+
+It is the test now, without the forced drop. At `5b7d530`, two seeds of all 18 cases had 7 to 262 drops, most of them over 100, and a worst p99 of 672 ms. No change aimed at that, so the gain is probably
+from other routes. The slowest message took 40 s, and that tail is not fixed.
