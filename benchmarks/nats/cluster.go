@@ -55,7 +55,11 @@ func startCluster(settings options) (started *cluster, err error) {
 		if err := os.WriteFile(storePath+".conf", config, 0o600); err != nil {
 			return started, err
 		}
-		process := exec.Command(executable, "-serve", storePath+".conf")
+		arguments := []string{executable, "-serve", storePath + ".conf"}
+		if settings.serverCPUs != "" {
+			arguments = append([]string{"taskset", "-c", settings.serverCPUs}, arguments...)
+		}
+		process := exec.Command(arguments[0], arguments[1:]...)
 		process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(settings.serverProcessors)), os.Stderr
 		if err := process.Start(); err != nil {
 			return started, err

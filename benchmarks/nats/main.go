@@ -18,6 +18,7 @@ type options struct {
 	rate, bodySize, streamCount int
 	ackInterval                 int
 	serverProcessors, basePort  int
+	serverCPUs                  string
 	duration, publishInterval   time.Duration
 }
 
@@ -30,6 +31,7 @@ func main() {
 	flag.IntVar(&settings.streamCount, "streams", 1, "streams, each with one publisher and one consumer")
 	flag.IntVar(&settings.ackInterval, "ack-interval", 1000, "messages per cumulative acknowledgement; 1 acknowledges each one")
 	flag.IntVar(&settings.serverProcessors, "server-gomaxprocs", 0, "GOMAXPROCS of each server; 0 keeps Go's default")
+	flag.StringVar(&settings.serverCPUs, "server-cpus", "", "confine the servers to this taskset list, such as 0-3")
 	flag.IntVar(&settings.basePort, "base-port", 4222, "first of six loopback ports")
 	serverConfig := flag.String("serve", "", "run one server with this configuration file (internal)")
 	flag.Parse()
