@@ -288,7 +288,7 @@ func (s *viewSet) handleBuilt(v *view) {
 	if !s.holder.isJoined {
 		s.holder.isJoined = true
 		s.holder.scheduleRebalancing()
-		s.follows.refillAt = s.startTimer(followStartDelay)
+		s.follows.start()
 		s.logger.Info("joined the mesh", "epoch", v.epoch.Number, "accounts", v.members.countMembers(), "peers", s.peers.count)
 	}
 	s.wakeAt(s.now) // other views can relink from this one

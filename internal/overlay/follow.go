@@ -12,6 +12,7 @@ import (
 const (
 	followStartDelay     = 3 * time.Second // after joining; in a cold start other relays are still joining
 	followSelectionDelay = 2 * time.Second // batches changes to the hosted accounts
+	maxFollowBurst       = 64
 	minFollowPassDelay   = 30 * time.Second
 	maxFollowPassDelay   = 10 * time.Minute
 	// followMissDelay per account that was not found extends maxFollowPassDelay, which bounds the
@@ -86,9 +87,16 @@ type followFiller struct {
 	cursor      int
 	credits     float64 // lookups that may start now
 	refillAt    clock.Instant
+	burstCount  int           // credits that the next refill adds beyond its rate
 	missCount   int           // in the current pass
 	passDelay   time.Duration // before the current pass
 	hasFinished bool          // at least one pass
+}
+
+// start follows the join. The shortest edges lead to accounts between the ring offsets and shorten routes
+// most, so one for each hosted account is looked up at once.
+func (f *followFiller) start() {
+	f.refillAt, f.burstCount = f.startTimer(followStartDelay), min(f.accounts.countAccounts(), maxFollowBurst)
 }
 
 func (f *followFiller) countSearched(selectedCount int) int {
@@ -110,7 +118,7 @@ func (f *followFiller) pollCredit() bool {
 		seconds := math.Ceil(min(1/rate, maxFollowPassDelay.Seconds()))
 		f.refillAt = f.now.Add(time.Duration(seconds-1)*time.Second + 1).RoundUp(time.Second)
 		if !f.isOverloaded() {
-			f.credits += rate * seconds
+			f.credits, f.burstCount = f.credits+rate*seconds+float64(f.burstCount), 0
 		}
 		f.wakeAt(f.refillAt)
 	}
