@@ -25,7 +25,7 @@ than there are free connections gets no more, which leaves half to the others.
 Counting the relay's own open files was rejected: the log grows after the clients have taken their share, so it would also need
 to evict streams. The reserve is an estimate, and a relay with very many segments under a low limit could still exceed it.
 
-Still unbounded by account: requests without a token on one HTTP/2 connection (250 each, for at most 30 s).
+That left the reserve, and requests without a token on HTTP/2 connections, to [bounded-descriptors.md](bounded-descriptors.md).
 
 ## Slow readers
 

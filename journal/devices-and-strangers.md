@@ -40,4 +40,4 @@ program: 5,000 a second between strangers, acknowledged every 2 s. Its reader an
 
 The owner gets the same export as the operator. Two things had to change. The export held the lock of all account changes while it
 wrote, which a slow reader could have kept for ever. And a stolen token would now yield the private key, so the tokens that an
-owner creates are restricted by default.
+owner creates are restricted by default. [token-rights.md](token-rights.md) extends that to all others.

@@ -5,6 +5,8 @@
 
 All figures are from real processes, with two cores for all servers. `benchmarks/phones` is the generator unless another is named.
 
+[batch-interval.md](batch-interval.md) replaces the threshold of 512 connections below, and [http2-tail.md](http2-tail.md) finds the remaining tail.
+
 ## Memory
 
 An HTTP/2 client costs three goroutines, header tables and buffers: 90 to 96 KiB, before and after this work. A WebSocket can leave

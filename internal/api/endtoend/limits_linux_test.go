@@ -23,12 +23,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cluster"
 )
 
-// restartUnderLimit restarts the home of handle under a resource limit in the syntax of prlimit.
-func (c *testCluster) restartUnderLimit(handle, limit string) *cluster.Process {
+// restartUnderLimit restarts the home of alice under a resource limit in the syntax of prlimit.
+func (c *testCluster) restartUnderLimit(limit string) *cluster.Process {
 	if _, err := exec.LookPath("prlimit"); err != nil {
 		c.t.Skip("prlimit is not on PATH")
 	}
-	home := c.findHome(handle)
+	home := c.findHome("alice")
 	home.Command = append([]string{"prlimit", limit}, home.Command...)
 	c.restartRelay(home.Index)
 	return home
@@ -58,7 +58,7 @@ func (c *testCluster) openUnreadRequest(handle, subpath, accept string) (status 
 
 func TestNestedAndWideJSONIsRefusedUnderAMemoryCap(t *testing.T) {
 	c := startCluster(t, 3)
-	home := c.restartUnderLimit("alice", "--data=536870912")
+	home := c.restartUnderLimit("--data=536870912")
 	initialBytes := readPeakMemory(t, home)
 	var requests sync.WaitGroup
 	for path, size := range map[string]int{
@@ -98,7 +98,7 @@ func TestUnreadPagesHoldOneBatchEach(t *testing.T) {
 		_, err := c.openAccount("alice").Send(t.Context(), client.Message{To: "alice", Body: strings.Repeat("\x01", client.MaxBodySize/2)})
 		apitest.RequireNoError(t, err)
 	}
-	home := c.restartUnderLimit("alice", "--data=1073741824")
+	home := c.restartUnderLimit("--data=1073741824")
 	initialBytes := readPeakMemory(t, home)
 	for range 256 {
 		if status := c.openUnreadRequest("alice", "/events", "application/json"); status != "200" {
@@ -144,7 +144,7 @@ func openStalledRequests(t *testing.T, url string, trust *tls.Config, method, pa
 
 func TestStalledHTTP2RequestsAreBoundedUnderAMemoryCap(t *testing.T) {
 	c := startCluster(t, 3)
-	home := c.restartUnderLimit("alice", "--data=536870912")
+	home := c.restartUnderLimit("--data=536870912")
 	url, transport := c.enableTLS(home)
 	relay, err := client.New(url, client.Options{Transport: transport})
 	apitest.RequireNoError(t, err)
@@ -179,7 +179,7 @@ func TestClientsLeaveDescriptorsForTheLog(t *testing.T) {
 }
 
 func fillConnectionsAndLog(t *testing.T, c *testCluster, descriptorCount int) {
-	home := c.restartUnderLimit("alice", fmt.Sprintf("--nofile=%d:%[1]d", descriptorCount))
+	home := c.restartUnderLimit(fmt.Sprintf("--nofile=%d:%[1]d", descriptorCount))
 	statusCounts := map[string]int{}
 	for range 10 {
 		for handle := range home.Accounts {
