@@ -10,7 +10,7 @@ All figures are from real processes and `benchmarks/phones`, with 8,000 clients,
 
 | Rule | Why not |
 |---|---|
-| Batch only while the process is short of CPU | `dense` uses a fifth of a core for each relay, and phones 0.6. It would batch the phones and not the streams, whose cost falls fourfold. A process also cannot see that its machine is saturated. |
+| Batch only while the process is short of CPU | `dense` uses a fifth of a core for each relay, and phones 0.6. It would batch the phones and not the streams, whose cost batching cuts by more than half. A process also cannot see that its machine is saturated. |
 | An interval in proportion to the replica's round trip | The same loss on `dense`, which has no delay. |
 | End a batch after N client requests | The interval would grow as the load falls: 250 messages a second would wait the full 7 ms. |
 | Hold the share of CPU time inside advances at a third | Key agreements and datagram input run outside advances, so they would shorten a large relay's batches. |

@@ -21,7 +21,7 @@ The pusher now dials at most 80. The remaining 64 for listeners, locks and trans
 
 ## HTTP/2
 
-One connection can hold 250 requests by granting no flow-control window, and 1 MiB of their bodies. A hundred such connections ended a relay under a cap of 512 MiB.
+One connection can hold 250 requests by granting no flow-control window, and 1 MiB of their bodies. Under a cap of 512 MiB, a relay stopped serving before a hundred such connections were open.
 A valid token does the same, since `net/http` writes a short response after the handler, and so after the account's charge, has ended.
 
 | Option | Fault |
