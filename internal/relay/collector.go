@@ -2,7 +2,9 @@ package relay
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -10,16 +12,29 @@ import (
 
 const (
 	quietGCPercent, busyGCPercent = 25, 100
-	// A relay is busy from when it uses busyCores until it has used less for quietDelay.
+	// A relay is busy once it has used busyCores in every sample of busyDelay, and until it has used less for
+	// quietDelay. One sample would not do, because a collection or a round of keepalives can fill it.
 	busyCores  = 0.1
+	busyDelay  = time.Second
 	quietDelay = 10 * time.Second
+
+	// heapProfileRate is the bytes allocated for each sample of the heap profile. At Go's default of 512 KiB,
+	// the profile's hash table becomes 1.4 MiB of resident memory.
+	heapProfileRate = 8 << 20
 )
 
 // collectorTuner sets GOGC by load. A quiet relay allocates so little that frequent collections
 // cost nothing, while the default lets its heap reach twice the live size. The zero value does nothing.
 type collectorTuner struct {
-	percent int
-	busyAt  clock.Instant
+	percent         int
+	busyAt, quietAt clock.Instant // when it last was busy, and when a sample last was below busyCores
+}
+
+// setHeapProfileRate leaves the rate alone if the environment sets it.
+func setHeapProfileRate() {
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+		runtime.MemProfileRate = heapProfileRate
+	}
 }
 
 // newCollectorTuner leaves GOGC alone if the environment sets it.
@@ -27,16 +42,19 @@ func newCollectorTuner() collectorTuner {
 	if os.Getenv("GOGC") != "" {
 		return collectorTuner{}
 	}
-	return collectorTuner{percent: busyGCPercent, busyAt: startInstant}
+	return collectorTuner{percent: busyGCPercent, busyAt: startInstant, quietAt: startInstant}
 }
 
 // updatePercent takes the number of cores used since the last call, and reports whether percent
 // changed. A relay that batches is busy however little CPU it gets.
 func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatching bool) bool {
 	previous := t.percent
+	if cores < busyCores && !isBatching {
+		t.quietAt = now
+	}
 	switch {
 	case previous == 0:
-	case cores >= busyCores || isBatching:
+	case now.Sub(t.quietAt) >= busyDelay:
 		t.percent, t.busyAt = busyGCPercent, now
 	case now.Sub(t.busyAt) >= quietDelay:
 		t.percent = quietGCPercent

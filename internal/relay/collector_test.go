@@ -5,20 +5,23 @@ import (
 	"time"
 )
 
-func TestCollectorBecomesBusyAtOnceAndQuietAfterADelay(t *testing.T) {
+func TestCollectorFollowsOnlyLastingChangesOfLoad(t *testing.T) {
 	t.Setenv("GOGC", "")
 	tuner, now := newCollectorTuner(), startInstant
 	for index, step := range []struct {
 		elapsed  time.Duration
 		cores    float64
 		expected int
-	}{{quietDelay, 0, quietGCPercent}, {time.Second, 1, busyGCPercent}, {quietDelay / 2, 0, busyGCPercent}, {quietDelay / 2, 0, quietGCPercent}} {
+	}{
+		{quietDelay, 0, quietGCPercent}, {usageSampleInterval, 1, quietGCPercent}, {usageSampleInterval, 0, quietGCPercent},
+		{busyDelay, 1, busyGCPercent}, {quietDelay / 2, 0, busyGCPercent}, {quietDelay / 2, 0, quietGCPercent},
+	} {
 		now = now.Add(step.elapsed)
 		if tuner.updatePercent(now, step.cores, false); tuner.percent != step.expected {
 			t.Fatalf("percent after step %d is %d, expected %d", index, tuner.percent, step.expected)
 		}
 	}
-	if tuner.updatePercent(now, 0, true); tuner.percent != busyGCPercent {
+	if tuner.updatePercent(now.Add(busyDelay), 0, true); tuner.percent != busyGCPercent {
 		t.Fatalf("percent while batching is %d, expected %d", tuner.percent, busyGCPercent)
 	}
 	t.Setenv("GOGC", "200")

@@ -45,6 +45,7 @@ func newRelayCommand() *cobra.Command {
 			if cli.IsJSON(command) {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
+			setHeapProfileRate()
 			err := Run(command.Context(), config.Directory(directory), slog.New(handler))
 			if errors.Is(err, replica.ErrSuperseded) {
 				return &cli.ExitError{Status: supersededExitStatus, Err: err}

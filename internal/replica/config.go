@@ -74,7 +74,7 @@ func DefaultLimits() Limits {
 		MaxUncommittedBytes: 32 << 20,
 		MaxHeldBytes:        32 << 30,
 		MaxHeldLogs:         32,
-		MaxWitnessedLogs:    256,
+		MaxWitnessedLogs:    128,
 		MinFreeBytes:        32 << 20,
 		MinSegmentBytes:     1 << 20,
 		MaxSegmentBytes:     64 << 20,

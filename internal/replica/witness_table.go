@@ -59,7 +59,9 @@ type witnessState struct {
 }
 
 func (s witnessState) encode() []byte {
-	buffer := binary.AppendUvarint([]byte{witnessTableVersion}, uint64(len(s.evicted)))
+	const typicalOwnerSize = 2 << 10 // with its entry
+	buffer := make([]byte, 0, typicalOwnerSize*(len(s.entries)+1))
+	buffer = binary.AppendUvarint(append(buffer, witnessTableVersion), uint64(len(s.evicted)))
 	for _, prefix := range s.evicted {
 		buffer = append(buffer, prefix[:]...)
 	}

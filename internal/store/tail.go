@@ -14,7 +14,7 @@ const (
 	recentLifetime = 500 * time.Millisecond
 	maxRecentSize  = 8 << 20
 	// A tail above idleTailSize is released if it does not wrap around within shrinkDelay.
-	idleTailSize = 512 << 10
+	idleTailSize = 256 << 10
 	shrinkDelay  = 5 * time.Second
 )
 
