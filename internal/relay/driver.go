@@ -47,6 +47,7 @@ type driver struct {
 	random       rand.ChaCha8
 	timer        *rawio.Timer
 	deadline     clock.Instant // that timer is set to
+	advanceAt    clock.Instant // later than deadline while an emulated delay holds a datagram
 	catchUpUntil clock.Instant // see updateCatchUp
 	inboxReadAt  clock.Instant
 	stopped      bool
@@ -225,7 +226,8 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	hasSocketBacklog, hasInboxBacklog := d.hasSocketBacklog.Load(), d.readInbox(now)
 	if d.updateCatchUp(now, hasSocketBacklog || hasInboxBacklog) {
-		d.setDeadline(now.Add(backlogPollInterval))
+		d.advanceAt = now.Add(backlogPollInterval)
+		d.setDeadline(d.advanceAt)
 		return
 	}
 	d.node.Advance(now)
@@ -237,18 +239,20 @@ func (d *driver) advance(now clock.Instant) {
 	}
 	d.processors.adjustCount(now, d.batcher.active)
 	d.batcher.updateMode(now)
-	deadline := min(d.node.Deadline(), d.output.getDeadline())
+	d.advanceAt = d.node.Deadline()
+	deadline := min(d.advanceAt, d.output.getDeadline())
 	if hasInboxBacklog {
-		deadline = now
+		d.advanceAt, deadline = now, now
 	} else if d.batcher.active && deadline > now {
 		deadline = now.Add(d.batcher.getInterval())
+		d.advanceAt = deadline
 	}
 	if d.hasSiblings {
 		d.inbox.setPolled(d.batcher.active)
 		d.defersInput.Store(d.batcher.active)
 	}
 	d.setDeadline(deadline)
-	d.lease.extend(now, deadline, d.node)
+	d.lease.extend(now, d.advanceAt, d.node)
 }
 
 func (d *driver) setDeadline(deadline clock.Instant) {
@@ -264,6 +268,13 @@ func (d *driver) handleTimer() (suspend bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.deadline = clock.Never
+	d.output.now = d.readClock()
+	// The end of an emulated delay is no event of the node, just as on a real network.
+	if d.output.now < d.advanceAt && !d.batcher.active && !d.stopped {
+		d.output.flush()
+		d.setDeadline(min(d.advanceAt, d.output.getDeadline()))
+		return false
+	}
 	now := d.beginStep()
 	defer d.endStep(now)
 	d.advance(now)
