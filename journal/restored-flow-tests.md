@@ -55,3 +55,12 @@ before the transport's delay-based window. A least relay window of 32 KiB, witho
 | `NoAccountTakesMoreThanItsShareOfTheLog` | Parallel subtests wrote the recipient of one shared submission. It failed in 1 of 12 runs. | Each send has its own. |
 | `InboxFollowsBehindDefaultProxies` | Under load, Caddy sometimes closes its connection to the relay just after the response starts. The follower reconnected and lost nothing, but printed "Not connected". | The first clean end of a stream is not reported; a failed reconnection is. |
 | `ConsoleNeitherLosesNorMisdirectsText` | Presumably this, which 60 reloads showed in two runs: the test evaluated an expression while the page reloaded, and Chromium aborted it. | It waits for the load event. |
+
+## Two special cases removed
+
+The relay's window no longer holds while congestion falls. Five simulated seeds delivered 638 to 720 messages a second with that rule, and 643 to 700 without, with a mean of 681 for both.
+
+Answers to urgent requests used to grow the window without limit, which undid the queue reports of a stalled relay, so a timer suspended that growth after each report. They now grow it only to the urgent
+bytes in flight, and the timer is gone. No growth at all failed `TestLossInAPipeline…`, whose flow runs out of urgent credit during the repair.
+
+`TestBurstOnASlowUplink…` had a p99 of 0.4 to 1.4 s in five seeds of each direction, with and without those rules. The limit is 2 s.

@@ -22,12 +22,12 @@ var (
 const (
 	saturatedRelayCount = 4
 	saturatedMachine    = 2 // the first has the bootstrap relays
-	// spareCapacityFactor is the capacity of the saturated machine after the fault, over its steady load.
+	// spareCapacityFactor is the capacity of the saturated machine outside the fault, over its steady load.
 	spareCapacityFactor = 2.5
 
 	saturationStart    = 10 * time.Second
 	saturationDuration = 10 * time.Second
-	saturationTraceEnd = 60 * time.Second
+	saturationTraceEnd = 80 * time.Second
 	saturationInterval = 2 * time.Second // between samples
 )
 
@@ -40,37 +40,44 @@ type saturation struct {
 	samples    []map[string]uint64 // the counters of members, every saturationInterval from the start of the trace
 }
 
-// saturationFaults start each kind of shortage, and return the longest delay in the machine's queue.
-var saturationFaults = map[string]func(s *saturation) (maxDelay time.Duration){
-	"delay": func(s *saturation) time.Duration {
-		const step = 10 * time.Millisecond
-		for offset := time.Duration(0); offset < saturationDuration; offset += step {
-			s.network.After(offset, func() { s.machine.Occupy(s.network.Now(), step*4/5) })
-		}
-		return s.setCapacity(spareCapacityFactor, time.Minute)
-	},
-	"loss": func(s *saturation) time.Duration { return s.setCapacity(0.5, 50*time.Millisecond) },
-	// No datagram passes, so no acknowledgement shows the queue.
-	"stall": func(s *saturation) time.Duration {
-		s.machine.Occupy(s.network.Now(), saturationDuration)
-		return s.setCapacity(spareCapacityFactor, time.Minute)
-	},
-	// Each relay waits up to 3 s for a processor, and then runs for 5 ms.
-	"starvation": func(s *saturation) time.Duration {
-		for _, member := range s.members {
-			for offset := time.Duration(0); offset < saturationDuration; offset += 5 * time.Millisecond {
-				s.network.After(offset, member.Pause)
-				offset = min(offset+time.Duration(s.network.Random.Int64N(int64(3*time.Second))), saturationDuration)
-				s.network.After(offset, member.Resume)
-			}
-		}
-		return s.setCapacity(spareCapacityFactor, time.Minute)
-	},
+// saturationFault is one kind of shortage, with its limits.
+type saturationFault struct {
+	start            func(*saturation)
+	maxQueueDelay    time.Duration // of the machine, from the start of the fault on
+	maxAmplification float64       // of the datagrams that the machine sends during the fault
+	maxRecovery      time.Duration
 }
 
-func (s *saturation) setCapacity(factor float64, maxDelay time.Duration) time.Duration {
-	s.machine.Capacity = simnet.Capacity{DatagramTime: time.Duration(float64(time.Second) / (factor * s.steadyRate)), MaxDelay: maxDelay}
-	return maxDelay
+var saturationFaults = map[string]saturationFault{
+	"delay":      {(*saturation).addOtherWork, time.Minute, 2, 25 * time.Second},
+	"loss":       {func(s *saturation) { s.setCapacity(0.5) }, 50 * time.Millisecond, 2.2, 25 * time.Second},
+	"starvation": {(*saturation).starveMembers, time.Minute, 1.2, 2 * time.Second},
+	// No acknowledgement shows the queue, and every peer closes its link.
+	"stall": {func(s *saturation) { s.machine.Occupy(s.network.Now(), saturationDuration) }, time.Minute, 1, 50 * time.Second},
+}
+
+// addOtherWork takes four fifths of the machine's capacity.
+func (s *saturation) addOtherWork() {
+	const step = 10 * time.Millisecond
+	for offset := time.Duration(0); offset < saturationDuration; offset += step {
+		s.network.After(offset, func() { s.machine.Occupy(s.network.Now(), step*4/5) })
+	}
+}
+
+// starveMembers has each relay wait up to 3 s for a processor, and then run for 5 ms.
+func (s *saturation) starveMembers() {
+	for _, member := range s.members {
+		for offset := time.Duration(0); offset < saturationDuration; offset += 5 * time.Millisecond {
+			s.network.After(offset, member.Pause)
+			offset = min(offset+time.Duration(s.network.Random.Int64N(int64(3*time.Second))), saturationDuration)
+			s.network.After(offset, member.Resume)
+		}
+	}
+}
+
+// setCapacity limits the machine to factor times its steady load.
+func (s *saturation) setCapacity(factor float64) {
+	s.machine.Capacity.DatagramTime = time.Duration(float64(time.Second) / (factor * s.steadyRate))
 }
 
 // newSaturation returns a mesh with the load and the 50 accounts of a typical relay. Most relays are peers, but routes have several hops.
@@ -91,7 +98,7 @@ func newSaturation(t *testing.T, seed uint64) *saturation {
 	return &saturation{world: w, machine: w.machines[saturatedMachine], members: w.relays[first : first+saturatedRelayCount]}
 }
 
-func (s *saturation) runFault(t *testing.T, startFault func(*saturation) time.Duration) {
+func (s *saturation) runFault(t *testing.T, fault saturationFault) {
 	t.Helper()
 	for offset := time.Duration(0); offset <= saturationTraceEnd; offset += saturationInterval {
 		s.network.After(offset, func() {
@@ -104,8 +111,10 @@ func (s *saturation) runFault(t *testing.T, startFault func(*saturation) time.Du
 	}
 	s.network.After(saturationStart+time.Millisecond, func() {
 		s.steadyRate = (s.getRate("link_datagrams_sent", 0, saturationStart) + s.getRate("link_datagrams_received", 0, saturationStart)) * saturatedRelayCount
-		maxDelay := startFault(s)
-		s.network.After(saturationDuration, func() { s.setCapacity(spareCapacityFactor, maxDelay) })
+		s.machine.Capacity.MaxDelay = fault.maxQueueDelay
+		s.setCapacity(spareCapacityFactor)
+		fault.start(s)
+		s.network.After(saturationDuration, func() { s.setCapacity(spareCapacityFactor) })
 	})
 	s.network.After(saturationTraceEnd, func() { s.machine.Capacity = simnet.Capacity{} }) // a collapse would last until drainTimeout
 	s.runTrace(t.Context())
@@ -151,11 +160,11 @@ func (s *saturation) measureRecovery() time.Duration {
 // A relay that cannot send or run takes every peer for silent. Its reaction must not keep its machine saturated.
 func TestSaturatedMachineRecovers(t *testing.T) {
 	t.Parallel()
-	for name, startFault := range saturationFaults {
+	for name, fault := range saturationFaults {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, func(t *testing.T, seed uint64) {
 				s := newSaturation(t, seed)
-				s.runFault(t, startFault)
+				s.runFault(t, fault)
 				result, err := s.buildResult()
 				if err != nil {
 					t.Fatal(err)
@@ -169,7 +178,8 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 				const sent = "link_datagrams_sent"
 				amplification := s.getRate(sent, saturationStart, saturationStart+saturationDuration) / s.getRate(sent, 0, saturationStart)
 				t.Logf("%s: %.1f times the steady datagrams during the fault; recovery after %v", name, amplification, s.measureRecovery())
-				expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, 2.3)
+				expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
+				expectAtMost(t, "recovery", s.measureRecovery(), fault.maxRecovery)
 			})
 		})
 	}

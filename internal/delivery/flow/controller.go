@@ -44,11 +44,8 @@ type Controller struct {
 	urgentBytes int64 // in flight
 	ready       list[Destination]
 	window      window
-	// queuedUntil is one timeout after the latest queue report about a scheduled request.
-	queuedUntil clock.Instant
 	pausedUntil clock.Instant // of scheduled requests; see congestedInterval
 
-	trend     congestionTrend
 	roundTrip relayRoundTrip
 	outages   outageSet
 }

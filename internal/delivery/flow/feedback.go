@@ -41,26 +41,21 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	c.Release(now, f, ticket)
 }
 
-// adjustRelayWindow handles the end of requests. Without congestion, a full window grows by half in each
-// round trip, and by whatever urgent requests have shown the network to carry. With congestion it shrinks by
-// a quarter, unless the congestion is already falling.
+// adjustRelayWindow handles the end of requests. In each round trip a full window grows by half, or shrinks by a
+// quarter during congestion. Urgent requests may go to other relays than a backlog does, so they grow it only to what they have in flight.
 func (c *Controller) adjustRelayWindow(now clock.Instant, urgentBytes, scheduledBytes int64) {
-	if now < c.queuedUntil { // answers from other relays say nothing about the one with the queue
-		urgentBytes = 0
-	}
-	congestion := c.config.GetCongestion(now)
-	c.trend.addSample(now, congestion)
+	provenBytes := max(initialWindowBytes, c.urgentBytes)
 	switch {
-	case congestion.IsPresent() && c.trend.isFalling(congestion):
-	case congestion.IsPresent():
-		minSize := c.getMinWindowBytes()
-		c.window.shrink(scheduledBytes/4, minSize)
-		c.window.grow(max(0, minSize-c.window.size), maxRelayWindowBytes)
-	case !c.ready.isEmpty() || c.window.size < initialWindowBytes:
-		c.window.grow(urgentBytes+scheduledBytes/2, maxRelayWindowBytes)
-	default:
+	case c.config.GetCongestion(now).IsPresent():
+		c.window.shrink(scheduledBytes/4, minWindowBytes)
+	case c.window.size < provenBytes:
+		c.window.grow(urgentBytes+scheduledBytes/2, provenBytes)
+	case c.ready.isEmpty():
 		c.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
+	default:
+		c.window.grow(scheduledBytes/2, maxRelayWindowBytes)
 	}
+	c.window.size = max(c.window.size, c.getMinWindowBytes())
 }
 
 // Failure says how a request failed.
@@ -104,9 +99,6 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 // for this one request: together with the growth at its end, the relay's window loses a quarter of it.
 func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64, isRefused bool) {
 	f.destination.reportedQueuedAt, f.destination.isCopyQueued = now, !isRefused
-	if f.scheduledBytes > 0 {
-		c.queuedUntil = now.Add(maxBackoffTimeout)
-	}
 	f.failureCount = max(f.failureCount, 1)
 	c.window.shrink(min(byteCount, f.scheduledBytes)*3/4, c.getMinWindowBytes())
 }
