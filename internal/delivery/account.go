@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -63,7 +64,7 @@ type accountState struct {
 const noPosition = store.Position(math.MaxUint64)
 
 type accountTable struct {
-	byID        map[identity.AccountID]*account
+	byID        flatmap.Map[identity.AccountID, *account]
 	all         []*account
 	hostedCount int
 	listings    []listing // until Recover
@@ -73,18 +74,19 @@ type accountTable struct {
 }
 
 func newAccountTable() accountTable {
-	return accountTable{byID: map[identity.AccountID]*account{}, tokenOwners: map[[8]byte]uint32{}}
+	return accountTable{tokenOwners: map[[8]byte]uint32{}}
 }
 
 // countHosted is an estimate until Recover.
 func (t *accountTable) countHosted() int { return max(t.hostedCount, len(t.listings)) }
 
 func (t *accountTable) getOrCreate(id identity.AccountID) *account {
-	found := t.byID[id]
+	found := t.byID.Get(id)
 	if found == nil {
 		found = &account{id: id, index: uint32(len(t.all))}
 		found.initialTokens = found.inlineTokens[:0]
-		t.byID[id], t.all = found, append(t.all, found)
+		t.byID.Put(id, found)
+		t.all = append(t.all, found)
 	}
 	return found
 }

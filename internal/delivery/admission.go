@@ -55,7 +55,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient id
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
 		Congestion:     s.scheduler.getCongestion(now), CommitWait: s.measureCommitWait(now),
 	}
-	if target := s.scheduler.destinations[recipient]; target != nil {
+	if target := s.scheduler.destinations.Get(recipient); target != nil {
 		request.Destination, request.IsStalled = &target.pending, !target.isOpen()
 		if c := s.scheduler.findConversation(sender, target); c != nil {
 			request.Pair, request.IsStalled = &c.pending, c.isStalled()
@@ -76,7 +76,7 @@ func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient id
 func (s *submitter) needsAgreement(sender *account, recipient identity.AccountID) bool {
 	active := s.epochs.active
 	index, isListed := active.Snapshot.FindID(recipient)
-	if !isListed || s.scheduler.accounts.byID[recipient].isServed() {
+	if !isListed || s.scheduler.accounts.byID.Get(recipient).isServed() {
 		return false
 	}
 	pair := sealing.Pair{Local: sender.locate(active).key, Remote: active.Snapshot.PublicKey(index)}

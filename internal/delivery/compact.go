@@ -83,7 +83,7 @@ const (
 
 func (c *compactor) estimateLiveBytes() int64 {
 	return c.inbox.getEventBytes() + int64(c.inbox.eventCount)*(recordOverhead-chargeOverhead) +
-		c.outbox.recordBytes + int64(len(c.outbox.messages))*recordOverhead + c.estimateIndexBytes()
+		c.outbox.recordBytes + int64(c.outbox.messages.Len())*recordOverhead + c.estimateIndexBytes()
 }
 
 // estimateIndexBytes returns the size in the log of the live data that is no message or event.

@@ -11,7 +11,7 @@ import (
 // and that clock's offset from the peers'. This file converts between them at a restart and a move.
 
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
-func (r *replayer) HasStoredDeadlines() bool { return len(r.outbox.messages) > r.outbox.failedCount }
+func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > r.outbox.failedCount }
 
 // restoreExpiry sets the expiry of a stored message. If the calendar clock is now before the time of
 // saving, the age of the message is unknown, and only failing it at once certainly meets the deadline.

@@ -120,7 +120,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 		done(err)
 		return
 	}
-	s.events.appendDevice(now, s.accounts.byID[session.Account], record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
+	s.events.appendDevice(now, s.accounts.byID.Get(session.Account), record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 
@@ -142,7 +142,7 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 		done(err)
 		return
 	}
-	owner := s.accounts.byID[session.Account]
+	owner := s.accounts.byID.Get(session.Account)
 	stored := owner.state.getDevice(found.Token)
 	stored.Name = strings.Clone(name)
 	s.events.appendDevice(now, owner, stored, true)

@@ -106,7 +106,7 @@ func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.
 		return
 	}
 	age := d.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
-	interval := computeCancelInterval(age, len(d.scheduler.destinations))
+	interval := computeCancelInterval(age, d.scheduler.destinations.Len())
 	c.settlement.dueAt = now.Add(minCancelInterval + d.scheduler.flow.AddJitter(interval)).RoundUp(time.Second)
 	if result != sendBlocked {
 		c.settlement.sentAt, c.settlement.isInFlight = now, true

@@ -230,7 +230,7 @@ func (e *Engine) Status() Status {
 		FailedMessages:    e.outbox.failedCount,
 		UnsettledMessages: e.outbox.unsettledCount,
 		HistoryMessages:   e.outbox.history.Len(),
-		Destinations:      len(e.scheduler.destinations),
+		Destinations:      e.scheduler.destinations.Len(),
 		MailboxEvents:     e.inbox.eventCount,
 		MailboxBytes:      e.inbox.getEventBytes(),
 		Pairs:             e.inbox.pairs.Len(),

@@ -41,7 +41,7 @@ func (r *eventReader) Watch(session message.Session, watcher message.Watcher) er
 
 // Unwatch implements message.Service.
 func (r *eventReader) Unwatch(session message.Session, watcher message.Watcher) {
-	if owner := r.sessions.accounts.byID[session.Account]; owner != nil && owner.state != nil {
+	if owner := r.sessions.accounts.byID.Get(session.Account); owner != nil && owner.state != nil {
 		owner.state.watchers = slices.DeleteFunc(owner.state.watchers, func(other message.Watcher) bool { return other == watcher })
 	}
 }

@@ -74,7 +74,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 // retireAccount binds the account's next move counter to one destination, so that no two relays
 // can become its home with the same counter.
 func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
-	owner := m.accounts.byID[id]
+	owner := m.accounts.byID.Get(id)
 	switch {
 	case owner == nil || owner.home.Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {
@@ -121,7 +121,7 @@ func listExportedTokens(owner *account) (tokens []record.Token) {
 
 // ReadExport implements message.Mover.
 func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint64) (encoded []byte, next uint64, err error) {
-	owner := m.accounts.byID[id]
+	owner := m.accounts.byID.Get(id)
 	if owner == nil || owner.home.Phase != record.PhaseExported || owner.state.move == nil {
 		return nil, 0, message.Refuse(message.CodeConflict, "no export of account %s has begun", id)
 	}
@@ -145,7 +145,7 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 
 // FindExportLoad returns a function that waits for the disk, on any goroutine, so that ReadExport at offset need not.
 func (m *mover) FindExportLoad(id identity.AccountID, offset uint64) (load func()) {
-	owner := m.accounts.byID[id]
+	owner := m.accounts.byID.Get(id)
 	return findLoads(m.log, func(yield func(store.Position) bool) {
 		for next := offset; owner != nil && owner.getState().move != nil; next++ {
 			if position, isStored := m.findExportRecord(owner, next); !isStored || !yield(position) {
@@ -208,7 +208,7 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 
 // DiscardExport implements message.Mover.
 func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done func(error)) {
-	if owner := m.accounts.byID[id]; m.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
+	if owner := m.accounts.byID.Get(id); m.isRecovered() && (owner == nil || owner.home.Phase < record.PhaseExported) {
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}

@@ -67,7 +67,7 @@ func (h *hosting) applyListings(now clock.Instant) {
 	}
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
-		owner := table.byID[listed.ID]
+		owner := table.byID.Get(listed.ID)
 		compared := &comparisons[owner.index]
 		compared.isChanged = table.mergeListing(owner, listed) || compared.isChanged
 		compared.keyCount++
@@ -191,7 +191,7 @@ func (h *hosting) TakeOutdatedAccounts() []identity.AccountID {
 
 // GetHosting describes an account after Recover.
 func (h *hosting) GetHosting(id identity.AccountID) Hosting {
-	owner := h.accounts.byID[id]
+	owner := h.accounts.byID.Get(id)
 	if owner == nil {
 		return Hosting{}
 	}
@@ -199,12 +199,12 @@ func (h *hosting) GetHosting(id identity.AccountID) Hosting {
 }
 
 // HasAccount reports whether the relay hosts an account, or its log says anything about it.
-func (h *hosting) HasAccount(id identity.AccountID) bool { return h.accounts.byID[id] != nil }
+func (h *hosting) HasAccount(id identity.AccountID) bool { return h.accounts.byID.Get(id) != nil }
 
 // IsRetired reports whether an account was exported or deleted from this relay, or its import is
 // unfinished. The relay must not claim to host it. The result is false before Recover.
 func (h *hosting) IsRetired(id identity.AccountID) bool {
-	found := h.accounts.byID[id]
+	found := h.accounts.byID.Get(id)
 	return h.isRecovered() && found != nil && found.home.Phase != record.PhaseActive
 }
 
@@ -226,7 +226,7 @@ func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
 
 // DeleteAccount implements message.Mover.
 func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
-	switch owner := h.accounts.byID[id]; {
+	switch owner := h.accounts.byID.Get(id); {
 	case !h.isRecovered():
 		done(errRecovering)
 	case owner == nil:

@@ -51,7 +51,7 @@ func (a *account) checkImport(export message.Export) error {
 }
 
 func (m *mover) findImport(id identity.AccountID) (*account, error) {
-	owner := m.accounts.byID[id]
+	owner := m.accounts.byID.Get(id)
 	if owner == nil || owner.home.Phase != record.PhaseImporting || owner.state.move == nil {
 		return nil, message.Refuse(message.CodeInvalid, "no import of account %s has begun", id)
 	}

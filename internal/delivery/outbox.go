@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -85,7 +86,7 @@ type outbox struct {
 	scheduler *scheduler
 	ledger    *quota.Ledger
 
-	messages map[history.Key]*outgoing
+	messages flatmap.Map[history.Key, *outgoing]
 	byAge    messageList
 	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
@@ -102,7 +103,7 @@ type outbox struct {
 
 // findMessage returns the pending or failed message with that ID, or nil.
 func (o *outbox) findMessage(sender *account, id message.ID) *outgoing {
-	if found := o.messages[o.history.GetKey(sender.index, id)]; found != nil && found.ID == id {
+	if found := o.messages.Get(o.history.GetKey(sender.index, id)); found != nil && found.ID == id {
 		return found
 	}
 	return nil
@@ -110,7 +111,7 @@ func (o *outbox) findMessage(sender *account, id message.ID) *outgoing {
 
 // findSaved returns the message, in any state, that has the same idempotency key as id.
 func (o *outbox) findSaved(sender *account, id message.ID) (saved history.Entry, found bool, err error) {
-	if retained := o.messages[o.history.GetKey(sender.index, id)]; retained != nil {
+	if retained := o.messages.Get(o.history.GetKey(sender.index, id)); retained != nil {
 		return retained.summarize(), true, nil
 	}
 	saved, found, err = o.history.Find(sender.index, id)
@@ -136,10 +137,11 @@ func (o *outbox) listMessages(keep func(*outgoing) bool) (messages []*outgoing) 
 // retainMessage indexes added, which replaces any message with the same idempotency key.
 func (o *outbox) retainMessage(added *outgoing) {
 	key := o.history.GetKey(added.sender.index, added.ID)
-	if replaced := o.messages[key]; replaced != nil {
+	if replaced := o.messages.Get(key); replaced != nil {
 		o.forgetMessage(replaced)
 	}
-	o.messages[key], added.isRetained = added, true
+	o.messages.Put(key, added)
+	added.isRetained = true
 	o.byAge.pushNewest(added)
 	o.chargeMessage(added, 1)
 	if !added.isPending() {
@@ -151,7 +153,7 @@ func (o *outbox) retainMessage(added *outgoing) {
 
 // forgetMessage removes a retained message that is in no conversation's queue.
 func (o *outbox) forgetMessage(removed *outgoing) {
-	delete(o.messages, o.history.GetKey(removed.sender.index, removed.ID))
+	o.messages.Delete(o.history.GetKey(removed.sender.index, removed.ID))
 	removed.isRetained = false
 	o.byAge.remove(removed)
 	o.chargeMessage(removed, -1)

@@ -35,6 +35,8 @@ type prefetcher struct {
 	owners          []*account
 	conversations   []*conversation
 	keys            []history.Key
+	pairKeys        []dedup.Key
+	destinations    []*destination
 	keyPairs        []sealing.Pair
 }
 
@@ -65,12 +67,34 @@ func (p *prefetcher) PrefetchSubmissions(submissions []message.SubmissionFrom) {
 	p.prefetchMessageKeys()
 	for _, recipient := range p.remotes {
 		snapshot.PrefetchFindID(snapshot.ID(recipient))
-		prefetch.Entry(p.accounts.byID, snapshot.ID(recipient))
-		prefetch.Entry(p.scheduler.destinations, snapshot.ID(recipient))
+		p.accounts.byID.Prefetch(snapshot.ID(recipient))
+		p.scheduler.destinations.Prefetch(snapshot.ID(recipient))
 	}
-	p.scheduler.spareConversations.prefetchItems(len(submissions))
-	p.scheduler.spareDestinations.prefetchItems(len(submissions))
 	p.outbox.spareMessages.prefetchItems(len(submissions))
+	p.prefetchConversations(snapshot)
+}
+
+// prefetchConversations loads the open conversations from owners to remotes, and spare ones for the other pairs.
+func (p *prefetcher) prefetchConversations(snapshot *graph.Snapshot) {
+	registry, newCount := &p.scheduler.registry, 0
+	p.destinations = p.destinations[:0]
+	for index, recipient := range p.remotes {
+		target := registry.destinations.Get(snapshot.ID(recipient))
+		p.destinations = append(p.destinations, target)
+		if target != nil {
+			prefetch.Object(target)
+			registry.conversations.Prefetch(conversationKey{p.owners[index], target})
+		}
+	}
+	for index, target := range p.destinations {
+		if c := registry.findConversation(p.owners[index], target); c != nil {
+			prefetch.Object(c)
+		} else {
+			newCount++
+		}
+	}
+	registry.spareConversations.prefetchItems(newCount)
+	registry.spareDestinations.prefetchItems(newCount)
 }
 
 // PrefetchSessions implements message.Prefetcher.
@@ -80,7 +104,10 @@ func (p *prefetcher) PrefetchSessions(sessions []*message.Session) {
 	}
 	p.owners = p.owners[:0]
 	for _, session := range sessions {
-		p.owners = append(p.owners, p.accounts.byID[session.Account])
+		p.accounts.byID.Prefetch(session.Account)
+	}
+	for _, session := range sessions {
+		p.owners = append(p.owners, p.accounts.byID.Get(session.Account))
 	}
 	p.prefetchOwners(prefetchTokens)
 }
@@ -99,10 +126,15 @@ func (p *prefetcher) prefetchRequests(requests []forward.Arrival) {
 		}
 	}
 	p.prefetchPairs(snapshot)
+	p.pairKeys = p.pairKeys[:0]
 	for index, recipient := range p.owners {
 		if recipient != nil {
-			p.pairs.PrefetchPair(dedup.Key{Sender: snapshot.ID(p.remotes[index]), Recipient: recipient.index})
+			p.pairKeys = append(p.pairKeys, dedup.Key{Sender: snapshot.ID(p.remotes[index]), Recipient: recipient.index})
+			p.pairs.PrefetchKey(p.pairKeys[len(p.pairKeys)-1])
 		}
+	}
+	for _, key := range p.pairKeys {
+		p.pairs.PrefetchPair(key)
 	}
 }
 
@@ -111,8 +143,12 @@ func (p *prefetcher) prefetchPairs(snapshot *graph.Snapshot) {
 	snapshot.PrefetchIDs(p.locals)
 	snapshot.PrefetchAttributes(p.remotes)
 	p.owners, p.keyPairs = p.owners[:0], p.keyPairs[:0]
+	for index, local := range p.locals {
+		p.accounts.byID.Prefetch(snapshot.ID(local))
+		p.shortcuts.PrefetchHome(snapshot.ID(p.remotes[index]))
+	}
 	for _, local := range p.locals {
-		p.owners = append(p.owners, p.accounts.byID[snapshot.ID(local)])
+		p.owners = append(p.owners, p.accounts.byID.Get(snapshot.ID(local)))
 	}
 	p.prefetchOwners(func(owner *account) {
 		prefetchTokens(owner)
@@ -124,9 +160,6 @@ func (p *prefetcher) prefetchPairs(snapshot *graph.Snapshot) {
 		}
 	}
 	p.keyring.PrefetchKeys(p.keyPairs)
-	for _, remote := range p.remotes {
-		p.shortcuts.PrefetchHome(snapshot.ID(remote))
-	}
 }
 
 // prefetchOwners loads the accounts in owners, which may be nil, and calls prefetchMore for those that have state.
@@ -152,9 +185,7 @@ func prefetchTokens(owner *account) { prefetch.Slice(owner.state.tokens) }
 func (p *prefetcher) prefetchMessageKeys() {
 	for _, key := range p.keys {
 		p.outbox.history.PrefetchKey(key)
-	}
-	for _, key := range p.keys {
-		prefetch.Entry(p.outbox.messages, key)
+		p.outbox.messages.Prefetch(key)
 	}
 }
 
@@ -205,6 +236,7 @@ func (p *prefetcher) prefetchPublications(publications *deque.Deque[publication]
 		prefetch.Object(c.destination)
 	}
 	for _, c := range p.conversations {
-		prefetch.Entry(p.scheduler.destinations, c.destination.id)
+		p.scheduler.destinations.Prefetch(c.destination.id)
+		p.scheduler.conversations.Prefetch(c.conversationKey)
 	}
 }

@@ -57,7 +57,7 @@ func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 		r.counters.malformed.Increment()
 		return
 	}
-	recipient := r.accounts.byID[snapshot.ID(arrival.Target)]
+	recipient := r.accounts.byID.Get(snapshot.ID(arrival.Target))
 	pair := sealing.Pair{Remote: snapshot.PublicKey(senderIndex)}
 	if recipient.isServed() {
 		pair.Local = recipient.locate(arrival.Epoch).key

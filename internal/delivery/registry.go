@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -17,8 +18,8 @@ const maxVariedPaths = 1024
 // A queued local answer or publication may refer to a conversation that has been reused. That is
 // harmless: an answer must match a message's ID, and a publication only calls closeIfFinished.
 type registry struct {
-	destinations  map[identity.AccountID]*destination
-	conversations map[conversationKey]*conversation // except each destination.firstConversation
+	destinations  flatmap.Map[identity.AccountID, *destination]
+	conversations flatmap.Map[conversationKey, *conversation] // except each destination.firstConversation
 	slots         []*conversation
 	freeSlots     []uint32
 	variedPaths   map[identity.AccountID]pathChoice // of closed destinations
@@ -54,7 +55,7 @@ func (r *registry) findConversation(sender *account, target *destination) *conve
 	if first := target.firstConversation; first != nil && first.sender == sender {
 		return first
 	}
-	return r.conversations[conversationKey{sender, target}]
+	return r.conversations.Get(conversationKey{sender, target})
 }
 
 func (r *registry) allocateSlot(c *conversation) (slot uint32) {
@@ -70,13 +71,13 @@ func (r *registry) allocateSlot(c *conversation) (slot uint32) {
 
 func (s *scheduler) openConversation(sender *account, recipient identity.AccountID) *conversation {
 	r := &s.registry
-	target := r.destinations[recipient]
+	target := r.destinations.Get(recipient)
 	if target == nil {
 		target = r.spareDestinations.get()
 		*target = destination{id: recipient, path: r.variedPaths[recipient]}
 		s.flow.OpenDestination(&target.flow)
 		delete(r.variedPaths, recipient)
-		r.destinations[recipient] = target
+		r.destinations.Put(recipient, target)
 	} else if existing := r.findConversation(sender, target); existing != nil {
 		return existing
 	}
@@ -91,7 +92,7 @@ func (s *scheduler) openConversation(sender *account, recipient identity.Account
 	if target.firstConversation == nil {
 		target.firstConversation = c
 	} else {
-		r.conversations[c.conversationKey] = c
+		r.conversations.Put(c.conversationKey, c)
 	}
 	return c
 }
@@ -109,7 +110,7 @@ func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	if target.firstConversation == c {
 		target.firstConversation = nil
 	} else {
-		delete(r.conversations, c.conversationKey)
+		r.conversations.Delete(c.conversationKey)
 	}
 	if !c.awaitsWorker && c.queue.Cap() <= maxSpareQueueCapacity {
 		r.spareConversations.put(c)
@@ -117,7 +118,7 @@ func (s *scheduler) closeIfFinished(now clock.Instant, c *conversation) {
 	target.conversationCount--
 	if target.conversationCount == 0 {
 		s.flow.CloseDestination(&target.flow)
-		delete(r.destinations, target.id)
+		r.destinations.Delete(target.id)
 		r.rememberPath(target)
 		r.spareDestinations.put(target)
 	}

@@ -38,7 +38,6 @@ func newScheduler(shared *environment, accounts *accountTable, getCongestion fun
 	limits := &shared.limits
 	return &scheduler{
 		environment: shared, accounts: accounts, getCongestion: getCongestion,
-		registry: registry{destinations: map[identity.AccountID]*destination{}, conversations: map[conversationKey]*conversation{}},
 		flow: flow.New(flow.Config{
 			MaxWindowBytes: limits.WindowBytes, ProbeInterval: limits.ProbeInterval.Duration, MaxProbeInterval: limits.MaxProbeInterval.Duration,
 			MessageLifetime: limits.getLifetime(), GetCongestion: getCongestion, Random: shared.random,
@@ -173,7 +172,7 @@ func (s *scheduler) deferConversation(now clock.Instant, c *conversation) {
 }
 
 func (s *scheduler) applyReturnHint(now clock.Instant, recipient identity.AccountID) {
-	if target := s.destinations[recipient]; target != nil && !target.isOpen() {
+	if target := s.destinations.Get(recipient); target != nil && !target.isOpen() {
 		target.path.recordReturnHint(now)
 		s.flow.RecordReturnHint(now, &target.flow)
 	}

@@ -15,7 +15,6 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	e.scheduler = newScheduler(shared, &e.accounts, dependencies.GetLinkCongestion)
 	e.outbox = &outbox{
 		environment: shared, events: e.events, scheduler: e.scheduler, ledger: &e.inbox.ledger,
-		messages: map[history.Key]*outgoing{},
 		history: history.New(history.Config{
 			Salt: dependencies.Random.Uint64(), Retention: shared.limits.Retention.Duration, MaxResidentCount: shared.limits.HistoryMessages,
 			ReadRecord: (&historyReader{environment: shared, accounts: &e.accounts}).readRecord,

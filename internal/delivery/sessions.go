@@ -23,7 +23,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		return message.Session{}, errNoEpoch
 	}
 	id, found := s.epochs.resolveName(handle)
-	if owner := s.accounts.byID[id]; found && owner != nil && owner.acceptsToken(token) {
+	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.acceptsToken(token) {
 		return message.Session{Account: id, Token: token}, s.checkServed(owner)
 	}
 	if index, found := s.accounts.tokenOwners[[8]byte(token[:])]; found && s.accounts.all[index].acceptsToken(token) {
@@ -34,7 +34,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 
 // checkSession returns the session's account, whose state is then allocated.
 func (s *sessions) checkSession(session message.Session) (*account, error) {
-	owner := s.accounts.byID[session.Account]
+	owner := s.accounts.byID.Get(session.Account)
 	switch {
 	case !s.isRecovered():
 		return nil, errRecovering
@@ -63,7 +63,7 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}
-	if destination := s.accounts.byID[id].findDestination(); destination != 0 {
+	if destination := s.accounts.byID.Get(id).findDestination(); destination != 0 {
 		return newMovedError(destination)
 	}
 	return refusal
@@ -71,7 +71,7 @@ func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal
 
 // findServedAccount returns an account for an operator's request.
 func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
-	found := s.accounts.byID[id]
+	found := s.accounts.byID.Get(id)
 	switch {
 	case !s.isRecovered():
 		return nil, errRecovering

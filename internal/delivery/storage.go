@@ -113,7 +113,7 @@ func (s *storage) ListLargestAccounts(count int) (uses []StorageUse) {
 
 // GetStoredBytes returns what an account stores.
 func (s *storage) GetStoredBytes(id identity.AccountID) int64 {
-	if found := s.accounts.byID[id]; found != nil && found.state != nil {
+	if found := s.accounts.byID.Get(id); found != nil && found.state != nil {
 		return found.state.usage.Sum()
 	}
 	return 0

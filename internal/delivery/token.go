@@ -109,7 +109,7 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 		done(err)
 		return
 	}
-	owner := s.accounts.byID[id]
+	owner := s.accounts.byID.Get(id)
 	token := owner.getToken(hash)
 	token.Status = record.TokenAdded
 	s.saveToken(now, owner, token, done)

@@ -72,7 +72,7 @@ func (t *transmitter) openChannel(now clock.Instant, c *conversation, held *epoc
 	}
 	binding := sealing.Binding{Epoch: held.Tag, Sender: own.index, Recipient: recipient}
 	pair := sealing.Pair{Local: own.key, Remote: held.Snapshot.PublicKey(recipient)}
-	if local := t.accounts.byID[c.destination.id]; local.isServed() && local.findKey(pair.Remote) != nil {
+	if local := t.accounts.byID.Get(c.destination.id); local.isServed() && local.findKey(pair.Remote) != nil {
 		c.channel = channel{binding: binding, local: local}
 		return sendStarted
 	}

@@ -39,6 +39,3 @@ func Slice[T any](values []T) {
 
 // String loads the start of text.
 func String[T ~string](text T) { Slice(unsafe.Slice(unsafe.StringData(string(text)), len(text))) }
-
-// Entry loads what a lookup of key reads. It waits, but the processor overlaps the calls of a short loop.
-func Entry[Key comparable, Value any](entries map[Key]Value, key Key) { _ = entries[key] }

@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -21,7 +22,7 @@ type placement struct {
 	unsettledShardCount atomic.Int32
 
 	mutex         sync.RWMutex
-	shards        map[identity.AccountID]uint8
+	shards        flatmap.Map[identity.AccountID, uint8]
 	accountCounts [api.MaxShards]int
 	moves         []shardMove // that have not finished
 	// active is the newest epoch that a shard has activated. That shard holds it until it activates a later one.
@@ -31,10 +32,10 @@ type placement struct {
 func (p *placement) setShard(id identity.AccountID, index uint8) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if previous, found := p.shards[id]; found {
+	if previous, found := p.shards.Find(id); found {
 		p.accountCounts[previous]--
 	}
-	p.shards[id] = index
+	p.shards.Put(id, index)
 	p.version.Add(1)
 	p.accountCounts[index]++
 }
@@ -42,9 +43,9 @@ func (p *placement) setShard(id identity.AccountID, index uint8) {
 func (p *placement) removeAccount(id identity.AccountID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index, found := p.shards[id]; found {
+	if index, found := p.shards.Find(id); found {
 		p.accountCounts[index]--
-		delete(p.shards, id)
+		p.shards.Delete(id)
 		p.version.Add(1)
 	}
 }
@@ -52,7 +53,7 @@ func (p *placement) removeAccount(id identity.AccountID) {
 func (p *placement) findByID(id identity.AccountID) (index uint8, found bool) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	index, found = p.shards[id]
+	index, found = p.shards.Find(id)
 	return index, found
 }
 
@@ -60,6 +61,7 @@ func (p *placement) findByID(id identity.AccountID) (index uint8, found bool) {
 // that is not hosted. Each level of the lookup has its own loop, so that the cache misses overlap.
 func (p *placement) findByNames(names []string, shardIndexes []int) {
 	var accounts [message.PrefetchCount]graph.Index
+	var ids [message.PrefetchCount]identity.AccountID
 	var isListed [message.PrefetchCount]bool
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
@@ -71,13 +73,15 @@ func (p *placement) findByNames(names []string, shardIndexes []int) {
 		p.active.Snapshot.PrefetchIDs(accounts[:len(names)])
 	}
 	for index, name := range names {
-		var id identity.AccountID
 		if isListed[index] {
-			id = p.active.Snapshot.ID(accounts[index])
+			ids[index] = p.active.Snapshot.ID(accounts[index])
 		} else {
-			_ = id.UnmarshalText([]byte(name)) // any shard can refuse an invalid name
+			_ = ids[index].UnmarshalText([]byte(name)) // any shard can refuse an invalid name
 		}
-		shardIndexes[index] = int(p.shards[id])
+		p.shards.Prefetch(ids[index])
+	}
+	for index, id := range ids[:len(names)] {
+		shardIndexes[index] = int(p.shards.Get(id))
 	}
 }
 
@@ -91,7 +95,7 @@ func (p *placement) listAccountCounts(shardCount int) []int {
 func (p *placement) countAccounts() int {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	return len(p.shards)
+	return p.shards.Len()
 }
 
 func (p *placement) isSettled() bool { return p.unsettledShardCount.Load() == 0 }
@@ -101,7 +105,7 @@ func (p *placement) mayBeElsewhere(id identity.AccountID, index uint8) bool {
 	isSettled := p.isSettled() // first, because a shard settles after its changes
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	home, found := p.shards[id]
+	home, found := p.shards.Find(id)
 	return !isSettled || found && home != index || slices.ContainsFunc(p.moves, func(move shardMove) bool { return move.id == id })
 }
 
@@ -109,7 +113,7 @@ func (p *placement) mayBeElsewhere(id identity.AccountID, index uint8) bool {
 func (p *placement) sampleAccounts(index uint8, limit int) (ids []identity.AccountID) {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	for id, home := range p.shards {
+	for id, home := range p.shards.All {
 		if len(ids) == limit {
 			break
 		}

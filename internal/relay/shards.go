@@ -33,7 +33,6 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 		return err
 	}
 	reserveHugeHeap(len(records))
-	r.placement.shards = make(map[identity.AccountID]uint8, len(records))
 	var accounts [api.MaxShards][]node.Account
 	for _, record := range records {
 		if int(record.Shard) >= api.MaxShards {

@@ -68,7 +68,7 @@ func (k *linkKeeper) dialRelay(now clock.Instant, offer Home) {
 		k.refusedEndpoint.Increment()
 		return
 	}
-	if _, isPending := k.dialled.current[offer.Tag]; isPending || !k.reserveLink(now) {
+	if _, isPending := k.dialled.current.Find(offer.Tag); isPending || !k.reserveLink(now) {
 		return
 	}
 	k.dials.Increment()
@@ -80,7 +80,7 @@ func (k *linkKeeper) addLink(now clock.Instant, peer link.Peer) {
 	k.peerCount++
 	tag := k.links.Info(peer).Relay.Tag()
 	if _, wasDialled := k.dialled.find(tag); wasDialled {
-		delete(k.dialled.current, tag)
+		k.dialled.current.Delete(tag)
 		k.holdLink(now, peer)
 	}
 }

@@ -100,7 +100,7 @@ func (t *Table) FindPeer(account identity.AccountID) link.Peer {
 }
 
 // PrefetchHome loads the entry of account into the processor's cache.
-func (t *Table) PrefetchHome(account identity.AccountID) { t.homes.find(makeKey(account)) }
+func (t *Table) PrefetchHome(account identity.AccountID) { t.homes.prefetch(makeKey(account)) }
 
 // DescribeHome returns what this relay puts in a message or receipt. isOffering is the result of
 // RecordMessage for the message that a receipt answers.
@@ -137,7 +137,7 @@ func (t *Table) RecordReceipt(now clock.Instant, recipient identity.AccountID, h
 }
 
 func (t *Table) recordHome(now clock.Instant, account identity.AccountID, home identity.RelayTag) (wasKnown, isLinked bool) {
-	if len(t.homes.current) >= (t.maxEntries+1)/2 {
+	if t.homes.current.Len() >= (t.maxEntries+1)/2 {
 		t.homes.rotate()
 	}
 	t.rotateAt = min(t.rotateAt, now.Add(generationLifetime))
@@ -150,7 +150,7 @@ func (t *Table) recordHome(now clock.Instant, account identity.AccountID, home i
 }
 
 // Len returns the number of entries. One that was used in both generations counts twice.
-func (t *Table) Len() int { return len(t.homes.current) + len(t.homes.previous) }
+func (t *Table) Len() int { return t.homes.current.Len() + t.homes.previous.Len() }
 
 // Deadline returns when Advance is next needed.
 func (t *Table) Deadline() clock.Instant { return t.rotateAt }

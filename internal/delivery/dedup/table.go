@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -22,7 +23,7 @@ type Table struct {
 
 	retention     time.Duration
 	addedAge      time.Duration // every stored instant includes its value at the time
-	slots         map[Key]Slot
+	slots         flatmap.Map[Key, Slot]
 	chunks        []*[chunkSize]Pair
 	firstSlots    []Slot // by Key.Recipient: the head of the list of its pairs
 	slotLimit     Slot
@@ -35,13 +36,12 @@ type Table struct {
 func NewTable(retention time.Duration) *Table {
 	return &Table{
 		retention: retention,
-		slots:     map[Key]Slot{},
 		slotLimit: 1,
 	}
 }
 
 // Len returns the number of pairs.
-func (t *Table) Len() int { return len(t.slots) }
+func (t *Table) Len() int { return t.slots.Len() }
 
 // AcceptedCount returns the number of message IDs that all pairs remember.
 func (t *Table) AcceptedCount() int { return t.acceptedCount }
@@ -70,7 +70,7 @@ func (t *Table) RestoreAge(now clock.Instant, pair *Pair, age Age) {
 
 // FindPair returns the pair for key and marks it as used at now, or returns nil.
 func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
-	slot := t.slots[key]
+	slot := t.slots.Get(key)
 	if slot == 0 {
 		return nil
 	}
@@ -79,9 +79,15 @@ func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 	return pair
 }
 
-// PrefetchPair loads what FindPair reads into the processor's cache.
+// PrefetchKey loads what FindPair and CreatePair read first into the processor's cache.
+func (t *Table) PrefetchKey(key Key) {
+	t.slots.Prefetch(key)
+	prefetch.Elements(t.firstSlots, []uint32{key.Recipient})
+}
+
+// PrefetchPair loads the pair itself. It should follow PrefetchKey.
 func (t *Table) PrefetchPair(key Key) {
-	if slot := t.slots[key]; slot != 0 {
+	if slot := t.slots.Get(key); slot != 0 {
 		prefetch.Object(t.At(slot))
 	}
 }
@@ -94,7 +100,7 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 	} else if t.slotLimit++; int(slot/chunkSize) == len(t.chunks) {
 		t.chunks = append(t.chunks, new([chunkSize]Pair))
 	}
-	t.slots[key] = slot
+	t.slots.Put(key, slot)
 	pair := t.At(slot)
 	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
 	pair.Accepted = pair.inlineAccepted[:0]
@@ -217,7 +223,7 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 		t.Gaps.Horizon.RaiseTo(pair.Newest)
 		t.acceptedCount -= len(pair.Accepted)
 		t.freeSlots = append(t.freeSlots, pair.Slot)
-		delete(t.slots, pair.Key)
+		t.slots.Delete(pair.Key)
 		t.unlinkPair(pair)
 		*pair = Pair{}
 	}

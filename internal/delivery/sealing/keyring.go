@@ -9,8 +9,8 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
 
@@ -74,7 +74,7 @@ func (p Pair) getName() pairName {
 type Keyring struct {
 	offload           Offload
 	capacity          int
-	current, previous map[pairName]Key // a hit in previous is promoted; rotation drops previous
+	current, previous flatmap.Map[pairName, Key] // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
 	inlineBudget      ratelimit.Bucket
 	agreements        *counter.Counter
@@ -103,7 +103,6 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 	return &Keyring{
 		offload:      offload,
 		capacity:     capacity,
-		current:      map[pairName]Key{},
 		inlineBudget: ratelimit.NewBucket(inlinePerSecond, inlineBurst),
 		agreements:   agreements,
 		jobs:         map[Pair]*job{},
@@ -113,15 +112,15 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 }
 
 // Len returns the number of cache entries.
-func (k *Keyring) Len() int { return len(k.current) + len(k.previous) }
+func (k *Keyring) Len() int { return k.current.Len() + k.previous.Len() }
 
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
-	if key, ready = k.current[pair.getName()]; ready {
+	if key, ready = k.current.Find(pair.getName()); ready {
 		return key, true
 	}
-	if key, ready = k.previous[pair.getName()]; !ready {
+	if key, ready = k.previous.Find(pair.getName()); !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
 		if k.jobs[pair] != nil || !k.admitInline(now) {
 			return Key{}, false
@@ -135,15 +134,16 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 
 // HasKey reports whether the pair's key is cached.
 func (k *Keyring) HasKey(pair Pair) bool {
-	_, isCurrent := k.current[pair.getName()]
-	_, isPrevious := k.previous[pair.getName()]
+	_, isCurrent := k.current.Find(pair.getName())
+	_, isPrevious := k.previous.Find(pair.getName())
 	return isCurrent || isPrevious
 }
 
 // PrefetchKeys loads the cached keys of pairs into the processor's cache.
 func (k *Keyring) PrefetchKeys(pairs []Pair) {
 	for index := range pairs {
-		prefetch.Entry(k.current, pairs[index].getName())
+		k.current.Prefetch(pairs[index].getName())
+		k.previous.Prefetch(pairs[index].getName())
 	}
 }
 
@@ -225,8 +225,8 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job, turnaround time.D
 }
 
 func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
-	if len(k.current) >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
-		k.current, k.previous, k.rotatedAt = map[pairName]Key{}, k.current, now
+	if k.current.Len() >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
+		k.current, k.previous, k.rotatedAt = flatmap.Map[pairName, Key]{}, k.current, now
 	}
-	k.current[pair.getName()] = key
+	k.current.Put(pair.getName(), key)
 }
