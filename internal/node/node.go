@@ -170,6 +170,7 @@ func (n *Node) buildMesh(config Config) {
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,
 		GetQueueDelay:     n.Transport.GetQueueDelay,
+		IsConnectAnswered: n.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
 		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {
 			logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)

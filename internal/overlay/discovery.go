@@ -46,7 +46,8 @@ type discovery struct {
 	// holdsActiveEpoch is also true while this relay has no active epoch.
 	holdsActiveEpoch func(*peerState) bool
 	// probeThrough reports a peer that was not found through the ring, and so may belong to another.
-	probeThrough func(*peerState)
+	probeThrough      func(*peerState)
+	isConnectAnswered func(netip.AddrPort) bool
 
 	anchors     []*peerState
 	anchoredAt  clock.Instant // when the first anchor was adopted
@@ -56,6 +57,7 @@ type discovery struct {
 	remembered []netip.AddrPort // shuffled, and rotated on use
 	fallbacks  []netip.AddrPort // the same in their original order
 	visiting   []netip.AddrPort // bootstrap endpoints that are being dialled
+	visited    *peerState       // the bootstrap relay that was last asked for referrals
 	visitAt    clock.Instant
 	visitDelay time.Duration
 	revisitAt  clock.Instant // as a bootstrap relay requested
@@ -129,7 +131,7 @@ func (d *discovery) visitEndpoints(isIsolated bool) {
 	}
 	if d.visitDelay == 0 && len(d.remembered) > 0 {
 		d.revisitAt = d.now.Add(time.Duration(d.random.Int64N(int64(maxVisitDelay))))
-	} else if len(d.dialer.bootstrap) > 0 {
+	} else if len(d.dialer.bootstrap) > 0 && !d.isVisitProgressing() {
 		endpoint := rotateEndpoints(d.dialer.bootstrap)
 		if peer := d.peers.findPeer(d.links.FindByEndpoint(endpoint)); peer != nil && !peer.isSibling {
 			d.requestReferrals(peer, true)
@@ -142,6 +144,12 @@ func (d *discovery) visitEndpoints(isIsolated bool) {
 	}
 	d.visitDelay = doubleDelay(d.visitDelay, minVisitDelay, maxDelay)
 	d.visitAt = d.startTimer(d.addJitter(d.visitDelay))
+}
+
+// isVisitProgressing reports whether a bootstrap relay is slow rather than down. In a cold start all of them
+// are, and visiting the next would multiply their load.
+func (d *discovery) isVisitProgressing() bool {
+	return slices.ContainsFunc(d.visiting, d.isConnectAnswered) || d.visited != nil && d.visited.awaitsReferral && !d.visited.isClosed && d.visitDelay < maxIsolatedVisitDelay
 }
 
 // rotateEndpoints moves the first endpoint to the end and returns it.

@@ -128,6 +128,7 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		Self: host.ID, Accounts: r.accounts, Advertise: host.Advertise, Bootstrap: r.bootstrap, Remembered: r.remembered,
 		Links: host.Transport, Sender: r.forwarder, Limits: r.mesh.limits,
 		Offload:           host.Offload,
+		IsConnectAnswered: host.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(r.mesh.leadTime) },
 		GetQueueDelay:     r.getQueueDelay,
 		Random:            host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),

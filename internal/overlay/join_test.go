@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
 // getSmallLimits keeps tables so small that a few dozen relays need several hops.
@@ -145,4 +147,24 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 	if first, second := runScenario(), runScenario(); !maps.Equal(first, second) {
 		t.Errorf("counters of two runs differ:\n%v\n%v", first, second)
 	}
+}
+
+func TestJoinerWaitsForASlowBootstrapRelay(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 16, accountCount: 160})
+	joiner := m.relays[15]
+	joiner.Kill()
+	m.RunFor(time.Minute)
+	m.PathConditions = func(from, to *simnet.Host) simnet.Conditions {
+		if from.Index < 3 && to == joiner.Host {
+			return simnet.Conditions{Latency: 500 * time.Millisecond}
+		}
+		return m.Conditions
+	}
+	joiner.Restart()
+	m.RunFor(1400 * time.Millisecond) // less than the three round trips of a visit
+	if count := joiner.Counters.Values()["link_handshakes_started"]; count != 1 {
+		t.Errorf("the joiner started %d handshakes, expected 1", count)
+	}
+	m.waitForRing(m.active, 5*time.Second)
 }

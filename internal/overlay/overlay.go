@@ -53,6 +53,8 @@ type Config struct {
 	GetActivationTime func(now clock.Instant, held *epoch.Epoch) clock.Instant
 	// GetQueueDelay returns the mean queueing delay of all links, which shrinks task windows and extends timeouts.
 	GetQueueDelay func(clock.Instant) time.Duration
+	// IsConnectAnswered reports whether the relay at an endpoint has answered a handshake that is still running.
+	IsConnectAnswered func(netip.AddrPort) bool
 	// HandleAccountMoved reports that another relay proved a higher move counter for a hosted
 	// account. The Overlay has removed the account.
 	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)

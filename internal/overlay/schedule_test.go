@@ -97,9 +97,11 @@ func BenchmarkSchedule(b *testing.B) {
 
 func (s *schedule) startCold() {
 	s.waitForJoins(s.relays)
-	for _, relay := range s.relays[:3] {
-		fmt.Printf("bootstrap relay: joined after %v, %d peers, %d datagrams sent\n",
-			relay.joinedAt.Sub(simnet.StartInstant), relay.Transport.PeerCount(), relay.Counters.Values()["link_datagrams_sent"])
+	fmt.Printf("bootstrap relays: %s; in all %s\n", formatJoins(s.relays[:3], simnet.StartInstant), formatCosts(s.relays[:3], 1))
+	for k, v := range s.relays[0].Counters.Values() {
+		if v > 100 {
+			fmt.Print(k, "=", v, " ")
+		}
 	}
 	s.RunFor(20 * time.Second)
 }

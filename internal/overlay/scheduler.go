@@ -80,10 +80,11 @@ func (s *scheduler) getQueueDelay() time.Duration { return s.readQueueDelay(s.no
 
 func (s *scheduler) isOverloaded() bool { return s.getQueueDelay() >= overloadQueueDelay }
 
-// computeTimeout returns base plus roundTripCount typical round trips, queueing included.
+// computeTimeout returns base plus roundTripCount typical round trips, queueing included. The extension is
+// bounded, because a timer outlasts the congestion in which it was set: a lookup would wait over 2 minutes.
 func (s *scheduler) computeTimeout(base time.Duration, roundTripCount int) time.Duration {
-	const queuesPerRoundTrip = 2
-	return base + time.Duration(roundTripCount)*(s.roundTrip+queuesPerRoundTrip*s.getQueueDelay())
+	const queuesPerRoundTrip, maxExtension = 2, 8 * time.Second
+	return base + min(time.Duration(roundTripCount)*(s.roundTrip+queuesPerRoundTrip*s.getQueueDelay()), maxExtension)
 }
 
 // period is a span of time over which work is spread evenly. Every relay gets a new epoch, or loses

@@ -117,7 +117,7 @@ func (e *epochState) admitEntry(peer *peerState, account graph.Index, flags rout
 	case exists && existing.Peer != route.Unbound, !e.members.areAllPublished() && e.members.isMember(account):
 		e.claims.requestClaim(e.makeClaimKey(peer, account))
 		return route.Entry{}, false
-	case flags&^route.Verified == 0 && !(isAdvertised && e.makeRoomFor(peer, account)):
+	case flags&^route.Verified == 0 && (!isAdvertised || !e.makeRoomFor(peer, account)):
 		return route.Entry{}, false
 	}
 	if exists {

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -47,6 +48,9 @@ func (c *Config) setDefaultCallbacks(env *environment) {
 	if c.GetActivationTime == nil {
 		c.GetActivationTime = func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now }
 	}
+	if c.IsConnectAnswered == nil {
+		c.IsConnectAnswered = func(netip.AddrPort) bool { return false }
+	}
 	if c.HandleAccountMoved == nil {
 		c.HandleAccountMoved = func(clock.Instant, identity.AccountID, uint32) {}
 	}
@@ -62,7 +66,7 @@ func newServices(env *environment, config Config) *services {
 	s.dialer = &dialer{environment: env, peers: s.peers}
 	s.discovery = &discovery{
 		environment: env, peers: s.peers, hosts: s.hosts, announcer: s.announcer, dialer: s.dialer,
-		advertise: config.Advertise, fallbacks: config.Remembered,
+		advertise: config.Advertise, fallbacks: config.Remembered, isConnectAnswered: config.IsConnectAnswered,
 	}
 	s.discovery.remembered = s.discovery.shuffleEndpoints(config.Remembered)
 	s.discovery.setBootstrap(config.Bootstrap)

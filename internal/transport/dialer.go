@@ -102,6 +102,16 @@ func (t *Transport) Connect(now clock.Instant, endpoint netip.AddrPort, expected
 	t.dialer.queue = append(t.dialer.queue, target)
 }
 
+// IsConnectAnswered reports whether a Connect to any relay at endpoint is running, and has learned that relay's ID.
+func (t *Transport) IsConnectAnswered(endpoint netip.AddrPort) bool {
+	for _, running := range t.dialer.byRelay {
+		if slices.ContainsFunc(running, func(s *session) bool { return s.dial.target == dialTarget{endpoint: endpoint} }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Transport) needsHandshake(now clock.Instant, target dialTarget) bool {
 	address := target.endpoint.Addr()
 	if !address.IsValid() || address.IsUnspecified() || address.IsMulticast() || target.endpoint.Port() == 0 {
