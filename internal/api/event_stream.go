@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -93,16 +92,17 @@ func (s *eventStream) getBatchSize() int { return maxBatchSize * s.handler.backe
 // serveCommands applies request lines until one is malformed or the request ends. Lines are read
 // ahead while the shards apply earlier ones, so a round takes more of them the longer it lasts.
 func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
-	batches := make(chan []streamCommand, readAheadBatchesPerShard*s.handler.backend.ShardCount())
+	batches := make(chan *commandBatch, readAheadBatchesPerShard*s.handler.backend.ShardCount())
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer close(batches)
 	applier.Go(func() {
-		for commands := range batches {
+		for first := range batches {
+			round := []*commandBatch{first}
 			for range len(batches) {
-				commands = append(commands, <-batches...)
+				round = append(round, <-batches)
 			}
-			_ = s.applyBatch(commands) // fails only once the stream has ended, which interrupts the reader
+			_ = s.applyRound(round) // fails only once the stream has ended, which interrupts the reader
 		}
 	})
 	var texts [][]byte
@@ -114,40 +114,69 @@ func (s *eventStream) serveCommands(reader *ndjson.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		commands := make([]streamCommand, len(texts))
-		for index, text := range texts {
-			if err := decodeCommand(bytes.Clone(text), &commands[index].StreamCommand); err != nil {
-				return message.Refuse(message.CodeInvalid, "command %d: %v", lineCount+index, err)
-			}
-			commands[index].tokenHash = s.opener.selectToken(commands[index].Token)
+		batch := commandBatchPool.Get().(*commandBatch)
+		if err := batch.decodeCommands(texts, lineCount, &s.opener); err != nil {
+			return err
 		}
-		batches <- commands
+		batches <- batch
 	}
 	return nil
 }
 
-func (s *eventStream) applyBatch(commands []streamCommand) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index := range commands {
-		if commands[index].Operation == client.OperationSubscribe {
-			s.takeWaiting(commands[index].Account)
-		}
-	}
-	s.routeCommands(commands)
-	return s.applyCommands()
+// commandBatch is the commands of one read. Their strings alias text.
+type commandBatch struct {
+	text     []byte
+	commands []streamCommand
+	// Scratch space of routeCommands.
+	handles      []string
+	shardIndexes []int
 }
 
-// routeCommands adds each of commands to the part of its account's shard.
-func (s *eventStream) routeCommands(commands []streamCommand) {
-	handles, shardIndexes := make([]string, len(commands)), make([]int, len(commands))
-	for index := range commands {
-		handles[index] = commands[index].Account
+var commandBatchPool = sync.Pool{New: func() any { return new(commandBatch) }}
+
+// decodeCommands copies texts, the first of which is line firstNumber of the stream.
+func (b *commandBatch) decodeCommands(texts [][]byte, firstNumber int, opener *caller) error {
+	b.text, b.commands = b.text[:0], b.commands[:0]
+	for index, text := range texts {
+		b.text, b.commands = append(b.text, text...), append(b.commands, streamCommand{})
+		command := &b.commands[index]
+		if err := decodeCommand(b.text[len(b.text)-len(text):], &command.StreamCommand); err != nil {
+			return message.Refuse(message.CodeInvalid, "command %d: %v", firstNumber+index, err)
+		}
+		command.tokenHash = opener.selectToken(command.Token)
 	}
-	s.handler.backend.FindShards(handles, shardIndexes)
-	for index, shardIndex := range shardIndexes {
+	return nil
+}
+
+// applyRound returns the batches to their pool.
+func (s *eventStream) applyRound(batches []*commandBatch) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, batch := range batches {
+		for index := range batch.commands {
+			if batch.commands[index].Operation == client.OperationSubscribe {
+				s.takeWaiting(batch.commands[index].Account)
+			}
+		}
+		s.routeCommands(batch)
+	}
+	err := s.applyCommands()
+	for _, batch := range batches {
+		commandBatchPool.Put(batch)
+	}
+	return err
+}
+
+// routeCommands adds each command of batch to the part of its account's shard.
+func (s *eventStream) routeCommands(batch *commandBatch) {
+	batch.handles, batch.shardIndexes = batch.handles[:0], batch.shardIndexes[:0]
+	for index := range batch.commands {
+		batch.handles, batch.shardIndexes = append(batch.handles, batch.commands[index].Account), append(batch.shardIndexes, 0)
+	}
+	s.handler.backend.FindShards(batch.handles, batch.shardIndexes)
+	for index, shardIndex := range batch.shardIndexes {
 		part := s.getPart(shardIndex)
-		part.commands = append(part.commands, &commands[index])
+		part.commands = append(part.commands, &batch.commands[index])
 	}
 }
 

@@ -101,6 +101,6 @@ func (s *eventStream) retrySample() (hasProgressed bool) {
 			}})
 		}
 	}
-	s.routeCommands(commands)
+	s.routeCommands(&commandBatch{commands: commands})
 	return s.applyCommands() == nil && len(s.waiting) < previousCount
 }

@@ -35,7 +35,7 @@ func GenerateAccountToken(isUnrestricted bool) string {
 
 // HashToken returns the hash of a bearer token.
 func HashToken(token string) TokenHash {
-	hash := TokenHash(sha256.Sum256([]byte(token)))
+	hash := TokenHash(sha256.Sum256(append(make([]byte, 0, 128), token...))) // a conversion would allocate
 	if strings.HasPrefix(token, UnrestrictedTokenPrefix) {
 		copy(hash[len(hash)-len(unrestrictedMarker):], unrestrictedMarker)
 	}

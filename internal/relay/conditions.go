@@ -64,6 +64,7 @@ func (o *conditionedOutput) getDeadline() clock.Instant {
 }
 
 func (o *conditionedOutput) flush() {
+	o.delayed.SetBaseCap(o.delayed.Cap()) // or it would shrink and grow with every burst
 	for o.getDeadline() <= o.now {
 		datagram := o.delayed.PopFront()
 		o.Sender.Commit(datagram.destination, copy(o.Reserve(), o.payloads.Next(datagram.size)))
