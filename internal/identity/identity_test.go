@@ -16,7 +16,7 @@ func TestKeyAgreementMatchesStandardLibrary(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		actual, err := second.AgreeSecret(first.Public())
+		actual, err := second.AgreeSecret(first.Public().X25519())
 		if err != nil || actual != [32]byte(expected) {
 			t.Fatalf("seed %d: secret = %x, %v, expected %x", index, actual, err, expected)
 		}
@@ -25,7 +25,7 @@ func TestKeyAgreementMatchesStandardLibrary(t *testing.T) {
 
 func TestKeyAgreementRejectsLowOrderKeys(t *testing.T) {
 	for _, key := range []PublicKey{{}, {1}} {
-		if _, err := NewPrivateKey(Seed{}).AgreeSecret(key); !errors.Is(err, ErrLowOrderKey) {
+		if _, err := NewPrivateKey(Seed{}).AgreeSecret(key.X25519()); !errors.Is(err, ErrLowOrderKey) {
 			t.Errorf("key %s: error = %v, expected ErrLowOrderKey", key, err)
 		}
 	}
@@ -46,15 +46,6 @@ func TestHostingClaimBindsEveryField(t *testing.T) {
 	} {
 		if accepted {
 			t.Errorf("claim was accepted with another %s", field)
-		}
-	}
-}
-
-func TestKeysThatShareACacheSlotKeepTheirOwnConversions(t *testing.T) {
-	for index := range byte(4) {
-		key := PublicKey{1, 2, index % 2}
-		if actual := convertCached(key); actual != key.X25519() {
-			t.Errorf("key %s was converted to %x, expected %x", key, actual, key.X25519())
 		}
 	}
 }

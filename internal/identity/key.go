@@ -4,12 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"sync/atomic"
 
-	"filippo.io/edwards25519/field"
 	"github.com/cloudflare/circl/dh/x25519"
 	circl "github.com/cloudflare/circl/sign/ed25519"
 )
@@ -40,35 +37,6 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return DecodeHex(k[:], te
 // Verify reports whether signature is k's signature of message.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
 	return !k.IsZero() && ed25519.Verify(k[:], message, signature[:])
-}
-
-// X25519 returns the Montgomery form of k, u = (1 + y) / (1 - y), as in RFC 7748, section 4.1.
-// The point is not decompressed, because X25519 is safe for every u.
-func (k PublicKey) X25519() [32]byte {
-	var y, one, numerator, denominator field.Element
-	_, _ = y.SetBytes(k[:]) // fails only for a length other than 32
-	one.One()
-	numerator.Add(&one, &y)
-	denominator.Invert(denominator.Subtract(&one, &y))
-	return [32]byte(numerator.Multiply(&numerator, &denominator).Bytes())
-}
-
-type conversion struct {
-	edwards    PublicKey
-	montgomery x25519.Key
-}
-
-// conversions is a direct-mapped cache of PublicKey.X25519, whose inversion is a tenth of a key agreement.
-var conversions [4096]atomic.Pointer[conversion]
-
-func convertCached(key PublicKey) x25519.Key {
-	slot := &conversions[int(binary.LittleEndian.Uint16(key[:]))%len(conversions)]
-	cached := slot.Load()
-	if cached == nil || cached.edwards != key {
-		cached = &conversion{key, key.X25519()}
-		slot.Store(cached)
-	}
-	return cached.montgomery
 }
 
 // PrivateKey signs with Ed25519 and agrees on secrets with X25519. It is immutable, and so
@@ -117,10 +85,9 @@ func (k *PrivateKey) Sign(message []byte) Signature {
 
 // AgreeSecret returns the X25519 secret that k shares with the owner of peer.
 // The caller must pass it through a key derivation function.
-func (k *PrivateKey) AgreeSecret(peer PublicKey) ([32]byte, error) {
+func (k *PrivateKey) AgreeSecret(peer MontgomeryKey) ([32]byte, error) {
 	var secret x25519.Key
-	public := convertCached(peer)
-	if !x25519.Shared(&secret, &k.agreement, &public) {
+	if !x25519.Shared(&secret, &k.agreement, (*x25519.Key)(&peer)) {
 		return [32]byte{}, ErrLowOrderKey
 	}
 	return secret, nil

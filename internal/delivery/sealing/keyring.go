@@ -39,8 +39,10 @@ type Pair struct {
 
 // DeriveKey computes the pair's key, or returns zero if Remote is a point of low order. The key
 // derivation is the one-step function of NIST SP 800-56C over the X25519 secret and both public keys.
-func (p Pair) DeriveKey() Key {
-	secret, err := p.Local.AgreeSecret(p.Remote)
+func (p Pair) DeriveKey() Key { return p.deriveKeyFrom(p.Remote.X25519()) }
+
+func (p Pair) deriveKeyFrom(remote identity.MontgomeryKey) Key {
+	secret, err := p.Local.AgreeSecret(remote)
 	if err != nil {
 		return Key{}
 	}
@@ -185,11 +187,17 @@ func (k *Keyring) StartBatches(now clock.Instant) {
 	for k.CanStartBatch() {
 		batch := k.takeBatch()
 		k.busyWorkers, k.queuedCount = k.busyWorkers+1, k.queuedCount-len(batch)
-		k.offload(func() {
-			for _, pending := range batch {
-				pending.key = pending.pair.DeriveKey()
-			}
-		}, func(finishedAt clock.Instant) { k.finishBatch(finishedAt, batch, finishedAt.Sub(now)) })
+		k.offload(func() { deriveKeys(batch) }, func(finishedAt clock.Instant) { k.finishBatch(finishedAt, batch, finishedAt.Sub(now)) })
+	}
+}
+
+func deriveKeys(batch []*job) {
+	remotes := make([]identity.PublicKey, len(batch))
+	for index, pending := range batch {
+		remotes[index] = pending.pair.Remote
+	}
+	for index, remote := range identity.ConvertKeys(remotes) {
+		batch[index].key = batch[index].pair.deriveKeyFrom(remote)
 	}
 }
 
