@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -72,3 +73,6 @@ func (e *Engine) HandleResume(now clock.Instant) {
 	e.scheduler.admission.RecordResume(now)
 	e.events.commits.postponeExpiry(now.Add(e.limits.CommitTimeout.Duration))
 }
+
+// ShareKeys lets the Engine save the key agreements that the relay's other Engines have just made.
+func (e *Engine) ShareKeys(shared *sealing.SharedKeys) { e.keyring.ShareKeys(shared) }

@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/linkconn"
@@ -56,7 +57,8 @@ type Relay struct {
 	shardIDs            []identity.RelayID     // likewise
 	placement           placement
 	hosting             node.HostingIndex
-	usedShards          atomic.Uint32 // a bit for each shard that reportUsedShard has named
+	sharedKeys          *sealing.SharedKeys // nil while there is one shard
+	usedShards          atomic.Uint32       // a bit for each shard that reportUsedShard has named
 	maintenanceRequests chan struct{}
 	maintenance         sync.WaitGroup
 	exchangeCount       atomic.Int64 // see api.Config

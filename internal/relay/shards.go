@@ -14,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
@@ -85,10 +86,14 @@ func (r *Relay) startShards(accounts [][]node.Account) error {
 }
 
 func (r *Relay) linkShards(all []*shard) {
+	if r.sharedKeys == nil {
+		r.sharedKeys = sealing.NewSharedKeys()
+	}
 	for _, s := range all {
 		s.post(func(now clock.Instant) {
 			s.startInbox()
 			s.node.SetShardCount(now, len(all))
+			s.node.Delivery.ShareKeys(r.sharedKeys)
 		})
 	}
 }

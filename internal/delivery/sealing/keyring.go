@@ -1,7 +1,6 @@
 package sealing
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"time"
 
@@ -46,12 +45,9 @@ func (p Pair) deriveKeyFrom(remote identity.MontgomeryKey) Key {
 	if err != nil {
 		return Key{}
 	}
-	lower, higher := p.Local.Public(), p.Remote
-	if bytes.Compare(lower[:], higher[:]) > 0 {
-		lower, higher = higher, lower
-	}
+	publicKeys := p.sortPublicKeys()
 	input := append(append(make([]byte, 0, 128), 0, 0, 0, 1), secret[:]...)
-	input = append(append(append(input, "hypermesh pair key v1\x00"...), lower[:]...), higher[:]...)
+	input = append(append(append(input, "hypermesh pair key v1\x00"...), publicKeys[0][:]...), publicKeys[1][:]...)
 	key := Key(sha256.Sum256(input))
 	if key.newCipher() == nil { // FIPS 140-only mode
 		return Key{}
@@ -75,6 +71,7 @@ func (p Pair) getName() pairName {
 // hot account delays another account's agreement by one batch at most.
 type Keyring struct {
 	offload           Offload
+	shared            *SharedKeys
 	capacity          int
 	current, previous flatmap.Map[pairName, Key] // a hit in previous is promoted; rotation drops previous
 	rotatedAt         clock.Instant
@@ -112,6 +109,9 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 		workerCount:  workerCount,
 	}
 }
+
+// ShareKeys has the workers use shared from now on.
+func (k *Keyring) ShareKeys(shared *SharedKeys) { k.shared = shared }
 
 // Len returns the number of cache entries.
 func (k *Keyring) Len() int { return k.current.Len() + k.previous.Len() }
@@ -187,17 +187,18 @@ func (k *Keyring) StartBatches(now clock.Instant) {
 	for k.CanStartBatch() {
 		batch := k.takeBatch()
 		k.busyWorkers, k.queuedCount = k.busyWorkers+1, k.queuedCount-len(batch)
-		k.offload(func() { deriveKeys(batch) }, func(finishedAt clock.Instant) { k.finishBatch(finishedAt, batch, finishedAt.Sub(now)) })
+		shared := k.shared
+		k.offload(func() { deriveKeys(batch, shared) }, func(finishedAt clock.Instant) { k.finishBatch(finishedAt, batch, finishedAt.Sub(now)) })
 	}
 }
 
-func deriveKeys(batch []*job) {
+func deriveKeys(batch []*job, shared *SharedKeys) {
 	remotes := make([]identity.PublicKey, len(batch))
 	for index, pending := range batch {
 		remotes[index] = pending.pair.Remote
 	}
 	for index, remote := range identity.ConvertKeys(remotes) {
-		batch[index].key = batch[index].pair.deriveKeyFrom(remote)
+		batch[index].key = shared.deriveKey(batch[index].pair, remote)
 	}
 }
 

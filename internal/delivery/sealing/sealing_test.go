@@ -159,3 +159,17 @@ func TestRepeatedRandomNumbersRepeatNoNonce(t *testing.T) {
 		t.Fatalf("4 different packets have %d nonces", len(nonces))
 	}
 }
+
+func TestSecondEndOfAPairGetsTheSharedKeyWithoutAnAgreement(t *testing.T) {
+	shared := NewSharedKeys()
+	for remote := range byte(50) {
+		first, second := newTestPair(100, remote), newTestPair(remote, 100)
+		if shared.deriveKey(first, first.Remote.X25519()) != first.DeriveKey() {
+			t.Fatalf("pair %d got another key than its own", remote)
+		}
+		// An agreement with the zero key would fail.
+		if shared.deriveKey(second, identity.MontgomeryKey{}) != second.DeriveKey() {
+			t.Fatalf("the second end of pair %d did not get the shared key", remote)
+		}
+	}
+}
