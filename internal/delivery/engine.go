@@ -72,6 +72,8 @@ type Dependencies struct {
 	MeasureClockOffset func(clock.Instant) clock.Offset
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func(now clock.Instant) *message.Refusal
+	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
+	MayEpochBeOutdated func() bool
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool
@@ -153,6 +155,7 @@ func New(dependencies Dependencies) *Engine {
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
+	shared.epochs.mayBeOutdated = dependencies.MayEpochBeOutdated
 	limits := &shared.limits
 	e := &Engine{
 		environment: shared,

@@ -7,14 +7,27 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 const hexIDSize = 2 * len(identity.AccountID{})
 
 // epochSet holds the only pointers to epochs, whose memory is unmapped after RemoveEpoch.
 type epochSet struct {
-	held   []*epoch.Epoch
-	active *epoch.Epoch
+	held          []*epoch.Epoch
+	active        *epoch.Epoch
+	mayBeOutdated func() bool
+}
+
+var errOutdatedEpoch = refuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")
+
+// refuseUnlisted returns refusal, which says what the active epoch lacks, unless a later epoch may list it.
+// A client takes refusal as final, and after a restore the active epoch can be older than one that it has seen.
+func (s *epochSet) refuseUnlisted(refusal *message.Refusal) *message.Refusal {
+	if s.mayBeOutdated() {
+		return errOutdatedEpoch
+	}
+	return refusal
 }
 
 func (s *epochSet) findByNumber(number uint64) *epoch.Epoch {

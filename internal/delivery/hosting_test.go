@@ -200,3 +200,17 @@ func TestDeletionFreesEverythingAndEndsSessions(t *testing.T) {
 		deleted.home.restart()
 	}
 }
+
+func TestOutdatedEpochRefusesAnUnlistedAccountOnlyTemporarily(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	unlisted := &user{handle: "newcomer"}
+	recipient.changeKey() // to one that its home does not hold
+	for isOutdated, expected := range map[bool][3]message.Code{
+		false: {message.CodeUnknownRecipient, message.CodeForbidden, message.CodeForbidden},
+		true:  {message.CodeNotReady, message.CodeNotReady, message.CodeNotReady},
+	} {
+		w.relays[0].isOutdated, w.relays[1].isOutdated = isOutdated, isOutdated
+		_, err := sender.home.engine.Authenticate(unlisted.handle, sender.session.Token)
+		expectEqual(t, "codes", [3]message.Code{getCode(sender.send(unlisted, "a").err), getCode(recipient.send(sender, "b").err), getCode(err)}, expected)
+	}
+}

@@ -64,7 +64,7 @@ func (s *submitter) validateRetry(sender *account, recipient identity.AccountID)
 	}
 	index, found := active.Snapshot.FindID(recipient)
 	if !found {
-		return "", message.Refuse(message.CodeUnknownRecipient, "epoch %d does not list recipient %s", active.Number, recipient)
+		return "", s.epochs.refuseUnlisted(message.Refuse(message.CodeUnknownRecipient, "epoch %d does not list recipient %s", active.Number, recipient))
 	}
 	return active.Snapshot.Handle(index), s.checkEnrolment(sender, index)
 }

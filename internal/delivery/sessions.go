@@ -26,7 +26,11 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.acceptsToken(token) {
 		return message.Session{Account: id, Token: token}, s.checkServed(owner)
 	}
-	if index, found := s.accounts.tokenOwners[[8]byte(token[:])]; found && s.accounts.all[index].acceptsToken(token) {
+	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
+	switch {
+	case !found && s.epochs.mayBeOutdated():
+		return message.Session{}, errOutdatedEpoch
+	case isKnown && s.accounts.all[index].acceptsToken(token):
 		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)

@@ -153,7 +153,7 @@ func (s *submitter) validateSubmission(sender *account, request *message.Submiss
 	}
 	index, found := s.epochs.findListed(request.To)
 	if !found {
-		return 0, message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, s.epochs.active.Number)
+		return 0, s.epochs.refuseUnlisted(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %.80q in epoch %d", request.To, s.epochs.active.Number))
 	}
 	return index, s.checkEnrolment(sender, index)
 }
@@ -162,10 +162,10 @@ func (s *submitter) validateSubmission(sender *account, request *message.Submiss
 func (s *submitter) checkEnrolment(sender *account, recipient graph.Index) error {
 	active := s.epochs.active
 	if active.Snapshot.PublicKey(recipient).IsZero() {
-		return message.Refuse(message.CodeNotEnrolled, "recipient %q has no public key in epoch %d", active.Snapshot.Handle(recipient), active.Number)
+		return s.epochs.refuseUnlisted(message.Refuse(message.CodeNotEnrolled, "recipient %q has no public key in epoch %d", active.Snapshot.Handle(recipient), active.Number))
 	}
 	if sender.locate(active).key == nil {
-		return message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.id)
+		return s.epochs.refuseUnlisted(message.Refuse(message.CodeForbidden, "epoch %d lists no public key of account %s that this relay holds", active.Number, sender.id))
 	}
 	return nil
 }

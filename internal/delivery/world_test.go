@@ -63,6 +63,7 @@ type testRelay struct {
 	startSkew    time.Duration
 	offloadDelay time.Duration
 	isCutOff     bool
+	isOutdated   bool
 	refusal      *message.Refusal
 	congestion   ratelimit.Congestion
 	wakeUps      []message.WakeUp
@@ -259,6 +260,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
+		MayEpochBeOutdated: func() bool { return r.isOutdated },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return r.refusal },
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		Offload: func(work func(), done func(clock.Instant)) {

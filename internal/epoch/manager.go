@@ -106,6 +106,11 @@ func (m *Manager) IsBehind(now clock.Instant) bool {
 	return false
 }
 
+// MayBeOutdated reports whether most peers use a later epoch than the active one, or none has answered yet.
+func (m *Manager) MayBeOutdated() bool {
+	return m.active == nil || m.survey.answeredAt == 0 || len(m.survey.answers) > 0 && m.survey.findAdoption(m.active.manifest.Number+1) != clock.Never
+}
+
 // CheckManifest returns the error that Publish would return.
 func (m *Manager) CheckManifest(now clock.Instant, manifest *SignedManifest) error {
 	if err := m.checkManifest(now, manifest); !errors.Is(err, errAlreadyStored) {

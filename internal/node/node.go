@@ -203,6 +203,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,
+		MayEpochBeOutdated: func() bool { return n.Epochs.MayBeOutdated() },
 		CheckAdmission:     n.checkAdmission,
 	})
 	for _, account := range config.Accounts {

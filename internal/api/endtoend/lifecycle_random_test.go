@@ -108,6 +108,10 @@ func (a *changingAccount) eraseDataAndStepClock() {
 	apitest.RequireNoError(a.t, errors.Join(os.RemoveAll(process.DataDirectory),
 		process.UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset })))
 	a.restartRelay(a.home)
+	// Send repeats only a temporary refusal, which is all that a relay in an earlier epoch may give.
+	sendMessage(a.t, process.Client.Account(a.handle, a.token), client.Message{To: a.handle, Body: "to itself"})
+	a.inbox = append(a.inbox, "to itself")
+	waitForEvents(a.t, process.Client.Account(a.handle, a.token), client.EventMessage, len(a.inbox))
 }
 
 // exchangeOverSocket sends body to alice on a new WebSocket, and checks all that the account has received.
