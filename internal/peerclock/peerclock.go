@@ -167,8 +167,8 @@ func (c *Clock) addSample(added sample) {
 	c.samples = c.samples[max(0, len(c.samples)-sampleCount):]
 }
 
-// findConsensus returns the origin that at least two peers agree on, or zero. With the local clock if it
-// agrees, they must outnumber the dissenting peers, and be twice as many as any group of dissenters.
+// findConsensus returns the origin that at least two peers agree on, or zero. With the local clock if it agrees,
+// they must be twice as many as any other group. Right clocks form one group, and wrong ones rarely any.
 func (c *Clock) findConsensus(localOrigin time.Time) time.Time {
 	var leader time.Time
 	for _, candidate := range c.samples {
@@ -176,11 +176,11 @@ func (c *Clock) findConsensus(localOrigin time.Time) time.Time {
 			leader = candidate.origin
 		}
 	}
-	peerCount, voteCount := c.countAgreeing(leader), c.countVotes(leader, localOrigin)
+	voteCount := c.countVotes(leader, localOrigin)
 	hasRival := slices.ContainsFunc(c.samples, func(rival sample) bool {
 		return !isAgreeing(rival.origin, leader) && 2*c.countVotes(rival.origin, localOrigin) > voteCount
 	})
-	if peerCount < 2 || voteCount <= len(c.samples)-peerCount || hasRival {
+	if c.countAgreeing(leader) < 2 || hasRival {
 		return time.Time{}
 	}
 	return leader

@@ -40,7 +40,7 @@ func TestOffsetIsKnownOnlyIfThePeersAgree(t *testing.T) {
 		{[]time.Duration{-90 * time.Second, 0, 0}, clock.NewOffset(-90 * time.Second)},
 		{[]time.Duration{-57 * year, 0, 0, 0}, clock.NewOffset(-57 * year)},
 		{[]time.Duration{0, hour, 0, 0}, clock.NewOffset(0)},
-		{[]time.Duration{48 * hour, hour, -hour, 0, 0, 0, 0, 0}, clock.NewOffset(48 * hour)},
+		{[]time.Duration{48 * hour, hour, -hour, time.Minute, 0, 0}, clock.NewOffset(48 * hour)},
 		{[]time.Duration{48 * hour, hour, 2 * hour, 3 * hour, 48 * hour, 0, 0, 0, 0, 0, 0, 0}, clock.NewOffset(48 * hour)},
 		{[]time.Duration{0, hour, -hour, 0, 0}, clock.NewOffset(0)},
 		{[]time.Duration{0, 0, hour, hour}, unknown},
