@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	quietGCPercent, busyGCPercent = 25, 100
+	quietGCPercent, busyGCPercent = 15, 100
 	// A relay is busy once it has used busyCores in every sample of busyDelay, and until it has used less for
 	// quietDelay. One sample would not do, because a collection or a round of keepalives can fill it.
 	busyCores  = 0.1
