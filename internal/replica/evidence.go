@@ -73,8 +73,10 @@ func (o *owner) findDataProblem(state savedState, lineage history) string {
 func (o *owner) learnMembership(now clock.Instant, learned membership) {
 	switch {
 	case o.phase == phaseDiscovering && (o.membership.isBefore(learned.version) || o.membership.isOutranked(&learned)):
-		o.adoptMembership(now, mergeMemberships(o.membership, learned))
-		o.recovery.areKeysCurrent = false
+		o.recovery.areKeysCurrent, o.recovery.highestTerm = false, max(o.recovery.highestTerm, o.membership.term, learned.term)
+		if o.membership.isOutranked(&learned) {
+			o.adoptMembership(now, learned)
+		}
 		o.requestReview()
 	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
 		o.endRun(mergeMemberships(o.membership, learned), cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",

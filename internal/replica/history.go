@@ -50,6 +50,12 @@ func (h history) getTermAt(position store.Position) term {
 	return h[:h.countSpansBefore(position+1)].getLastTerm()
 }
 
+// mayContinue reports whether h goes beyond the last term of lineage, and has that term unless it was trimmed.
+func (h history) mayContinue(lineage history) bool {
+	index, found := h.findTerm(lineage.getLastTerm())
+	return h.getLastTerm() > lineage.getLastTerm() && (found || index == 0)
+}
+
 func (h history) getRecentSpans() history { return h[max(0, len(h)-maxHistorySize):] }
 
 // addAncestors returns a copy of h with the spans that precede it in older, if older reaches h.

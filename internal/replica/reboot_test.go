@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -242,4 +244,36 @@ func TestEvidenceOutlivesTheReplicaThatReportedIt(t *testing.T) {
 	c.RunFor(1500 * time.Millisecond)
 	members[1].stop()
 	owner.expectBlocked(problemOutdated)
+}
+
+// The model check found this. A run that no named relay heard of has a higher term than the next one.
+func TestImageOfAnUnknownRunDoesNotOverrideALaterRun(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	named := slices.Concat(owner.listMembers(), witnesses)
+	unnamed := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == owner || slices.Contains(named, n) })
+	restoreImages := func(keys, data disk.Backup) {
+		owner.stop()
+		owner.keys.RestoreImage(keys)
+		owner.data.RestoreImage(data)
+		owner.start()
+	}
+	earlyKeys, earlyData := owner.keys.TakeBackup(), owner.data.TakeBackup()
+
+	c.Partition(listHosts(named)...)
+	owner.ClockSkew = time.Hour
+	owner.start()
+	c.waitUntil("the run has begun", time.Minute, func() bool {
+		return owner.replicator.owner.phase == phaseRunning && owner.replicator.owner.hasRecordedRun()
+	})
+	unknownKeys, unknownData := owner.keys.TakeBackup(), owner.data.TakeBackup()
+	applyToNodes((*node).stop, unnamed)
+
+	owner.ClockSkew = 0
+	restoreImages(earlyKeys, earlyData)
+	c.Heal()
+	owner.waitUntilRecovered()
+	owner.commitRecords(3)
+
+	restoreImages(unknownKeys, unknownData)
+	owner.expectRecoveryWithoutLoss(8)
 }

@@ -25,6 +25,7 @@ type recovery struct {
 	closedTerm  term   // of a run that shut down cleanly, until another has finished recovery
 	// branchStart is where the log may leave the one that another run has continued, or 0 (branch.go).
 	branchStart store.Position
+	highestTerm term                           // of any membership that discovery has seen, which need not be the one that it follows
 	statements  map[identity.RelayID]statement // by issuer
 
 	isLossAccepted, isFirstStartConfirmed bool // by the operator
@@ -74,7 +75,7 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 // beginTerm chooses this run's term. The calendar bound keeps generations rising even where every
 // record of the last one is lost or unreachable; nothing else depends on it.
 func (o *owner) beginTerm(now clock.Instant) {
-	generation := max(o.membership.term, o.log.history.getLastTerm()).getGeneration() + 1
+	generation := max(o.membership.term, o.recovery.highestTerm, o.log.history.getLastTerm()).getGeneration() + 1
 	if generation > 1 || o.mayMembershipBeStale() {
 		seconds := o.Wall(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
@@ -132,9 +133,10 @@ func (o *owner) compareLogs(now clock.Instant) {
 	}
 }
 
-// getLineage includes a term whose marker was synced just before the last run ended.
+// getLineage includes a term whose marker was synced just before the last run ended. A higher term alone is
+// not enough: an image may be of a run that no named relay heard of, and a later run may have a lower term.
 func (o *owner) getLineage() history {
-	if local := o.log.getExtent().history; local.getLastTerm() > o.membership.lineage.getLastTerm() {
+	if local := o.log.getExtent().history; local.mayContinue(o.membership.lineage) {
 		return local.addAncestors(o.membership.lineage)
 	}
 	return o.membership.lineage

@@ -1,0 +1,251 @@
+package model
+
+import "math/bits"
+
+// mutation weakens one rule.
+type mutation string
+
+const (
+	noMutation            mutation = ""
+	countsAnyToken        mutation = "a peer counts whatever its token"
+	skipsTokenQuorum      mutation = "a replaced token needs no confirmation"
+	trustsNewcomers       mutation = "a newcomer is established at once"
+	forgetsDeparted       mutation = "a removed relay leaves the write quorum at once"
+	skipsReadQuorum       mutation = "statements need no read quorum"
+	ignoresStatedVersion  mutation = "a statement of any membership excuses its issuer"
+	ignoresStatedLog      mutation = "a statement's log need not be available"
+	skipsWriteQuorum      mutation = "a start needs no write quorum"
+	ranksByVersionOnly    mutation = "memberships are not ranked by quorum term"
+	prefersHigherLocalLog mutation = "a local log with a higher term overrides a learned lineage"
+)
+
+// rules are the transitions of a model.
+type rules struct {
+	peerCount, readQuorum int
+	mutation              mutation
+	// visit receives each successor of the state that is being expanded.
+	visit func(next *state, event string, peer int)
+}
+
+func countPeers(s peerSet) int { return bits.OnesCount8(uint8(s)) }
+
+// hasWriteQuorum is countMissingForWriteQuorum.
+func (r *rules) hasWriteQuorum(m *membership, present peerSet) bool {
+	return countPeers((m.named|m.departed)&^present) < r.readQuorum
+}
+
+// getMembership returns the membership in the owner's memory.
+func (s *state) getMembership() membership {
+	m := s.disk.membership
+	if s.process.isConfirmed {
+		m.established, m.unconfirmed, m.departed = m.named, 0, 0
+	}
+	return m
+}
+
+func (s *state) saveMembership(next membership) {
+	s.disk.membership, s.process.confirmers, s.process.isConfirmed = next, 0, false
+}
+
+// isActive is owner.isActive.
+func (r *rules) isActive(s *state, index int) bool {
+	m := s.getMembership()
+	matches := m.tokens[index] == 0 || m.tokens[index] == s.peers[index].token || r.mutation == countsAnyToken
+	return m.established.has(index) && !m.unconfirmed.has(index) && matches
+}
+
+// isOutranked is membership.isOutranked.
+func (r *rules) isOutranked(m, other *membership) bool {
+	if m.quorumTerm == other.quorumTerm || r.mutation == ranksByVersionOnly {
+		return m.isBefore(other.version)
+	}
+	return m.quorumTerm < other.quorumTerm
+}
+
+func (r *rules) expandState(s *state) {
+	r.takeImage(*s)
+	for index := range r.peerCount {
+		r.fenceOwner(*s, index)
+	}
+	if !s.process.isRunning {
+		r.startOwner(*s)
+		return
+	}
+	r.stopOwner(*s, "crash")
+	r.advanceRun(s)
+	for index := range r.peerCount {
+		r.announceMembership(*s, index)
+		r.openStream(*s, index)
+		r.retireCopy(*s, index)
+		r.changeMembership(s, index)
+	}
+}
+
+// fenceOwner is service.fenceOwner. A peer's reboot is a fence whose statement is never used.
+func (r *rules) fenceOwner(s state, index int) {
+	p := &s.peers[index]
+	if s.budget.fences == 0 || int(p.token)+1 == maxTokenCount || p.stored.term == 0 {
+		return
+	}
+	s.budget.fences--
+	p.statements[p.token] = statement{p.stored.version, p.log}
+	p.token++
+	s.process.streaming &^= 1 << index
+	r.visit(&s, "fence", index)
+}
+
+// announceMembership is a configure or announce frame and its report. A lost report would only keep the owner waiting.
+func (r *rules) announceMembership(s state, index int) {
+	m, p := s.getMembership(), &s.peers[index]
+	switch {
+	case !(m.named | m.departed).has(index):
+		return
+	case p.stored.term > m.term:
+		r.endRun(s, index)
+		return
+	case m.established != m.named || m.unconfirmed|m.departed != 0: // owner.applyConfirmations
+		s.process.confirmers |= 1 << index
+		if r.isActive(&s, index) || s.process.confirmers&m.established != 0 && r.hasWriteQuorum(&m, s.process.confirmers) {
+			s.process.isConfirmed, s.process.confirmers = true, 0
+		}
+	}
+	p.stored = s.disk.membership
+	r.visit(&s, "announce", index)
+}
+
+// endRun is owner.endRun for a peer that stores a later term.
+func (r *rules) endRun(s state, index int) {
+	successor, learned := s.getMembership(), s.peers[index].stored
+	if r.isOutranked(&successor, &learned) {
+		successor = learned
+	}
+	successor.term = learned.term
+	s.disk.membership, s.disk.areKeysStale = successor, true
+	r.stopOwner(s, "end the run")
+}
+
+// openStream is owner.sendRewind, and the copy that follows it.
+func (r *rules) openStream(s state, index int) {
+	m, p := &s.disk.membership, &s.peers[index]
+	isUseful := int(m.primary) == index || s.budget.changes > 0
+	if isUseful && m.members.has(index) && p.stored.version == m.version {
+		p.log = s.disk.log
+		s.process.streaming |= 1 << index
+		r.visit(&s, "open a stream", index)
+	}
+}
+
+// retireCopy is the retire frame of owner.reviewRemote.
+func (r *rules) retireCopy(s state, index int) {
+	m, p := s.getMembership(), &s.peers[index]
+	isPrimaryCurrent := s.process.streaming.has(int(m.primary)) && r.isActive(&s, int(m.primary))
+	if isPrimaryCurrent && !m.members.has(index) && p.log != (log{}) && !m.isBefore(p.stored.version) {
+		p.stored, p.log = s.disk.membership, log{}
+		r.visit(&s, "retire", index)
+	}
+}
+
+// changeMembership is owner.reviewMembership, for one change at a time.
+func (r *rules) changeMembership(s *state, index int) {
+	if s.budget.changes == 0 {
+		return
+	}
+	bit, p := peerSet(1<<index), &s.peers[index]
+	save := func(event string, change func(*membership)) {
+		next, m := *s, s.getMembership()
+		m.number++
+		change(&m)
+		next.saveMembership(m)
+		next.process.streaming &= m.members
+		next.budget.changes--
+		r.visit(&next, event, index)
+	}
+	current := s.getMembership()
+	if !current.named.has(index) {
+		for _, first := range [...]token{0, p.token} {
+			save("add", func(m *membership) { r.addRelay(m, index, first) })
+		}
+		return
+	}
+	if current.tokens[index] != p.token {
+		save("admit the token", func(m *membership) { r.admitToken(m, index, p.token) })
+	}
+	if int(current.primary) == index {
+		return
+	}
+	save("exchange the roles of member and witness", func(m *membership) { m.members ^= bit })
+	save("remove", func(m *membership) {
+		if r.mutation != forgetsDeparted {
+			m.departed |= m.established & bit
+		}
+		m.named, m.members, m.established, m.unconfirmed, m.tokens[index] = m.named&^bit, m.members&^bit, m.established&^bit, m.unconfirmed&^bit, 0
+	})
+	if s.process.streaming.has(index) && r.isActive(s, index) && p.log == s.disk.log {
+		save("make primary", func(m *membership) { m.primary = int8(index) })
+	}
+}
+
+func (r *rules) addRelay(m *membership, index int, first token) {
+	m.named, m.members, m.departed, m.tokens[index] = m.named|1<<index, m.members|1<<index, m.departed&^(1<<index), first
+	if r.mutation == trustsNewcomers {
+		m.established |= 1 << index
+	}
+}
+
+// admitToken is owner.admitTokens.
+func (r *rules) admitToken(m *membership, index int, present token) {
+	if m.tokens[index] != 0 && m.tokens[index] != present && r.mutation != skipsTokenQuorum {
+		m.unconfirmed |= 1 << index
+	}
+	m.tokens[index] = present
+}
+
+// advanceRun visits an append, a commit, the save of a confirmation and a clean shutdown.
+func (r *rules) advanceRun(s *state) {
+	m := s.getMembership()
+	if next := *s; s.budget.appends > 0 {
+		next.disk.log = s.disk.log.appendRecord(m.term)
+		next.budget.appends--
+		r.visit(&next, "append", noPeer)
+	}
+	if next, primary := *s, int(m.primary); s.process.streaming.has(primary) && r.isActive(s, primary) {
+		next.peers[primary].log, next.committed = s.disk.log, s.disk.log
+		r.visit(&next, "commit", primary)
+	}
+	next := *s
+	next.saveMembership(m)
+	if s.process.isConfirmed {
+		r.visit(&next, "save the confirmation", noPeer)
+	}
+	next.disk.closedTerm = m.term
+	r.stopOwner(next, "shut down")
+}
+
+func (r *rules) takeImage(s state) {
+	if s.budget.images > 0 {
+		s.budget.images--
+		s.images[s.budget.images] = s.disk
+		s.images[s.budget.images].hasRebooted = true
+		r.visit(&s, "take an image", noPeer)
+	}
+}
+
+// stopOwner leaves the disk as it is, or reboots, or restores each image.
+func (r *rules) stopOwner(s state, event string) {
+	if s.budget.starts == 0 {
+		return
+	}
+	s.process = process{}
+	images := s.images
+	if s.budget.starts == 1 { // what the last start cannot use is cleared, so that more states are equal
+		s.budget, s.images = budget{starts: 1, fences: s.budget.fences}, [maxImageCount]disk{}
+	}
+	r.visit(&s, event, noPeer)
+	s.disk.hasRebooted = true
+	r.visit(&s, "stop and reboot", noPeer)
+	for _, image := range images {
+		if s.disk = image; image.membership.term != 0 {
+			r.visit(&s, "restore an image", noPeer)
+		}
+	}
+}
