@@ -62,6 +62,7 @@ type Info struct {
 	RoundTrip time.Duration // smoothed; measured from the handshake onwards
 	LastHeard clock.Instant
 	Sibling   bool // the peer runs in this process, behind the same socket
+	Indirect  bool // the peer's packets pass a gateway, and no direct path is known
 	Inbound   bool // the peer started the handshake
 	Silent    bool // a frame or keepalive is overdue for acknowledgement
 	Held      bool // by a protocol at either end

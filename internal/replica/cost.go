@@ -12,10 +12,11 @@ import (
 const nearerMargin = 15 * time.Millisecond
 
 // penalty is a set of drawbacks of a replica. Each outweighs all earlier ones, and any distance.
-type penalty uint8
+type penalty uint16
 
 const (
-	penaltySharedAddress penalty = 1 << iota // with another member, so the two would fail together
+	penaltyIndirect      penalty = 1 << iota // the log would pass a gateway, at the cost of its transit budget and of a detour
+	penaltySharedAddress                     // with another member, so the two would fail together
 	penaltySlow
 	penaltySameKernel
 	penaltyLocalAddress
@@ -44,6 +45,9 @@ func (o *owner) getPeerCost(peer link.Peer, info link.Info, replaced identity.Re
 	if slices.ContainsFunc(o.membership.members, func(m member) bool { return m.id != replaced && m.hasAddressOf(candidate) }) {
 		c.penalty |= penaltySharedAddress
 	}
+	if info.Indirect {
+		c.penalty |= penaltyIndirect
+	}
 	return c
 }
 
@@ -51,6 +55,9 @@ func (o *owner) getMemberCost(r *remote) cost {
 	c := cost{o.getMachinePenalty(r.peer, r.member), r.minRoundTrip}
 	if primary := o.findRemoteByID(o.membership.primary); primary != nil && primary != r && primary.hasAddressOf(r.member) {
 		c.penalty |= penaltySharedAddress
+	}
+	if o.Links.Info(r.peer).Indirect {
+		c.penalty |= penaltyIndirect
 	}
 	if r.slowUntil != 0 {
 		c.penalty |= penaltySlow
@@ -84,7 +91,7 @@ func (o *owner) findWorstMember(members []*remote) *remote {
 // getAcceptedPenalties returns the drawbacks that do not justify asking peers to exceed their share of logs.
 func (o *owner) getAcceptedPenalties() penalty {
 	if o.Limits.AllowSameMachine {
-		return penaltySharedAddress | penaltySameMachine
+		return penaltyIndirect | penaltySharedAddress | penaltySameMachine
 	}
-	return penaltySharedAddress
+	return penaltyIndirect | penaltySharedAddress
 }
