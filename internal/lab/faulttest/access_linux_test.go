@@ -187,12 +187,7 @@ func runAccessScenario(t *testing.T, kinds ...access) {
 		},
 	}.runScript(t, func(m *mesh) {
 		m.replaceGraph()
-		// The publisher's relay is the last, which has a tunnel unless all are public. It takes the upload on its own network.
-		home := m.cluster.Processes[m.load.RelayCount-1]
-		endpoint := home.Endpoint
-		home.Endpoint = fmt.Sprintf("172.16.%d.2:7400", home.Index)
-		m.publishEpoch(home.Index, nil)
-		home.Endpoint = endpoint
+		m.publishEpoch(0, nil)
 		m.waitForEpoch(m.listRelaysExcept())
 		time.Sleep(selectByForm(0, 40*time.Second))
 		victim := m.killBusiestGateway(kinds)

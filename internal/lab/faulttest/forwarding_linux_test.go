@@ -1,6 +1,8 @@
 package faulttest
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,6 +46,7 @@ func TestForwardedAndMappedPortsAreReachedDirectlyAndOutlastIdleMappings(t *test
 				return len(status.Problems) == 0 && strings.HasSuffix(status.Reached, reached[kind])
 			})
 		}
+		m.publishOnHomeNetwork(slices.Index(kinds, symmetricNAT))
 		m.idleWithoutLosingLinks(selectByForm(35*time.Second, 100*time.Second))
 		m.injectFault(workload.Kill, 1) // it must then dial every other relay anew
 		m.restartRelays(1)
@@ -57,6 +60,17 @@ func TestForwardedAndMappedPortsAreReachedDirectlyAndOutlastIdleMappings(t *test
 			m.restartRelays(index)
 		}
 	})
+}
+
+// publishOnHomeNetwork uploads an epoch to a relay that no other can dial, and waits until all have it.
+func (m *mesh) publishOnHomeNetwork(relay int) {
+	m.t.Helper()
+	home := m.cluster.Processes[relay]
+	defer func(endpoint string) { home.Endpoint = endpoint }(home.Endpoint)
+	home.Endpoint = fmt.Sprintf("172.16.%d.2:7400", relay)
+	m.replaceGraph()
+	m.publishEpoch(relay, nil)
+	m.waitForEpoch(m.listRelaysExcept())
 }
 
 func (m *mesh) idleWithoutLosingLinks(duration time.Duration) {
