@@ -66,7 +66,7 @@ func initializeRelay(command *cobra.Command, options initOptions) error {
 	}
 	result := map[string]string{"dir": options.directory, "data_dir": settings.DataDirectory}
 	return cli.PrintResult(command, result, func(output io.Writer) {
-		fmt.Fprintf(output, "Created a relay of network %q. Open %s to UDP and TCP, and run:\n\n", network.Name, settings.Listen)
+		fmt.Fprintf(output, "Created a relay of network %q. If you can, open %s to UDP and TCP. Then run:\n\n", network.Name, settings.Listen)
 		fmt.Fprintf(output, "  hypermesh relay --dir %s\n\n", directory)
 		fmt.Fprintf(output, "That generates the relay's key. Back up %s once the relay is ready.\n", directory)
 	})

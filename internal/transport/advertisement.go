@@ -218,6 +218,7 @@ func (s *session) readEndpoints(reader *wire.Reader) {
 func (a *ownAddress) countVote(s *session, used path) {
 	switch observed := s.observed.unpack(); {
 	case !used.isDirect() || used.isStream || s.isSibling || link.GetScope(observed) == link.ScopeNone:
+	case getFamily(observed) != getFamily(used.endpoint): // the peer made the initiation for the gateway, and repeated it here
 	case observed.Addr().Is4():
 		a.observed4.addVote(observed, s.isInbound)
 	default:

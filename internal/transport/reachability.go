@@ -23,7 +23,7 @@ func (t *Transport) GetReachability() (reachability Reachability) {
 		reachability.Obstacle = "no UDP datagram has arrived, so it uses TCP"
 	case !t.isDialable():
 		reachability.Obstacle = "it is behind NAT or a firewall"
-	case reachability.Gateway.IsValid():
+	case t.needsTunnel() || reachability.Gateway.IsValid():
 		reachability.Obstacle = "it has no IPv4 address"
 	}
 	return reachability

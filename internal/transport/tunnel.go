@@ -143,7 +143,7 @@ func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
 }
 
 func (t *Transport) handleTunnelRefusal(now clock.Instant, s *session, reader *wire.Reader) {
-	if s != t.tunnel.candidate {
+	if s.role != roleGateway { // a gateway refuses if its grant answered an earlier request, which had timed out
 		return
 	}
 	s.hasRefusedTunnel = true

@@ -1,0 +1,84 @@
+package transport_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+)
+
+// tunnelMesh keeps every relay linked to every other, with a frame on each link each second.
+type tunnelMesh struct {
+	*simnet.Network
+	relays []*testRelay
+}
+
+func (m *tunnelMesh) runSecond() {
+	for _, r := range m.relays {
+		if !r.IsRunning() {
+			continue
+		}
+		if r.Transport.PeerCount() == 0 && r != m.relays[0] {
+			for _, endpoint := range m.relays[0].ListLocalEndpoints() {
+				r.Transport.Connect(r.Now(), endpoint, identity.RelayID{})
+			}
+		}
+		for _, other := range m.relays {
+			if r.FindPeer(other.Relay) != link.NoPeer {
+				r.sendTo(other, makeFrame(0, 100))
+			} else if endpoint := other.Transport.GetOwnEndpoint(); other != r && endpoint != (netip.AddrPort{}) {
+				r.Transport.Connect(r.Now(), endpoint, other.ID)
+			}
+		}
+		r.frames = nil
+	}
+	m.RunFor(time.Second)
+}
+
+func (m *tunnelMesh) findMissingLink() error {
+	for _, r := range m.relays {
+		for _, other := range m.relays {
+			if peer := r.FindPeer(other.Relay); other != r && (peer == link.NoPeer || r.Transport.Info(peer).Silent) {
+				return fmt.Errorf("relay %d, reached %v, has no working link to relay %d, reached %v",
+					r.Index, r.Transport.GetReachability(), other.Index, other.Transport.GetReachability())
+			}
+		}
+	}
+	return nil
+}
+
+// Long pauses stand for a machine that is short of CPU time. Gateways are scarce, and restart.
+func TestTunnelsRecoverFromPausesAndRestarts(t *testing.T) {
+	const public, dualStack, preserving, symmetric = simnet.Public, simnet.DualStack, simnet.PreservingNAT, simnet.SymmetricNAT
+	for seed := range uint64(20) {
+		m := &tunnelMesh{Network: simnet.New(seed)}
+		m.Conditions.Latency = 40 * time.Millisecond
+		for _, access := range []simnet.Access{dualStack, dualStack, dualStack, public, simnet.IPv6Only, simnet.IPv6Only, preserving, preserving, symmetric, simnet.NoUDP} {
+			r := addRelay(m.Network)
+			r.SetAccess(access)
+			r.Limits.MaxTunnels = 3
+			r.Restart()
+			m.relays = append(m.relays, r)
+		}
+		for second := range 60 {
+			m.runSecond()
+			switch r := m.relays[m.Random.IntN(len(m.relays))]; {
+			case second%20 == 19:
+				m.relays[1+m.Random.IntN(2)].Restart()
+			case r.IsRunning():
+				r.Pause()
+				m.After(time.Duration(m.Random.IntN(5000))*time.Millisecond, r.Resume)
+			}
+		}
+		for range 40 {
+			m.runSecond()
+		}
+		if err := m.findMissingLink(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
