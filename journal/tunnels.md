@@ -12,7 +12,7 @@ those to IPv6-only relays. A relay without UDP never joined.
 | A contact names an introducer beside its endpoint | The overlay's contacts, replicas' memberships and the offers of shortcuts all hold one endpoint, and two of them are stored. |
 | A keepalive on every link | 2,300 links every 25 s are 92 packets a second, about 1% of a core (computed): the whole idle budget. |
 | The tunnel inside the gateway's link, as frames | A second encryption, and 1,251 bytes, which do not fit every IPv6 path. |
-| Asking the router for a port (UPnP, PCP) | It helps only where the router agrees, so the tunnel is needed anyway. Not built. |
+| Asking the router for a port (UPnP, PCP) | It helps only where the router agrees, so the tunnel is needed anyway. Added later, below. |
 | **The client advertises its gateway's endpoint** | Chosen. An initiation already names its responder, and several relays can already share an endpoint, so nothing above the transport changed but the choice of a snapshot's source. |
 
 The gateway keeps no state for a link that passes through it. Each packet chooses its path: direct if the peer has written directly in the last 25 s, and through the
@@ -58,5 +58,33 @@ The machine was shared and its load passed 100 during the last run, so these run
 
 On 2 cores, 3 of 16 runs of the namespace test left a dual-stack relay in a tunnel "because it has no IPv4 address". Its first links were all IPv6, it took a gateway at once, and from
 then on reached IPv4 peers only through it, so none observed its IPv4 address. A public IPv4 address on an interface now rules that conclusion out.
-In 2 of those 16 runs a message for an IPv6-only relay had not arrived after 35 s, a shorter timeout than the test's; that is not explained.
+In 2 of those 16 runs a message for an IPv6-only relay had not arrived after 35 s, a shorter timeout than the test's; the next section probably explains it.
 After the change, 16 of 16 such runs passed.
+
+## An IPv6-only relay that gave up its tunnel
+
+With four test clusters on two cores of a loaded machine, 1 of the first 12 runs left an IPv6-only relay without IPv4 peers for over two minutes after its gateway's death. Reading the code gave four wrong guesses.
+A simulation of ten transports with pauses and restarts failed on 29 of 40 seeds, and a dump of its state showed the cause. A peer dials the relay at the gateway's IPv4 endpoint, and puts that endpoint in its initiation.
+In a simultaneous open it repeats the initiation over IPv6. The relay took it as a direct observation of its own IPv4 address, and never asked for a tunnel again. A vote now counts only in the family in which it arrived.
+
+## Snapshots from a tunnelled relay
+
+| Option | Why not |
+|---|---|
+| The source connects back to the client | It fails if both have tunnels. |
+| The gateway proxies TCP | A second kind of tunnel, with its own limits |
+| **A connection inside the link** | Chosen. TLS and HTTP run on it unchanged, and it uses a punched path if there is one. |
+
+It is a last resort, because a gateway pays for it too. An epoch that was uploaded to a tunnelled relay reached all 80 relays after about 6 and 10 s in two runs. With the test's lead of 10 s, some runs then had waits of up
+to 10 s around the activation, so the comparison of latencies uploads to a public relay as before.
+
+## Port mapping
+
+NAT-PMP and UPnP come from `jackpal/go-nat-pmp` and `huin/goupnp`. `libp2p/go-nat` wraps both, but its last release is from 2023. PCP is one request, written here. All three were tested only against mock routers.
+
+Forwarding a port was not enough behind a router that gives outbound datagrams other ports: the dial-back succeeded, and peers then spread the source port, which nobody else can dial. The relay now advertises the port that was reached.
+
+## Replicas behind a gateway
+
+With equal distances a gateway exactly doubles a round trip, and an owner moves a copy only for a peer that is over twice as near. Preferring direct paths took the median in the quiet part of a run from 202 to 163 ms, and
+messages over 400 ms from about 2.7% to 2.0% (real processes, one seed, a loaded machine).
