@@ -191,7 +191,7 @@ func TestOnlyUnaskedDirectLinksShowThatARelayCanBeDialled(t *testing.T) {
 	network := newSlowNetwork()
 	gateway := addGateway(network)
 	client, other := joinThrough(network, simnet.PreservingNAT, gateway), joinThrough(network, simnet.Public, gateway)
-	other.Transport.Connect(other.Now(), gateway.Endpoint, client.Relay.ID)
+	other.Transport.Connect(other.Now(), gateway.Endpoint, client.ID)
 	network.RunFor(time.Second)
 	client.expectEvents(t, "up", "up")
 	for relay, expected := range map[*testRelay]int{gateway: 2, client: 0, other: 0} {
