@@ -57,7 +57,6 @@ type discovery struct {
 	remembered []netip.AddrPort // shuffled, and rotated on use
 	fallbacks  []netip.AddrPort // the same in their original order
 	visiting   []netip.AddrPort // bootstrap endpoints that are being dialled
-	visited    *peerState       // the bootstrap relay that was last asked for referrals
 	visitAt    clock.Instant
 	visitDelay time.Duration
 	revisitAt  clock.Instant // as a bootstrap relay requested
@@ -149,7 +148,7 @@ func (d *discovery) visitEndpoints(isIsolated bool) {
 // isVisitProgressing reports whether a bootstrap relay is slow rather than down. In a cold start all of them
 // are, and visiting the next would multiply their load.
 func (d *discovery) isVisitProgressing() bool {
-	return slices.ContainsFunc(d.visiting, d.isConnectAnswered) || d.visited != nil && d.visited.awaitsReferral && !d.visited.isClosed && d.visitDelay < maxIsolatedVisitDelay
+	return slices.ContainsFunc(d.visiting, d.isConnectAnswered)
 }
 
 // rotateEndpoints moves the first endpoint to the end and returns it.

@@ -19,9 +19,6 @@ const (
 
 func (d *discovery) requestReferrals(peer *peerState, isBootstrap bool) {
 	peer.awaitsReferral = d.announcer.sendFrame(peer, referralRequest{isBootstrap})
-	if isBootstrap {
-		d.visited = peer
-	}
 }
 
 func (d *discovery) handleReferralRequest(peer *peerState, request referralRequest) {
