@@ -177,7 +177,7 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 				}
 				const sent = "link_datagrams_sent"
 				amplification := s.getRate(sent, saturationStart, saturationStart+saturationDuration) / s.getRate(sent, 0, saturationStart)
-				t.Logf("%s: %.1f times the steady datagrams during the fault; recovery after %v", name, amplification, s.measureRecovery())
+				t.Logf("%.1f times the steady datagrams during the fault; recovery after %v", amplification, s.measureRecovery())
 				expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
 				expectAtMost(t, "recovery", s.measureRecovery(), fault.maxRecovery)
 			})
