@@ -184,6 +184,11 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 			if expired.conversation != nil {
 				o.counters.abandoned.Increment()
 			}
+			if expired.expiresAt > now && expired.outcome == record.OutcomeUnknown { // it may have arrived, so its key must stay
+				entry := expired.summarize()
+				entry.Attempts = history.StatusDropped
+				o.history.Add(now, entry, expired.position)
+			}
 			o.forgetMessage(expired)
 		}
 	}
@@ -206,7 +211,7 @@ func (o *outbox) listOwnMessages(sender *account) []*outgoing {
 
 func (o *outbox) findOwnMessage(sender *account, id message.ID) (history.Entry, error) {
 	saved, found, err := o.findSaved(sender, id)
-	if err == nil && (!found || saved.ID != id) {
+	if err == nil && (!found || saved.ID != id || saved.Attempts == history.StatusDropped) {
 		return saved, message.Refuse(message.CodeNotFound, "this account sent no message %s, or its status is no longer retained", id)
 	}
 	return saved, err

@@ -94,3 +94,23 @@ func TestFullHistoryRefusesOnlyTheBusySender(t *testing.T) {
 	w.check(busy.send(recipient, "a0").err)
 	w.users[3].deliverEach(recipient, "quiet")
 }
+
+func TestDroppedFailureKeepsItsIdempotencyKey(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.FailedMessages, limits.CompactionSlackBytes = 2, 256 })
+	w.dropReplies = true
+	first := sender.send(recipient, "first")
+	w.runFor(time.Second)
+	sender.sendNumbered(recipient, "later", 5)
+	w.runFor(5 * time.Minute)
+	w.dropReplies = false
+	w.runFor(time.Minute)
+	sender.deliverEach(recipient, "raises the floor", "again")
+	recipient.readNewEvents()
+	expectCode(t, sender.retry(first.ID).err, message.CodeNotFound)
+	for range 2 {
+		expectEqual(t, "reply to a repetition", sender.send(recipient, "first").Saved, first.Saved)
+		w.runFor(time.Minute)
+		recipient.expectBodies()
+		sender.home.restart()
+	}
+}

@@ -71,7 +71,8 @@ func normalizeNewAccount(account client.NewAccount) (client.NewAccount, error) {
 			return account, message.Refuse(message.CodeInvalid, "%.80q is not valid UTF-8, or contains U+FFFD", text)
 		}
 	}
-	account.Account = norm.NFC.String(account.Account)
+	// The publishers' import reads both fields in this form, and stops at a record for another ID.
+	account.Account, account.ExternalID = norm.NFC.String(strings.TrimSpace(account.Account)), strings.TrimSpace(account.ExternalID)
 	if err := graph.ValidateHandle(account.Account); err != nil {
 		return account, message.Refuse(message.CodeInvalid, "%v", err)
 	}

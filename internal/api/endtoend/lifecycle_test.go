@@ -46,7 +46,7 @@ func TestAccountIsCreatedAgainAfterAMoveADeletionAndALostKey(t *testing.T) {
 	alice, epochNumber := c.openAccount("alice"), uint64(1)
 	var expected []string
 	createAndSend := func(relayIndex int) {
-		created, account := c.createAccount(relayIndex, "zoe\u0308")
+		created, account := c.createAccount(relayIndex, " zoe\u0308\u00a0")
 		epochNumber++
 		c.publishEnrolments(epochNumber, created)
 		for range 2 {

@@ -8,6 +8,7 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -38,6 +39,9 @@ type Entry struct {
 	Account  uint32 // the caller's index of the sender
 	Attempts uint32
 }
+
+// StatusDropped, as Entry.Attempts, marks a failed message of which only the idempotency key is kept.
+const StatusDropped = math.MaxUint32
 
 // link puts an entry in the list of its account.
 type link struct {
