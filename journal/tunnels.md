@@ -63,9 +63,9 @@ After the change, 16 of 16 such runs passed.
 
 ## An IPv6-only relay that gave up its tunnel
 
-With four test clusters on two cores of a loaded machine, 1 of the first 12 runs left an IPv6-only relay without IPv4 peers for over two minutes after its gateway's death. Reading the code gave four wrong guesses.
+With four test clusters on two cores of a loaded machine, 1 of 16 runs left an IPv6-only relay without IPv4 peers for over two minutes after its gateway's death. Reading the code gave four wrong guesses.
 A simulation of ten transports with pauses and restarts failed on 29 of 40 seeds, and a dump of its state showed the cause. A peer dials the relay at the gateway's IPv4 endpoint, and puts that endpoint in its initiation.
-In a simultaneous open it repeats the initiation over IPv6. The relay took it as a direct observation of its own IPv4 address, and never asked for a tunnel again. A vote now counts only in the family in which it arrived.
+In a simultaneous open it repeats the initiation over IPv6. The relay took it as a direct observation of its own IPv4 address, and never asked for a tunnel again. A vote now counts only in the family in which it arrived, and 400 of 400 seeds pass.
 
 ## Snapshots from a tunnelled relay
 
@@ -75,8 +75,8 @@ In a simultaneous open it repeats the initiation over IPv6. The relay took it as
 | The gateway proxies TCP | A second kind of tunnel, with its own limits |
 | **A connection inside the link** | Chosen. TLS and HTTP run on it unchanged, and it uses a punched path if there is one. |
 
-It is a last resort, because a gateway pays for it too. An epoch that was uploaded to a tunnelled relay reached all 80 relays after about 6 and 10 s in two runs. With the test's lead of 10 s, some runs then had waits of up
-to 10 s around the activation, so the comparison of latencies uploads to a public relay as before.
+It is a last resort, because a gateway pays for it too. An epoch that was uploaded to a tunnelled relay reached all 80 relays after about 6 and 10 s in two runs. That is too near the test's lead of 10 s, so the comparison of latencies
+uploads to a public relay as before. I first blamed it for waits of 10 s around the activation, but all-public runs on the overloaded machine had them too.
 
 ## Port mapping
 
