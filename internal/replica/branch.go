@@ -109,7 +109,8 @@ func (o *owner) abandonBranch(now clock.Instant, other membership, start store.P
 	start = max(min(start, o.getRequiredEnd()), o.log.Start())
 	for position := start; position < o.committed && o.err == nil; {
 		sealed, err := o.log.Read(position)
-		if o.fail(err); err == nil {
+		o.fail(err)
+		if err == nil {
 			o.spoolEntry(now, position, sealed)
 			position = position.Next(sealed)
 		}

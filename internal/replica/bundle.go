@@ -59,7 +59,8 @@ func (b *bundle) getRecord(position store.Position) (record []byte, next store.P
 		return b.plaintext, b.end
 	}
 	reader.Next(int(position - b.start))
-	if record = reader.Next(int(reader.Uint16())); reader.Len() == 0 {
+	record = reader.Next(int(reader.Uint16()))
+	if reader.Len() == 0 {
 		return record, b.end
 	}
 	return record, position + store.Position(recordPrefixSize+len(record))
@@ -69,7 +70,8 @@ func (b *bundle) listRecords() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for position := b.start; position < b.end; {
 			record, next := b.getRecord(position)
-			if position = next; !yield(record) {
+			position = next
+			if !yield(record) {
 				return
 			}
 		}
@@ -140,7 +142,8 @@ func (o *owner) findBundle(position store.Position) (bundle, error) {
 	if err != nil {
 		return bundle{}, err
 	}
-	if c.loaded = o.keyring.openBundle(c.loaded.plaintext, start, sealed); c.loaded.isEmpty() {
+	c.loaded = o.keyring.openBundle(c.loaded.plaintext, start, sealed)
+	if c.loaded.isEmpty() {
 		err = fmt.Errorf("entry at position %d is not authentic: %w", start, store.ErrDamaged)
 	}
 	return c.loaded, err

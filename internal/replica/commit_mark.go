@@ -46,7 +46,8 @@ func (m *commitMark) createFile(keys disk.Directory, done func(error)) {
 		return
 	}
 	keys.Create(commitMarkName, disk.BlockSize, func(_ clock.Instant, file disk.File, err error) {
-		if m.file = file; !errors.Is(err, disk.ErrFull) {
+		m.file = file
+		if !errors.Is(err, disk.ErrFull) {
 			done(err)
 		}
 	})
@@ -71,7 +72,8 @@ func (m *commitMark) getPosition(expectedTerm term) store.Position {
 func (m *commitMark) setPosition(currentTerm term, position store.Position) {
 	encoded := binary.LittleEndian.AppendUint64(append(m.encoded[:0], commitMarkVersion), uint64(currentTerm))
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(position))
-	if encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)); m.file != nil {
+	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
+	if m.file != nil {
 		m.file.WriteUnsynced(encoded)
 	}
 }

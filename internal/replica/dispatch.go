@@ -96,7 +96,8 @@ func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind,
 		}
 	case kindLocate:
 		var relay identity.RelayID
-		if reader.Fill(relay[:]); reader.Finish() == nil {
+		reader.Fill(relay[:])
+		if reader.Finish() == nil {
 			s.handleLocate(now, peer, relay)
 		}
 	default:

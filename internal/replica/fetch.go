@@ -55,7 +55,8 @@ func (o *owner) handleRecords(now clock.Instant, peer link.Peer, id requestID, b
 			break
 		}
 		record, isAuthentic := o.keyring.openRecord(o.scratch, position, sealed)
-		if o.scratch = record; !isAuthentic || !f.acceptRecord(now, f, sealed, record) {
+		o.scratch = record
+		if !isAuthentic || !f.acceptRecord(now, f, sealed, record) {
 			o.counters.rejectedForged.Increment()
 			o.Logger.Warn("a replica sent a record that is not part of the log", "replica", r.id, "position", position)
 			o.failRemote(now, r)

@@ -158,7 +158,8 @@ func (h *heldLog) advance(now clock.Instant) {
 		h.log.ScheduleSync(now)
 	}
 	h.log.Advance(now)
-	if h.fail(h.log.Err()); h.err != nil {
+	h.fail(h.log.Err())
+	if h.err != nil {
 		return
 	}
 	h.sendReports(now)

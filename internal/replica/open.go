@@ -219,7 +219,8 @@ func (r *Replicator) Close() {
 // closeFiles also accepts the state that a failure of openFiles leaves.
 func (r *Replicator) closeFiles() {
 	o, s := r.owner, r.service
-	if o.commitMark.closeFile(); o.register != nil {
+	o.commitMark.closeFile()
+	if o.register != nil {
 		o.register.Close()
 	}
 	if o.log != nil && o.log.Log != nil {

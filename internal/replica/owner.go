@@ -190,7 +190,8 @@ func (o *owner) writeRegister() {
 	saving := o.saving
 	saving.retryAt = clock.Never
 	o.register.Write(saving.state.encode(), func(now clock.Instant, err error) {
-		switch o.requestReview(); {
+		o.requestReview()
+		switch {
 		case errors.Is(err, disk.ErrFull):
 			saving.retryAt = now.Add(fullRetryInterval)
 		case err != nil:
@@ -210,7 +211,8 @@ func (o *owner) adoptMembership(now clock.Instant, adopted membership) {
 	}
 	for _, r := range o.remotes {
 		wasMember := r.isMember
-		if r.isMember = adopted.hasMember(r.id); r.isMember != wasMember {
+		r.isMember = adopted.hasMember(r.id)
+		if r.isMember != wasMember {
 			r.resetSession()
 			r.hasFailed, r.failedSince, r.retryAt = false, 0, 0
 			r.isRecruit, r.hasCaughtUp = o.phase == phaseRunning, false

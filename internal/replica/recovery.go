@@ -107,7 +107,8 @@ func (o *owner) compareLogs(now clock.Instant) {
 	local, lineage := o.log.getExtent(), o.getLineage()
 	localEnd := local.findUsableEnd(lineage)
 	source, sourceEnd := o.chooseSource(lineage, localEnd)
-	if o.recovery.lineage = lineage; o.recovery.requiredEnd == 0 && o.recovery.dataProblem != "" && !o.isBlocked() {
+	o.recovery.lineage = lineage
+	if o.recovery.requiredEnd == 0 && o.recovery.dataProblem != "" && !o.isBlocked() {
 		o.recovery.requiredEnd = o.findReachableEnd(lineage)
 	}
 	isBehind := sourceEnd > localEnd

@@ -128,7 +128,8 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 		if info.Held {
 			weight = heldLinkWeight
 		}
-		if totalWeight += weight; o.Random.Uint64()%totalWeight < weight {
+		totalWeight += weight
+		if o.Random.Uint64()%totalWeight < weight {
 			candidate = relay
 		}
 	}

@@ -145,7 +145,8 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 
 func (s *service) createHeldLog(now clock.Instant, peer link.Peer, frame configureFrame) {
 	created, err := s.openHeldLog(s.Links.Info(peer).Relay)
-	if s.fail(err); err == nil {
+	s.fail(err)
+	if err == nil {
 		s.held, created.peer = append(s.held, created), peer
 		created.configure(now, frame, false)
 	}

@@ -170,7 +170,8 @@ func (o *owner) samplePeers(count int, isEligible func(link.Peer, link.Info) boo
 		if !isEligible(peer, info) {
 			continue
 		}
-		if eligibleCount++; len(sample) < count {
+		eligibleCount++
+		if len(sample) < count {
 			sample = append(sample, peer)
 		} else if index := o.Random.Uint64() % eligibleCount; index < uint64(count) {
 			sample[index] = peer

@@ -212,7 +212,8 @@ func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID ide
 	}
 	t.registerID = t.register.CreationID()
 	t.register.Write(t.encode(), func(now clock.Instant, err error) {
-		if t.isWriting = false; errors.Is(err, disk.ErrFull) {
+		t.isWriting = false
+		if errors.Is(err, disk.ErrFull) {
 			t.writeAt = now.Add(fullRetryInterval)
 			return
 		} else if err != nil {

@@ -127,7 +127,8 @@ func decodeManifest(encoded []byte) (manifest, error) {
 		}
 		m.segments = append(m.segments, s)
 	}
-	if m.metadata = reader.Bytes(); m.start > min(m.truncation, MaxPosition) {
+	m.metadata = reader.Bytes()
+	if m.start > min(m.truncation, MaxPosition) {
 		reader.Fail()
 	}
 	return m, reader.Finish()

@@ -155,7 +155,8 @@ func (l *Log) scanRemainder(from Position) remainder {
 		if l.readSegments(chunk, position) < len(chunk) {
 			return remainder{dirtyEnd: end, isUnreadable: true}
 		}
-		if chunk = disk.TrimZeros(chunk); len(chunk) > 0 {
+		chunk = disk.TrimZeros(chunk)
+		if len(chunk) > 0 {
 			result.dirtyEnd = position + Position(len(chunk))
 			result.hasLaterWrite = result.hasLaterWrite || l.containsEntryAfterSync(chunk, position)
 		}

@@ -144,7 +144,8 @@ func (l *Log) copyBytes(destination []byte, position Position) int {
 	}
 	for {
 		count := copy(destination[size:], l.tail.getSpan(position+Position(size), l.end))
-		if size += count; count == 0 {
+		size += count
+		if count == 0 {
 			return size
 		}
 	}

@@ -86,7 +86,8 @@ func (l *Log) writeRecords(now clock.Instant) {
 	l.adaptTail(now)
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
 	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
-	if w.endsAtRecord = w.issued == l.end; w.endsAtRecord {
+	w.endsAtRecord = w.issued == l.end
+	if w.endsAtRecord {
 		w.syncAt = clock.Never
 	}
 	if w.written == l.synced {
