@@ -105,7 +105,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		return
 	}
 	// The gateway's link carries all others, so its failure looks like a stall.
-	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince) {
+	if s.role != roleGateway && !s.isSibling && !t.monitor.AdmitProbe(now, s.waitingSince, s.isSilent) {
 		t.counters.probesDeferred.Increment()
 		s.wasStalled = s.wasStalled || t.monitor.IsStalled(now)
 		s.probeAt = now.Add(congestion.ProbeDeferral / 2).RoundUp(congestion.ProbeDeferral)

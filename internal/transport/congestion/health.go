@@ -42,9 +42,10 @@ func (h *localHealth) isStalled(now clock.Instant) bool {
 	return now < h.stalledUntil && h.acknowledgedSentAt < h.stalledSince
 }
 
-func (h *localHealth) takeProbe(now clock.Instant) bool {
+// takeProbe leaves half of the burst to links that are not silent, so that dead peers do not delay their repairs.
+func (h *localHealth) takeProbe(now clock.Instant, isSilent bool) bool {
 	h.spentProbes, h.refilledAt = max(h.spentProbes-now.Sub(h.refilledAt).Seconds()*probesPerSecond, 0), now
-	if h.spentProbes+1 > probeBurst {
+	if h.spentProbes+1 > probeBurst || isSilent && h.spentProbes+1 > probeBurst/2 {
 		return false
 	}
 	h.spentProbes++
@@ -55,17 +56,18 @@ func (h *localHealth) takeProbe(now clock.Instant) bool {
 func (m *Monitor) IsStalled(now clock.Instant) bool { return m.health.isStalled(now) }
 
 // AdmitProbe reports whether a link that has awaited an acknowledgement since waitingSince may send a probe.
-func (m *Monitor) AdmitProbe(now, waitingSince clock.Instant) bool {
+func (m *Monitor) AdmitProbe(now, waitingSince clock.Instant, isSilent bool) bool {
 	health := &m.health
 	isPeerAtFault := health.acknowledgedSentAt >= waitingSince
-	if isPeerAtFault && !m.GetLevel(now).IsPresent() || health.takeProbe(now) {
+	if isPeerAtFault && !m.GetLevel(now).IsPresent() {
 		return true
 	}
-	if !isPeerAtFault {
+	isAdmitted := health.takeProbe(now, isSilent)
+	if !isAdmitted && !isPeerAtFault {
 		if !health.isStalled(now) {
 			health.stalledSince = waitingSince
 		}
 		health.stalledUntil = now.Add(stallHoldTime)
 	}
-	return false
+	return isAdmitted
 }
