@@ -94,19 +94,23 @@ func TestFormerHomeCannotDisturbTheNewLineage(t *testing.T) {
 }
 
 func TestNewHomeDoesNotDenyWhatTheFormerOneReceived(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	w.dropReplies = true
-	saved := sender.send(recipient, "a")
-	w.runFor(time.Second)
-	recipient.expectBodies("a")
-	recipient.createAgain(w.relays[2])
-	w.dropReplies = false
-	w.runFor(6 * time.Minute)
-	sender.deliverEach(recipient, "b", "c")
-	sender.retry(saved.ID)
-	w.runFor(2 * time.Second)
-	sender.expectEvents("sent a", "failed key_unusable unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "delivered")
-	recipient.expectBodies("b", "c", "a")
+	for name, newHome := range map[string]int{"the sender's relay": 0, "another relay": 2} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			w.dropReplies = true
+			saved := sender.send(recipient, "a")
+			w.runFor(time.Second)
+			recipient.expectBodies("a")
+			recipient.createAgain(w.relays[newHome])
+			w.dropReplies = false
+			w.runFor(6 * time.Minute)
+			sender.deliverEach(recipient, "b", "c")
+			sender.retry(saved.ID)
+			w.runFor(2 * time.Second)
+			sender.expectEvents("sent a", "failed key_unusable unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "delivered")
+			recipient.expectBodies("b", "c", "a")
+		})
+	}
 }
 
 // restartWithBackup restarts the relay with a keys directory that lists only listed.

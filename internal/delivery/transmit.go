@@ -223,7 +223,7 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendRe
 	}
 	t.counters.cancels.Increment()
 	if c.channel.local != nil {
-		t.source = source{recipient: c.channel.local, sender: c.sender.id, route: replyRoute{local: c}}
+		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: t.epochs.active.Number, route: replyRoute{local: c}}
 		t.local.receiveCancels(now, &t.source, cancels)
 		return sendStarted
 	}
