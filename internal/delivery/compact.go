@@ -66,7 +66,7 @@ type compactor struct {
 	stamp    protocol.Sequence
 	isLoaded bool // the loader has been asked for the next record
 
-	// settingsBytes is the size of all settings as measured by the last pass.
+	// settingsBytes is the size of all settings as the last pass measured it, and measuredBytes as far as this one has.
 	settingsBytes, measuredBytes int64
 }
 
@@ -177,6 +177,7 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 		}
 	}
 	if c.phase == phaseCommit {
+		c.settingsBytes = c.measuredBytes
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
 		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(), true)+1, clock.Never
 	}

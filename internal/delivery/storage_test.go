@@ -114,3 +114,14 @@ func TestDroppedFailureKeepsItsIdempotencyKey(t *testing.T) {
 		sender.home.restart()
 	}
 }
+
+func TestIdleLogOfSettingsIsNotCompactedForever(t *testing.T) {
+	w, owner, _ := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 4096 })
+	for number := range 1000 {
+		owner.home.engine.SetBlocked(w.now, owner.session, fmt.Sprintf("%032x", number), true, w.check)
+	}
+	w.runFor(time.Second)
+	compactedBytes := owner.home.getCount("compacted_bytes")
+	w.runFor(time.Second)
+	expectEqual(t, "bytes copied in an idle second", owner.home.getCount("compacted_bytes")-compactedBytes, 0)
+}
