@@ -81,20 +81,12 @@ func (e *Engine) RemoveEpoch(now clock.Instant, removed *epoch.Epoch) {
 	}
 }
 
-// findListed returns the account of the active epoch that has name as its hexadecimal ID, or else as its
-// handle. The ID comes first, so that nobody can capture it by choosing it as a handle.
+// findListed returns the account of the active epoch that has name as its ID or handle.
 func (s *epochSet) findListed(name string) (index graph.Index, found bool) {
-	var id identity.AccountID
 	if s.active == nil {
 		return 0, false
 	}
-	if len(name) == hexIDSize && id.UnmarshalText([]byte(name)) == nil {
-		index, found = s.active.Snapshot.FindID(id)
-	}
-	if found {
-		return index, true
-	}
-	return s.active.Snapshot.FindHandle(name)
+	return s.active.Snapshot.FindName(name)
 }
 
 // getListedHandle returns the handle of the account that findListed has found for name.
@@ -110,8 +102,7 @@ func (s *epochSet) resolveName(name string) (id identity.AccountID, found bool) 
 	if index, found := s.findListed(name); found {
 		return s.active.Snapshot.ID(index), true
 	}
-	err := id.UnmarshalText([]byte(name))
-	return id, err == nil
+	return identity.ParseAccountID(name)
 }
 
 // getName is the inverse of resolveName. A former handle is never shown, because it may belong to

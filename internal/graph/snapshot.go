@@ -175,6 +175,17 @@ func (s *Snapshot) FindHandle(handle string) (Index, bool) {
 	return s.findExactHandle(norm.NFC.String(handle))
 }
 
+// FindName returns the index of the account that has name as its hexadecimal ID, or else as its handle.
+// The ID comes first, so that nobody can capture it by choosing it as a handle.
+func (s *Snapshot) FindName(name string) (Index, bool) {
+	if id, isID := identity.ParseAccountID(name); isID {
+		if account, found := s.FindID(id); found {
+			return account, true
+		}
+	}
+	return s.FindHandle(name)
+}
+
 func (s *Snapshot) findExactHandle(handle string) (Index, bool) {
 	if s.stack != nil {
 		return s.stack.findExactHandle(handle)

@@ -27,6 +27,15 @@ func (id AccountID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil,
 // UnmarshalText decodes a hexadecimal ID.
 func (id *AccountID) UnmarshalText(text []byte) error { return DecodeHex(id[:], text, "account ID") }
 
+// ParseAccountID reports whether text is a hexadecimal ID. Text of another length costs no allocation.
+func ParseAccountID(text string) (id AccountID, isID bool) {
+	isID = len(text) == hex.EncodedLen(len(id)) && id.UnmarshalText([]byte(text)) == nil
+	if !isID {
+		return AccountID{}, false
+	}
+	return id, true
+}
+
 // RelayID names a relay. It is the relay's public key.
 type RelayID PublicKey
 

@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -59,32 +60,35 @@ func (a *administration) applyOverride(ctx context.Context, override func(*repli
 	return nil
 }
 
-// findListedID returns the ID that handle has in the active epoch.
-func (a *administration) findListedID(handle string) (identity.AccountID, bool) {
+// findListedID returns the ID of the account that find returns for name in the active epoch, or zero.
+func (a *administration) findListedID(name string, find func(*graph.Snapshot, string) (graph.Index, bool)) (identity.AccountID, bool) {
 	primary := a.relay.primary
 	primary.mutex.Lock()
 	defer primary.mutex.Unlock()
 	if active := primary.node.Epochs.Active(); active != nil {
-		if index, found := active.Snapshot.FindHandle(handle); found {
+		if index, found := find(active.Snapshot, name); found {
 			return active.Snapshot.ID(index), true
 		}
 	}
 	return identity.AccountID{}, false
 }
 
-// findRecord resolves a handle of the active epoch, a hexadecimal ID, or else the handle at creation
+// findRecord resolves a hexadecimal ID, a handle of the active epoch, or else the handle at creation
 // of an account that the active epoch does not list. A former handle names no account.
 func (a *administration) findRecord(name string) (accountstore.Record, error) {
-	id, isKnown := a.findListedID(name)
-	if isKnown || id.UnmarshalText([]byte(name)) == nil {
-		record, err := a.relay.accounts.Get(id)
-		if !errors.Is(err, accountstore.ErrNotFound) {
+	id, isListed := a.findListedID(name, (*graph.Snapshot).FindName)
+	candidates := []identity.AccountID{id}
+	if parsed, isID := identity.ParseAccountID(name); isID { // also of an account that no epoch lists
+		candidates = []identity.AccountID{parsed, id}
+	}
+	for _, candidate := range candidates {
+		if record, err := a.relay.accounts.Get(candidate); !errors.Is(err, accountstore.ErrNotFound) {
 			return record, err
 		}
 	}
 	var records []accountstore.Record
 	var err error
-	if !isKnown {
+	if !isListed {
 		records, err = a.relay.accounts.FindHandle(norm.NFC.String(name))
 	}
 	records = slices.DeleteFunc(records, func(record accountstore.Record) bool { return a.describeAccount(record).Account != record.Handle })
@@ -158,7 +162,7 @@ func (a *administration) CreateAccount(_ context.Context, account client.NewAcco
 	}
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	id, isListed := a.findListedID(account.Account)
+	id, isListed := a.findListedID(account.Account, (*graph.Snapshot).FindHandle)
 	if !isListed {
 		id = deriveAccountID(account)
 	} else if account.ExternalID != "" && id != deriveAccountID(account) {

@@ -22,6 +22,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/cli"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
 	"mosaiccommons.example/hypermesh/internal/relay"
 )
 
@@ -48,19 +50,27 @@ type testRelay struct {
 // startRelays returns ready relays, each with as many shards as shardCounts says. alice is on the first.
 func startRelays(t *testing.T, shardCounts ...int) []*testRelay {
 	relays := createRelays(t, shardCounts...)
+	startAll(relays, shardCounts...)
+	return relays
+}
+
+func startAll(relays []*testRelay, shardCounts ...int) {
 	for _, r := range relays {
 		r.start()
 	}
 	for _, r := range relays {
 		r.waitForShards(shardCounts[r.Index])
 	}
-	return relays
 }
 
 func createRelays(t *testing.T, shardCounts ...int) []*testRelay {
 	t.Parallel()
 	snapshot, placement, err := cluster.BuildDemo(len(shardCounts))
 	apitest.RequireNoError(t, err)
+	return createRelaysFor(t, snapshot, placement, shardCounts...)
+}
+
+func createRelaysFor(t *testing.T, snapshot *graph.Snapshot, placement *workload.Placement, shardCounts ...int) []*testRelay {
 	network, err := cluster.New(t.Context(), cluster.Options{Directory: t.TempDir(), Detached: true, ProductLimits: true}, snapshot, placement)
 	apitest.RequireNoError(t, err)
 	t.Cleanup(network.Release)

@@ -68,7 +68,7 @@ func (p *placement) findByNames(names []string, shardIndexes []int) {
 	if p.active != nil {
 		p.active.Snapshot.PrefetchHandles(names)
 		for index, name := range names {
-			accounts[index], isListed[index] = p.active.Snapshot.FindHandle(name)
+			accounts[index], isListed[index] = p.active.Snapshot.FindName(name)
 		}
 		p.active.Snapshot.PrefetchIDs(accounts[:len(names)])
 	}
@@ -76,7 +76,7 @@ func (p *placement) findByNames(names []string, shardIndexes []int) {
 		if isListed[index] {
 			ids[index] = p.active.Snapshot.ID(accounts[index])
 		} else {
-			_ = ids[index].UnmarshalText([]byte(name)) // any shard can refuse an invalid name
+			ids[index], _ = identity.ParseAccountID(name) // any shard can refuse an invalid name
 		}
 		p.shards.Prefetch(ids[index])
 	}

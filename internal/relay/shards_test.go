@@ -9,6 +9,9 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/graph"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/lab/workload"
 )
 
 func TestShardsExchangeMessagesAndReplicateOnlyToOtherRelays(t *testing.T) {
@@ -116,4 +119,32 @@ func TestShardThatIsNewerThanBothDirectoriesIsFoundThroughItsReplicas(t *testing
 	r.start()
 	r.waitForShards(2)
 	r.expectBodies("before")
+}
+
+func TestHandleDoesNotCaptureTheIDOfAnotherAccount(t *testing.T) {
+	t.Parallel()
+	owners := []string{"a", "b", "c", "d", "e", "f"}
+	builder, placement := graph.Builder{TestKeys: true}, &workload.Placement{}
+	addAccount := func(handle string, relayIndex int) {
+		builder.AddFollow(builder.AddAccount(graph.Account{Handle: handle, Stake: 1}), 0)
+		placement.HostAccount(handle, relayIndex)
+	}
+	addAccount("remote", 1)
+	for _, handle := range owners {
+		addAccount(handle, 0)
+		addAccount(identity.DeriveAccountID(handle).String(), 0)
+	}
+	snapshot, err := builder.Build()
+	apitest.RequireNoError(t, err)
+	relays := createRelaysFor(t, snapshot, placement, 3, 1)
+	startAll(relays, 3, 1)
+	for _, handle := range owners {
+		id := identity.DeriveAccountID(handle).String()
+		if enrolment, err := relays[0].admin.SignEnrolment(t.Context(), id); err != nil || enrolment.Account != handle {
+			t.Errorf("for the operator, ID %s names account %q with error %v, expected %q", id, enrolment.Account, err, handle)
+		}
+		if _, err := relays[0].Client.Account(id, relays[0].Accounts[handle]).ListBlocked(t.Context()); err != nil {
+			t.Errorf("account %q cannot use its ID: %v", handle, err)
+		}
+	}
 }
