@@ -142,7 +142,7 @@ func TestOldRecordsAreLoadedBeforeTheyAreRead(t *testing.T) {
 	bodies := sender.sendNumbered(recipient, "waits", 200)
 	for round := 0; log.start < 100<<10; round++ { // compaction copies the messages and their sent events
 		w.users[3].sendNumbered(w.users[2], fmt.Sprint(round, "."), 5)
-		w.runFor(2 * time.Second)
+		w.runFor(time.Second)              // so that the outage ends well before the messages' deadline
 		coldReadCount := log.coldReadCount // an API stream would load these itself
 		w.users[3].readNewEvents()
 		w.users[3].acknowledge()
