@@ -31,10 +31,10 @@ func (d *dispatcher) handleReply(now clock.Instant, token uint64, payload []byte
 		d.counters.lateReplies.Increment()
 	case len(payload) == 0:
 		d.counters.reportedQueued.Increment()
-		d.scheduler.applyQueueReport(now, c, false)
+		d.scheduler.applyQueueReport(now, c, flow.ReportQueued)
 	default:
 		c.reason = record.ReasonRecipientBusy
-		d.scheduler.applyQueueReport(now, c, true)
+		d.scheduler.applyQueueReport(now, c, flow.ReportRefused)
 	}
 }
 

@@ -66,9 +66,9 @@ func (s *scheduler) applyFailureReport(now clock.Instant, c *conversation, failu
 	}
 }
 
-func (s *scheduler) applyQueueReport(now clock.Instant, c *conversation, isRefused bool) {
+func (s *scheduler) applyQueueReport(now clock.Instant, c *conversation, report flow.QueueReport) {
 	if subject, _ := c.findOldestRequest(); subject != nil {
-		s.flow.RecordQueueReport(now, &c.flow, subject.getCharge(), isRefused)
+		s.flow.RecordQueueReport(now, &c.flow, subject.getCharge(), report)
 	}
 }
 

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -70,19 +71,23 @@ type watch struct {
 	expiresAt clock.Instant
 }
 
+func (f *Forwarder) findFirstUsable(entries iter.Seq[route.Entry]) (route.Entry, bool) {
+	for entry := range entries {
+		if f.isUsable(entry.Peer, &requestPacket{}) {
+			return entry, true
+		}
+	}
+	return route.Entry{}, false
+}
+
 // findNeighbours returns the first hosted or responsive entry on each side of angle, nearer first.
 func (f *Forwarder) findNeighbours(held *epoch.Epoch, angle geometry.Angle) (near, far route.Entry, found bool) {
 	table := f.topology.Table(held)
-	for near = range table.Clockwise(angle) {
-		if found = f.isUsable(near.Peer, &requestPacket{}); found {
-			break
-		}
+	near, found = f.findFirstUsable(table.Clockwise(angle))
+	if !found {
+		return near, near, false
 	}
-	for far = range table.Counterclockwise(angle) {
-		if !found || f.isUsable(far.Peer, &requestPacket{}) {
-			break
-		}
-	}
+	far, _ = f.findFirstUsable(table.Counterclockwise(angle))
 	nearGap, farGap := geometry.AngularGap(angle, near.Address.Angle), geometry.AngularGap(angle, far.Address.Angle)
 	if farGap < nearGap || farGap == nearGap && far.Peer == link.NoPeer {
 		return far, near, found
@@ -145,7 +150,8 @@ func (f *Forwarder) addWatch(now clock.Instant, added *watchPacket) (watched *wa
 		f.checkWatches(now)
 	}
 	var previous watch
-	if watched = list.byKey[key]; watched != nil {
+	watched = list.byKey[key]
+	if watched != nil {
 		previous = watched.watches[added.origin]
 	}
 	if previous.expiresAt == 0 {
@@ -159,7 +165,8 @@ func (f *Forwarder) addWatch(now clock.Instant, added *watchPacket) (watched *wa
 		watched = list.addTarget(key)
 	}
 	watched.gap = added.gap
-	if isRenewed = previous.expiresAt.Sub(now) <= watchLifetime-minRenewalInterval; isRenewed {
+	isRenewed = previous.expiresAt.Sub(now) <= watchLifetime-minRenewalInterval
+	if isRenewed {
 		watched.watches[added.origin] = watch{added.sender, now.Add(watchLifetime)}
 	}
 	return watched, isRenewed

@@ -38,12 +38,22 @@ type Destination struct {
 	roundTrip      rtt.Estimator
 	answeredSentAt clock.Instant // when the latest request that has been answered was sent
 
-	// reportedQueuedAt is the time of the latest queue report, or 0 if an answer or a report of no route has followed it.
-	reportedQueuedAt clock.Instant
-	isCopyQueued     bool // that report says that the request waits, and not that it was refused
+	// queueReport is the latest one, unless an answer or a report of no route has followed it.
+	queueReport   QueueReport
+	queueReportAt clock.Instant
 
 	outage outage // valid unless state is StateOpen
 }
+
+// QueueReport says what has become of a request that met a long queue in or before the recipient's relay.
+type QueueReport uint8
+
+// The values of QueueReport.
+const (
+	reportNone    QueueReport = iota
+	ReportQueued              // it waits there
+	ReportRefused             // it was dropped unopened
+)
 
 type outage struct {
 	startedAt         clock.Instant
@@ -77,7 +87,7 @@ func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 }
 
 // isBusy reports whether the destination's relay is reachable, but has more requests than it can answer.
-func (d *Destination) isBusy() bool { return d.reportedQueuedAt != 0 }
+func (d *Destination) isBusy() bool { return d.queueReport != reportNone }
 
 // canSend reports whether the destination permits a scheduled request.
 func (d *Destination) canSend(now clock.Instant) bool {

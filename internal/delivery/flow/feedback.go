@@ -21,7 +21,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 	if d.state != StateOpen {
 		c.endOutage(now, d, answer.SentAt)
 	}
-	d.reportedQueuedAt = 0
+	d.queueReport = reportNone
 	if answer.IsSample {
 		c.addSample(now, d, roundTrip, answer.IsLocal)
 	}
@@ -97,8 +97,8 @@ func (c *Controller) RecordReport(now clock.Instant, f *Flow) time.Duration {
 // queue in or before the recipient's relay. A copy would only join it, so the report takes the place of the
 // first timeout and its retry. That relay may host many destinations, so the report also counts as congestion
 // for this one request: together with the growth at its end, the relay's window loses a quarter of it.
-func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64, isRefused bool) {
-	f.destination.reportedQueuedAt, f.destination.isCopyQueued = now, !isRefused
+func (c *Controller) RecordQueueReport(now clock.Instant, f *Flow, byteCount int64, report QueueReport) {
+	f.destination.queueReport, f.destination.queueReportAt = report, now
 	f.failureCount = max(f.failureCount, 1)
 	c.window.shrink(min(byteCount, f.scheduledBytes)*3/4, c.getMinWindowBytes())
 }
@@ -123,7 +123,7 @@ func (c *Controller) RecordFailure(now clock.Instant, f *Flow, sentAt clock.Inst
 	}
 	wasBusy := d.isBusy()
 	if failure != FailureTimeout {
-		d.reportedQueuedAt = 0
+		d.queueReport = reportNone
 	}
 	switch {
 	case d.state != StateOpen:

@@ -118,7 +118,7 @@ func TestQueueReportsShrinkTheRelayWindow(t *testing.T) {
 	for range 25 {
 		r.sendGranted()
 		for _, request := range r.inFlight {
-			r.RecordQueueReport(r.now, request.flow, requestBytes, false)
+			r.RecordQueueReport(r.now, request.flow, requestBytes, ReportQueued)
 		}
 		r.runRoundTrips(1, 100*time.Millisecond)
 	}

@@ -117,7 +117,7 @@ func (c *Controller) scheduleProbe(d *Destination) {
 	if d.isBusy() {
 		age *= busyBackoffFactor
 	}
-	if d.isBusy() && d.isCopyQueued { // a queue gets copies in proportion to its delay over this interval
+	if d.queueReport == ReportQueued { // a queue gets copies in proportion to its delay over this interval
 		spacing = max(spacing, c.config.MaxProbeInterval/2)
 	}
 	interval := min(age, max(spacing, c.config.ProbeInterval), c.config.MaxProbeInterval)
@@ -183,7 +183,7 @@ func (d *Destination) getMinAbsentInterval() time.Duration {
 // request was queued, d is not busy any more, and its next probe need not wait for the queue.
 func (c *Controller) RecordLateReport(now clock.Instant, d *Destination) {
 	if d.state != StateOpen && d.isBusy() {
-		d.reportedQueuedAt = 0
+		d.queueReport = reportNone
 		c.advanceProbe(now, d, c.AddJitter(c.config.ProbeInterval))
 	}
 }
@@ -208,7 +208,7 @@ func (c *Controller) endOutage(now clock.Instant, d *Destination, sentAt clock.I
 	c.outages.setState(d, StateOpen)
 	if duration := now.Sub(d.outage.startedAt); duration > c.config.ProbeInterval {
 		d.window.size, d.roundTrip = minWindowBytes, rtt.Estimator{}
-		if d.reportedQueuedAt < sentAt { // otherwise its relay has no room for more
+		if !d.isBusy() || d.queueReportAt < sentAt { // otherwise its relay has no room for more
 			c.probeOthers(now, duration, d.isBusy())
 		}
 	}
