@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	maxJoinLookups = 3
 	// A round of a gradual join ends when the ring has been quiet for minRoundPause plus
 	// roundPauseRoundTrips, or maxRoundDuration after its last member started.
 	minRoundPause        = 20 * time.Millisecond
@@ -133,11 +132,11 @@ func (j *joiner) finishRound() bool {
 	return false
 }
 
-// joinTask looks up a member, and then publishes it with the result as its hints.
+// joinTask looks up a member, and then publishes it with the result as its hints. If the lookup fails,
+// the repair of its slots goes on from the nearest known entries.
 type joinTask struct {
 	*joiner
-	member      int
-	lookupCount int
+	member int
 }
 
 func (j *joinTask) runStep(running *task) bool {
@@ -145,19 +144,20 @@ func (j *joinTask) runStep(running *task) bool {
 	if account == noAccount {
 		return false
 	}
-	if running.contacts == nil && j.lookupCount < maxJoinLookups && j.needsLookup() {
-		request := forward.Request{Target: account, Scatter: j.lookupCount > 0, Unreliable: j.lookupCount == 0 && !j.discovery.isRingFormed()}
-		j.lookupCount++
-		if j.tasks.startLookup(running, j.epochRing, request) {
-			return true
-		}
+	if running.lookupRing == nil && j.needsLookup() &&
+		j.tasks.startLookup(running, j.epochRing, forward.Request{Target: account, Unreliable: !j.discovery.isRingFormed()}) {
+		return true
+	}
+	var flags slotFlags
+	if running.lookupRing != nil && running.contacts == nil {
+		flags, j.startedAt = slotNeedsLookup, j.now // the round waits for that repair
 	}
 	j.publishActiveMember(account)
 	for direction := range sideCount {
 		id := makeSlotID(j.member, direction)
 		j.slots.activateSlot(id)
 		if !j.slots.isSettled(id) {
-			j.slots.scheduleRepair(id, 0)
+			j.slots.scheduleRepair(id, flags)
 		}
 	}
 	j.slots.considerContacts(running.contacts)

@@ -98,11 +98,6 @@ func BenchmarkSchedule(b *testing.B) {
 func (s *schedule) startCold() {
 	s.waitForJoins(s.relays)
 	fmt.Printf("bootstrap relays: %s; in all %s\n", formatJoins(s.relays[:3], simnet.StartInstant), formatCosts(s.relays[:3], 1))
-	for k, v := range s.relays[0].Counters.Values() {
-		if v > 100 {
-			fmt.Print(k, "=", v, " ")
-		}
-	}
 	s.RunFor(20 * time.Second)
 }
 
