@@ -51,11 +51,11 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 	authenticate := func(service message.Service) (message.Session, error) { return service.Authenticate(handle, token) }
 	session, err := queryService(shard, authenticate)
 	// Only the shard of a token's own account can tell that it was presented for another.
-	for index := 0; hasCode(err, message.CodeUnauthorized) && index < h.backend.ShardCount(); index++ {
+	for index := 0; message.HasCode(err, message.CodeUnauthorized) && index < h.backend.ShardCount(); index++ {
 		if index == shard.index {
 			continue
 		}
-		if _, otherError := queryService(h.getShard(index), authenticate); hasCode(otherError, message.CodeForbidden) {
+		if _, otherError := queryService(h.getShard(index), authenticate); message.HasCode(otherError, message.CodeForbidden) {
 			err = otherError
 		}
 	}

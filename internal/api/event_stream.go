@@ -295,7 +295,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		switch {
 		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
-		case hasCode(err, message.CodeNotReady):
+		case message.HasCode(err, message.CodeNotReady):
 			return false
 		default:
 			f.enqueueFailureLocked(command.Account, err)

@@ -66,5 +66,5 @@ func (h *Handler) attemptRenewal(handle accountHandlerFunc) accountHandlerFunc {
 // isDenial reports whether err says that the relay does not know a token, a cursor or a message. A client
 // acts on that for good: it signs out, reads its events again, or sends the message anew.
 func isDenial(err error) bool {
-	return hasCode(err, message.CodeUnauthorized) || hasCode(err, message.CodeCursorExpired) || hasCode(err, message.CodeNotFound)
+	return message.HasCode(err, message.CodeUnauthorized) || message.HasCode(err, message.CodeCursorExpired) || message.HasCode(err, message.CodeNotFound)
 }

@@ -54,7 +54,7 @@ func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
 		if shardError == nil {
 			return writeJSON(w, http.StatusOK, identity)
 		}
-		if err == nil || hasCode(err, message.CodeUnauthorized) {
+		if err == nil || message.HasCode(err, message.CodeUnauthorized) {
 			err = shardError
 		}
 	}

@@ -74,11 +74,6 @@ func (h *Handler) reportError(err error) *client.Error {
 	return reported
 }
 
-func hasCode(err error, code message.Code) bool {
-	refusal, isRefusal := errors.AsType[*message.Refusal](err)
-	return isRefusal && refusal.Code == code
-}
-
 // isTemporary reports whether err describes the relay's condition and not the request.
 func isTemporary(err error) bool {
 	refusal, isRefusal := errors.AsType[*message.Refusal](err)

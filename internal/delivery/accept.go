@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
@@ -170,7 +171,7 @@ func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor pro
 	releasedCount := pair.CountAcceptedFrom(protocol.Sequence{Incarnation: floor.Incarnation}) - pair.CountAcceptedFrom(floor)
 	ownCount := len(pair.Accepted) - releasedCount
 	if pair.CountAcceptedFrom(floor) >= maxAcceptedPerPair || ownCount >= 4*maxAcceptedPerPair ||
-		exceedsShare(ownCount, r.inbox.pairs.AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
+		admission.ExceedsShare(ownCount, r.inbox.pairs.AcceptedCount()-releasedCount, 2*r.limits.Pairs) {
 		r.counters.pairsFull.Increment()
 		return false
 	}

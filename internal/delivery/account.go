@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"math"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
@@ -113,16 +112,10 @@ func (a *account) getState() *accountState {
 	return a.state
 }
 
-func refuseTemporarily(code message.Code, format string, arguments ...any) *message.Refusal {
-	refusal := message.Refuse(code, format, arguments...)
-	refusal.RetryAfter = time.Second
-	return refusal
-}
-
 // Refusals are immutable, so the frequent ones are shared.
 var (
-	errRecovering   = refuseTemporarily(message.CodeNotReady, "the relay is recovering its log")
-	errNoEpoch      = refuseTemporarily(message.CodeNotReady, "the relay has no active epoch")
+	errRecovering   = message.RefuseTemporarily(message.CodeNotReady, "the relay is recovering its log")
+	errNoEpoch      = message.RefuseTemporarily(message.CodeNotReady, "the relay has no active epoch")
 	errUnauthorized = message.Refuse(message.CodeUnauthorized, "the token is not valid on this relay")
 )
 

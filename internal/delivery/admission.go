@@ -44,7 +44,7 @@ var queueRefusals = [admission.CauseCount]struct {
 }
 
 func refuseOverloaded(detail string) *message.Refusal {
-	return refuseTemporarily(message.CodeOverloaded, "%s", detail)
+	return message.RefuseTemporarily(message.CodeOverloaded, "%s", detail)
 }
 
 // checkQueues applies the limits on pending messages.

@@ -41,7 +41,7 @@ type publication struct {
 	overdueAt    clock.Instant // clock.Never unless the event is a notice
 }
 
-var errCommitTimeout = refuseTemporarily(message.CodeUnavailable,
+var errCommitTimeout = message.RefuseTemporarily(message.CodeUnavailable,
 	"the write was not committed in time and its outcome is unknown; repeat the same request")
 
 // postponeExpiry gives every waiter until expiresAt, because a pause says nothing about the log.

@@ -7,6 +7,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 )
@@ -49,7 +50,7 @@ func (r *receiver) holdEarly(now clock.Instant, from *source, pair *dedup.Pair, 
 		held.from, held.attempt.Previous, held.attempt.Attempt = *from, attempt.Previous, attempt.Attempt
 		return protocol.VerdictHeld
 	}
-	if exceedsShare(queue.bytes, box.bytes, r.limits.EarlyBytes) {
+	if admission.ExceedsShare(queue.bytes, box.bytes, r.limits.EarlyBytes) {
 		r.counters.earlyFull.Increment()
 		return protocol.VerdictBusy
 	}

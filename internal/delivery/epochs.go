@@ -19,7 +19,7 @@ type epochSet struct {
 	mayBeOutdated func() bool
 }
 
-var errOutdatedEpoch = refuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")
+var errOutdatedEpoch = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")
 
 // refuseUnlisted returns refusal, which says what the active epoch lacks, unless a later epoch may list it.
 // A client takes refusal as final, and after a restore the active epoch can be older than one that it has seen.

@@ -106,7 +106,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 		after = r.formatCursor(owner, item.Cursor)
 		if err := r.appendToPage(page, &item, after); err != nil {
 			page.Events = page.Events[:firstIndex]
-			return "", refuseTemporarily(message.CodeUnavailable, "%v", err)
+			return "", message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
 	if after == "" {

@@ -137,7 +137,7 @@ func (m *mover) ReadExport(now clock.Instant, id identity.AccountID, offset uint
 			break
 		}
 		if piece.Next, err = m.exportItem(now, owner, &piece); err != nil {
-			return nil, 0, refuseTemporarily(message.CodeUnavailable, "%v", err)
+			return nil, 0, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
 	return piece.Encode(), piece.Next, nil

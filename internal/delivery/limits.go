@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 )
 
 // chargeOverhead is added to the size of a message or event wherever bytes are limited, so that a
@@ -14,10 +13,6 @@ import (
 const chargeOverhead = 512
 
 func computeCharge(size int) int64 { return int64(size) + chargeOverhead }
-
-func exceedsShare[T int | int64](own, total, limit T) bool {
-	return admission.ExceedsShare(own, total, limit)
-}
 
 // Limits bounds an Engine. Memory is allocated on demand, so a high limit costs nothing until it
 // is used. docs/delivery.md lists the defaults.

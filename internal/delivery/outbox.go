@@ -116,7 +116,7 @@ func (o *outbox) findSaved(sender *account, id message.ID) (saved history.Entry,
 	}
 	saved, found, err = o.history.Find(sender.index, id)
 	if err != nil {
-		return saved, false, refuseTemporarily(message.CodeUnavailable, "%v", err)
+		return saved, false, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 	}
 	return saved, found, nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -79,7 +80,7 @@ func (r *receiver) handleRequest(now clock.Instant, arrival forward.Arrival) {
 		recipient: recipient, sender: snapshot.ID(senderIndex), senderHandle: snapshot.Handle(senderIndex),
 		epochNumber: arrival.Epoch.Number, hops: arrival.Hops, route: replyRoute{binding: binding, key: key, path: arrival.Return},
 	}
-	if !ready && exceedsShare(recipient.getState().unopenedBytes, r.unopenedBytes, r.limits.UnopenedBytes) {
+	if !ready && admission.ExceedsShare(recipient.getState().unopenedBytes, r.unopenedBytes, r.limits.UnopenedBytes) {
 		r.replier.replyBusy(now, arrival.Return, r.counters.unopenedFull)
 		return
 	}

@@ -28,7 +28,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	}
 	handle, err := s.validateRetry(sender, failed.recipient)
 	if err == nil && failed.SavedAt.Epoch > s.epochs.active.Number {
-		err = refuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
+		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
 	}
 	if err == nil {
 		err = s.admitMessage(now, sender, failed.recipient, failed.HasAutoRetry)
@@ -42,7 +42,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	}
 	stored, err := s.events.readEvent(failed.position)
 	if err != nil {
-		return saved, refuseTemporarily(message.CodeNotReady, "%v", err)
+		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
 	event.ID, event.HasAutoRetry = id, failed.HasAutoRetry

@@ -60,7 +60,7 @@ func (s *sessions) checkServed(owner *account) error {
 	return nil
 }
 
-var errOtherShard = refuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
+var errOtherShard = message.RefuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
 
 // refuseAccount returns refusal, unless another attempt may reach the account, or it has moved to another relay.
 func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal) error {

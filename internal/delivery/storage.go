@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
@@ -13,9 +14,9 @@ import (
 const minHistoryShare = 64
 
 var (
-	errStorageFull = refuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
-	errOwnEvents   = refuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
-	errOwnShare    = refuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
+	errStorageFull = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
+	errOwnEvents   = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
+	errOwnShare    = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
 
 // storage decides how much of the log each account may use.
@@ -66,7 +67,7 @@ func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
-	return exceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
+	return admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.

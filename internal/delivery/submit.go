@@ -17,7 +17,7 @@ import (
 
 var (
 	errLogQueue    = refuseOverloaded("this account sends faster than the relay can save and replicate")
-	errStillQueued = refuseTemporarily(message.CodeUnavailable, "an earlier send with this idempotency_key is still waiting to be saved")
+	errStillQueued = message.RefuseTemporarily(message.CodeUnavailable, "an earlier send with this idempotency_key is still waiting to be saved")
 )
 
 // submitter validates, admits and saves the messages of clients.

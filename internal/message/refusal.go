@@ -1,6 +1,7 @@
 package message
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,7 +41,20 @@ func Refuse(code Code, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
+// RefuseTemporarily is Refuse for a request that can succeed a second later.
+func RefuseTemporarily(code Code, format string, arguments ...any) *Refusal {
+	refusal := Refuse(code, format, arguments...)
+	refusal.RetryAfter = time.Second
+	return refusal
+}
+
 func (r *Refusal) Error() string { return r.Detail }
+
+// HasCode reports whether err is a Refusal with that code.
+func HasCode(err error, code Code) bool {
+	refusal, isRefusal := errors.AsType[*Refusal](err)
+	return isRefusal && refusal.Code == code
+}
 
 // IsTemporary reports whether the same request can succeed later.
 func (c Code) IsTemporary() bool {

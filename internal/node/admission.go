@@ -12,20 +12,16 @@ import (
 const isolationTimeout = 5 * time.Second
 
 var (
-	refusalDraining    = newRefusal("the relay is shutting down")
-	refusalRecovering  = newRefusal("the relay is comparing its log with its replicas")
-	refusalNoEpoch     = newRefusal("the relay holds no epoch yet")
-	refusalRetired     = newRefusal("the relay's epoch is retired, and the newest one is not loaded yet")
-	refusalUnconfirmed = newRefusal("the relay is comparing its epochs with its peers")
-	refusalBehind      = newRefusal("the relay has not loaded the epoch that its peers use, so its accounts cannot receive")
-	refusalIsolated    = newRefusal("the relay can reach no peer")
-	refusalNoReplica   = newRefusal("the relay can reach no peer that stores a replica of its log")
-	refusalJoining     = newRefusal("the relay is still linking to its ring neighbours")
+	refusalDraining    = message.RefuseTemporarily(message.CodeNotReady, "the relay is shutting down")
+	refusalRecovering  = message.RefuseTemporarily(message.CodeNotReady, "the relay is comparing its log with its replicas")
+	refusalNoEpoch     = message.RefuseTemporarily(message.CodeNotReady, "the relay holds no epoch yet")
+	refusalRetired     = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch is retired, and the newest one is not loaded yet")
+	refusalUnconfirmed = message.RefuseTemporarily(message.CodeNotReady, "the relay is comparing its epochs with its peers")
+	refusalBehind      = message.RefuseTemporarily(message.CodeNotReady, "the relay has not loaded the epoch that its peers use, so its accounts cannot receive")
+	refusalIsolated    = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer")
+	refusalNoReplica   = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer that stores a replica of its log")
+	refusalJoining     = message.RefuseTemporarily(message.CodeNotReady, "the relay is still linking to its ring neighbours")
 )
-
-func newRefusal(detail string) *message.Refusal {
-	return &message.Refusal{Code: message.CodeNotReady, Detail: detail, RetryAfter: time.Second}
-}
 
 func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
 	switch {

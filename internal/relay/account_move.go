@@ -241,8 +241,6 @@ func (a *administration) findNewHome(ctx context.Context, handle string) *messag
 	if trace.Reached {
 		return nil
 	}
-	refusal := message.Refuse(message.CodeConflict, "no other relay answers for account %.80q yet, so this may be the only copy of its data; "+
+	return message.RefuseTemporarily(message.CodeConflict, "no other relay answers for account %.80q yet, so this may be the only copy of its data; "+
 		"check that its export is imported and that the new home is ready, which is found within seconds (force discards it regardless)", handle)
-	refusal.RetryAfter = time.Second
-	return refusal
 }

@@ -15,9 +15,7 @@ import (
 // leaseMargin is how late a step may be before the lease ends.
 const leaseMargin = 2 * time.Second
 
-var errUnconfirmed = &message.Refusal{
-	Code: message.CodeNotReady, Detail: "no replica has confirmed that the relay's state is the latest", RetryAfter: time.Second,
-}
+var errUnconfirmed = message.RefuseTemporarily(message.CodeNotReady, "no replica has confirmed that the relay's state is the latest")
 
 // lease is the time for which a shard takes its state to be the latest. A process cannot tell a pause from a
 // restore of its VM, so a pause ends the lease. The commit of a record appended after the pause renews it.

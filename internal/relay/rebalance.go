@@ -130,7 +130,7 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 		source.node.Delivery.BeginExport(now, move.id, message.Move{Destination: target.relayID.Tag(), IsLocal: true}, done)
 		source.node.WithdrawIfRetired(now, move.id)
 	})
-	if isConflict(err) { // the operator has exported it elsewhere
+	if message.HasCode(err, message.CodeConflict) { // the operator has exported it elsewhere
 		return nil
 	} else if err != nil {
 		return err
@@ -150,7 +150,7 @@ func copyAccount(ctx context.Context, source, target *shard, record accountstore
 	target.run(func(now clock.Instant) {
 		err = target.node.Delivery.BeginImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
 	})
-	if isConflict(err) { // an earlier attempt finished it
+	if message.HasCode(err, message.CodeConflict) { // an earlier attempt finished it
 		return api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
 			target.node.Delivery.AwaitCommit(now, done)
 		})
@@ -175,9 +175,4 @@ func copyAccount(ctx context.Context, source, target *shard, record accountstore
 		target.node.Delivery.FinishImport(now, record.ID, done)
 		target.node.AnnounceAccount(now, record.ID)
 	})
-}
-
-func isConflict(err error) bool {
-	refusal, ok := errors.AsType[*message.Refusal](err)
-	return ok && refusal.Code == message.CodeConflict
 }
