@@ -8,6 +8,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -90,7 +91,7 @@ type claimChecker struct {
 	firstUseBudget, retryBudget ratelimit.Bucket
 	timeouts                    deque.Deque[*pendingClaim]
 	checking                    map[claimKey]struct{}
-	records                     boundedMap[identity.RelayID, trustRecord]
+	records                     flatmap.Generations[identity.RelayID, trustRecord]
 }
 
 // findRequest returns the index of key in key.peer.pendingClaims, or -1.
@@ -208,14 +209,14 @@ func (c *claimChecker) saveRecord(peer *peerState) {
 	}
 	peer.pendingClaims = nil
 	if record != (trustRecord{}) {
-		c.records.put(peer.host.address.relay, record, maxTrustRecords)
+		c.records.Put(peer.host.address.relay, record, maxTrustRecords)
 	}
 }
 
 // restoreRecord follows the first hello of a link. It repeats the request that the last link left unanswered.
 func (c *claimChecker) restoreRecord(peer *peerState) {
-	record := c.records.get(peer.host.address.relay)
-	c.records.delete(peer.host.address.relay)
+	record, _ := c.records.Find(peer.host.address.relay)
+	c.records.Delete(peer.host.address.relay)
 	peer.host.strikeCount, peer.host.hasOverdueClaim = record.strikeCount, false
 	if record.oldest.ring != nil && !record.oldest.ring.isRemoved {
 		record.oldest.peer = peer

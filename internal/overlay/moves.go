@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -17,7 +18,7 @@ type claimArbiter struct {
 	// surrenderAccount removes a hosted account that has a newer home.
 	surrenderAccount func(id identity.AccountID, moveCounter uint32)
 
-	moves boundedMap[accountKey, homeProof] // the highest move counters seen, except 0
+	moves flatmap.Generations[accountKey, homeProof] // the highest move counters seen, except 0
 }
 
 // handleClaimRequest first replies unreliably, so that the reply rides on the acknowledgement and needs none.
@@ -95,7 +96,8 @@ func (a *claimArbiter) acceptClaim(claimed claimKey, proof homeProof) {
 // the verified incumbent stays for as long as it responds.
 func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProof) bool {
 	peer, key := claimed.peer, v.getAccountKey(claimed.account)
-	best, hosted := a.moves.get(key), v.findHosted(claimed.account)
+	best, _ := a.moves.Find(key)
+	hosted := v.findHosted(claimed.account)
 	if hosted != nil {
 		best = homeProof{a.self, hosted.signClaim(a.environment)}
 	}
@@ -111,7 +113,7 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 		v.removeOwnedEntry(peer, claimed.account)
 		return false
 	case proof.claim.MoveCounter > best.claim.MoveCounter:
-		a.moves.put(key, proof, maxMoves)
+		a.moves.Put(key, proof, maxMoves)
 		if hosted != nil {
 			return a.acceptMove(key, proof)
 		}
@@ -146,7 +148,7 @@ func (a *claimArbiter) handleMoved(message movedFrame) {
 			case !isValid:
 				a.counters.invalidMove.Increment()
 			case current != nil && proof.claim.MoveCounter > current.MoveCounter:
-				a.moves.put(key, proof, maxMoves)
+				a.moves.Put(key, proof, maxMoves)
 				a.acceptMove(key, proof)
 			}
 		})

@@ -3,6 +3,7 @@ package shortcut
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -23,8 +24,8 @@ type linkKeeper struct {
 	links     link.Links
 	maxPeers  int
 	budget    ratelimit.Bucket
-	dialled   generations[identity.RelayTag, struct{}] // and not yet linked: an unreachable relay is dialled once a generation
-	holds     []holdState                              // indexed by link.Peer
+	dialled   flatmap.Generations[identity.RelayTag, struct{}] // and not yet linked: an unreachable relay is dialled once a generation
+	holds     []holdState                                      // indexed by link.Peer
 	heldCount int
 	peerCount int
 
@@ -68,19 +69,19 @@ func (k *linkKeeper) dialRelay(now clock.Instant, offer Home) {
 		k.refusedEndpoint.Increment()
 		return
 	}
-	if _, isPending := k.dialled.current.Find(offer.Tag); isPending || !k.reserveLink(now) {
+	if _, isPending := k.dialled.Current.Find(offer.Tag); isPending || !k.reserveLink(now) {
 		return
 	}
 	k.dials.Increment()
-	k.dialled.put(offer.Tag, struct{}{})
+	k.dialled.Current.Put(offer.Tag, struct{}{})
 	k.links.Connect(now, offer.Endpoint, offer.Relay)
 }
 
 func (k *linkKeeper) addLink(now clock.Instant, peer link.Peer) {
 	k.peerCount++
 	tag := k.links.Info(peer).Relay.Tag()
-	if _, wasDialled := k.dialled.find(tag); wasDialled {
-		k.dialled.current.Delete(tag)
+	if _, wasDialled := k.dialled.Find(tag); wasDialled {
+		k.dialled.Current.Delete(tag)
 		k.holdLink(now, peer)
 	}
 }
@@ -106,7 +107,7 @@ func (k *linkKeeper) holdLink(now clock.Instant, peer link.Peer) {
 
 // releaseUnusedLinks ends a generation.
 func (k *linkKeeper) releaseUnusedLinks(now clock.Instant) {
-	k.dialled.rotate()
+	k.dialled.Rotate()
 	for peer, state := range k.holds {
 		switch state {
 		case usedInCurrentGeneration:

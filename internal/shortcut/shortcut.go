@@ -22,6 +22,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -65,7 +66,7 @@ type Table struct {
 	self       identity.RelayID
 	links      link.Links
 	maxEntries int
-	homes      generations[accountKey, identity.RelayTag]
+	homes      flatmap.Generations[accountKey, identity.RelayTag]
 	rotateAt   clock.Instant
 	payoff     payoffEstimator
 	keeper     linkKeeper
@@ -88,7 +89,7 @@ func New(config Config) *Table {
 
 // FindPeer returns the responsive link to the relay that was last known to host account, or link.NoPeer.
 func (t *Table) FindPeer(account identity.AccountID) link.Peer {
-	home, exists := t.homes.find(makeKey(account))
+	home, exists := t.homes.Find(makeKey(account))
 	if !exists {
 		return link.NoPeer
 	}
@@ -100,7 +101,7 @@ func (t *Table) FindPeer(account identity.AccountID) link.Peer {
 }
 
 // PrefetchHome loads the entry of account into the processor's cache.
-func (t *Table) PrefetchHome(account identity.AccountID) { t.homes.prefetch(makeKey(account)) }
+func (t *Table) PrefetchHome(account identity.AccountID) { t.homes.Prefetch(makeKey(account)) }
 
 // DescribeHome returns what this relay puts in a message or receipt. isOffering is the result of
 // RecordMessage for the message that a receipt answers.
@@ -137,11 +138,9 @@ func (t *Table) RecordReceipt(now clock.Instant, recipient identity.AccountID, h
 }
 
 func (t *Table) recordHome(now clock.Instant, account identity.AccountID, home identity.RelayTag) (wasKnown, isLinked bool) {
-	if t.homes.current.Len() >= (t.maxEntries+1)/2 {
-		t.homes.rotate()
-	}
 	t.rotateAt = min(t.rotateAt, now.Add(generationLifetime))
-	wasKnown = t.homes.put(makeKey(account), home)
+	_, wasKnown = t.homes.Find(makeKey(account))
+	t.homes.Put(makeKey(account), home, (t.maxEntries+1)/2)
 	peer := t.links.FindByTag(home)
 	if peer != link.NoPeer {
 		t.keeper.holdLink(now, peer)
@@ -150,7 +149,7 @@ func (t *Table) recordHome(now clock.Instant, account identity.AccountID, home i
 }
 
 // Len returns the number of entries. One that was used in both generations counts twice.
-func (t *Table) Len() int { return t.homes.current.Len() + t.homes.previous.Len() }
+func (t *Table) Len() int { return t.homes.Len() }
 
 // Deadline returns when Advance is next needed.
 func (t *Table) Deadline() clock.Instant { return t.rotateAt }
@@ -160,7 +159,7 @@ func (t *Table) Advance(now clock.Instant) {
 	if now < t.rotateAt {
 		return
 	}
-	t.homes.rotate()
+	t.homes.Rotate()
 	t.keeper.releaseUnusedLinks(now)
 	t.rotateAt = now.Add(generationLifetime)
 	if t.Len() == 0 && t.keeper.heldCount == 0 {

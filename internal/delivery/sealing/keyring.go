@@ -70,13 +70,13 @@ func (p Pair) getName() pairName {
 // inline wait in one queue per local key, and the queues are served in round-robin order, so a
 // hot account delays another account's agreement by one batch at most.
 type Keyring struct {
-	offload           Offload
-	shared            *SharedKeys
-	capacity          int
-	current, previous flatmap.Map[pairName, Key] // a hit in previous is promoted; rotation drops previous
-	rotatedAt         clock.Instant
-	inlineBudget      ratelimit.Bucket
-	agreements        *counter.Counter
+	offload      Offload
+	shared       *SharedKeys
+	capacity     int
+	keys         flatmap.Generations[pairName, Key] // a hit in the previous generation is promoted
+	rotatedAt    clock.Instant
+	inlineBudget ratelimit.Bucket
+	agreements   *counter.Counter
 
 	jobs        map[Pair]*job
 	queues      map[*identity.PrivateKey]*jobQueue
@@ -114,15 +114,15 @@ func NewKeyring(capacity, workerCount int, offload Offload, agreements *counter.
 func (k *Keyring) ShareKeys(shared *SharedKeys) { k.shared = shared }
 
 // Len returns the number of cache entries.
-func (k *Keyring) Len() int { return k.current.Len() + k.previous.Len() }
+func (k *Keyring) Len() int { return k.keys.Len() }
 
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
-	if key, ready = k.current.Find(pair.getName()); ready {
+	if key, ready = k.keys.Current.Find(pair.getName()); ready {
 		return key, true
 	}
-	if key, ready = k.previous.Find(pair.getName()); !ready {
+	if key, ready = k.keys.Previous.Find(pair.getName()); !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
 		if k.jobs[pair] != nil || !k.admitInline(now) {
 			return Key{}, false
@@ -136,16 +136,14 @@ func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
 
 // HasKey reports whether the pair's key is cached.
 func (k *Keyring) HasKey(pair Pair) bool {
-	_, isCurrent := k.current.Find(pair.getName())
-	_, isPrevious := k.previous.Find(pair.getName())
-	return isCurrent || isPrevious
+	_, isCached := k.keys.Find(pair.getName())
+	return isCached
 }
 
 // PrefetchKeys loads the cached keys of pairs into the processor's cache.
 func (k *Keyring) PrefetchKeys(pairs []Pair) {
 	for index := range pairs {
-		k.current.Prefetch(pairs[index].getName())
-		k.previous.Prefetch(pairs[index].getName())
+		k.keys.Prefetch(pairs[index].getName())
 	}
 }
 
@@ -234,8 +232,9 @@ func (k *Keyring) finishBatch(now clock.Instant, batch []*job, turnaround time.D
 }
 
 func (k *Keyring) storeKey(now clock.Instant, pair Pair, key Key) {
-	if k.current.Len() >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
-		k.current, k.previous, k.rotatedAt = flatmap.Map[pairName, Key]{}, k.current, now
+	if k.keys.Current.Len() >= k.capacity/2 || now.Sub(k.rotatedAt) >= rotationInterval {
+		k.keys.Rotate()
+		k.rotatedAt = now
 	}
-	k.current.Put(pair.getName(), key)
+	k.keys.Current.Put(pair.getName(), key)
 }
