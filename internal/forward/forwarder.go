@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -136,12 +137,7 @@ func (f *Forwarder) reportEpochMismatch(now clock.Instant, peer link.Peer) {
 }
 
 // getPeerState does not wait for HandlePeerUp, which other protocols may receive first.
-func (f *Forwarder) getPeerState(peer link.Peer) *peerState {
-	if missing := int(peer) + 1 - len(f.peers); missing > 0 {
-		f.peers = append(f.peers, make([]peerState, missing)...)
-	}
-	return &f.peers[peer]
-}
+func (f *Forwarder) getPeerState(peer link.Peer) *peerState { return dense.Locate(&f.peers, peer) }
 
 // HandlePeerUp implements link.Handler.
 func (f *Forwarder) HandlePeerUp(clock.Instant, link.Peer) {}

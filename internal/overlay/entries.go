@@ -3,6 +3,7 @@ package overlay
 import (
 	"iter"
 
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/route"
 )
@@ -120,10 +121,7 @@ func (t *entryTable) countEntry(entry route.Entry, delta int32) {
 	if kind == entryHosted {
 		return
 	}
-	if missing := int(entry.Host) + 1 - len(t.hostCounts); missing > 0 {
-		t.hostCounts = append(t.hostCounts, make([]entryCounts, missing)...)
-	}
-	count := &t.hostCounts[entry.Host][kind]
+	count := &dense.Locate(&t.hostCounts, entry.Host)[kind]
 	if kind != entryAdvertised && (*count == 0 || *count+delta == 0) {
 		t.hosts.markChanged(entry.Host)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/dense"
 )
 
 const (
@@ -161,9 +162,7 @@ func (x *exchanger) cancelExchange(peer *peerState) {
 
 func (x *exchanger) finishExchange(finished *exchange) {
 	x.cancelExchange(finished.peer)
-	id := int(finished.peer.host.id)
-	x.exchanged = append(x.exchanged, make([]*host, max(id+1-len(x.exchanged), 0))...)
-	x.exchanged[id] = finished.peer.host
+	*dense.Locate(&x.exchanged, finished.peer.host.id) = finished.peer.host
 	x.counters.exchanges.Increment()
 }
 

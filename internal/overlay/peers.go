@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -91,11 +92,8 @@ type peerSet struct {
 }
 
 func (s *peerSet) addPeer(handle link.Peer, info link.Info) *peerState {
-	if missing := int(handle) + 1 - len(s.states); missing > 0 {
-		s.states = append(s.states, make([]*peerState, missing)...)
-	}
 	peer := &peerState{handle: handle, isSibling: info.Sibling}
-	s.states[handle] = peer
+	*dense.Locate(&s.states, handle) = peer
 	s.count++
 	if peer.isSibling {
 		s.siblings = append(s.siblings, peer)

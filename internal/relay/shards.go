@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
@@ -211,8 +212,7 @@ func InitializeAccounts(directory config.Directory, records []accountstore.Recor
 func findSmallestShard(records []accountstore.Record) uint8 {
 	counts := []int{0}
 	for _, record := range records {
-		counts = append(counts, make([]int, max(int(record.Shard)+1-len(counts), 0))...)
-		counts[record.Shard]++
+		*dense.Locate(&counts, record.Shard)++
 	}
 	return uint8(slices.Index(counts, slices.Min(counts)))
 }

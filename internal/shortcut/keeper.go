@@ -3,6 +3,7 @@ package shortcut
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -95,14 +96,12 @@ func (k *linkKeeper) removeLink(peer link.Peer) {
 }
 
 func (k *linkKeeper) holdLink(now clock.Instant, peer link.Peer) {
-	if missing := int(peer) + 1 - len(k.holds); missing > 0 {
-		k.holds = append(k.holds, make([]holdState, missing)...)
-	}
-	if k.holds[peer] == notHeld {
+	state := dense.Locate(&k.holds, peer)
+	if *state == notHeld {
 		k.links.Hold(now, peer, link.ProtocolShortcut, 0)
 		k.heldCount++
 	}
-	k.holds[peer] = usedInCurrentGeneration
+	*state = usedInCurrentGeneration
 }
 
 // releaseUnusedLinks ends a generation.

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/prefetch"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -109,10 +110,8 @@ func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) 
 }
 
 func (t *Table) linkPair(pair *Pair) {
-	if missingCount := int(pair.Recipient) + 1 - len(t.firstSlots); missingCount > 0 {
-		t.firstSlots = append(t.firstSlots, make([]Slot, missingCount)...)
-	}
-	pair.next, t.firstSlots[pair.Recipient] = t.firstSlots[pair.Recipient], pair.Slot
+	first := dense.Locate(&t.firstSlots, pair.Recipient)
+	pair.next, *first = *first, pair.Slot
 	if pair.next != 0 {
 		t.At(pair.next).previous = pair.Slot
 	}
