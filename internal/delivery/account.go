@@ -67,8 +67,8 @@ type accountTable struct {
 	all         []*account
 	hostedCount int
 	listings    []listing // until Recover
-	// tokenOwners maps a token's prefix to the last account that it was given to. It only selects
-	// the error code for a token that is presented for the wrong account.
+	// tokenOwners maps a token's prefix to the last account that it was given to. It serves IdentifyToken,
+	// and selects the error code for a token that is presented for the wrong account.
 	tokenOwners map[[8]byte]uint32
 }
 

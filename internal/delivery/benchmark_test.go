@@ -33,7 +33,6 @@ const ringSize = 1 << 30
 
 func (l *ringLog) Start() store.Position      { return l.start }
 func (l *ringLog) End() store.Position        { return l.end }
-func (l *ringLog) Synced() store.Position     { return l.committed }
 func (l *ringLog) Committed() store.Position  { return l.committed }
 func (l *ringLog) Generation() uint64         { return 1 + min(1, uint64(l.end)) }
 func (l *ringLog) DataLossGeneration() uint64 { return 0 }

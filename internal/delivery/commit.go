@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -100,7 +101,19 @@ func describeSaved(entry *history.Entry) message.Saved {
 	return message.Saved{ID: entry.ID, Epoch: entry.Epoch, Deadline: time.UnixMicro(entry.Deadline).UTC()}
 }
 
-// HandleLogProgress must be called whenever Log.Synced or Log.Committed has moved.
+// AwaitCommit calls done once every change to an account so far is committed.
+func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
+	e.events.awaitCommit(now, completion{done: done})
+}
+
+// CommitBarrier appends a record that changes nothing, and calls done as a message.Service would. A replica takes
+// it only if it has no later state of this relay. It must not be called before Recover.
+func (e *Engine) CommitBarrier(now clock.Instant, done func(error)) {
+	e.events.appendRecord(now, &record.Record{Kind: record.KindHistory}, true)
+	e.AwaitCommit(now, done)
+}
+
+// HandleLogProgress must be called whenever Log.Committed has moved.
 func (e *Engine) HandleLogProgress(now clock.Instant) {
 	if !e.isRecovered() {
 		return

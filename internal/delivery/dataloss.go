@@ -110,9 +110,7 @@ func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *reco
 }
 
 func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
-	stamp.Counter--
-	following := s.mailbox.GetEntriesAfter(stamp)
-	stamp.Counter++
+	following := s.mailbox.GetEntriesAfter(protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1})
 	return len(following) > 0 && following[0].Stamp == stamp
 }
 

@@ -39,9 +39,7 @@ type Log interface {
 	Start() store.Position
 	// End returns a position that follows every record's, and does not follow the next one's.
 	End() store.Position
-	// Synced returns the position below which records are on the local disk.
-	Synced() store.Position
-	// Committed returns the position below which records are on a replica as well.
+	// Committed returns the position below which records are on the local disk and on a replica.
 	Committed() store.Position
 	// Generation is 1 on the relay's first start, and rises on every other.
 	Generation() uint64

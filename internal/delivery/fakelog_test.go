@@ -28,7 +28,6 @@ type fakeLog struct {
 
 func (l *fakeLog) Start() store.Position      { return l.start }
 func (l *fakeLog) End() store.Position        { return l.end }
-func (l *fakeLog) Synced() store.Position     { return l.synced }
 func (l *fakeLog) Committed() store.Position  { return l.committed }
 func (l *fakeLog) Generation() uint64         { return l.generation }
 func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }

@@ -219,11 +219,6 @@ func (h *hosting) ListExports() map[identity.AccountID]identity.RelayTag {
 	return destinations
 }
 
-// AwaitCommit calls done once every change to an account so far is committed.
-func (e *Engine) AwaitCommit(now clock.Instant, done func(error)) {
-	e.events.awaitCommit(now, completion{done: done})
-}
-
 // DeleteAccount implements message.Mover.
 func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
 	switch owner := h.accounts.byID.Get(id); {

@@ -15,7 +15,6 @@ type snapshotter struct {
 	*environment
 	accounts *accountTable
 	events   *eventLog
-	inbox    *inbox
 	history  *history.History
 }
 

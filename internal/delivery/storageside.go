@@ -9,7 +9,7 @@ import (
 // uses only the sending side and parts that are built before it.
 func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	shared, accounts, events, inbox, outbox := e.environment, &e.accounts, e.events, &e.inbox, e.outbox
-	snapshots := &snapshotter{environment: shared, accounts: accounts, events: events, inbox: inbox, history: outbox.history}
+	snapshots := &snapshotter{environment: shared, accounts: accounts, events: events, history: outbox.history}
 	e.compactor = &compactor{environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, snapshots: snapshots, stepAt: clock.Never}
 	e.storage = &storage{environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, compactor: e.compactor}
 	e.replier = &replier{environment: shared, events: events, dispatcher: e.dispatcher, network: dependencies.Sender, sealer: e.sealer}

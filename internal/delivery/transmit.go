@@ -12,9 +12,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
 
-const (
-	commitPollInterval = 50 * time.Millisecond
-)
+// commitPollInterval, about one commit, is the pause of a conversation whose next message awaitsCommit.
+const commitPollInterval = 50 * time.Millisecond
 
 // transmitter seals a conversation's requests and opens its replies, or hands the requests to a local recipient.
 type transmitter struct {

@@ -20,11 +20,11 @@ func (l *eventLog) appendTickIfDue(now clock.Instant) {
 	}
 }
 
-// applyTick ages what a replay has restored so far. replayedAt is as in replayLog.
-func (r *replayer) applyTick(replayedAt clock.Instant) {
+// applyTick ages what a replay has restored so far. now is replayer.replayedAt.
+func (r *replayer) applyTick(now clock.Instant) {
 	r.inbox.pairs.AddAge(tickInterval)
 	r.outbox.history.AddAge(tickInterval)
 	for hasExpired := true; hasExpired; {
-		hasExpired = r.outbox.history.ExpireChunk(replayedAt.Add(-tickInterval))
+		hasExpired = r.outbox.history.ExpireChunk(now.Add(-tickInterval))
 	}
 }

@@ -34,7 +34,7 @@ const (
 type exchangeStage uint8
 
 const (
-	stageWanted    exchangeStage = iota // nothing has been sent or received
+	stageUnstarted exchangeStage = iota // nothing has been sent or received
 	stageInviting                       // this relay is the smaller one, and waits for the request
 	stageInvited                        // this relay is the larger one, and is to send the request
 	stageRequested                      // it waits for the list, and replies to each frame
@@ -71,12 +71,12 @@ type exchanger struct {
 	plannedCount int
 	listedCount  int // members when all peers were last considered, or -1
 
-	running                   map[*peerState]*exchange
-	exchanged                 []*host // by route.Host, if an exchange with it has ended
-	wanted, invited, listings peerQueue
-	awaited                   deque.Deque[*exchange]
-	awaitedRanks              int
-	progressAt, busySince     clock.Instant
+	running                      map[*peerState]*exchange
+	exchanged                    []*host // by route.Host, if an exchange with it has ended
+	unstarted, invited, listings peerQueue
+	awaited                      deque.Deque[*exchange]
+	awaitedRanks                 int
+	progressAt, busySince        clock.Instant
 }
 
 // isWorthwhile compares the expected number of missing entries that lead to peer with the list's size.
@@ -104,7 +104,7 @@ func (x *exchanger) hasExchanged(peer *peerState) bool {
 func (x *exchanger) considerPeer(peer *peerState) {
 	if x.running[peer] == nil && !x.hasExchanged(peer) && x.isWorthwhile(peer) {
 		x.addExchange(peer)
-		x.wanted.pushPeer(peer)
+		x.unstarted.pushPeer(peer)
 		x.wakeAt(x.now)
 	}
 }
@@ -137,7 +137,7 @@ func (x *exchanger) considerAllPeers() {
 		}
 	}
 	x.spendBudget(x.peers.count)
-	x.startedCount, x.plannedCount = 0, x.wanted.peers.Len()
+	x.startedCount, x.plannedCount = 0, x.unstarted.peers.Len()
 }
 
 func (x *exchanger) addExchange(peer *peerState) *exchange {
@@ -233,20 +233,20 @@ func (x *exchanger) advance() {
 	if x.members.areAllPublished() {
 		x.considerAllPeers()
 		x.sendLists()
-		x.startWantedExchanges()
+		x.startQueuedExchanges()
 		x.sendRequests()
 	}
 }
 
-func (x *exchanger) startWantedExchanges() {
-	for !x.wanted.isEmpty() && x.hasBudget() {
+func (x *exchanger) startQueuedExchanges() {
+	for !x.unstarted.isEmpty() && x.hasBudget() {
 		if x.startedCount < x.plannedCount && x.role == roleUpcoming && !x.pollTurn(x.schedule, float64(x.startedCount)/float64(x.plannedCount)) {
 			return
 		}
 		x.startedCount++
-		current := x.running[x.wanted.popPeer()]
+		current := x.running[x.unstarted.popPeer()]
 		switch {
-		case current == nil || current.stage != stageWanted:
+		case current == nil || current.stage != stageUnstarted:
 		case current.peer.host.accountCount <= x.members.countMembers():
 			current.stage = stageInvited
 			x.invited.pushPeer(current.peer)

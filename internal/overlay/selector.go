@@ -138,9 +138,9 @@ func (s *ringSelector) appendNearEntries(selected []route.Entry, own graph.Index
 		}
 		switch {
 		case count == 0, needsVerified && isVerified(entry) && entry.Flags&route.Nearest != 0:
-			selected = append(selected, withFlags(entry, nearestFlags))
+			selected = append(selected, replaceFlags(entry, nearestFlags))
 		case needsBackup && (entry.Flags&route.Ring != 0 || s.seeksBackups() && s.measureGap(nearest.Account, entry.Account, direction) <= s.estimateGap(maxBackupOffset)):
-			selected = append(selected, withFlags(entry, route.Ring))
+			selected = append(selected, replaceFlags(entry, route.Ring))
 		}
 		count++
 		needsVerified, needsBackup = needsVerified && !isVerified(entry), needsBackup && s.table.getHost(entry).failsWith(s.table.getHost(nearest))
@@ -148,7 +148,7 @@ func (s *ringSelector) appendNearEntries(selected []route.Entry, own graph.Index
 	return selected
 }
 
-func withFlags(entry route.Entry, flags route.Flags) route.Entry {
+func replaceFlags(entry route.Entry, flags route.Flags) route.Entry {
 	entry.Flags = flags
 	return entry
 }
@@ -190,7 +190,7 @@ func (s *ringSelector) appendRingEntries(selected []route.Entry, own graph.Index
 			continue
 		}
 		if entry, gap := s.findBandEntry(own, direction, s.bands[level]); gap > 0 {
-			selected = append(selected, withFlags(entry, route.Ring))
+			selected = append(selected, replaceFlags(entry, route.Ring))
 		}
 	}
 	return selected

@@ -45,7 +45,7 @@ func (a *administration) AcceptDataLoss(ctx context.Context) error {
 // A shard that is still verifying its log does not know yet what it waits for.
 func (a *administration) applyOverride(ctx context.Context, override func(*replica.Replicator, clock.Instant) error) error {
 	for _, s := range a.relay.listShards() {
-		s.waitUntil(ctx, func(n *node.Node) bool { return n.Replicator.Status().State != "verifying" })
+		s.waitUntil(ctx, func(n *node.Node) bool { return !n.Replicator.IsVerifying() })
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -59,7 +59,7 @@ func (o *owner) announceMembership(now clock.Instant) {
 		case w.peer == link.NoPeer:
 			o.connectMember(now, w.member, &w.connector)
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindAnnounceLazily):
-		case !isUrgent && !o.hasPassed(now, w.sendAt):
+		case !isUrgent && !o.pollTimer(now, w.sendAt):
 		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kind, 0))):
 			w.sentVersion, w.sentKind, w.sendAt = o.membership.version, kind, now.Add(witnessSyncDelay).RoundUp(time.Second)
 		}
@@ -131,7 +131,7 @@ func (o *owner) findSoleConfirmer(now clock.Instant) (relay member, found bool) 
 	if c == nil || !o.isFailoverBlocked() || o.membership.hasMember(c.relay.id) {
 		return member{}, false
 	}
-	return c.relay, o.hasPassed(now, c.receivedAt.Add(secondConfirmationTimeout))
+	return c.relay, o.pollTimer(now, c.receivedAt.Add(secondConfirmationTimeout))
 }
 
 func (o *owner) findActiveConfirmation() *confirmation {

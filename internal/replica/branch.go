@@ -93,7 +93,7 @@ func (o *owner) suspectBranch(now clock.Instant, other membership) {
 func (o *owner) reviewOvertaking(now clock.Instant) {
 	t, primary := o.overtaking, o.findRemoteByID(o.membership.primary)
 	switch {
-	case !o.hasPassed(now, t.deadline):
+	case !o.pollTimer(now, t.deadline):
 	case t.other.primary != o.membership.primary && isResponsive(primary) && primary.stream.id == t.streamID:
 		o.abandonBranch(now, t.other, t.start)
 	default:

@@ -35,7 +35,7 @@ func (o *owner) continueFetch(now clock.Instant, r *remote, hasRoom bool) {
 		f.limit = min(f.next+fetchWindow, f.end)
 		isSent = o.sendFrame(now, r.peer, fetchFrame{f.start, f.limit}.appendTo(beginFrame(o.frame, kindFetch, f.id)))
 	}
-	if !isSent || o.hasPassed(now, f.progressAt.Add(fetchTimeout)) {
+	if !isSent || o.pollTimer(now, f.progressAt.Add(fetchTimeout)) {
 		o.failRemote(now, r)
 	}
 }

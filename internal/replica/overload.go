@@ -30,9 +30,9 @@ func (o *owner) detectOverload(now clock.Instant) {
 
 func (o *owner) isOverloaded(now clock.Instant) bool { return now < o.overloadedUntil }
 
-// hasTimedOut is hasPassed for a timeout that an overload extends.
-func (o *owner) hasTimedOut(now, start clock.Instant, timeout time.Duration) bool {
-	return o.hasPassed(now, max(start.Add(timeout), min(start.Add(overloadFactor*timeout), o.overloadedUntil)))
+// pollTimeout is pollTimer for a timeout that an overload extends.
+func (o *owner) pollTimeout(now, start clock.Instant, timeout time.Duration) bool {
+	return o.pollTimer(now, max(start.Add(timeout), min(start.Add(overloadFactor*timeout), o.overloadedUntil)))
 }
 
 const (

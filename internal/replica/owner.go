@@ -97,8 +97,8 @@ func (o *owner) requestReview() { o.reviewAt = 0 }
 
 func (o *owner) scheduleReview(deadline clock.Instant) { o.reviewAt = min(o.reviewAt, deadline) }
 
-// hasPassed reports whether deadline has passed, and otherwise schedules a review for then.
-func (o *owner) hasPassed(now, deadline clock.Instant) bool {
+// pollTimer reports whether deadline has passed, and otherwise schedules a review for then.
+func (o *owner) pollTimer(now, deadline clock.Instant) bool {
 	if now < deadline {
 		o.scheduleReview(deadline)
 	}
@@ -130,13 +130,13 @@ func (o *owner) advance(now clock.Instant) {
 func (o *owner) review(now clock.Instant) {
 	o.reviewAt = clock.Never
 	for _, r := range o.remotes {
-		if r.silentSince != 0 && o.hasPassed(now, r.silentSince.Add(o.getFailoverDelay(now))) {
+		if r.silentSince != 0 && o.pollTimer(now, r.silentSince.Add(o.getFailoverDelay(now))) {
 			r.isSilent = true
 		}
 	}
 	switch {
 	case o.saving != nil:
-		if o.hasPassed(now, o.saving.retryAt) {
+		if o.pollTimer(now, o.saving.retryAt) {
 			o.writeRegister()
 		}
 	case o.phase == phaseRunning && o.overtaking != nil:

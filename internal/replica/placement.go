@@ -52,7 +52,7 @@ func (o *owner) takeCensus(now clock.Instant) (c census) {
 		}
 		info := o.Links.Info(r.peer)
 		r.failedSince, r.member, r.minRoundTrip = 0, newMember(info), min(r.minRoundTrip, info.RoundTrip)
-		if r.slowUntil != 0 && o.hasPassed(now, r.slowUntil) {
+		if r.slowUntil != 0 && o.pollTimer(now, r.slowUntil) {
 			r.slowUntil = 0
 		}
 		switch {
@@ -69,8 +69,8 @@ func (o *owner) takeCensus(now clock.Instant) (c census) {
 
 func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
 	return r.isLinked() && !r.isSilent && !r.hasFailed && r.fetch == nil &&
-		(r.request.id == 0 || !o.hasTimedOut(now, r.request.sentAt, stallTimeout)) &&
-		(!r.stream.isOverdue || !o.hasTimedOut(now, r.stream.waitingSince, stallTimeout))
+		(r.request.id == 0 || !o.pollTimeout(now, r.request.sentAt, stallTimeout)) &&
+		(!r.stream.isOverdue || !o.pollTimeout(now, r.stream.waitingSince, stallTimeout))
 }
 
 // reviewMembership saves a new membership if the members' condition calls for one.
@@ -116,7 +116,7 @@ func (o *owner) reviewMembership(now clock.Instant) {
 	o.chooseWitnesses(now, &next, isChanged)
 	isTokenReplaced, isTokenAdded := o.admitTokens(&next)
 	switch {
-	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.hasPassed(now, o.selectionAt):
+	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.pollTimer(now, o.selectionAt):
 		next.newcomers, next.departed = next.listNewcomers(&o.membership), next.listDeparted(&o.membership)
 		o.saveMembership(next)
 	case o.isConfirmationUnsaved:
@@ -175,7 +175,7 @@ func (o *owner) isFailedMemberDispensable(now clock.Instant, c census, r *remote
 	if len(c.caughtUp) >= replicaCount && o.isPrimaryResponsive() || len(o.membership.members) == maxMembers {
 		return true
 	}
-	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.hasTimedOut(now, r.failedSince, replacementDelay))
+	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.pollTimeout(now, r.failedSince, replacementDelay))
 }
 
 // isHarmful reports whether a second replica is worse than none: it needs its space back, or a failover

@@ -98,7 +98,7 @@ func (o *owner) isFencingComplete(now clock.Instant) bool {
 	isPending := func(r *remote) bool { return r.isMember && r.isLinked() && !o.hasAnswered(r) }
 	hasWriteQuorum := o.listUnfencedRelays() == nil
 	return o.canProceed() && (hasWriteQuorum || o.recovery.isLossAccepted) && o.log.Synced() == o.log.End() &&
-		(hasWriteQuorum && !o.hasRemote(isPending) || o.hasPassed(now, o.recovery.fencedAt.Add(comparisonTimeout)))
+		(hasWriteQuorum && !o.hasRemote(isPending) || o.pollTimer(now, o.recovery.fencedAt.Add(comparisonTimeout)))
 }
 
 // compareLogs starts a restore from the member that follows the newest lineage farthest, or ends

@@ -49,9 +49,9 @@ func (o *owner) chooseRecruit(now clock.Instant, c census) (recruit member, foun
 	p := &o.placement
 	p.isSearching = o.countExpectedMembers(now, c) < replicaCount || o.needsSuffixMember()
 	switch {
-	case p.isSearching && o.hasPassed(now, p.recruitAt):
+	case p.isSearching && o.pollTimer(now, p.recruitAt):
 		recruit, found = o.chooseCandidate(now, cost{penalty: penaltyLimit}, noRelay)
-	case !p.isSearching && c.acceptsUpgrade() && o.hasPassed(now, o.overloadedUntil):
+	case !p.isSearching && c.acceptsUpgrade() && o.pollTimer(now, o.overloadedUntil):
 		recruit, found = o.chooseUpgrade(now, o.findWorstMember(slices.Concat(c.caughtUp, c.catchingUp)))
 	}
 	if found {
@@ -75,7 +75,7 @@ func (o *owner) countExpectedMembers(now clock.Instant, c census) int {
 		return 0
 	}
 	for _, r := range c.failed {
-		if !r.hasFailed && !o.isDispensable(now, c, r) && !o.hasTimedOut(now, r.failedSince, replacementDelay) {
+		if !r.hasFailed && !o.isDispensable(now, c, r) && !o.pollTimeout(now, r.failedSince, replacementDelay) {
 			count++
 		}
 	}
@@ -93,7 +93,7 @@ func (o *owner) chooseUpgrade(now clock.Instant, worst *remote) (recruit member,
 		p.upgradeAt, p.upgradeInterval = 0, 0
 	}
 	p.worstPenalty = bound.penalty
-	if !o.hasPassed(now, p.upgradeAt) {
+	if !o.pollTimer(now, p.upgradeAt) {
 		return member{}, false
 	}
 	growth := p.upgradeInterval/4 + time.Second/4
@@ -135,7 +135,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 	}
 	switch {
 	case totalWeight > 0:
-	case hasExcluded && o.hasPassed(now, p.exclusionsExpireAt):
+	case hasExcluded && o.pollTimer(now, p.exclusionsExpireAt):
 		p.exclusions = nil
 		p.refusalCount = min(2*p.refusalCount+refusalsPerStep, math.MaxUint8*refusalsPerStep)
 		return o.chooseCandidate(now, bound, replaced)

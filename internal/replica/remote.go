@@ -162,7 +162,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 		o.removeRemote(now, r)
 	case !r.isLinked():
 		o.connectMember(now, r.member, &r.connector)
-	case r.request.id != 0 || o.phase > phaseRunning || !o.hasPassed(now, r.retryAt):
+	case r.request.id != 0 || o.phase > phaseRunning || !o.pollTimer(now, r.retryAt):
 	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:

@@ -58,6 +58,9 @@ type MemberStatus struct {
 	RoundTripMillis float64 `json:"round_trip_ms"`
 }
 
+// IsVerifying reports whether the relay's own log is still being read from the data directory.
+func (r *Replicator) IsVerifying() bool { return !r.isOwnLogOpen() }
+
 // Status returns the current state.
 func (r *Replicator) Status() Status {
 	if !r.isOwnLogOpen() {
@@ -197,7 +200,7 @@ func (o *owner) logBlockage(now clock.Instant) {
 	case o.blockageLogAt == 0:
 		o.blockageLogAt = now.Add(blockageLogDelay)
 		o.scheduleReview(o.blockageLogAt)
-	case o.hasPassed(now, o.blockageLogAt):
+	case o.pollTimer(now, o.blockageLogAt):
 		o.blockageLogAt = clock.Never
 		o.Logger.Warn("the log is blocked: " + o.describeBlockage())
 	}

@@ -118,7 +118,7 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 			w.absentSince = now
 		}
 		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
-		if w.peer != link.NoPeer || isNeeded || !o.hasPassed(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
+		if w.peer != link.NoPeer || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}

@@ -34,9 +34,6 @@ func (e *Estimator) HasSample() bool { return e.smoothed != 0 }
 // Smoothed returns the smoothed round-trip time.
 func (e *Estimator) Smoothed() time.Duration { return e.smoothed }
 
-// Deviation returns the mean deviation of the samples from the smoothed time.
-func (e *Estimator) Deviation() time.Duration { return e.deviation }
-
 // Minimum returns the smallest sample.
 func (e *Estimator) Minimum() time.Duration { return e.minimum }
 

@@ -82,7 +82,7 @@ func (l *Log) adaptTail(now clock.Instant) {
 		w.recentStart, w.recentSince = l.synced, now
 	}
 	if l.end-w.wrapPosition >= Position(len(l.tail.data)) {
-		w.wrapPosition, w.wrappedAt, w.shrinkAt = l.end, now, clock.Never
+		w.wrapPosition, w.shrinkAt = l.end, clock.Never
 	}
 	if len(l.tail.data) > idleTailSize {
 		w.shrinkAt = min(w.shrinkAt, now.Add(shrinkDelay))

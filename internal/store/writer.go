@@ -40,8 +40,7 @@ type writer struct {
 
 	recentStart  Position // of the records written from recentSince on
 	recentSince  clock.Instant
-	wrapPosition Position      // the log's end at wrappedAt
-	wrappedAt    clock.Instant // when the tail last completed a cycle
+	wrapPosition Position // the log's end when the tail last completed a cycle
 	shrinkAt     clock.Instant
 }
 

@@ -95,18 +95,26 @@ func (t *Table) PrefetchPair(key Key) {
 
 // CreatePair adds the pair for a key that is absent. Its records start at position.
 func (t *Table) CreatePair(now clock.Instant, key Key, position store.Position) *Pair {
-	slot := t.slotLimit
-	if last := len(t.freeSlots) - 1; last >= 0 {
-		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
-	} else if t.slotLimit++; int(slot/chunkSize) == len(t.chunks) {
-		t.chunks = append(t.chunks, new([chunkSize]Pair))
-	}
+	slot := t.allocateSlot()
 	t.slots.Put(key, slot)
 	pair := t.At(slot)
 	*pair = Pair{Key: key, Slot: slot, Position: position, usedAt: now.Add(t.addedAge)}
 	pair.Accepted = pair.inlineAccepted[:0]
 	t.linkPair(pair)
 	return pair
+}
+
+func (t *Table) allocateSlot() (slot Slot) {
+	if last := len(t.freeSlots) - 1; last >= 0 {
+		slot, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
+		return slot
+	}
+	slot = t.slotLimit
+	t.slotLimit++
+	if int(slot/chunkSize) == len(t.chunks) {
+		t.chunks = append(t.chunks, new([chunkSize]Pair))
+	}
+	return slot
 }
 
 func (t *Table) linkPair(pair *Pair) {
