@@ -72,7 +72,8 @@ func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 		if err == nil {
 			return saved, nil
 		}
-		if failure.recordAttempt(err); isPermanent(err) || !retries.waitForRetry(ctx, err) {
+		failure.recordAttempt(err)
+		if isPermanent(err) || !retries.waitForRetry(ctx, err) {
 			return Saved{}, &failure
 		}
 	}

@@ -67,7 +67,8 @@ func (c *connectionFlags) locateRelay(account string) (relayLocation, error) {
 	if clusterDirectory := cmp.Or(directory, cluster.DefaultDirectory); url == "" && containsFile(clusterDirectory, cluster.DescriptorFile) {
 		return c.locateClusterRelay(clusterDirectory, account)
 	}
-	switch directory = cmp.Or(directory, config.FindDefaultDirectory()); {
+	directory = cmp.Or(directory, config.FindDefaultDirectory())
+	switch {
 	case c.command.PersistentFlags().Changed("relay"):
 		return relayLocation{}, errors.New("--relay needs the directory of a test cluster")
 	case url != "":

@@ -66,7 +66,8 @@ func (o *epochPublishOptions) publishAndReport(command *cobra.Command, manifestP
 	if err != nil {
 		return err
 	}
-	if o.survey.Manifest = &manifest.Manifest; len(o.survey.Endpoints) == 0 {
+	o.survey.Manifest = &manifest.Manifest
+	if len(o.survey.Endpoints) == 0 {
 		network, err := relay.ReadNetwork(o.networkPath)
 		if err != nil {
 			return err

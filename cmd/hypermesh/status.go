@@ -34,7 +34,8 @@ func newStatusCommand() *cobra.Command {
 			return admin.GetStatus(ctx)
 		},
 		func(output io.Writer, status client.RelayStatus) {
-			if writeRelayStatus(output, status); *showCounters {
+			writeRelayStatus(output, status)
+			if *showCounters {
 				writeCounters(output, status.Counters)
 			}
 		})

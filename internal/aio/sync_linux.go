@@ -44,7 +44,8 @@ func syncInWorker(file *os.File, command uint16) error {
 		context.Close() // a later sync must not receive this one's event
 		return os.NewSyscallError("io_getevents", errno)
 	}
-	if releaseContext(context); result < 0 {
+	releaseContext(context)
+	if result < 0 {
 		return &os.PathError{Op: "sync", Path: file.Name(), Err: unix.Errno(-result)}
 	}
 	return nil

@@ -31,7 +31,8 @@ func hashBearerToken(r *http.Request) (message.TokenHash, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = findSubprotocolToken(r)
 	}
-	if token = strings.TrimSpace(token); token == "" {
+	token = strings.TrimSpace(token)
+	if token == "" {
 		return message.TokenHash{}, message.Refuse(message.CodeUnauthorized, `the header "Authorization: Bearer TOKEN" is missing`)
 	}
 	return message.HashToken(token), nil

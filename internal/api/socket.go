@@ -152,7 +152,8 @@ func (s *socket) submitMessage(reader io.Reader) error {
 			}
 			received.lines = received.lines[:0]
 		}
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		line = bytes.TrimSpace(line)
+		if len(line) > 0 {
 			received.lines = append(received.lines, line)
 		}
 	}

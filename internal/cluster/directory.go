@@ -102,7 +102,8 @@ func installExecutable(source, directory string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if path = filepath.Join(directory, filepath.Base(source)); isSameFile(path, source) {
+	path = filepath.Join(directory, filepath.Base(source))
+	if isSameFile(path, source) {
 		return path, nil
 	}
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

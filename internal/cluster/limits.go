@@ -62,7 +62,8 @@ func (o *Options) BuildLimits(placement *workload.Placement) (json.RawMessage, e
 		if sections[section] == nil {
 			sections[section] = map[string]any{}
 		}
-		if sections[section][name] = value; json.Valid([]byte(value)) {
+		sections[section][name] = value
+		if json.Valid([]byte(value)) {
 			sections[section][name] = json.RawMessage(value)
 		}
 	}

@@ -31,7 +31,8 @@ func (r *receiver) openPair(now clock.Instant, from *source) *dedup.Pair {
 	if pair := r.inbox.pairs.FindPair(now, key); pair != nil {
 		return pair
 	}
-	if r.sweepPairs(now); r.inbox.pairs.Len() >= r.limits.Pairs {
+	r.sweepPairs(now)
+	if r.inbox.pairs.Len() >= r.limits.Pairs {
 		r.counters.pairsFull.Increment()
 		return nil
 	}

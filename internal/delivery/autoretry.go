@@ -25,7 +25,8 @@ func (c *conversation) seekNextNotice() int {
 
 // seekNextExpiry returns the message of a queue that is not empty that expires first.
 func (c *conversation) seekNextExpiry() (index int, expiresAt clock.Instant) {
-	if index = c.seekNextNotice(); index == c.queue.Len() || c.queue.Front().expiresAt <= c.queue.At(index).expiresAt {
+	index = c.seekNextNotice()
+	if index == c.queue.Len() || c.queue.Front().expiresAt <= c.queue.At(index).expiresAt {
 		index = 0
 	}
 	return index, c.queue.At(index).expiresAt

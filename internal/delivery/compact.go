@@ -299,7 +299,8 @@ func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
 	}
 	entries := state.mailbox.GetEntriesAfter(c.stamp)
 	for index := range entries {
-		if c.budget -= examineCost / 4; c.budget <= 0 {
+		c.budget -= examineCost / 4
+		if c.budget <= 0 {
 			return nil
 		}
 		entry := &entries[index]

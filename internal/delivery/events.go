@@ -204,7 +204,8 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 		return err
 	}
 	token := owner.getToken(session.Token)
-	if cursor.RaiseTo(token.Acknowledged); cursor != token.Acknowledged {
+	cursor.RaiseTo(token.Acknowledged)
+	if cursor != token.Acknowledged {
 		token.Acknowledged = cursor
 		r.events.countMissedDays(now, owner, token)
 		r.events.commits.acknowledgedEnd = r.settings.appendToken(now, owner, token, false) + 1

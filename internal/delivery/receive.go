@@ -103,7 +103,8 @@ func (r *receiver) queueUnopened(from source, pair sealing.Pair, sealed sealing.
 	r.keyring.AwaitKey(pair, func(now clock.Instant, key sealing.Key) {
 		state.unopenedBytes -= charge
 		r.unopenedBytes -= charge
-		if from.route.key = key; from.recipient.isServed() {
+		from.route.key = key
+		if from.recipient.isServed() {
 			r.openRequest(now, &from, copied)
 		}
 	})

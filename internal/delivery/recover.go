@@ -21,7 +21,8 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.isRecovered() {
 		return nil
 	}
-	if e.events.generation = e.log.Generation(); e.events.generation == 0 || e.events.generation > protocol.MaxGeneration {
+	e.events.generation = e.log.Generation()
+	if e.events.generation == 0 || e.events.generation > protocol.MaxGeneration {
 		return fmt.Errorf("log generation is %d, expected 1 to %d", e.events.generation, uint64(protocol.MaxGeneration))
 	}
 	if _, err := e.ReplayRecords(now, math.MaxInt); err != nil {
@@ -112,7 +113,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		r.outbox.history.AddRecord(now, applied.HistoryAge, r.stored.listEntries(applied), position)
 	case record.KindPair, record.KindAgedPair:
 		pair := r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position)
-		if r.inbox.pairs.Merge(now, pair, &applied.Pair); applied.Kind == record.KindAgedPair {
+		r.inbox.pairs.Merge(now, pair, &applied.Pair)
+		if applied.Kind == record.KindAgedPair {
 			r.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
 		}
 	case record.KindRewoundPair:
@@ -181,7 +183,8 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 	resolved := r.outbox.findMessage(sender, event.ID)
 	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
 		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.Deadline, Account: sender.index, Attempts: event.Attempts}
-		if r.outbox.history.Add(now, entry, position); resolved != nil {
+		r.outbox.history.Add(now, entry, position)
+		if resolved != nil {
 			r.outbox.forgetMessage(resolved)
 		}
 		return

@@ -86,7 +86,8 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	}
 	defer clear(q.vectors[:])
 	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(&q.vectors))), MaxWriteParts
-	if request.WriteFlags = write.chooseFlags(); !q.context.Submit(request) {
+	request.WriteFlags = write.chooseFlags()
+	if !q.context.Submit(request) {
 		return false
 	}
 	q.slots[index] = write
@@ -112,7 +113,8 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 	}
 	connection, _ := q.eventFile.SyscallConn() // fails only for a nil file
 	_ = connection.Read(func(uintptr) bool {   // returns when close sets the deadline
-		if events = context.PollEvents(events[:aioSlotCount]); len(events) > 0 {
+		events = context.PollEvents(events[:aioSlotCount])
+		if len(events) > 0 {
 			post(complete)
 		}
 		return false

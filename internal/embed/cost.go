@@ -31,7 +31,8 @@ func (a *anchors) chooseAngle(current uint32, hash uint64) uint32 {
 		if cost := a.computeCost(candidate); cost < bestCost {
 			best, bestCost = candidate, cost
 		}
-		if index++; index == count {
+		index++
+		if index == count {
 			index = 0
 		}
 	}

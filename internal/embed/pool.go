@@ -37,7 +37,8 @@ func (p *workerPool) isCancelled() bool {
 
 // reportProgress reports multiples of 10, once each.
 func (p *workerPool) reportProgress(percent int) {
-	if percent -= percent % 10; p.progress != nil && percent > p.reportedPercent {
+	percent -= percent % 10
+	if p.progress != nil && percent > p.reportedPercent {
 		p.reportedPercent = percent
 		p.progress(percent)
 	}

@@ -143,7 +143,8 @@ func (d *deltaReader) readFollows(account Index) []Index {
 			d.reader.Fail()
 		}
 	}
-	if d.followCount += int64(len(follows)); d.followCount > int64(d.header.followCount) || d.reader.Err() != nil {
+	d.followCount += int64(len(follows))
+	if d.followCount > int64(d.header.followCount) || d.reader.Err() != nil {
 		return nil
 	}
 	return follows

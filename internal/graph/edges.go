@@ -75,7 +75,8 @@ func reverseEdges(rowCount Index, getRow func(Index) []Index, firstTarget, targe
 				batch[count] = newEdge(offset, row)
 				count += int((uint64(offset) - uint64(targetCount)) >> 63) // offset < targetCount, without a branch
 				if count == len(batch) {
-					if count = 0; !yield(batch[:]) {
+					count = 0
+					if !yield(batch[:]) {
 						return
 					}
 				}

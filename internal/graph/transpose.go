@@ -39,7 +39,8 @@ func newFileTransposer(file io.ReaderAt, h header, windowLength uint32) *fileTra
 // recordRow counts the follows of the next account and returns them.
 func (t *fileTransposer) recordRow(follows []Index) []Index {
 	t.followCounts = append(t.followCounts, uint32(len(follows)))
-	if t.uncounted = append(t.uncounted, follows...); len(t.uncounted) >= edgeBatchLength || len(t.followCounts) == len(t.followerCounts) {
+	t.uncounted = append(t.uncounted, follows...)
+	if len(t.uncounted) >= edgeBatchLength || len(t.followCounts) == len(t.followerCounts) {
 		incrementCounts(t.followerCounts, t.uncounted)
 		t.uncounted = t.uncounted[:0]
 	}

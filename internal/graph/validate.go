@@ -35,7 +35,8 @@ func (s *Snapshot) VerifyHash() error {
 	const pieceSize = 16 << 20
 	digest := sha256.New()
 	for piece := range slices.Chunk(s.data[:len(s.data)-len(Hash{})], pieceSize) {
-		if digest.Write(piece); s.mapping != nil {
+		digest.Write(piece)
+		if s.mapping != nil {
 			mmap.Region(piece).ReleasePages()
 		}
 	}

@@ -75,7 +75,8 @@ func (r *Reader) ReadBatch(lines [][]byte, limit int) ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if lines = append(lines, line); len(lines) >= limit || !r.HasBufferedLine() {
+		lines = append(lines, line)
+		if len(lines) >= limit || !r.HasBufferedLine() {
 			return lines, nil
 		}
 	}

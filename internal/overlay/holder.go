@@ -62,7 +62,8 @@ func (h *linkHolder) advance() (isRebalanced bool) {
 	for peer := range h.hosts.changed.drainPeers(&h.scheduler) {
 		h.updateHold(peer)
 	}
-	if isRebalanced = h.pollTimer(h.rebalanceAt); isRebalanced {
+	isRebalanced = h.pollTimer(h.rebalanceAt)
+	if isRebalanced {
 		h.rebalanceAt = clock.Never
 		h.countSmallPeers()
 	}

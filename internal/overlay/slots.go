@@ -96,7 +96,8 @@ func (t *slotTable) getOwner(id slotID) graph.Index { return t.members.accounts[
 // the whole ring.
 func (t *slotTable) findCandidate(id slotID) (candidate route.Entry, gap int, exists bool) {
 	t.spendBudget(entryCost)
-	if candidate, exists = t.table.findNeighbour(t.getOwner(id), id.getSide()); exists {
+	candidate, exists = t.table.findNeighbour(t.getOwner(id), id.getSide())
+	if exists {
 		return candidate, t.measureGap(t.getOwner(id), candidate.Account, id.getSide()), true
 	}
 	return candidate, t.countRanks(), false

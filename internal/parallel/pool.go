@@ -44,7 +44,8 @@ func (p *Pool) runLoops(worker int) {
 	for {
 		if !spinUntil(findNextLoop) {
 			// A loop that began just before this store has started no goroutine for worker.
-			if p.isRunning[worker].Store(false); !findNextLoop() || p.isRunning[worker].Swap(true) {
+			p.isRunning[worker].Store(false)
+			if !findNextLoop() || p.isRunning[worker].Swap(true) {
 				return
 			}
 		}

@@ -49,7 +49,8 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
 		piece, offset, err = home.readExport(record.ID, offset)
-		if isLast = len(piece) == 0; err == nil {
+		isLast = len(piece) == 0
+		if err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}
 	}

@@ -64,7 +64,8 @@ func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatch
 
 // applyPercent also returns the memory of a busy period that has ended to the operating system.
 func (t *collectorTuner) applyPercent() {
-	if debug.SetGCPercent(t.percent); t.percent == quietGCPercent {
+	debug.SetGCPercent(t.percent)
+	if t.percent == quietGCPercent {
 		go debug.FreeOSMemory()
 	}
 }

@@ -53,7 +53,8 @@ func (s *processorScaler) adjustCount(now clock.Instant, isBatching bool) {
 	}
 	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	cores := (cpuTime - s.cpuTime).Seconds() / elapsed.Seconds()
-	if s.sampledAt, s.cpuTime = now, cpuTime; s.collector.updatePercent(now, cores, isBatching) {
+	s.sampledAt, s.cpuTime = now, cpuTime
+	if s.collector.updatePercent(now, cores, isBatching) {
 		s.collector.applyPercent()
 	}
 	if s.limit <= 1 {
@@ -73,7 +74,8 @@ func (s *processorScaler) addJob(now clock.Instant, isBatching bool) {
 	if isBatching {
 		delay = batchingBacklogDelay
 	}
-	if s.jobCount++; s.jobCount == 1 {
+	s.jobCount++
+	if s.jobCount == 1 {
 		s.jobsSince = now
 	}
 	if s.limit > 1 && now.Sub(s.jobsSince) >= delay {
@@ -91,7 +93,8 @@ func (s *processorScaler) useAll() {
 }
 
 func (s *processorScaler) setCount(count int) {
-	if count = max(1, count); count != s.count {
+	count = max(1, count)
+	if count != s.count {
 		s.count = count
 		runtime.GOMAXPROCS(count)
 	}

@@ -73,7 +73,8 @@ func (s *shard) sampleRoutes(limit int) client.RouteTable {
 	table, credit := s.node.Overlay.Table(active), 0
 	result.Total = table.Len()
 	for entry := range table.All() {
-		if credit += min(limit, result.Total); credit < result.Total {
+		credit += min(limit, result.Total)
+		if credit < result.Total {
 			continue
 		}
 		credit -= result.Total

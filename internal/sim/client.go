@@ -94,7 +94,8 @@ func (c *client) openSession(now clock.Instant) {
 func (c *client) handleDisconnect() {
 	c.connection = connection{}
 	for _, s := range slices.Clone(c.sends) {
-		if s.isWaiting = false; !c.profile.RepeatsUnconfirmed {
+		s.isWaiting = false
+		if !c.profile.RepeatsUnconfirmed {
 			c.abandonSend(s, "relay_down", s.attemptCount == 0)
 		}
 	}

@@ -134,7 +134,8 @@ func (t *Transport) getDialDeadline() clock.Instant {
 func (t *Transport) startQueuedHandshakes(now clock.Instant) {
 	for t.getDialDeadline() <= now {
 		target := t.dialer.queue[0]
-		if t.dialer.queue = t.dialer.queue[1:]; len(t.dialer.queue) == 0 {
+		t.dialer.queue = t.dialer.queue[1:]
+		if len(t.dialer.queue) == 0 {
 			t.dialer.queue = nil
 		}
 		delete(t.dialer.targets, target)

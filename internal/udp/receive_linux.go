@@ -40,7 +40,8 @@ func (s *Socket) Receive(handle func(batch []Datagram, hasMore bool)) error {
 	hasMore := false
 	receiveBatch := func(descriptor uintptr) bool {
 		var count int
-		if count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, receiver.headers[:]); errno != 0 {
+		count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, receiver.headers[:])
+		if errno != 0 {
 			if hasMore {
 				hasMore = false
 				handle(nil, false)

@@ -73,7 +73,8 @@ func (b *Backend) Query(work func(message.Service)) {
 func (b *Backend) Do(work func(clock.Instant, message.Service)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if work(1, service{backend: b}); !b.HoldsCommits {
+	work(1, service{backend: b})
+	if !b.HoldsCommits {
 		for _, commit := range b.heldCommits {
 			commit()
 		}

@@ -46,7 +46,8 @@ func StartServer(t testing.TB, config api.Config) *Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	RequireNoError(t, err)
 	server := &Server{Backend: &Backend{MessageTimeout: time.Hour}, URL: "http://" + listener.Addr().String(), listener: &trackingListener{Listener: listener}}
-	if config.AdminToken = AdminToken; config.Backend == nil {
+	config.AdminToken = AdminToken
+	if config.Backend == nil {
 		config.Backend = server.Backend
 	}
 	server.Client, err = client.New(server.URL, client.Options{})

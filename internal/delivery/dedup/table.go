@@ -214,7 +214,8 @@ func (t *Table) Rewind(pair *Pair, rewound *State) {
 // A pair with auto-retry must have been idle for autoRetryPeriod longer.
 func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod time.Duration, cutoff protocol.Timestamp) {
 	for range min(slotCount, int(t.slotLimit)-1) {
-		if t.sweepSlot++; t.sweepSlot == t.slotLimit {
+		t.sweepSlot++
+		if t.sweepSlot == t.slotLimit {
 			t.sweepSlot = 1
 		}
 		pair := t.At(t.sweepSlot)

@@ -183,7 +183,8 @@ func (r *Record) Decode(data []byte) error {
 		reader.Fill(r.Token.Hash[:])
 		r.Token.Status = readEnum(&reader, tokenStatusLimit)
 		r.Token.Acknowledged = mailbox.Cursor{Events: protocol.ReadSequence(&reader), Notices: protocol.ReadSequence(&reader)}
-		if r.Freed = protocol.ReadSequence(&reader); reader.Len() > 0 {
+		r.Freed = protocol.ReadSequence(&reader)
+		if reader.Len() > 0 {
 			r.Token.Acknowledged.BeforeLoss = protocol.ReadSequence(&reader)
 		}
 	case KindDevice:

@@ -119,10 +119,12 @@ func (k *Keyring) Len() int { return k.keys.Len() }
 // GetKey returns pair.DeriveKey() if it is cached or affordable inline. Otherwise ready is false,
 // and the caller can use AwaitKey.
 func (k *Keyring) GetKey(now clock.Instant, pair Pair) (key Key, ready bool) {
-	if key, ready = k.keys.Current.Find(pair.getName()); ready {
+	key, ready = k.keys.Current.Find(pair.getName())
+	if ready {
 		return key, true
 	}
-	if key, ready = k.keys.Previous.Find(pair.getName()); !ready {
+	key, ready = k.keys.Previous.Find(pair.getName())
+	if !ready {
 		// An inline agreement must not overtake earlier requests that await the same key.
 		if k.jobs[pair] != nil || !k.admitInline(now) {
 			return Key{}, false
@@ -208,7 +210,8 @@ func (k *Keyring) takeBatch() []*job {
 		queue := k.schedule.PopFront()
 		taken := queue.first
 		batch = append(batch, taken)
-		if queue.first = taken.next; queue.first != nil {
+		queue.first = taken.next
+		if queue.first != nil {
 			k.schedule.PushBack(queue)
 		} else {
 			delete(k.queues, taken.pair.Local)

@@ -63,7 +63,8 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 
 // runTask executes a task in a child process, whose memory and CPU time are then not the relay's.
 func (c Cache) runTask(ctx context.Context, t task) error {
-	if t.Cache = c; len(c.WorkerCommand) == 0 {
+	t.Cache = c
+	if len(c.WorkerCommand) == 0 {
 		return t.execute(ctx)
 	}
 	command := exec.CommandContext(ctx, c.WorkerCommand[0], c.WorkerCommand[1:]...)

@@ -59,7 +59,8 @@ func (s *Service) writeStates() {
 				due = time.After(unsaved.delay)
 			}
 		case <-due:
-			if due = nil; !s.writeState(unsaved.content) {
+			due = nil
+			if !s.writeState(unsaved.content) {
 				due = time.After(saveRetryDelay)
 			}
 		case <-s.ctx.Done():

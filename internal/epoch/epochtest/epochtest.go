@@ -117,7 +117,8 @@ func Account(e *epoch.Epoch, index graph.Index) identity.Account {
 
 func findKey(id identity.AccountID, public identity.PublicKey) (generation byte, key *identity.PrivateKey) {
 	for generation = range byte(maxKeyGenerations) {
-		if key = deriveKey(id, generation); public.IsZero() || key.Public() == public {
+		key = deriveKey(id, generation)
+		if public.IsZero() || key.Public() == public {
 			return generation, key
 		}
 	}

@@ -93,7 +93,8 @@ func (m *importer) addFollows(batch handleBatch) {
 	parallel.ForEachChunk(0, len(ordinals), handlesPerTask, func(_, start, end int) {
 		for index := start; index < end; index++ {
 			var found bool
-			if ordinals[index], found = m.ordinals[string(batch.getHandle(index))]; !found {
+			ordinals[index], found = m.ordinals[string(batch.getHandle(index))]
+			if !found {
 				ordinals[index] = absent
 			}
 		}

@@ -143,7 +143,8 @@ func (r *run) measure(ctx context.Context, isResumed bool) error {
 	replay.Go(func() { r.publishEpochs(ctx) })
 	traceEnd := r.replayWorkload(ctx, resumedAt)
 	replay.Wait()
-	if r.isTraceComplete = ctx.Err() == nil; !r.isTraceComplete {
+	r.isTraceComplete = ctx.Err() == nil
+	if !r.isTraceComplete {
 		return context.Cause(ctx)
 	}
 	r.drain(ctx, traceEnd+r.options.Drain)

@@ -150,7 +150,8 @@ func (e *eventReader) handleEvent(event *client.Event, converted *message.Event)
 	e.relay.recordEvent(s.account, event, converted)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if s.cursor = event.Cursor; !s.isDirty {
+	s.cursor = event.Cursor
+	if !s.isDirty {
 		s.isDirty, e.dirty = true, append(e.dirty, s)
 	}
 	s.eventCount++

@@ -79,7 +79,8 @@ func (c *relayClient) signalFault(ctx context.Context, action workload.Action) {
 		c.faultCount++
 		c.recordAvailability((*history.Recorder).RecordRelayDown)
 	}
-	switch c.trackFault(action); action {
+	c.trackFault(action)
+	switch action {
 	case workload.Kill, workload.Wipe, workload.Restart:
 		c.isKilled = true
 		c.Signal(syscall.SIGKILL)

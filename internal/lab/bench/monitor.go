@@ -76,7 +76,8 @@ func (m *monitor) addRestartTime(duration time.Duration) {
 // addProblem notes something that fails the run although no client may have noticed it.
 func (m *monitor) addProblem(problem error) {
 	m.update(func(s *ShardSummary) {
-		if s.ProblemCount++; s.ProblemCount <= maxProblems {
+		s.ProblemCount++
+		if s.ProblemCount <= maxProblems {
 			s.Problems = append(s.Problems, problem.Error())
 			m.run.reportProgress("%v", problem)
 		}

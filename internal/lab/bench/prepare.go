@@ -55,7 +55,8 @@ func (r *run) reopenCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w (\"meshlab prepare\" writes it)", err)
 	}
-	if r.load, r.strangers = part.Workload, part.Strangers; r.load.Shard != r.options.Cluster.Shard {
+	r.load, r.strangers = part.Workload, part.Strangers
+	if r.load.Shard != r.options.Cluster.Shard {
 		return fmt.Errorf("%s was prepared for shard %s", r.options.Cluster.Directory, &r.load.Shard)
 	}
 	return nil
@@ -79,7 +80,8 @@ func (r *run) createCluster(ctx context.Context) error {
 		return err
 	}
 	defer snapshot.Close()
-	if load.RelayCount = max(load.RelayCount, r.options.MinRelayCount); r.isSharded() {
+	load.RelayCount = max(load.RelayCount, r.options.MinRelayCount)
+	if r.isSharded() {
 		load.DropUnusedAccounts()
 	}
 	r.load, r.strangers = load, load.MarkStrangers(snapshot)

@@ -143,7 +143,8 @@ func (r *run) startRelays(ctx context.Context, resumedAt time.Duration) error {
 	readyContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := r.cluster.WaitReady(readyContext, processes)
-	switch r.monitor.startupTime = time.Since(began); {
+	r.monitor.startupTime = time.Since(began)
+	switch {
 	case err == nil:
 		r.reportProgress("%d relays were ready after %v", len(processes), r.monitor.startupTime.Round(time.Millisecond))
 	case r.isSharded():

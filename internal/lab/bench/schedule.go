@@ -34,7 +34,8 @@ func (r *run) recordSchedule(recorder *history.Recorder, _ time.Duration) {
 			continue
 		}
 		for _, relay := range fault.Relays {
-			switch states[relay].trackFault(fault.Action); {
+			states[relay].trackFault(fault.Action)
+			switch {
 			case !states[relay].isUp():
 				recorder.RecordRelayDown(fault.Offset, relay)
 			case fault.Action == workload.Restart:

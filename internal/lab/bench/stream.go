@@ -81,7 +81,8 @@ func (s *streamSubmitter) writeRequests(ctx context.Context) {
 	var body []byte
 	connection, _ := s.connect(ctx) // in advance, so that the first row does not pay for it
 	for batch := s.takeBatch(ctx, nil); batch != nil; batch = s.takeBatch(ctx, batch) {
-		if batch = s.dropExpiredRows(batch); len(batch) == 0 {
+		batch = s.dropExpiredRows(batch)
+		if len(batch) == 0 {
 			continue
 		}
 		var err error
@@ -140,7 +141,8 @@ func (c *sendConnection) expectResults(batch []history.Number) bool {
 func (c *sendConnection) popUnanswered(isBroken bool) (history.Number, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isBroken = isBroken; c.unanswered.Len() == 0 {
+	c.isBroken = isBroken
+	if c.unanswered.Len() == 0 {
 		return history.NoNumber, false
 	}
 	return c.unanswered.PopFront(), true

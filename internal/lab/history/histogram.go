@@ -108,7 +108,8 @@ func (h *Histogram) Quantile(perMille int) Milliseconds {
 		return 0
 	}
 	for bucket, count := range h.Buckets {
-		if remaining -= int64(count); remaining <= 0 {
+		remaining -= int64(count)
+		if remaining <= 0 {
 			return getBucketLimit(bucket)
 		}
 	}

@@ -66,7 +66,8 @@ func (r *Recorder) add(record Record) {
 		record.Message = NoNumber // its row has not been sent yet
 	}
 	record.Time = max(record.Time, 0) / time.Microsecond * time.Microsecond
-	if r.err = r.ledger.apply(&record); r.output != nil {
+	r.err = r.ledger.apply(&record)
+	if r.output != nil {
 		r.block = appendRecord(r.block, &record)
 	}
 }

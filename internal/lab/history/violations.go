@@ -45,7 +45,8 @@ func (v *Violations) listCounts() []namedCount {
 
 // add increments count, which is a field of v, and keeps the first few descriptions.
 func (v *Violations) add(count *int, format string, arguments ...any) {
-	if *count++; *count <= maxExamplesPerKind && len(v.Examples) < maxExamples {
+	*count++
+	if *count <= maxExamplesPerKind && len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
 	}
 }

@@ -122,7 +122,8 @@ func (e *experiment) measureStep(ctx context.Context, planned plannedStep) (Step
 	err := planned.action(ctx)
 	last, elapsed := e.relay.MeasureUsage(), time.Since(start)
 	stopSampling()
-	if sampler.Wait(); err != nil {
+	sampler.Wait()
+	if err != nil {
 		return Step{}, err
 	}
 	status, err := e.relay.QueryStatus(ctx)

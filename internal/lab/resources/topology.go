@@ -57,7 +57,8 @@ func buildTopology(ctx context.Context, peerCount int) (*topology, error) {
 		return nil, err
 	}
 	t.chooseHosted(max(1, peerCount/peersPerHostedAccount))
-	if t.assignAccounts(); len(t.peerAccounts[peerCount-1]) == 0 {
+	t.assignAccounts()
+	if len(t.peerAccounts[peerCount-1]) == 0 {
 		return nil, fmt.Errorf("the %d hosted accounts have too few follow edges for %d peers", len(t.hosted), peerCount)
 	}
 	return t, nil

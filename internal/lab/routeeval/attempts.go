@@ -78,7 +78,8 @@ func (m *mesh) forwardAttempts(entries []route.Entry, attempts ...*attempt) {
 	}
 	for _, a := range attempts {
 		entry, progress, found := table.NextHop(a.target, a.progress, func(peer link.Peer) bool { return m.isUsable(peer, a) })
-		if a.hasFailed = !found || len(a.path) > maxHopCount; !a.hasFailed {
+		a.hasFailed = !found || len(a.path) > maxHopCount
+		if !a.hasFailed {
 			a.path, a.progress = append(a.path, convertToRelay(entry.Peer)), progress
 		}
 	}

@@ -102,7 +102,8 @@ func (g *generator) generateFaults() error {
 		}
 		fault := Fault{Offset: rule.At, Action: rule.Action}
 		if slices.Contains(relayActions, rule.Action) {
-			if fault.Relays = g.selectRelays(&rule, index); slices.ContainsFunc(fault.Relays, func(relay int) bool { return relay >= g.load.RelayCount }) {
+			fault.Relays = g.selectRelays(&rule, index)
+			if slices.ContainsFunc(fault.Relays, func(relay int) bool { return relay >= g.load.RelayCount }) {
 				return fmt.Errorf("the %s at %v names relay %d of only %d", rule.Action, rule.At, slices.Max(fault.Relays), g.load.RelayCount)
 			}
 		}

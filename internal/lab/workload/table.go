@@ -56,7 +56,8 @@ func readTable(path string, columns []string, visit func(fields []string) error)
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		for column, index := range indexes {
-			if fields[column] = ""; index < len(row) {
+			fields[column] = ""
+			if index < len(row) {
 				fields[column] = strings.TrimSpace(row[index])
 			}
 		}

@@ -75,7 +75,8 @@ func writeFollows(path string, follows *graphgen.Graph) error {
 		for follower := range uint32(follows.AccountCount()) {
 			row[0] = follows.Handle(follower)
 			for _, followee := range follows.Follows(follower) {
-				if row[1] = follows.Handle(followee); !yield(row) {
+				row[1] = follows.Handle(followee)
+				if !yield(row) {
 					return
 				}
 			}
@@ -98,7 +99,8 @@ func (w *Workload) writeTrace() error {
 		row := make([]string, len(traceColumns))
 		for _, send := range w.Trace {
 			row[0], row[3] = strconv.Itoa(int(send.OffsetMS)), strconv.Itoa(int(send.BodySize))
-			if row[1], row[2] = w.Handles[send.Sender], w.Handles[send.Recipient]; !yield(row) {
+			row[1], row[2] = w.Handles[send.Sender], w.Handles[send.Recipient]
+			if !yield(row) {
 				return
 			}
 		}

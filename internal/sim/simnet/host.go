@@ -183,7 +183,8 @@ func (h *Host) advanceProcess() {
 		if h.advancedAt != now {
 			h.advancedAt, h.advanceCount = now, 0
 		}
-		if h.advanceCount++; h.advanceCount > maxAdvancesPerInstant {
+		h.advanceCount++
+		if h.advanceCount > maxAdvancesPerInstant {
 			panic(fmt.Sprintf("simnet: Deadline of host %d is still due after %d calls of Advance", h.Index, maxAdvancesPerInstant))
 		}
 		h.process.Advance(now)
