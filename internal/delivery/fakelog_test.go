@@ -16,7 +16,7 @@ type fakeLog struct {
 	relay                          *testRelay
 	positions                      []store.Position
 	records                        [][]byte
-	start, end, synced, committed  store.Position
+	start, end, committed          store.Position
 	generation, dataLossGeneration uint64
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
@@ -61,7 +61,6 @@ func (l *fakeLog) scheduleFlush(delay time.Duration) {
 			return
 		}
 		end := l.end
-		l.synced = end
 		l.relay.engine.HandleLogProgress(w.now)
 		l.relay.schedule(w.replicaDelay, func() {
 			if !l.isReplicaStalled {
@@ -118,7 +117,7 @@ func (l *fakeLog) truncate(position store.Position) [][]byte {
 		l.end = l.positions[index]
 	}
 	l.positions, l.records = l.positions[:index], l.records[:index]
-	l.synced, l.committed, l.flushAt = l.end, l.end, 0
+	l.committed, l.flushAt = l.end, 0
 	return lost
 }
 

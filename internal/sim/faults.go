@@ -70,7 +70,7 @@ func (w *world) setDegraded(isDegraded bool, relays []int) {
 	w.isDegraded = isDegraded
 	for index, machine := range w.machines {
 		isSelected := len(relays) == 0 || slices.ContainsFunc(relays, func(relay int) bool { return relay/w.plan.RelaysPerMachine == index })
-		machine.Capacity = (simnet.Capacity{})
+		machine.Capacity = simnet.Capacity{}
 		if isDegraded && isSelected {
 			machine.Capacity = w.plan.DegradedCapacity
 		}

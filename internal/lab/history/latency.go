@@ -26,16 +26,6 @@ type TimelinePoint struct {
 	P99       Milliseconds `json:"p99_ms"`
 }
 
-// MergeLatency returns the latency of the eligible messages that were scheduled from second start
-// up to, but excluding, second end.
-func MergeLatency(summaries []*Summary, start, end int) *Histogram {
-	total := &Histogram{}
-	for _, summary := range summaries {
-		total.merge(sumLatency(summary.Seconds, start, end))
-	}
-	return total
-}
-
 func sumLatency(seconds []Second, start, end int) *Histogram {
 	total := &Histogram{}
 	for index := start; index < min(end, len(seconds)); index++ {
@@ -44,7 +34,7 @@ func sumLatency(seconds []Second, start, end int) *Histogram {
 	return total
 }
 
-// MeasureLatency describes the same messages as MergeLatency.
+// MeasureLatency describes the eligible messages that were scheduled from second start up to, but excluding, second end.
 func MeasureLatency(summaries []*Summary, start, end int) Latency {
 	return describeLatency(mergeSeconds(summaries), start, end)
 }
