@@ -44,3 +44,19 @@ It had waited for a probe.
 A simulator scenario (seed 4,294,967,393) missed the 30 s recovery limit by 0.2 s. The first guess was a late probe, and a shorter probe interval changed nothing. The log showed
 that the messages had waited 199 s: the relay computed its refusal once for each `Advance`, and the sends that had waited through a 16-minute suspend came before it.
 They were saved in an epoch that the peers had dropped, and blocked their conversations until the deadline. The epoch's age is now checked at each send. 600 such seeds pass.
+
+## Several wrong clocks
+
+With 5 of 30 clocks wrong, two moves to a relay 48 h ahead failed 36 pending messages at once. Among seven samples, two dissenters made the offset unknown, which happens to a third of such
+relays, and nothing ever asked again. With one offset unknown, the other was ignored too.
+
+| Change | Why |
+|---|---|
+| 21 samples, repeated every minute while there is no consensus | Seven were too few, and a lost answer was lost for good. |
+| The largest group wins if it is twice any other, and is a majority | Committed as 51901d4. The new test with real processes failed 3 of 6 runs: a new shard had five peers, three of them wrong in different ways. |
+| **The same without the majority** | Right clocks agree and wrong ones rarely do, so a clock that agrees with nobody is no evidence. 12 of 12 runs pass. |
+| An import waits up to a second for the answers | A shard that was added for the import had none yet. |
+| With one offset unknown, an import tries both readings, and takes the earlier deadline that has not passed | If one of them is right, the notice is in time. |
+| If both have passed, the message gets 25 s | If they are right, the account had no home at its deadline. If not, 270 s and 25 s are within 5 minutes. |
+
+Restarts keep the old rule for an unknown offset. There both readings come from one clock, which is usually steady, and the second reading would fail messages early.

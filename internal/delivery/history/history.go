@@ -40,7 +40,7 @@ type Entry struct {
 	Attempts uint32
 }
 
-// StatusDropped, as Entry.Attempts, marks a failed message of which only the idempotency key is kept.
+// StatusDropped is the Entry.Attempts of a failed message of which only the idempotency key is kept.
 const StatusDropped = math.MaxUint32
 
 // link puts an entry in the list of its account.
