@@ -15,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/smallfile"
 )
 
 type recordSet = map[identity.AccountID]Record
@@ -173,6 +174,22 @@ func TestJSONFileIsMigratedAndMerged(t *testing.T) {
 	requireNoError(t, errors.Join(store.Put(alice), store.Put(bob), os.WriteFile(directory.Resolve(config.AccountsJSONFile), text, 0o600)))
 	if _, actual = openStore(t, directory); !reflect.DeepEqual(actual, recordSet{id: alice, bob.ID: bob}) {
 		t.Errorf("Open returned %v, expected %v and %v", actual, alice, bob)
+	}
+}
+
+func TestLargeJSONFileIsMigrated(t *testing.T) {
+	const accountCount = 40_000
+	accounts := make([]string, accountCount)
+	for index := range accounts {
+		handle := fmt.Sprint("user", index)
+		accounts[index] = fmt.Sprintf(`{"id": %q, "handle": %q, "seeds": ["%064x"]}`, identity.DeriveAccountID(handle), handle, index+1)
+	}
+	text := fmt.Appendf(nil, `{"version": 1, "accounts": [%s]}`, strings.Join(accounts, ","))
+	if len(text) <= smallfile.MaxSize {
+		t.Fatalf("the file has %d bytes, expected more than smallfile.MaxSize", len(text))
+	}
+	if _, actual := openStore(t, createDirectory(t, config.AccountsJSONFile, text)); len(actual) != accountCount {
+		t.Errorf("Open returned %d accounts, expected %d", len(actual), accountCount)
 	}
 }
 

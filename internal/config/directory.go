@@ -123,7 +123,7 @@ const maxAccountsFileSize = 1 << 30
 
 func (d Directory) readText(name string) ([]byte, error) {
 	maxSize := int64(smallfile.MaxSize)
-	if name == AccountsFile {
+	if name == AccountsJSONFile {
 		maxSize = maxAccountsFileSize
 	}
 	data, err := smallfile.ReadAtMost(d.Resolve(name), maxSize)
