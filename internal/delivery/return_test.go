@@ -1,10 +1,15 @@
 package delivery_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/shortcut"
 )
 
 // newOutage returns a world in which a backlog for recipient has waited for 20 s, and another account of the same relay
@@ -49,4 +54,43 @@ func TestBacklogStopsGrowingOnceItQueues(t *testing.T) {
 	w.latency *= 2
 	w.runFor(4 * time.Second)
 	expectBetween(t, "messages in 10 round trips with about 8 in flight", len(recipient.readNewEvents()), 40, 100)
+}
+
+// fakeShortcuts has one link to the home of every account, or none.
+type fakeShortcuts struct{ peer link.Peer }
+
+func (s *fakeShortcuts) FindPeer(identity.AccountID) link.Peer                        { return s.peer }
+func (*fakeShortcuts) DescribeHome(bool) shortcut.Home                                { return shortcut.Home{} }
+func (*fakeShortcuts) RecordReceipt(clock.Instant, identity.AccountID, shortcut.Home) {}
+func (*fakeShortcuts) PrefetchHome(identity.AccountID)                                {}
+func (*fakeShortcuts) RecordMessage(clock.Instant, identity.AccountID, shortcut.Home, int) bool {
+	return false
+}
+
+func TestNewMessageProbesAtOnceWhenTheRecipientsHomeAnswersAgain(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.reportAbsence(func(forward.Request) bool { return true })
+	sender.send(recipient, "old")
+	w.runFor(6 * time.Second)
+	w.dropRequest, sender.home.homeLink.peer = nil, 1
+	sender.send(recipient, "new")
+	w.runFor(200 * time.Millisecond)
+	recipient.expectBodies("old", "new")
+}
+
+func TestNewMessagesAddNoCopiesToAQueueAtTheRecipientsHome(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.homeLink.peer = 1
+	w.dropRequest = func(request forward.Request) bool {
+		w.transmit(func() { sender.home.engine.HandleReply(w.now, request.Token, nil) })
+		return true
+	}
+	sender.send(recipient, "old")
+	w.runFor(6 * time.Second)
+	w.requestCount = 0
+	for number := range 8 {
+		sender.send(recipient, strconv.Itoa(number))
+		w.runFor(time.Second)
+	}
+	expectBetween(t, "requests in 8 s", w.requestCount, 0, 1)
 }

@@ -98,7 +98,7 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	s.expiries.scheduleExpiry(c)
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
-		if !c.destination.isOpen() && s.shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
+		if c.destination.flow.NeedsReturnHint(now) && s.shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again
 			s.applyReturnHint(now, c.destination.id)
 		}
 	}

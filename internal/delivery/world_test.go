@@ -67,6 +67,7 @@ type testRelay struct {
 	refusal      *message.Refusal
 	congestion   ratelimit.Congestion
 	wakeUps      []message.WakeUp
+	homeLink     fakeShortcuts
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -256,7 +257,8 @@ func (r *testRelay) startWithoutRecovery() {
 	r.startedAt, r.startSkew = w.now, r.clockSkew
 	r.counters = &counter.Set{}
 	r.engine = delivery.New(delivery.Dependencies{
-		Sender: r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
+		Shortcuts: &r.homeLink,
+		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },

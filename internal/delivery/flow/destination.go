@@ -75,6 +75,11 @@ func (d *Destination) State() State { return d.state }
 // IsBelievedAbsent reports whether d is in StateAbsent, and is not probed as if that were a lie.
 func (d *Destination) IsBelievedAbsent() bool { return d.state == StateAbsent && !d.outage.isAudited }
 
+// NeedsReturnHint reports whether d is in an outage that a working route would end. Behind a recent queue, an early probe would only be a copy.
+func (d *Destination) NeedsReturnHint(now clock.Instant) bool {
+	return d.state != StateOpen && (d.queueReport != ReportQueued || now.Sub(d.queueReportAt) >= rareProbeInterval)
+}
+
 // ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
 func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 	return func(yield func(*Flow) bool) {
