@@ -36,6 +36,9 @@ each record, and has no learned routes. But its shared parts alone took 5.8 CPU-
 - **An account's shard is stored, not hashed.** A hash cannot grow without moving accounts, and every move costs five commits and a new claim.
 - **Rebalancing is the operator's command.** It reuses export and import, which already survive crashes and old backups. It is not automatic, because it cannot be undone and makes clients resubscribe.
 - **A change of shard is a barrier for send streams.** Otherwise a line that waits for the old shard is refused after its successor was accepted by the new one, and the resend reorders the pair.
+- **A shard for every 8,192 accounts.** It was 32,768, which is a third of a fast core at the peak. That left out recovery: in a run of the 1,000 largest relays on real
+  machines (`8988c4a`), a relay of 12,000 accounts was saturated for a minute after the mass failure, by repairs, transit and a held log, beside 1.5 idle cores. All but the last divide among shards.
+  Adding shards by load was not built, because accounts stay on their shard until the operator rebalances.
 
 ## Result
 
