@@ -149,7 +149,11 @@ func (t *Transport) admitLink(now clock.Instant, relay identity.RelayID, isUnsol
 // used is the path of the handshake.
 func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip time.Duration) {
 	t.countIfDialled(s, used)
+	s.congestion.Restart()
 	if previous := t.findLink(s.relay); previous != nil {
+		if previous.endpoint == s.endpoint {
+			s.congestion.InheritWindow(&previous.congestion)
+		}
 		t.closeLink(previous, t.counters.closedReplaced)
 	}
 	// Handlers must see the end of an earlier link to this relay before the start of the new one.
@@ -176,7 +180,6 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	isAdvertisedStale := t.own.advertisedAt >= s.openedAt
 	s.state, s.openedAt, s.lastHeard, s.lastUsed = stateOpen, now, now, now
 	s.roundTrip = newRoundTripEstimator(roundTrip)
-	s.congestion.Restart()
 	s.isSibling = t.instance.isSibling(s.relay)
 	s.updateAdvertised()
 	if used.isDirect() {

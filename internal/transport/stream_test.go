@@ -242,3 +242,30 @@ func TestAwaitedReplyCarriesTheAcknowledgement(t *testing.T) {
 	b.expectCount(t, "frames_received", 2)
 	a.expectEvents(t, "up")
 }
+
+// The peer closes the link during the pause. Its notice is lost, as at a busy relay's full socket.
+func TestBusyLinkKeepsItsWindowThroughAPause(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, 200*time.Millisecond)
+	b.Transport.Hold(b.Now(), b.FindPeer(a.Relay), link.ProtocolReplica, time.Second)
+	receivedBytes, frame := 0, makeFrame(0, 4000)
+	b.onFrame = func(_ link.Peer, frame []byte) { receivedBytes += len(frame) }
+	sendFor := func(duration time.Duration) {
+		for range duration / (10 * time.Millisecond) {
+			a.fillSendBuffer(b, frame)
+			network.RunFor(10 * time.Millisecond)
+		}
+	}
+	sendFor(5 * time.Second)
+	a.Pause()
+	network.RunFor(time.Second)
+	network.Cut(b.Host, a.Host)
+	network.RunFor(29 * time.Second)
+	network.Heal()
+	receivedBytes = 0
+	a.Resume()
+	sendFor(1500 * time.Millisecond)
+	a.expectCount(t, "closed.replaced", 1)
+	if t.Logf("%d bytes", receivedBytes); receivedBytes < 4e6 {
+		t.Errorf("%d bytes arrived within 1.5 s of the resume, expected at least 4 MB", receivedBytes)
+	}
+}

@@ -72,6 +72,10 @@ func (c *Controller) Restart() {
 	*c = Controller{window: initialWindow, slowStartLimit: maxWindow, recoveryNumber: c.recoveryNumber}
 }
 
+// InheritWindow follows Restart on a link that replaces previous on the same path (RFC 9040). After a pause
+// every link is replaced, and slow start would keep a busy relay's log from its replica for seconds.
+func (c *Controller) InheritWindow(previous *Controller) { c.window = max(c.window, previous.window) }
+
 // RestartIfIdle is called while nothing is in flight. The idle time runs from the last acknowledgement
 // and not the last send, because between saturated relays a round trip alone can be that long.
 func (c *Controller) RestartIfIdle(now clock.Instant) {
