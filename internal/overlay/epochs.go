@@ -132,6 +132,7 @@ func (s *viewSet) handleAnnounced(v *view) {
 			s.announcer.updatePeer(peer)
 		}
 		peer.otherEpochs = slices.DeleteFunc(peer.otherEpochs, func(held heldEpoch) bool { return held.tag == v.epoch.Tag })
+		peer.hasLateAgreement = peer.hasLateAgreement && len(peer.otherEpochs) > 0
 	}
 	s.handleNewMembers()
 }
@@ -146,6 +147,7 @@ func (s *viewSet) activateView(v *view) {
 	s.active = v
 	s.rankViews()
 	v.slots.endDeferrals()
+	v.repairer.scheduleRecheck(s.now)
 	s.auditIfRebuilt(v)
 	s.holder.reviewAllHolds()
 	// A late relay learns from these hellos that it is late, and then tells all of its peers.

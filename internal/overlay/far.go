@@ -22,7 +22,7 @@ const (
 	toleratedMissCount = 4
 	maxSkipExponent    = 10
 	// passIntervalPerMember keeps the passes of a large relay to about 1% of a core.
-	passIntervalPerMember = 500 * time.Microsecond
+	passIntervalPerMember = time.Millisecond
 	// overloadedFarInterval separates the tasks while links are overloaded, which may be for good.
 	overloadedFarInterval = time.Second
 

@@ -195,6 +195,19 @@ func (m *mesh) addEpoch(added *epoch.Epoch) {
 	}
 }
 
+// addEpochGradually has each running relay add an epoch at a random time within duration.
+func (m *mesh) addEpochGradually(added *epoch.Epoch, duration time.Duration) {
+	m.epochs = append(m.epochs, added)
+	for _, relay := range m.listRunning() {
+		running := relay.overlay
+		m.After(time.Duration(m.Random.Int64N(int64(duration))), func() {
+			if relay.overlay == running && relay.IsRunning() {
+				relay.addEpoch(added)
+			}
+		})
+	}
+}
+
 func (m *mesh) activateEpoch(active *epoch.Epoch) {
 	m.active = active
 	for _, relay := range m.listRunning() {

@@ -251,3 +251,43 @@ func TestBulkRelaysFillTheirBandsByExchangesWhenMostAccountsAreAbsent(t *testing
 		t.Errorf("a share of %.4f arrived greedily, expected at least 0.995", greedyShare)
 	}
 }
+
+func TestEpochThatArrivesGraduallyIsCarriedOver(t *testing.T) {
+	t.Parallel()
+	m, large := newZipfMesh(t)
+	next, before := makeRevisedEpoch(t, m.active, 0), m.sumCounters()["overlay_link_requests"]
+	m.leadTime = 2 * time.Minute
+	m.addEpochGradually(next, 20*time.Second)
+	for range 20 {
+		for _, relay := range m.relays { // as any frame would
+			for peer := range relay.overlay.peers.listAll() {
+				relay.overlay.announcer.updatePeer(peer)
+			}
+		}
+		m.RunFor(time.Second)
+	}
+	m.RunFor(m.leadTime - 20*time.Second)
+	m.waitForRing(next, 0)
+	if count, limit := m.sumCounters()["overlay_link_requests"]-before, uint64(len(large.accounts)/10); count > limit {
+		t.Errorf("the relays made %d link requests, expected at most %d", count, limit)
+	}
+}
+
+func TestAccountAddedWhileAnEpochSpreadsIsLinkedInIt(t *testing.T) {
+	t.Parallel()
+	m := newConvergedMesh(t, meshOptions{relayCount: 8, accountCount: 160})
+	late := m.relays[7]
+	account := late.accounts[0]
+	late.removeAccount(account.ID)
+	m.RunFor(time.Minute)
+	next := makeRevisedEpoch(t, m.active, 0)
+	m.leadTime, m.epochs = 4*time.Second, append(m.epochs, next)
+	for _, relay := range m.relays[:7] {
+		relay.addEpoch(next)
+	}
+	m.RunFor(time.Second)
+	late.addAccount(account)
+	m.RunFor(time.Second)
+	late.addEpoch(next)
+	m.waitForRing(next, m.leadTime)
+}

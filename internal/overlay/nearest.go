@@ -53,9 +53,10 @@ func (n *nearestLinker) assignNeighbour(id slotID, neighbour route.Entry, peer *
 		return noAccount
 	}
 	current := &n.slots.slots[id]
-	former, wasBridged := current.account, current.flags&slotBridged != 0
-	current.flags &^= slotBridged
+	former, wasBridged := current.account, current.isBridged
+	current.isBridged, current.hasRedirected = false, false
 	current.account, current.host = neighbour.Account, neighbour.Host
+	current.isAdjacent = n.slots.measureSlotGap(id) == 1
 	current.searchedLevels &^= backupLevelBit
 	n.verifyEntry(neighbour, checkNearest)
 	n.counters.neighbourChanges.Increment()
@@ -134,6 +135,7 @@ func (n *nearestLinker) handleRequest(peer *peerState, request linkFields) {
 		return
 	}
 	// The requester may already know that the nearer entry is dead.
+	n.slots.slots[id].hasRedirected = true
 	if nearer, _, exists := n.slots.findCandidate(id); exists && nearer.Host != route.Self {
 		n.detector.pingPeer(n.table.getHost(nearer).peer)
 	}

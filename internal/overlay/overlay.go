@@ -70,8 +70,8 @@ const (
 	backgroundPause = 4 * time.Millisecond
 
 	// Work on nearest entries gets another workPerAdvance for each accountsPerBudget hosted accounts, up to
-	// maxBudgetFactor in all. A busy driver calls Advance late, so it also gets 1/ringLatenessDivisor of that
-	// lateness, and other work at least 1/backgroundLatenessDivisor.
+	// maxBudgetFactor in all. A busy driver calls Advance late, so urgent work also gets 1/ringLatenessDivisor
+	// of that lateness, and the far entries of an exchange 1/backgroundLatenessDivisor.
 	accountsPerBudget         = 16384
 	maxBudgetFactor           = 8
 	ringLatenessDivisor       = 2
@@ -96,15 +96,20 @@ type Overlay struct {
 // Deadline returns when Advance is next needed.
 func (o *Overlay) Deadline() clock.Instant { return max(o.deadline, o.pausedUntil) }
 
-// computeBudgets returns the work units of an Advance at now. No message can be served before the active
-// ring is built, so maxBudgetFactor does not apply until then.
+// computeBudgets returns the work units of an Advance at now. Only work for which messages wait takes a
+// share of a busy node's time, without bound until the active ring is built.
 func (o *Overlay) computeBudgets(now clock.Instant) (ringBudget, backgroundBudget int) {
 	lateness := int(min(now.Sub(min(o.Deadline(), now)), maxLateness) / workUnit)
-	ringBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance + lateness/ringLatenessDivisor
-	if o.views.active == nil || o.views.active.isBuilt {
-		ringBudget = min(ringBudget, maxBudgetFactor*workPerAdvance)
+	ringBudget, backgroundBudget = min(1+o.accounts.countAccounts()/accountsPerBudget, maxBudgetFactor)*workPerAdvance, workPerAdvance
+	switch active := o.views.active; {
+	case active == nil || !active.isBuilt:
+		ringBudget += lateness / ringLatenessDivisor
+	case o.views.hasUrgentWork():
+		ringBudget = min(ringBudget+lateness/ringLatenessDivisor, maxBudgetFactor*workPerAdvance)
+	case active.exchanger.matcher.farLists.Len() > 0: // routes are long until these are entries
+		backgroundBudget = max(backgroundBudget, lateness/backgroundLatenessDivisor)
 	}
-	return ringBudget, max(workPerAdvance, lateness/backgroundLatenessDivisor)
+	return ringBudget, backgroundBudget
 }
 
 // Advance runs due timers and a bounded amount of queued work, most urgent first.

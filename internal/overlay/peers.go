@@ -9,7 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/dense"
-	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 )
@@ -38,6 +37,8 @@ type peerState struct {
 	// From the peer's hello.
 	isJoined    bool
 	otherEpochs []heldEpoch // that this relay had not announced then
+	// hasLateAgreement is true if a slot was settled with the peer after it had named one of otherEpochs.
+	hasLateAgreement bool
 
 	// The fields of each remaining group belong to the part that it names.
 
@@ -73,11 +74,6 @@ type peerState struct {
 }
 
 func (p *peerState) isGreeted() bool { return p.host != nil }
-
-// hasNamedEpoch reports whether the peer has announced an epoch that this relay has not.
-func (p *peerState) hasNamedEpoch(tag epoch.Tag) bool {
-	return slices.ContainsFunc(p.otherEpochs, func(held heldEpoch) bool { return held.tag == tag })
-}
 
 // isPinned reports whether the peer is held, and keeps one entry, whatever accounts it hosts.
 func (p *peerState) isPinned() bool { return p.isAnchor || p.isSibling }

@@ -112,7 +112,7 @@ func (r *relinker) carrySlot(base *slotTable, id slotID) bool {
 		r.nearest.settleSilently(id, candidate)
 		return true
 	}
-	if !r.isPunctual || r.table.getHost(candidate).peer.hasNamedEpoch(r.epoch.Tag) {
+	if !r.isPunctual || r.table.getHost(candidate).peer.hasLateAgreement {
 		return false // the peer may have copied its entries before it had one for this relay
 	}
 	formerOwn, ownExisted := base.translateAccount(r.epochRing, own)

@@ -100,6 +100,10 @@ func (r *repairer) recheckSlot(id slotID) {
 		return
 	}
 	former := r.hosts.byID[current.host]
+	isFinal := current.isAdjacent && (current.host == route.Self || former != nil && former.isLive() && r.table.isBound(former.peer))
+	if current.account != noAccount && current.flags == 0 && (isFinal || r.slots.awaitsLateNeighbour(id)) {
+		return
+	}
 	isDeparted := current.account != noAccount && former != nil && former.peer == nil
 	if current.account != noAccount && former != nil && !former.isLive() && former.graceDeadline > r.now {
 		r.scheduleRecheck(former.graceDeadline)
@@ -111,9 +115,9 @@ func (r *repairer) recheckSlot(id slotID) {
 	case exists && gap == 1 && r.isReturningInBulk(candidate):
 		r.nearest.settleSilently(id, candidate)
 	case current.flags&slotDeferred != 0 && r.members.isBulk(): // keeps its back-off
-	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && r.canBridge(id, candidate, gap):
+	case exists && current.account != noAccount && current.flags&slotDeferred == 0 && !current.hasRedirected && r.canBridge(id, candidate, gap):
 		r.nearest.settleSilently(id, candidate)
-		r.slots.slots[id].flags |= slotBridged
+		r.slots.slots[id].isBridged = true
 	case isDeparted && r.peers.findRelay(former.address.relay) != nil: // it has returned without its entries
 		r.slots.addHint(id, contact{current.account, former.address})
 		r.slots.scheduleRepair(id, r.slots.getSearchFlag())

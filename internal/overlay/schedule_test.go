@@ -113,7 +113,7 @@ func (s *schedule) changeEpoch(movedShare float64) {
 	const leadTime = 200 * time.Second
 	next := makeRevisedEpoch(s.tb, s.active, movedShare)
 	s.leadTime = leadTime
-	s.addEpoch(next)
+	s.addEpochGradually(next, leadTime/10)
 	s.runTraffic(leadTime)
 	s.activateEpoch(next)
 	s.runTraffic(10 * time.Second)

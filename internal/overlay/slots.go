@@ -28,10 +28,13 @@ const (
 // slot is one side of a member. It is settled while the nearest live entry on that side is the
 // neighbour with which the member last agreed.
 type slot struct {
-	account      graph.Index // of that neighbour, or noAccount
-	host         route.Host
-	flags        slotFlags
-	failureCount uint8 // of its tasks since it was last settled
+	account       graph.Index // of that neighbour, or noAccount
+	host          route.Host
+	flags         slotFlags
+	isAdjacent    bool  // account is at the next rank, so no other can come between
+	isBridged     bool  // account stands in for one on a failed bulk relay, without a request
+	hasRedirected bool  // a requester, which then awaits a request if account fails
+	failureCount  uint8 // of its tasks since it was last settled
 	// searchedLevels has a bit for each far level that is empty although it has been looked up.
 	searchedLevels uint16
 }
@@ -46,7 +49,6 @@ const (
 	slotDeferred                          // in slotTable.deferred
 	slotPassive                           // ignores contacts, since a better one is expected
 	slotNeedsLookup                       // the task starts with a lookup of the member
-	slotBridged                           // the neighbour stands in for one on a failed bulk relay, without a request
 	slotNeedsScan                         // the task starts with a scan of the adjacent ranks
 )
 
@@ -109,8 +111,17 @@ func (t *slotTable) hasAgreed(id slotID, neighbour route.Entry) bool {
 
 // isSettled is also true on a relay that knows no other account.
 func (t *slotTable) isSettled(id slotID) bool {
-	candidate, _, exists := t.findCandidate(id)
-	return !exists || t.hasAgreed(id, candidate)
+	candidate, gap, exists := t.findCandidate(id)
+	return !exists || t.hasAgreed(id, candidate) || t.awaitsLateNeighbour(id) && t.measureSlotGap(id) < gap
+}
+
+// awaitsLateNeighbour reports whether the agreed neighbour responds, and has yet to get an upcoming epoch.
+func (t *slotTable) awaitsLateNeighbour(id slotID) bool {
+	if t.role != roleUpcoming || t.slots[id].account == noAccount {
+		return false
+	}
+	agreed := t.hosts.byID[t.slots[id].host]
+	return agreed != nil && agreed.isLive() && !t.table.isBound(agreed.peer)
 }
 
 // measureSlotGap returns the gap to the agreed neighbour, or 0 if there is none.
@@ -148,7 +159,7 @@ func (t *slotTable) listFacingSlots(account graph.Index) iter.Seq[slotID] {
 // hosted by no live relay.
 func (t *slotTable) isKnownAbsent(account graph.Index) bool {
 	for id := range t.listFacingSlots(account) {
-		if t.slots[id].flags&^slotBridged == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
+		if t.slots[id].flags == 0 && t.measureGap(t.getOwner(id), account, id.getSide()) < t.measureSlotGap(id) {
 			return true
 		}
 	}
@@ -201,6 +212,9 @@ func (t *slotTable) considerContacts(contacts []contact) (isNearer bool) {
 func (t *slotTable) addHint(id slotID, candidate contact) bool {
 	own, direction := t.getOwner(id), id.getSide()
 	gap := t.measureGap(own, candidate.account, direction)
+	if t.awaitsLateNeighbour(id) && gap >= t.measureSlotGap(id) {
+		return false
+	}
 	if hint, exists := t.hints[id]; exists && gap >= t.measureGap(own, hint.account, direction) {
 		return false
 	}

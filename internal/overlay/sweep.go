@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// sweepIntervalPerEntry keeps routine sweeps to about 0.3% of a core, however large the table is.
-	sweepIntervalPerEntry = 100 * time.Microsecond
+	// sweepIntervalPerEntry keeps routine sweeps below 1% of a core: an entry of a large table takes 3 to 7 µs.
+	sweepIntervalPerEntry = time.Millisecond
 	reducedSweepFactor    = 8
 	entriesPerSweepStep   = 256
 	// maxCompactedEntries is the size of the largest table that one Advance can compact.

@@ -9,8 +9,8 @@ import (
 
 const (
 	// Each hosted account adds one check per checkIntervalPerAccount. It has at most 14 ring entries, so a
-	// pass takes at most an hour, and 0.6% of a core for 25,000 accounts.
-	checkIntervalPerAccount = 256 * time.Second
+	// pass takes at most 4 hours, and 0.2% of a core for 25,000 accounts.
+	checkIntervalPerAccount = 1024 * time.Second
 	minVerifierAccountCount = 16 // a smaller relay has more ring entries for each account
 	verifierPassDelay       = 5 * time.Minute
 )

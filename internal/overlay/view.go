@@ -97,6 +97,9 @@ func (v *view) findBaseSlots() *slotTable {
 func (v *view) handleNewNeighbour(neighbour route.Entry, peer *peerState) {
 	v.far.schedulePass(farRefreshDelay)
 	v.sweeper.scheduleSweep(trimDelay)
+	if owner := v.table.getHost(neighbour); owner != nil && v.isAnnounced && len(owner.peer.otherEpochs) > 0 {
+		owner.peer.hasLateAgreement = true
+	}
 	if peer == nil {
 		return
 	}
