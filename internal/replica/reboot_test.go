@@ -166,7 +166,7 @@ func TestRolledBackImageIsDetectedWithoutThePrimary(t *testing.T) {
 		includesKeys       bool
 	}{
 		"by the commit mark":   {0, 2, false},
-		"by the other replica": {lazySyncInterval, 1, true},
+		"by the other replica": {2 * lazyFlushInterval, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner, _ := startClusterWithWitnesses(t, 14)

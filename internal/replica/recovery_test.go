@@ -156,7 +156,7 @@ func TestOverrideReportsDataLossAndHandsOverALateTail(t *testing.T) {
 		t.Fatal("a ready relay accepted the override")
 	}
 	owner.commitRecords(20)
-	c.RunFor(lazySyncInterval)
+	c.RunFor(2 * time.Second)
 	c.Cut(owner.Host, owner.listMembers()[1].Host)
 	owner.commitRecords(3)
 	primary.stop()
@@ -383,7 +383,7 @@ func TestRestoreUsesTheOtherReplicaIfOneIsDamaged(t *testing.T) {
 	c := startCluster(t, 3)
 	owner, primary := c.nodes[0], c.nodes[0].listMembers()[0]
 	owner.commitRecords(500)
-	c.RunFor(lazySyncInterval)
+	c.RunFor(2 * time.Second)
 	primary.data.FlipBit(heldLogPrefix+owner.ID.String()+".00000000.segment", 80_000)
 	owner.data.Erase()
 	owner.start()

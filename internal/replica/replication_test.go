@@ -266,7 +266,7 @@ func TestAbandonedLogExpiresOnlyWhenItsRoomIsNeeded(t *testing.T) {
 	}
 }
 
-func TestSecondReplicaCostsOneExchangeAnInterval(t *testing.T) {
+func TestSecondReplicaCostsOneExchangeASecond(t *testing.T) {
 	const intervalCount = 20
 	c := startCluster(t, 3)
 	c.RunFor(time.Minute)
@@ -279,8 +279,10 @@ func TestSecondReplicaCostsOneExchangeAnInterval(t *testing.T) {
 		return true
 	}
 	owner.maxRecordSize, owner.writeInterval = 20, 500*time.Millisecond
-	if c.RunFor(intervalCount * lazySyncInterval); datagramCount > 2*intervalCount+5 {
-		t.Errorf("%d intervals took %d datagrams, expected 2 each", intervalCount, datagramCount)
+	c.RunFor(intervalCount * lazySyncInterval)
+	const maxDatagramCount = intervalCount * int(2*lazySyncInterval/lazyFlushInterval+1) // a sync adds an answer
+	if datagramCount > maxDatagramCount {
+		t.Errorf("%d intervals took %d datagrams, expected at most %d", intervalCount, datagramCount, maxDatagramCount)
 	}
 }
 

@@ -16,7 +16,8 @@ type stream struct {
 	acknowledged, requested, sent store.Position
 	catchUpEnd                    store.Position // a recent required end; it stays once the member has reached it
 	suffixStart                   store.Position // zero if the copy is whole
-	lazyEnd                       store.Position // what is due to be synced by a member that commits do not wait for
+	lazyEnd                       store.Position // what is due to be sent to a member that commits do not wait for
+	lazyUrgency                   urgency        // of the records before lazyEnd
 	lazyAt                        clock.Instant  // when lazyEnd next moves; zero if all is acknowledged
 	pacedUntil                    clock.Instant  // see sendPaced
 

@@ -30,6 +30,8 @@ func (o *owner) chooseMode(r *remote, isNeeded bool) streamMode {
 		return modeUrgent
 	case r.isCaughtUp():
 		return modeLazy
+	case o.findLaggingBytes() > 0: // the member that r replaces falls further behind meanwhile
+		return modeUrgent
 	case o.hasWholePrimary() && o.getMemberCost(o.findRemoteByID(o.membership.primary)).penalty&^o.getAcceptedPenalties() == 0:
 		return modePaced
 	}
@@ -55,22 +57,26 @@ func (o *owner) sendPaced(now clock.Instant, r *remote) {
 	}
 }
 
-// sendLazily has r sync the log on each multiple of lazySyncInterval, and sends only full batches in between.
-// On a quiet log that takes one burst of datagrams, and one answer.
+// sendLazily sends r the log on each multiple of lazyFlushInterval, and only full batches in between.
+// It asks for a sync, which r answers, only on each multiple of lazySyncInterval.
 func (o *owner) sendLazily(now clock.Instant, r *remote) {
 	s := &r.stream
 	if s.lazyAt != 0 && now >= s.lazyAt {
+		s.lazyUrgency = urgencyLazy
+		if now >= s.lazyAt.RoundUp(lazySyncInterval) {
+			s.lazyUrgency = urgencyCommit
+		}
 		s.lazyEnd, s.lazyAt = o.flushed, 0
-		if s.sent == o.flushed {
+		if s.lazyUrgency == urgencyCommit && s.sent == o.flushed {
 			o.sendAppend(now, r, urgencyProbe, s.sent) // the acknowledgement may have been lost
 		}
 	}
 	if s.lazyAt == 0 {
-		s.lazyAt = (now + 1).RoundUp(lazySyncInterval)
+		s.lazyAt = (now + 1).RoundUp(lazyFlushInterval)
 	}
 	o.streamAt = min(o.streamAt, s.lazyAt)
 	for isSent := true; isSent && s.sent < s.lazyEnd; {
-		isSent = o.sendAppend(now, r, urgencyCommit, s.lazyEnd)
+		isSent = o.sendAppend(now, r, s.lazyUrgency, s.lazyEnd)
 	}
 	for isSent := true; isSent && o.flushed-s.sent >= lazyBatchSize; {
 		isSent = o.sendAppend(now, r, urgencyLazy, o.flushed)

@@ -8,8 +8,8 @@ const (
 	maxMembers   = 5  // while replicas are being replaced
 	maxRemotes   = 16 // members, and former members that still hold a copy
 
-	// A record that is not urgent is committed within lazyFlushInterval. The members other than the primary sync
-	// it within lazySyncInterval. That is below keepaliveInterval, so their links need no keepalive meanwhile.
+	// A record that is not urgent is committed within lazyFlushInterval. The members other than the primary get a
+	// record within that time too, which bounds what is lost with two disks, and sync it within lazySyncInterval.
 	lazyFlushInterval = time.Second
 	lazySyncInterval  = 5 * time.Second
 	// Records are committed and sent earlier once lazyBatchSize bytes have accumulated, and synced at lazySyncSize.
