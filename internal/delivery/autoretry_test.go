@@ -154,3 +154,24 @@ func TestOldRecordsAreLoadedBeforeTheyAreRead(t *testing.T) {
 	sender.exportPieces()
 	expectEqual(t, "reads that waited for the disk", log.coldReadCount, 0)
 }
+
+func TestAutoRetriesAreSpacedButDelayNoNewMessage(t *testing.T) {
+	const count, perSecond = 30_000, 12_500
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.StrangerMessages = count })
+	recipient.home.crash()
+	for number := range count {
+		w.check(sender.sendWithAutoRetry(recipient, fmt.Sprint(number)).err)
+		if number%100 == 0 {
+			w.runFor(100 * time.Millisecond)
+		}
+	}
+	w.runFor(5 * time.Minute)
+	for recipient.home.start(); sender.home.getCount("overdue_messages_delivered") < count/10; {
+		w.runFor(10 * time.Millisecond)
+	}
+	before, saved := sender.home.getCount("overdue_messages_delivered"), sender.send(w.users[2], "new")
+	w.runFor(100 * time.Millisecond)
+	expectEqual(t, "state of the new message", sender.getStatus(saved.ID).State, message.StateDelivered)
+	w.runFor(900 * time.Millisecond)
+	expectBetween(t, "retries delivered in a second", sender.home.getCount("overdue_messages_delivered")-before, perSecond*9/10, perSecond*11/10)
+}

@@ -89,6 +89,9 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	default:
 		c.markSent(index)
 		next.ticket = d.scheduler.recordRequest(now, c, grant, next.getCharge(), result)
+		if next.isOverdue {
+			d.scheduler.flow.RecordOverdueSend(now)
+		}
 		if index == 0 && next.attempts > 1 {
 			d.queryFormerKey(now, c, next)
 		}

@@ -20,6 +20,10 @@ const (
 	// A window cannot shrink below one request, which on a short path is still a high rate. So during
 	// congestion such a window also waits for congestedInterval, a typical round trip, between requests.
 	congestedInterval = 200 * time.Millisecond
+	// Automatic retries have waited for minutes or days, and would otherwise take a relay's whole core from its
+	// other messages. A million take 80 s at overdueSpacing. overdueBurst covers one batch of the driver. See
+	// journal/automatic-retries.md.
+	overdueSpacing, overdueBurst = 80 * time.Microsecond, 10 * time.Millisecond
 )
 
 // Config holds the settings and dependencies of a Controller.
@@ -219,6 +223,11 @@ func (c *Controller) RecordSend(now clock.Instant, grant Grant, byteCount int64)
 	}
 	c.updateDestination(now, d)
 	return Ticket{int32(byteCount), f.ticketSerial, grant.isUrgent}
+}
+
+// RecordOverdueSend follows the RecordSend of an automatic retry, and spaces the scheduled requests after it.
+func (c *Controller) RecordOverdueSend(now clock.Instant) {
+	c.pausedUntil = max(c.pausedUntil, now.Add(-overdueBurst)).Add(overdueSpacing)
 }
 
 func (c *Controller) addBytes(f *Flow, urgentBytes, scheduledBytes int64) {
