@@ -36,7 +36,7 @@ func (f *Forwarder) forward(now clock.Instant, held *epoch.Epoch, packet request
 		f.reportQueued(now, &packet)
 	}
 	if entry.Flags&route.Verified == 0 && packet.service != ServiceLookup { // a lookup's result is verified instead
-		f.topology.VerifyEntry(now, held, entry, packet.flags&flagVaried != 0)
+		f.topology.VerifyEntry(now, held, entry, packet.suspectsEntry(entry))
 	}
 	return 0
 }

@@ -22,6 +22,13 @@ func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
 	return fixed.Hash(variation/2^uint64(peer.Relay.Tag()))%2 == variation%2
 }
 
+// suspectsEntry reports whether the packet is a retry that has the claim of its next hop checked. Most retries
+// are for offline recipients, so only one in retrySampleInterval suspects an entry for another account.
+func (p *requestPacket) suspectsEntry(entry route.Entry) bool {
+	const retrySampleInterval = 16
+	return p.flags&flagVaried != 0 && (entry.Account == p.target || fixed.Hash(p.attempt)%retrySampleInterval == 0)
+}
+
 func (f *Forwarder) isAvoided(peer link.Peer, packet *requestPacket) bool {
 	return packet.flags&flagVaried != 0 && peer != link.NoPeer && packet.isInAvoidedHalf(f.links.Info(peer))
 }

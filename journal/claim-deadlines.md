@@ -1,0 +1,32 @@
+# Claim requests that outlast a link
+
+## Problem
+
+[false-entries](false-entries.md) left a peer that ignores claim requests with its false entries for 30 s, or for good if it reconnected, and never banned it.
+Ring entries that no message used were never checked. The limit of advertised entries could be exceeded twofold until the next sweep.
+
+## What was built
+
+| Change | Why this form |
+|---|---|
+| The oldest unanswered request and the count of denials are stored by relay ID, and the request is repeated on the next link. | Each new link then counts as one more ignored request, so reconnecting hastens the ban. |
+| A request counts only once the transport has acknowledged it. | "Heard since the request" had counted up to 274 correct peers on a starved machine, in the run of 40,000 relays. |
+| The fourth request removes the peer's unverified entries, and the late claim brings them back by a new exchange and subscription. | The former 30 s of grace existed because distrust was permanent. A correct large relay regained 88% of its entries within 30 s in the test. |
+| The seventeenth bans it for a minute. It returns distrusted. | An hour would cut a correct relay on a saturated uplink off from its ring neighbours. Distrust already denies it every unproven entry. |
+| A background pass checks every ring entry. | It bounds the life of a false entry that drops nothing, or that no message uses. |
+| A full table evicts one nearby entry for each new advertised one. | The limit holds at all times, and the sweeps that enforced it are gone. |
+
+## Cost
+
+The sample of first uses fell from 1 to 0.1 a second. It cost 0.6 checks a message at full size, and finds nothing that a retry does not: a false entry that loses no message does no harm.
+In a simulation of 4,000 Zipf relays under churn, checks fell from 0.31 to 0.25 a second and relay, with the background pass at one check per account in 256 s.
+On the 1,000 largest real relays that rate was 3,600 checks a second, so it is now one in 1,024 s.
+On 4,000 real relays, retries for offline recipients then caused 0.5 to 1.7 checks a message, one at each transit. Only one in 16 now checks an entry for another account than its target.
+
+## Not built
+
+Verifying every ring entry before its first use, as version 0.1 did, costs a shard of 25,000 accounts 220,000 checks, or 13 s, at each start.
+That invariant is therefore still weaker than in 0.1: it holds after at most 4 hours, and not at every instant.
+A new relay key still buys about 5 s of false entries from the first retry that checks one, which [varied paths](false-entries.md) cover.
+
+One honest source of denials was found on the way: a restarted relay answered "not hosted" for an account that it had not yet published in a second epoch. It now answers "unknown epoch".
