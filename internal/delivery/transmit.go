@@ -176,8 +176,9 @@ func (t *transmitter) sendRequest(now clock.Instant, c *conversation, held *epoc
 	home, chosen := t.choosePath(now, c, subject, isRetry)
 	return t.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: held, Target: c.channel.binding.Recipient, Token: c.flow.Token(),
-		Home:    home,
-		Scatter: chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
+		Home:       home,
+		Unreliable: c.destination.flow.IsDeflectionDue(now), // nearly all such probes only confirm an absence
+		Scatter:    chosen != shortestPath && chosen%2 == 0, VaryPath: chosen != shortestPath, Variation: uint16(chosen),
 		Payload: t.sealer.SealRequest(c.channel.key, c.channel.binding, t.buffers.plaintext),
 	})
 }

@@ -14,7 +14,8 @@ import (
 const VariationDeflects = 1 << 15
 
 // maxDeflectedHops is the path length from which an attempt is no longer deflected.
-const maxDeflectedHops = 12
+// The routine probes of absent targets are unreliable, and would always reach that length. They get about one deflection.
+const maxDeflectedHops, maxUnreliableDeflectedHops = 12, 5
 
 // isInAvoidedHalf gives the same result at every hop. See Request.Variation.
 func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
@@ -36,6 +37,9 @@ func (f *Forwarder) isAvoided(peer link.Peer, packet *requestPacket) bool {
 // findDeflection returns the next hop of a packet that can make progress only through bestPeer.
 func (f *Forwarder) findDeflection(now clock.Instant, held *epoch.Epoch, packet *requestPacket, bestPeer link.Peer) (route.Entry, bool) {
 	if packet.attempt&VariationDeflects == 0 || packet.path.count() >= maxDeflectedHops || !f.isAvoided(bestPeer, packet) {
+		return route.Entry{}, false
+	}
+	if packet.flags&flagUnreliable != 0 && packet.path.count() >= maxUnreliableDeflectedHops {
 		return route.Entry{}, false
 	}
 	return f.pickRandomEntry(held, packet, func(peer link.Peer) bool { return f.isLastChoice(now, peer, packet) })
