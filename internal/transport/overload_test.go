@@ -65,6 +65,27 @@ func TestResumedRelayAnswersOnlyCurrentInitiations(t *testing.T) {
 	paused.expectCount(t, "cookies_sent", 1)
 }
 
+func TestOvertakenPacketDoesNotWaitForAnInflatedTimeout(t *testing.T) {
+	network, sender, receiver := newLinkedPair(t, 1, 80*time.Millisecond)
+	expectExchange(t, network, sender, receiver)
+	usualLatency := network.Conditions.Latency
+	network.Conditions.Latency = time.Second
+	for range 2 {
+		sender.sendTo(receiver, makeFrame(0, 100))
+		network.RunFor(5 * time.Second)
+	}
+	network.Conditions.Latency, receiver.frames = usualLatency, nil
+	network.Cut(sender.Host, receiver.Host)
+	sender.sendTo(receiver, makeFrame(1, 100))
+	network.RunFor(2 * time.Second)
+	network.Heal()
+	sender.sendTo(receiver, makeFrame(2, 100))
+	network.RunFor(200 * time.Millisecond)
+	if len(receiver.frames) != 2 {
+		t.Errorf("%d frames arrived within 200 ms of the second, expected 2", len(receiver.frames))
+	}
+}
+
 // newStar returns a relay with links to 64 others.
 func newStar() (network *simnet.Network, hub *testRelay, peers []*testRelay) {
 	network, hub, _ = newPair(1, 80*time.Millisecond)

@@ -158,7 +158,8 @@ func (t *Transport) releaseAckedFrames(now clock.Instant, s *session, ack *ackno
 	if s.sender == nil {
 		return outcome
 	}
-	lossCutoff := now.Add(-s.roundTrip.ComputeTimeout(minTimerMargin))
+	// Pauses raise the timeout to several seconds, but do not reorder packets.
+	lossCutoff := now.Add(-min(s.roundTrip.ComputeTimeout(minTimerMargin), maxRoundTrip))
 	for id := range streamCount {
 		queue := &s.sender.queues[id]
 		queue.applyAcknowledgement(ack.packetNumber, ack.received[id].ranges, lossCutoff, &outcome)
