@@ -178,7 +178,7 @@ func TestEpochCostsWhatChanged(t *testing.T) {
 	limits := getSmallLimits()
 	limits.FollowEntries = 0
 	m := newConvergedMesh(t, meshOptions{relayCount: 100, accountCount: 500, limits: limits})
-	m.RunFor(20 * time.Minute) // until the ring entries are verified
+	m.RunFor(3 * time.Minute)
 	unchangedCount := m.measureRelinking(makeRevisedEpoch(t, m.active, 0))
 	revisedCount := m.measureRelinking(makeRevisedEpoch(t, m.active, 0.02))
 	shuffledCount := m.measureRelinking(makeShuffledEpoch(t, m.active, m.active.Snapshot))

@@ -85,7 +85,7 @@ func TestShortestFollowEdgesAreLookedUpFirst(t *testing.T) {
 func TestConvergedTablesMatchTheLimits(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, topologies["small limits"])
-	m.RunFor(20 * time.Minute) // until the follow entries are complete
+	m.RunFor(3 * trimDelay)
 	for _, relay := range m.relays {
 		v := relay.overlay.views.active
 		for peer := range relay.overlay.peers.listAll() {
