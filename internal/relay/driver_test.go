@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -21,4 +23,35 @@ func TestRestoredMemoryRepeatsNoRandomNumber(t *testing.T) {
 	if len(drawn) != 4 {
 		t.Errorf("4 steps from the same memory drew %d different numbers", len(drawn))
 	}
+}
+
+func TestDeferredInputRunsInTheNextBatchOrWhenTheDriverStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &driver{
+			systemClock: newSystemClock(func() time.Duration { return 0 }), output: &conditionedOutput{}, stepDurations: &counter.Histogram{},
+			batcher: batcher{active: true}, deferredInputDone: make(chan struct{}, 1),
+		}
+		var runCount, returnCount atomic.Int32
+		startInput := func() {
+			go func() {
+				d.runInBatch(func(clock.Instant) { runCount.Add(1) })
+				returnCount.Add(1)
+			}()
+		}
+		expectCount := func(expected int32) {
+			t.Helper()
+			synctest.Wait()
+			if runCount.Load() != expected || returnCount.Load() != expected {
+				t.Fatalf("%d inputs ran and %d calls returned, expected %d each", runCount.Load(), returnCount.Load(), expected)
+			}
+		}
+		d.defersInput.Store(true)
+		startInput()
+		expectCount(0)
+		d.stop() // so that the batch advances no node
+		d.handleTimer()
+		expectCount(1)
+		startInput() // no further batch would come
+		expectCount(2)
+	})
 }
