@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -16,19 +17,29 @@ const (
 	overloadMemory   = 30 * time.Second
 	// overloadFactor multiplies stallTimeout and replacementDelay.
 	overloadFactor = 6
+	// An overloaded relay declines a log above largeLogSize. A smaller one would add little to its load, and a
+	// refusal costs its owner a change of membership.
+	largeLogSize = 16 << 20
+
+	// After a pause of longPause the members have closed their links. They get relinkDuration to open new ones.
+	longPause      = 10 * time.Second
+	relinkDuration = 3 * time.Second
 )
 
 // detectOverload runs at the start of each advance.
 func (o *owner) detectOverload(now clock.Instant) {
-	isLate := o.expectedAt != 0 && now.Sub(min(o.expectedAt, now)) > overloadLateness
+	lateness := now.Sub(min(cmp.Or(o.expectedAt, now), now))
 	isWriteSlow := o.log.Synced() != o.observedSynced && o.log.SyncLatency() > overloadLatency
-	if isWriteSlow || isLate {
+	if isWriteSlow || lateness > overloadLateness {
 		o.overloadedUntil = now.Add(overloadMemory)
+	}
+	if lateness > longPause {
+		o.placement.recruitAt = max(o.placement.recruitAt, now.Add(relinkDuration))
 	}
 	o.observedSynced = o.log.Synced()
 }
 
-func (o *owner) isOverloaded(now clock.Instant) bool { return now < o.overloadedUntil }
+func (e *environment) isOverloaded(now clock.Instant) bool { return now < e.overloadedUntil }
 
 // pollTimeout is pollTimer for a timeout that an overload extends.
 func (o *owner) pollTimeout(now, start clock.Instant, timeout time.Duration) bool {

@@ -65,10 +65,9 @@ type owner struct {
 	stagedTrim       store.Position // the requestedTrim that is applied next
 	areReplicasFull  bool
 
-	overloadedUntil clock.Instant
-	expectedAt      clock.Instant // of the next advance
-	failoverDelay   failoverDelay
-	observedSynced  store.Position // by detectOverload
+	expectedAt     clock.Instant // of the next advance
+	failoverDelay  failoverDelay
+	observedSynced store.Position // by detectOverload
 
 	nextCommitAt clock.Instant // see Limits.MinCommitInterval
 	throughput   throughputMeter

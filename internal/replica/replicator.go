@@ -48,8 +48,9 @@ type environment struct {
 	id                   identity.RelayID
 	counters             counters
 	keysStamp, dataStamp stamp
-	frame                []byte // scratch space for the frame that is being sent
-	freeBytes            int64  // on the data directory's disk, as last measured
+	frame                []byte        // scratch space for the frame that is being sent
+	freeBytes            int64         // on the data directory's disk, as last measured
+	overloadedUntil      clock.Instant // see owner.detectOverload
 	err                  error
 	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
 }

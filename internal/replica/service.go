@@ -132,7 +132,7 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 	case !s.makeRoom(now, frame.logBytes):
 		s.counters.refusedSpace.Increment()
 		s.sendFrame(now, peer, beginFrame(s.frame, kindNoSpace, id))
-	case !s.isFairShare(peer, int(frame.maxHeldLogs)) || s.dataStamp.id == 0:
+	case !s.isFairShare(now, peer, frame) || s.dataStamp.id == 0:
 		s.counters.refusedSpread.Increment()
 	case h != nil:
 		h.configure(now, frame, false)
@@ -165,20 +165,25 @@ func (s *service) makeRoom(now clock.Instant, logBytes int64) bool {
 	}
 }
 
-// isFairShare reports whether the log of peer keeps this relay within the bound that peer has set.
-// The shards of a large relay have one endpoint, and at first each must find a replica of its own.
-func (s *service) isFairShare(peer link.Peer, maxHeldLogs int) bool {
+// isFairShare reports whether the log of peer keeps this relay within the bound that peer has set. Until other
+// relays have refused it, a log is also kept off an overloaded relay if it is large, and off a relay that holds
+// one of another shard of the same relay. Those have one endpoint.
+func (s *service) isFairShare(now clock.Instant, peer link.Peer, frame configureFrame) bool {
+	hasAlternatives := frame.maxHeldLogs <= fairHeldLogs+1
+	if hasAlternatives && s.isOverloaded(now) && frame.logBytes > largeLogSize {
+		return false
+	}
 	activeCount, endpoint := 0, s.Links.Info(peer).Endpoint
 	for _, h := range s.held {
 		if h.peer == link.NoPeer || h.metadata.isRetired {
 			continue
 		}
 		activeCount++
-		if s.Links.Info(h.peer).Endpoint == endpoint && maxHeldLogs <= fairHeldLogs+1 {
+		if hasAlternatives && s.Links.Info(h.peer).Endpoint == endpoint {
 			return false
 		}
 	}
-	return activeCount < maxHeldLogs
+	return activeCount < int(frame.maxHeldLogs)
 }
 
 // expireAbandonedLog deletes the log whose owner has been absent longest, if that exceeds

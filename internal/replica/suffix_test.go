@@ -252,3 +252,37 @@ func TestBusyLogSurvivesItsReplicasQuickly(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedOwnerWaitsForItsReplicasToRelink(t *testing.T) {
+	c, owner := startLargeLog(t)
+	members, recruitments := owner.listMembers(), owner.replicator.counters.recruitments
+	recruitments.Value = 0
+	owner.Pause()
+	c.RunFor(30 * time.Second)
+	c.Partition(listHosts(members)...) // as if their handshakes were queued behind thousands
+	owner.Resume()
+	c.RunFor(time.Second)
+	c.Heal()
+	c.RunFor(2 * time.Second)
+	pendingCount := len(owner.pending)
+	c.RunFor(10 * time.Second)
+	if recruitments.Value > 0 || pendingCount > 10 {
+		t.Errorf("%d recruitments and %d pending records, expected 0 and at most 10", recruitments.Value, pendingCount)
+	}
+}
+
+func TestOverloadedRelayIsNotChosenForALargeLog(t *testing.T) {
+	for idleIndex := range 3 {
+		c, owner, candidates := startClusterWithWitnesses(t, 6)
+		owner.fillLog(largeLogSize + 1<<20)
+		idle := candidates[idleIndex]
+		for _, n := range slices.Delete(candidates, idleIndex, idleIndex+1) {
+			n.replicator.overloadedUntil = c.Now().Add(time.Hour)
+		}
+		owner.listMembers()[1].stop()
+		c.RunFor(time.Minute)
+		if !slices.Contains(owner.listMembers(), idle) {
+			t.Errorf("the log is not on node %d, the only idle one", idle.Index)
+		}
+	}
+}

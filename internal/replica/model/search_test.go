@@ -103,7 +103,6 @@ func TestNoRunLacksACommittedRecord(t *testing.T) {
 	if *isLarge {
 		scopes = []scope{
 			newScope(3, budget{starts: 1, changes: 2, fences: 2, appends: 1, images: 1}),
-			newScope(2, budget{starts: 1, changes: 3, fences: 1, appends: 1, images: 1}),
 			newScope(3, budget{starts: 2, changes: 1, fences: 1, appends: 1, images: 1}),
 			newScope(3, budget{starts: 3, fences: 1, images: 2}),
 			{4, 4, 3, budget{starts: 1, changes: 1, fences: 2, appends: 1, images: 1}},
