@@ -223,3 +223,23 @@ They had been blocked since the cold start, with only two established peers, pre
 
 `e434dfb`, 3,840 relays on 25 machines of 4 cores. I expected small relays to be nearly idle. Before any traffic, 80 to 120 s after the cold start, each used 15 ms of CPU a second, and with the
 machines' own overhead of about a core, half of the machines were saturated. A relay with 9 accounts and 116 peers had fetched 47,515 route entries. I stopped the run at second 65, so it has no summary.
+
+## 23. The 1,000 largest relays at `8988c4a`
+
+The schedule and machines of run 20, without the API's backlog detector, and with a load generator that drops a row that it cannot write for 2 s. Those rows count as refused.
+All 36,591,910 saved messages were delivered. p99 was 186 ms before the faults and 1,655 ms over the run, against 20,447. A message took 2,810 bytes before the faults, and 3,346 over the run.
+
+| What still missed | Cause |
+|---|---|
+| Messages to the resumed relay had a median of 10 s, and were normal after 19 s | Its peers had closed all 7,057 links, and it replaced two replicas. Its machine then had no idle core while 30 s of arrivals drained, and a pair's new message waits behind its old ones. |
+| 25,413 refusals between live relays after the mass failure | Most were on relay 10, whose 12,000 accounts had one shard. It stayed saturated for a minute beside 1.5 idle cores, with 28% of its time in the overlay. |
+| Restarts took a median of 11 s, and 23 s for the largest relay | A third of that relay's CPU went into rebuilding its ring. |
+| p99 was 1.0 to 1.7 s for 6 s during one epoch's spread | Up to 52,000 link requests and 174,000 changes of neighbours a second |
+
+## 24. 4,000 relays at `27b3868`
+
+26 machines, the full-size schedule scaled down. No violation among 5,917,153 saved messages, and none between live relays was refused or failed. No machine collapsed, although one had
+only 0.1 idle cores after the power loss. p99 was 164 ms over the five minutes, and 434 ms at twice the rate.
+
+The counters showed what the guard against false reports of absence costs (`false-absence.md`), which had only been calculated: at second 350, 3.4 transits for each saved message, where the messages
+themselves need 0.8. The rest were probes for the offline tenth. Claim checks had also risen to 1.5 a message, one for each hop of each retry. Both were cut before run 25.
