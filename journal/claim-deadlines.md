@@ -22,6 +22,7 @@ The sample of first uses fell from 1 to 0.1 a second. It cost 0.6 checks a messa
 In a simulation of 4,000 Zipf relays under churn, checks fell from 0.31 to 0.25 a second and relay, with the background pass at one check per account in 256 s.
 On the 1,000 largest real relays that rate was 3,600 checks a second, so it is now one in 1,024 s.
 On 4,000 real relays, retries for offline recipients then caused 0.5 to 1.7 checks a message, one at each transit. Only one in 16 now checks an entry for another account than its target.
+Retries used to pass over every unverified entry for their target, which had cost 0.4 points of greedy success after a restart. They now do so only for an account whose proof has failed before.
 
 ## Not built
 

@@ -22,6 +22,8 @@ type Topology interface {
 	// VerifyEntry reports the use of an entry whose hosting claim has not been checked. isRetry is
 	// true if earlier attempts of the request were lost.
 	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool)
+	// IsDisputed reports whether a peer has recently failed to prove that it hosts account.
+	IsDisputed(account graph.Index) bool
 	// ReportDeadEnd reports that a delivery to target found no next hop.
 	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
 	// GetRingRevision returns a number that changes whenever a hosted account gets a new neighbour.

@@ -52,16 +52,17 @@ func (f *Forwarder) findSibling(held *epoch.Epoch, packet *requestPacket) link.P
 }
 
 // chooseNextHop applies the routing rule to the responsive peers. A last choice is passed over
-// unless it hosts the target or nothing else makes progress. A varied attempt requires a verified
-// claim for that exception, or a false entry for the target would attract every retry. As a last
-// resort a delivery is queued for a silent host of the target, because the link retransmits and no
+// unless it hosts the target or nothing else makes progress. For a disputed target, a varied attempt requires
+// a verified claim for that exception, or false entries under ever new relay keys would attract every retry.
+// As a last resort a delivery is queued for a silent host of the target, because the link retransmits and no
 // other relay can take its place.
 func (f *Forwarder) chooseNextHop(now clock.Instant, held *epoch.Epoch, packet *requestPacket) (route.Entry, route.Progress, bool) {
 	table, target := f.topology.Table(held), held.Addresses.Address(packet.target)
 	entry, progress, found := table.NextHop(target, packet.progress, func(peer link.Peer) bool {
 		return f.isUsable(peer, packet)
 	})
-	isTargetAvoided := found && entry.Account == packet.target && entry.Flags&route.Verified == 0 && f.isAvoided(entry.Peer, packet)
+	isTargetAvoided := found && entry.Account == packet.target && entry.Flags&route.Verified == 0 &&
+		f.isAvoided(entry.Peer, packet) && f.topology.IsDisputed(entry.Account)
 	if isTargetAvoided && packet.service != ServiceLookup {
 		f.topology.VerifyEntry(now, held, entry, true)
 	}

@@ -91,7 +91,10 @@ type claimChecker struct {
 	firstUseBudget, retryBudget ratelimit.Bucket
 	timeouts                    deque.Deque[*pendingClaim]
 	checking                    map[claimKey]struct{}
-	records                     flatmap.Generations[identity.RelayID, trustRecord]
+	// disputed holds the accounts whose claim was denied or left unanswered. It outlasts their peers. A new
+	// base changes the indexes, which only lengthens some retries.
+	disputed flatmap.Generations[graph.Index, bool]
+	records  flatmap.Generations[identity.RelayID, trustRecord]
 }
 
 // findRequest returns the index of key in key.peer.pendingClaims, or -1.
@@ -132,6 +135,9 @@ func (c *claimChecker) sendRequest(pending *pendingClaim) {
 		pending.requestCount++
 	}
 	c.startRequestTimer(pending)
+	if pending.requestCount > 1 {
+		c.markDisputed(pending.account)
+	}
 	if pending.isOverdue() && !peer.host.hasOverdueClaim {
 		c.counters.unansweredClaim.Increment()
 		peer.host.hasOverdueClaim = true
@@ -203,6 +209,9 @@ func (c *claimChecker) reviewOverdueClaims(peer *peerState) {
 func (c *claimChecker) saveRecord(peer *peerState) {
 	record := trustRecord{strikeCount: peer.host.strikeCount}
 	for _, pending := range peer.pendingClaims {
+		if pending.requestCount > 0 && peer.silentSince == 0 {
+			c.markDisputed(pending.account)
+		}
 		if pending.requestCount >= record.oldest.requestCount {
 			record.oldest = pendingClaim{claimKey: claimKey{nil, pending.ring, pending.account}, requestCount: pending.requestCount}
 		}
@@ -224,6 +233,10 @@ func (c *claimChecker) restoreRecord(peer *peerState) {
 	}
 }
 
+func (c *claimChecker) markDisputed(account graph.Index) {
+	c.disputed.Put(account, true, maxTrustRecords)
+}
+
 func (c *claimChecker) addStrikes(peer *peerState, count uint8) {
 	wasDistrusted := peer.host.isDistrusted()
 	peer.host.strikeCount = min(peer.host.strikeCount+count, distrustStrikeCount)
@@ -243,6 +256,7 @@ func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
 	c.worker.checkProof(key.ring.getAccountKey(key.account), proof, func(isValid bool) {
 		delete(c.checking, key)
 		if !isValid {
+			c.markDisputed(key.account)
 			c.peers.banPeer(key.peer, c.counters.invalidClaim)
 		} else if !key.isObsolete() {
 			key.peer.host.forgiveStrike()

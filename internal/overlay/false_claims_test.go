@@ -21,6 +21,7 @@ const (
 	responseDeny      claimResponse = "deny"
 	responseIgnore    claimResponse = "ignore"
 	responseReconnect claimResponse = "ignore and reconnect"
+	responseRekey     claimResponse = "ignore, and be forgotten as if under a new key"
 )
 
 // falseClaimant is a relay that has passed its probation with its own accounts. It then names other
@@ -161,6 +162,9 @@ func (c *falseClaimant) reconnect(subjects []*testRelay) {
 	}
 	c.mesh.RunFor(20 * time.Millisecond)
 	for _, subject := range subjects {
+		if c.response == responseRekey {
+			subject.overlay.claims.records.Delete(c.ID)
+		}
 		c.Transport.Connect(c.Now(), subject.Endpoint, subject.ID)
 	}
 	c.mesh.RunFor(20 * time.Millisecond)
@@ -216,6 +220,8 @@ func TestFalseClaimsAfterProbationCostFewAttempts(t *testing.T) {
 		"both, denied":                 {false, true, true, responseDeny},
 		"both, unanswered":             {false, true, true, responseIgnore},
 		"both, reconnecting":           {false, true, true, responseReconnect},
+		"online, new keys":             {false, true, false, responseRekey},
+		"large, both, new keys":        {true, true, true, responseRekey},
 		"large, online, reconnecting":  {true, true, false, responseReconnect},
 		"large, offline, reconnecting": {true, false, true, responseReconnect},
 		"large, both, reconnecting":    {true, true, true, responseReconnect},
@@ -248,7 +254,7 @@ func runFalseClaims(t *testing.T, scenario falseClaimScenario) {
 	accounts, callCount := claimant.listFalseAccounts(targets, scenario.includesOnline, scenario.includesOffline), 0
 	nameAccounts := func() {
 		callCount++
-		if scenario.response == responseReconnect && callCount%3 == 0 {
+		if (scenario.response == responseReconnect || scenario.response == responseRekey) && callCount%3 == 0 {
 			claimant.reconnect(correct)
 		}
 		for _, subject := range correct {
@@ -263,6 +269,9 @@ func runFalseClaims(t *testing.T, scenario falseClaimScenario) {
 		if pendingCount := m.repeatMessages(correct[:recipientIndex], targets, maxAttempts, nameAccounts); pendingCount > 0 {
 			t.Fatalf("%d messages had not arrived after %d attempts", pendingCount, maxAttempts)
 		}
+	}
+	if scenario.response == responseRekey {
+		return
 	}
 	causes := map[claimResponse]string{responseForge: "invalid_claim", responseDeny: "denied_claim", responseIgnore: "unanswered_claim", responseReconnect: "unanswered_claim"}
 	if cause := causes[scenario.response]; m.sumCounters()["overlay_rejected."+cause] == 0 {

@@ -158,6 +158,12 @@ func (o *Overlay) VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.
 	}
 }
 
+// IsDisputed implements forward.Topology.
+func (o *Overlay) IsDisputed(account graph.Index) bool {
+	isDisputed, _ := o.claims.disputed.Find(account)
+	return isDisputed
+}
+
 // GetRingRevision implements forward.Topology.
 func (o *Overlay) GetRingRevision() uint64 { return o.ringRevision }
 

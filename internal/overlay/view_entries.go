@@ -70,6 +70,7 @@ func (v *view) handleDenial(peer *peerState, account graph.Index, isOrdered bool
 		return false
 	}
 	v.counters.deniedClaim.Increment()
+	v.claims.markDisputed(account)
 	v.claims.addStrikes(peer, 1)
 	return true
 }
