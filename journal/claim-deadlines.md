@@ -23,6 +23,8 @@ In a simulation of 4,000 Zipf relays under churn, checks fell from 0.31 to 0.25 
 On the 1,000 largest real relays that rate was 3,600 checks a second, so it is now one in 1,024 s.
 On 4,000 real relays, retries for offline recipients then caused 0.5 to 1.7 checks a message, one at each transit. Only one in 16 now checks an entry for another account than its target.
 Retries used to pass over every unverified entry for their target, which had cost 0.4 points of greedy success after a restart. They now do so only for an account whose proof has failed before.
+With 120 real Zipf relays, an eighth of them restarting (one run each), greedy success rose from 99.55% to 99.71%, and routes of 13 hops or more fell from 187 to 20 of 206,000.
+The slowest message of `TestFalseClaims…` now needs 2 to 8 attempts, where it needed up to 15. Without the rule it needs 2 to 10, so the test shows only a small gain; it stays for a peer that changes its key faster than the deadline.
 
 ## Not built
 

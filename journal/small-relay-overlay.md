@@ -59,3 +59,5 @@ But the angularly shortest edges also fill the gaps between the ring offsets, fo
 | With exact far entries | 3.01 | 0.74 | 99.35 |
 | One lookup a second | 2.94 | 0.50 | 99.59 |
 | **0.25 a second, after one for each account at once** | 2.88 | 0.32 | 99.58 |
+
+On 1,000 real relays, that gave 2.84 hops, 0.50% with six or more, and 99.66%; version 0.1 had 2.91, 0.47% and 99.6%.
