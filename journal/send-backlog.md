@@ -9,9 +9,9 @@ In [run 20](scale-runs.md), the largest relay refused 611,000 sends for 17 s aft
 
 | Seconds after the resume | What happened |
 |---|---|
-| 0 to 5 | It took 114,000 overdue lines, a full window, and appended 75 MB to its logs while every link to a replica was being replaced. |
+| 0 to 5 | It took 114,000 overdue lines, a full window, into its logs while every link to a replica was being replaced. |
 | 5 to 15 | The oldest of those lines timed out. Results leave in order, so the window stayed full and nothing was read. |
-| 15 to 17 | The backlog detector refused everything up to the end of the socket, 225,000 sends from after the resume included. |
+| 15 to 17 | The backlog detector refused everything up to the end of the socket, the sends of those 17 s included. |
 
 I had expected refusals to be too slow. They were fast, and waited behind commits.
 

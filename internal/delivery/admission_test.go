@@ -196,7 +196,7 @@ func TestBacklogForOfflineRecipientCausesNoRefusalInBriefCongestion(t *testing.T
 
 func TestBurstAfterALongPauseMayLastFiveSeconds(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	sender.home.engine.HandleResume(w.now)
+	sender.home.engine.HandleResume(w.now, false)
 	recipient.home.log.isReplicaStalled = true
 	w.runFor(3 * time.Second)
 	sender.sendNumbered(recipient, "a", 500)
@@ -208,11 +208,18 @@ func TestBurstAfterALongPauseMayLastFiveSeconds(t *testing.T) {
 
 func TestSendsOfALongPauseCauseNoRefusalAtFirst(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	sender.home.engine.HandleResume(w.now)
+	sender.home.engine.HandleResume(w.now, false)
 	recipient.home.log.isReplicaStalled, sender.home.congestion = true, 3
 	for second := range 5 {
 		sender.sendNumbered(recipient, strconv.Itoa(second)+"-", 500)
 		w.runFor(time.Second)
 	}
+	sender.sendUntilRefused(recipient, 0, 500)
+}
+
+func TestPausesOfAStarvedRelayDoNotSuspendAdmission(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.home.engine.HandleResume(w.now, true)
+	recipient.home.log.isReplicaStalled, sender.home.congestion = true, 3
 	sender.sendUntilRefused(recipient, 0, 500)
 }

@@ -75,7 +75,7 @@ func TestPauseDoesNotTimeOutACommit(t *testing.T) {
 	sender.home.log.isReplicaStalled = true
 	saved := sender.send(recipient, "a")
 	w.runFor(9 * time.Second)
-	sender.home.engine.HandleResume(w.now)
+	sender.home.engine.HandleResume(w.now, false)
 	w.runFor(9 * time.Second)
 	sender.home.log.resumeReplica()
 	w.runFor(time.Second)

@@ -68,9 +68,12 @@ func (e *Engine) HandleRouteChange(now clock.Instant, held *epoch.Epoch, recipie
 	e.scheduler.applyReturnHint(now, held.Snapshot.ID(recipient))
 }
 
-// HandleResume must be called when the relay runs again after a long pause.
-func (e *Engine) HandleResume(now clock.Instant) {
-	e.scheduler.admission.RecordResume(now)
+// HandleResume must be called when the relay runs again after a long pause. If it isStarved, the pause was a
+// wait for a processor, and the sends that follow are an overload and no burst.
+func (e *Engine) HandleResume(now clock.Instant, isStarved bool) {
+	if !isStarved {
+		e.scheduler.admission.RecordResume(now)
+	}
 	e.events.commits.postponeExpiry(now.Add(e.limits.CommitTimeout.Duration))
 }
 

@@ -83,7 +83,7 @@ func TestQueuedSubmissionsAreBoundedAndEndWithTheirAccount(t *testing.T) {
 
 func TestLogQueueRefusesNoSendWhileTheRelayResumes(t *testing.T) {
 	w, bulk, recipient := newPair(t, nil)
-	bulk.home.engine.HandleResume(w.now)
+	bulk.home.engine.HandleResume(w.now, false)
 	bulk.home.log.isReplicaStalled = true
 	bulk.sendLarge(recipient, 50)
 	w.runFor(4 * time.Second)

@@ -37,7 +37,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 	isResuming := n.Transport.IsResuming(now)
 	if isResuming {
 		n.progress.waitingSince = now // the pause says nothing about the replicas
-		n.Delivery.HandleResume(now)
+		n.Delivery.HandleResume(now, n.Transport.IsStarved())
 	}
 	return isResuming
 }

@@ -46,8 +46,8 @@ func (t *Transport) detectPause(now clock.Instant) {
 	t.resumingUntil = now.Add(resumeDuration)
 }
 
-// isStarved reports whether the latest pause followed another. Such pauses are waits for a processor, which count as queueing delay.
-func (t *Transport) isStarved() bool {
+// IsStarved reports whether the latest pause followed another. Such pauses are waits for a processor, which count as queueing delay.
+func (t *Transport) IsStarved() bool {
 	return t.resumingUntil.Sub(t.redialingUntil) > 2*resumeDuration
 }
 

@@ -33,7 +33,7 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 	if !s.isSibling {
 		t.monitor.RecordDelivery(sentAt)
 	}
-	if t.IsResuming(now) && !t.isStarved() {
+	if t.IsResuming(now) && !t.IsStarved() {
 		return 0
 	}
 	if !s.wasStalled {
