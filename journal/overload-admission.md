@@ -32,19 +32,28 @@ the first refusal comes no earlier than before, except behind a slow commit.
 | `StalledQueueOfOneRecipient…` | The refusal comes from the limit on memory, since a limit on waiting messages during congestion gained nothing (last row). The test found a defect: one offline recipient filled its sender's whole share, and messages to its other offline recipients were refused. |
 | `BacklogForOfflineRecipient…` | The first half is unchanged. The refusal in the second half is for a recipient that is slow, and not one that is cut off. |
 
+## Starvation is no pause
+
+In a collapsed run, eight relays had saved 2,000 messages each and delivered none, while the others had saved 500. Their timers were 2 s late, which looks like a pause,
+and each pause suspended the rule for 5 s. Pauses that follow each other no longer do. With no suspension at all, commit timeouts fell from between 5,000 and 30,000 to under
+3,000. The fix itself did not separate from the noise: 1,206 to 1,890 deliveries a second against 765 to 1,377.
+
 ## What is still worse than version 0.1
 
-Side by side, version 0.1 delivered 4,600 to 10,800 messages a second, and this one 900 to 6,700. About a third of the runs collapse: a few relays get so little CPU that
-their timers are 2 s late, and their replicas become unreachable. None of these helped:
+Side by side, version 0.1 delivered 4,300 to 10,800 messages a second in every run, and this one 600 to 6,700. The slower the core, the more often it collapses: some
+relays' commits time out, and their replicas become unreachable. None of these helped:
 
 | Trial | Deliveries a second |
 |---|---|
 | Refuse every send while commits take 1 s | 1,371 to 4,984 |
 | Link windows of at least 256 datagrams | 1,079 to 1,599 |
 | 128 calls of clients in a step instead of 1,024 | 1,358; 1,458 |
-| A pause after each full step of clients, of 1 ms; as long as the step | 1,048, 2,180; 1,905, 2,721 |
+| A pause after each full step of clients, or after each with a refusal | 864 to 2,721 |
 | `batch_interval` of 32 ms | 1,921; 3,947 |
+| 4,000 inline key agreements a second, as in 0.1 | 591 to 1,451 |
 | At most 150; 250 pending messages | 2,355 to 3,892; 1,230, 2,637 |
 
-Version 0.1 with its adaptive batch interval turned off still had 5,791 and 8,998, so that is not the cause. The last row shows that admission is not either. The profile
-has no single excess. The send stream, mostly refusals, takes about a third of the samples against a fifth.
+Version 0.1 with its adaptive batch interval turned off still had 5,791 and 8,998. With at most 120 pending messages, where neither prefers cached keys, the two were
+level in the one run that had both: 2,641 and 2,593. But 0.1 drained the first 3,840 messages in about a second, and this version in three or four, as did the 21st
+commit after 0.1. So the cause is probably among those commits, which removed the commit delays and huge pages. The profile has no single excess. The send stream, mostly
+refusals, takes about a third of the samples against a fifth.
