@@ -1,0 +1,175 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time,
+and a later one can overturn it. [The manual](../README.md#documentation) describes the product as it is.
+
+## Start here
+
+- [Every run on separate machines](scale-runs.md)
+- [The baseline](baseline.md)
+- [The figures of version 0.1](figures-of-0.1.md)
+- [One owner for the decision to send](flow-control.md)
+- [Many cores: whole nodes as shards](shards.md)
+- [Replication: one named primary, not a majority](replication.md)
+- [Addresses that stay where they are](stable-addresses.md)
+
+## Addresses and epochs
+
+- [Angles that greedy routing can use](embedding-quality.md)
+- [Embedding 2,000,000 accounts quickly](embedding-speed.md)
+- [The radius coefficient and the follow-link limit](radius-coefficient.md)
+- [An epoch that costs what changed](revision-cost.md)
+- [Snapshots and deltas](snapshots-and-deltas.md)
+- [Spreading, activating and retaining epochs](epoch-lifecycle.md)
+- [An epoch retires when peers have adopted its successor](epoch-adoption.md)
+- [An epoch change beside a forwarding relay](epoch-change-cost.md)
+- [Importing the graph](import.md)
+- [Refusing ambiguous exports, and ordering keys without a clock](import-ambiguity.md)
+
+## Overlay
+
+- [Building the ring from a few bootstrap endpoints](overlay-joining.md)
+- [One exchange for all the ring entries that two relays share](overlay-exchanges.md)
+- [Relinking for a new epoch, and holding thirty](overlay-epochs.md)
+- [An epoch that costs what changed](overlay-carry-over.md)
+- [Checking a sample of hosting claims](overlay-claims.md)
+- [Claim requests that outlast a link](claim-deadlines.md)
+- [The overlay's datagrams, and its behaviour under overload](overlay-traffic.md)
+- [Relinking yields to messages](overlay-yielding.md)
+- [The overlay of a relay with four accounts](small-relay-overlay.md)
+- [Failures and epochs among large relays](bulk-repairs.md)
+- [Good routes before the follow links exist](ring-offsets.md)
+- [Why large relays healed slowly](large-relay-healing.md)
+- [Route table limits for small clusters](scaled-limits.md)
+
+## Forwarding
+
+- [A forwarder without per-message state, and a table without radius bands](forwarding.md)
+- [Shortcuts for conversations](shortcuts.md)
+- [Attempts blocked by their own path, and false reports of absence](first-attempts.md)
+- [Routing around a relay that acknowledges and drops](dropping-relays.md)
+- [Deflected probes for every absent destination](false-absence.md)
+- [Retries and false route entries](false-entries.md)
+- [The ring neighbour of a silent hot account](crowded-targets.md)
+- [Waiting for offline recipients without polling](offline-recipients.md)
+- [Hedged forwarding, and choosing next hops by round-trip time](hedging-and-proximity.md)
+- [Unsealed messages between neighbours: built and reverted](direct-routes.md)
+- [The last hop to a hot recipient](hot-last-hop.md)
+
+## Flow control and admission
+
+- [One admission rule, and a queue in front of the log](admission-rule.md)
+- [One slow recipient is not overload](admission-isolation.md)
+- [Retries, probes and overload](delivery-retries.md)
+- [Finding the end of a partition at the sender](probe-policy.md)
+- [Telling senders that a request is queued](queue-reports.md)
+- [Goodput at three times the capacity](overload-goodput.md)
+- [Recovery from a returning backlog](overload-recovery.md)
+- [A hot recipient's neighbours](hot-recipient.md)
+- [The return of a paused hub](hub-return.md)
+- [A saturated relay takes its peers for dead](local-health.md)
+- [Restoring the tests that the new flow control had weakened](restored-flow-tests.md)
+
+## Delivery and accounts
+
+- [Exact deduplication in bounded memory](delivery-deduplication.md)
+- [Idempotency keys for an hour on a busy shard](idempotency-for-an-hour.md)
+- [Forwarding before the sender's commit](commit-before-forwarding.md)
+- [Notices while the log cannot commit](late-notices.md)
+- [Late notices on a saturated machine](late-notices-under-saturation.md)
+- [Deadlines and horizons under wrong clocks](wrong-clocks.md)
+- [A night offline](automatic-retries.md)
+- [Why two reads of an event stream can differ](second-reads.md)
+- [Shares of the log, and how long idempotency keys last](storage-shares.md)
+- [Storing 600,000 accounts](account-store.md)
+- [Administering and moving accounts](account-moves.md)
+- [A replaced key, and keys that outlive their backup](account-lineage.md)
+- [What a replaced key leaves behind](former-keys.md)
+- [A token in 10 ms, 80 ms from the replica](token-latency.md)
+- [Retiring a relay with one command](retiring-a-relay.md)
+
+## Storage and replication
+
+- [Storage: the relay's own log, not Pebble](storage-engine.md)
+- [The cost of a sync](durable-writes.md)
+- [Sealing a commit's records together](log-bundles.md)
+- [The log of a busy relay](busy-logs.md)
+- [Pacing the commits of 1,000 relays on one disk](commit-pacing.md)
+- [One rule for when a commit starts](commit-rule.md)
+- [Reading old mailboxes outside the mutex](cold-reads.md)
+- [A saturated machine stalls its own disk](writeback-throttling.md)
+- [Replicating a large log through small links](replication-by-capacity.md)
+- [What replication costs a message](second-replica.md)
+- [Two copies on two machines, and what counts as a restore](two-machines.md)
+- [Failovers wait for a confirmation, without a timeout](confirmed-failovers.md)
+
+## Starts and restores
+
+- [The first start generates the relay's key](first-start.md)
+- [Old keys: wait for witnesses, not for a timeout](restore-witnesses.md)
+- [A witness that stored nothing](full-witness.md)
+- [Reboots: a read quorum, and why it is off by default](reboot-quorum.md)
+- [A read quorum, but only after a clean shutdown](clean-shutdown.md)
+- [Why partitions and power losses cannot both be cheap](quorum-trade-off.md)
+- [Starting without an operator after a power loss](unattended-start.md)
+- [Model-checking the rules that were built](model-of-a-start.md)
+- [A starting relay forwards while it reads its logs](start-without-silence.md)
+- [Power loss in virtual machines](power-loss.md)
+- [Virtual machines restored with their memory](restored-memory.md)
+
+## Transport
+
+- [Link transport](transport.md)
+- [Congestion control and the bulk stream](congestion-control.md)
+- [A peer's batching is not a queue](batching-and-loss.md)
+- [Handshakes on workers](handshake-workers.md)
+- [36,000 handshakes at once](handshake-storms.md)
+- [Tunnels for relays that cannot be dialled](tunnels.md)
+
+## API and clients
+
+- [Streams for application servers](api-streams.md)
+- [JSON on the API's hot path](api-json.md)
+- [What one client can take](api-limits.md)
+- [The API in front of several shards](api-shards.md)
+- [Admitting anonymous and excess clients](admission-of-clients.md)
+- [Bounds for descriptors and for requests without a token](bounded-descriptors.md)
+- [One connection for each user](phones.md)
+- [The tail over HTTP/2](http2-tail.md)
+- [Devices, wake-ups, strangers and leaving](devices-and-strangers.md)
+- [A token's rights are part of the token](token-rights.md)
+- [The console never locks its text field](console-drafts.md)
+
+## CPU and memory
+
+- [Driving the state machines: wake-ups decide the cost](relay-runtime.md)
+- [Removing the driver's tuning, and three faults of its clock and generator](driver-simplification.md)
+- [A batch interval without a threshold](batch-interval.md)
+- [A shard's inbox: time slices and flow queues](inbox-fairness.md)
+- [The CPU of a busy relay](busy-relay-cpu.md)
+- [CPU and storage of the delivery state machine](delivery-cpu.md)
+- [A busy relay's cold caches](cold-caches.md)
+- [A large relay waits for memory](memory-latency.md)
+- [Key agreements on a busy relay](key-agreements.md)
+- [Tuning NATS fairly](nats-comparison.md)
+- [The CPU of a quiet relay](quiet-relay-cpu.md)
+- [A quiet relay after the redesign for large relays](quiet-relay-regression.md)
+- [Keeping a relay within 30 MiB for weeks](resources.md)
+- [CPU per message with 1,000 relays on one machine](saturated-machines.md)
+- [The p99 of 1,000 relays at 30,000 messages/s](sparse-latency.md)
+- [The p99 at 80 ms on a saturated machine](wide-area-batching.md)
+- [An epoch change and returning hubs on one saturated machine](wide-area-epoch.md)
+
+## Testing
+
+- [Simulator](simulator.md)
+- [Judging a run from what its clients saw](history-checker.md)
+- [The launcher and the load generator](load-generator.md)
+- [A benchmark on 250 machines without a control channel](sharded-benchmark.md)
+- [Checking the promises under faults](fault-checks.md)
+- [Second independent check](second-check.md)
+- [Third independent check](third-check.md)
+- [Fourth independent check](fourth-check.md)
+- [Final independent check](final-check.md)
+- [Fifth independent check](fifth-check.md)
+- [Review of the changes since 2d12b00](sixth-review.md)
