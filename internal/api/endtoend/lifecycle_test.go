@@ -8,12 +8,14 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/accountstore"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -183,5 +185,40 @@ func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
 		if err != nil || status.State != client.StatePending || status.Deadline.Sub(saved.Deadline.Add(offset)).Abs() > 2*time.Second {
 			t.Errorf("with a clock offset of %v, the status is %+v with error %v, expected pending until %v plus that offset", offset, status, err, saved.Deadline)
 		}
+	}
+}
+
+func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
+	c := startCluster(t, 3)
+	alice := c.openAccount("alice")
+	created, owner := c.createAccount(1, "sam")
+	c.publishEnrolments(2, created)
+	records, err := accountstore.Read(c.Processes[1].KeysDirectory)
+	copied := records[len(records)-1]
+	copied.MoveCounter, copied.Shard = 1000, 0
+	c.killRelay(2)
+	apitest.RequireNoError(t, errors.Join(err, accountstore.Write(c.Processes[2].KeysDirectory, []accountstore.Record{copied})))
+	c.restartRelay(2)
+	sendMessage(t, c.Processes[2].Client.Account("sam", created.Token), client.Message{To: "alice", Body: "forged"})
+	expectBodies(t, alice, "forged")
+	c.publishEnrolments(3, runJSON[client.Enrolment](c, "account rotate-key --relay 1 sam"))
+	sendMessage(t, owner, client.Message{To: "alice", Body: "genuine"})
+	expectBodies(t, alice, "forged", "genuine")
+}
+
+func TestStarvedRelayFailsAWaitingMessageBeforeItsUsualTime(t *testing.T) {
+	const timeout, usualMargin = 40 * time.Second, 4 * time.Second
+	c := startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.message_timeout=" + timeout.String(), "delivery.probe_interval=250ms"}})
+	c.killRelay(1)
+	alice, starved := c.openAccount("alice"), c.Processes[0]
+	saved := sendMessage(t, alice, client.Message{To: "bob", Body: "waits"})
+	for start := time.Now(); time.Since(start) < timeout/2; time.Sleep(50 * time.Millisecond) {
+		sendMessage(t, alice, client.Message{To: "bob", Body: "starts a timer"})
+		starved.Signal(syscall.SIGSTOP)
+		time.Sleep(time.Second)
+		starved.Signal(syscall.SIGCONT)
+	}
+	if failed := waitForEvents(t, alice, client.EventFailed, 1)[0]; failed.ID != saved.ID || time.Until(saved.Deadline) <= usualMargin {
+		t.Errorf("the first notice is %+v, %v before the deadline; expected one for %s, over %v before", failed, time.Until(saved.Deadline), saved.ID, usualMargin)
 	}
 }
