@@ -206,6 +206,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		MayEpochBeOutdated: func() bool { return n.Epochs.MayBeOutdated() },
 		CheckAdmission:     n.checkAdmission,
 	})
+	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {
 		n.Delivery.AddAccount(now, account.Account, account.Tokens)
 		n.initialAccounts = append(n.initialAccounts, account.ID)

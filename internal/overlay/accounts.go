@@ -44,7 +44,7 @@ func (a *hostedAccount) signClaim(env *environment) identity.HostingClaim {
 }
 
 func newAccountSet(accounts []identity.Account) *accountSet {
-	set := &accountSet{byID: make(map[identity.AccountID]*hostedAccount, len(accounts))}
+	set := &accountSet{byID: make(map[identity.AccountID]*hostedAccount, len(accounts)), ids: make([]identity.AccountID, 0, len(accounts))}
 	for _, account := range accounts {
 		set.putAccount(account)
 	}

@@ -35,17 +35,24 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 		return err
 	}
 	reserveHugeHeap(len(records))
-	var accounts [api.MaxShards][]node.Account
+	var keyCounts [api.MaxShards]int
 	for _, record := range records {
 		if int(record.Shard) >= api.MaxShards {
 			return fmt.Errorf("account %q is on shard %d, and this program supports %d shards", record.Handle, record.Shard, api.MaxShards)
 		}
 		count = max(count, int(record.Shard)+1)
+		keyCounts[record.Shard] += len(record.Keys)
+	}
+	accounts := make([][]node.Account, count)
+	for index := range accounts {
+		accounts[index] = make([]node.Account, 0, keyCounts[index])
+	}
+	for _, record := range records {
 		accounts[record.Shard] = appendAccountKeys(accounts[record.Shard], record)
 		r.placement.setShard(record.ID, record.Shard)
 	}
 	r.primary.query(func(*node.Node) { r.primary.processors = newProcessorScaler() }) // only now, since reading many accounts needs several
-	return r.startShards(accounts[:count])
+	return r.startShards(accounts)
 }
 
 // startShards adds one shard for each list of accounts. The caller excludes other calls, and close.
