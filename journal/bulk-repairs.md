@@ -36,3 +36,15 @@ Rechecks now skip neighbours at adjacent ranks, and sweeps are ten times rarer. 
 Giving all background work a share of that time too (16885ad) was a mistake, and caused part of those sweeps.
 
 A restarted relay also took the ring for unformed if its four anchors had restarted with it, and then added its accounts in rounds for 5 s. It now asks all of its peers.
+
+## A new base under load
+
+These are the first runs on real processes, at 80 ms on 16 cores of a busy machine. None lost or failed a message.
+
+| Largest relays; accounts | Lead, s | p99, ms | Worst window, ms | Refused |
+|---|---|---|---|---|
+| 150 of 800; 40,000 | 28 | 250 | 266 | 0 |
+| 120 of 8,000; 400,000 (two runs) | 35 | 3,080; 2,228 | infinite; 2,982 | 793; 174 |
+| The same | 95 | 463 | 1,442 | 0 |
+
+With the short lead, all exchanges fell into 7 s and saturated the cores. The last run's worst window is a stall of all relays one second after the shared cache had the addresses, before most had begun to relink. It was not profiled.
