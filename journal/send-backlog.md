@@ -72,3 +72,11 @@ before any work is done, so that target is out of reach while a pause ends the l
 
 The replay had 1,024 records in each step, beside 8 ms of joining and 8 ms of datagrams, and so got a fifth of the time. Peers found the accounts seconds before the relay
 could take a message, and backed off. With 16,384 records a step, the relay saved sends 3.5 s after its start instead of 6.1 s. That run also has other changes to the overlay.
+
+With 600,000 accounts, opening the account store and building the shards takes 1.3 to 2.8 s before the first datagram. A third of that CPU time grew slices, and three of
+them are now preallocated; the noise hid any gain. In the run of `docs/performance.md` the logs were ready 1.3 s later, the ring after 8 s, and the relay 10.8 s after its start.
+
+## The burst on a slow uplink
+
+`internal/lab/faulttest/uplink_linux_test.go` passed with three seeds at raised priority, and needed no change of the system. Its first runs, at normal priority and a load
+average of 200, failed with a p99 of 2.8 and 3.6 s. The whole mesh then had a p99 of 2.5 and 3.7 s, so I take that for the machine.
