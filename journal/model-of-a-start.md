@@ -23,4 +23,5 @@ Then the later image is restored. The start learned the right membership, but pr
 Writing the model showed a second flaw. Discovery raised the term of the membership that it followed to the highest that it had seen, which could make a later membership look older.
 No search was large enough to lose a record that way. The highest term is now kept apart.
 
-Ten weakened rules each give a counterexample. The scopes of the ordinary test have 1.2 million states.
+Ten weakened rules each give a counterexample. The scopes of the ordinary test have 1.2 million states. The five of `-large` have 62 million, and no counterexample.
+A sixth, with two named peers, three changes and a fence, was stopped after 29 minutes and 4.9 GB. It had found none by then.

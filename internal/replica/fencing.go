@@ -37,6 +37,9 @@ func (t *witnessTable) handlePeerUp(now clock.Instant, peer link.Peer) {
 	if w := t.findOwner(t.Links.Info(peer).Relay); w != nil {
 		w.absence, w.isFenced = absence{}, false
 		t.sendFrame(now, peer, beginFrame(t.frame, kindWitnessing, 0))
+		for _, s := range w.statements { // the owner would ask for them only after a failed attempt to reach their issuers
+			t.sendFrame(now, peer, s.appendTo(beginFrame(t.frame, kindStatement, 0)))
+		}
 	}
 	for _, w := range t.owners {
 		t.depositStatement(now, w)
