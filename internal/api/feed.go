@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/gammazero/deque"
 
@@ -22,6 +23,10 @@ const (
 	// of maxCallsPerStep. Its memory is then still small beside that of the subscriptions.
 	manySubscriptions = 1024
 	largeBatchFactor  = 8
+	// So does a feed with as few as largeBatchFactor after it has waited starvedTurn for the mutex. Its failure notices
+	// would otherwise need more turns than their deadline leaves. Turns vary widely, so that lasts for several batches.
+	starvedTurn             = 500 * time.Millisecond
+	batchesAfterStarvedTurn = 16
 )
 
 var eventTypes = []message.EventType{
@@ -112,10 +117,11 @@ type feed struct {
 	upcomingSessions []*message.Session
 
 	// Owned by the goroutine that calls readBatch.
-	batch            *eventBatch
-	limit, byteLimit int
-	isLarge          bool                  // as of the last batch
-	fillBatch        func(message.Service) // f.fillBatchLocked, bound once
+	batch             *eventBatch
+	limit, byteLimit  int
+	starvedBatchCount int
+	subscriptionCount int                   // as of the last batch
+	fillBatch         func(message.Service) // f.fillBatchLocked, bound once
 }
 
 func newFeed(shard Shard, filter typeFilter, notify func()) *feed {
@@ -173,12 +179,23 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 		factor = largeBatchFactor
 	}
 	f.batch, f.limit, f.byteLimit = batch, min(limit, factor*maxBatchSize), factor*maxPageBytes
+	start := time.Now()
 	f.shard.Query(f.fillBatch)
 	f.batch = nil
+	if time.Since(start) > starvedTurn {
+		f.starvedBatchCount = batchesAfterStarvedTurn
+	} else {
+		f.starvedBatchCount = max(0, f.starvedBatchCount-1)
+	}
 	for _, load := range batch.loads {
 		load.run() // for the next batch, which fillBatchLocked has announced
 	}
 	batch.loads = nil
+}
+
+// needsLargeBatch reports whether the next batch should come from largeEventBatchPool.
+func (f *feed) needsLargeBatch() bool {
+	return f.subscriptionCount >= manySubscriptions || f.starvedBatchCount > 0 && f.subscriptionCount >= largeBatchFactor
 }
 
 // countFreeEvents returns the number of events that the batch can take even if each has the largest body.
@@ -191,7 +208,7 @@ func (f *feed) countFreeEvents() int {
 }
 
 func (f *feed) fillBatchLocked(service message.Service) {
-	f.isLarge = len(f.subscriptions) >= manySubscriptions
+	f.subscriptionCount = len(f.subscriptions)
 	f.queue.SetBaseCap(min(f.queue.Cap(), maxBatchSize)) // or it would shrink and grow in every batch
 	for count := range max(f.limit, maxBatchSize) {
 		if f.queue.Len() == 0 || f.countFreeEvents() <= 0 {

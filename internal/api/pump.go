@@ -44,7 +44,7 @@ func (p *pump) attachFeed(shard Shard, filter typeFilter) {
 func (p *pump) run() {
 	for count := p.notificationCount.Load(); count > 0; count = p.notificationCount.Add(-count) {
 		pool := &eventBatchPool
-		if p.events != nil && p.events.isLarge {
+		if p.events != nil && p.events.needsLargeBatch() {
 			pool = &largeEventBatchPool
 		}
 		batch := pool.Get().(*eventBatch)
