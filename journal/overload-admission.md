@@ -57,3 +57,6 @@ Version 0.1 with its adaptive batch interval turned off still had 5,791 and 8,99
 level in the one run that had both: 2,641 and 2,593. But 0.1 drained the first 3,840 messages in about a second, and this version in three or four, as did the 21st
 commit after 0.1. So the cause is probably among those commits, which removed the commit delays and huge pages. The profile has no single excess. The send stream, mostly
 refusals, takes about a third of the samples against a fifth.
+
+`ThreeTimes -full` now passes in two of three runs. The third had 14% and 39% of its capacity in the first two windows, and recovered by itself. The next thing to try is
+the lower limit for new pairs before the first refusal, if the relay's own commits are slow.
