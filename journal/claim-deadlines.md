@@ -10,6 +10,7 @@ Ring entries that no message used were never checked. The limit of advertised en
 | Change | Why this form |
 |---|---|
 | The oldest unanswered request and the count of denials are stored by relay ID, and the request is repeated on the next link. | Each new link then counts as one more ignored request, so reconnecting hastens the ban. |
+| A request waits while the peer says that it lacks the epoch, and each return counts as one. | Disowning the epoch had excused a denial, and the dormant entries returned with the next hello. |
 | A request counts only once the transport has acknowledged it. | "Heard since the request" had counted up to 274 correct peers on a starved machine, in the run of 40,000 relays. |
 | The fourth request removes the peer's unverified entries, and the late claim brings them back by a new exchange and subscription. | The former 30 s of grace existed because distrust was permanent. A correct large relay regained 88% of its entries within 30 s in the test. |
 | The seventeenth bans it for a minute. It returns distrusted. | An hour would cut a correct relay on a saturated uplink off from its ring neighbours. Distrust already denies it every unproven entry. |
@@ -30,6 +31,6 @@ The slowest message of `TestFalseClaims…` now needs 2 to 8 attempts, where it 
 
 Verifying every ring entry before its first use, as version 0.1 did, costs a shard of 25,000 accounts 220,000 checks, or 13 s, at each start.
 That invariant is therefore still weaker than in 0.1: it holds after at most 4 hours, and not at every instant.
-A new relay key still buys about 5 s of false entries from the first retry that checks one, which [varied paths](false-entries.md) cover.
+A new relay key still buys about 6 s of false entries from the first retry that checks one, which [varied paths](false-entries.md) cover.
 
 One honest source of denials was found on the way: a restarted relay answered "not hosted" for an account that it had not yet published in a second epoch. It now answers "unknown epoch".

@@ -67,6 +67,7 @@ type pendingClaim struct {
 	claimKey
 	deadline     clock.Instant
 	requestCount int
+	isSuspended  bool // the peer says that it lacks the epoch, so its entries there are dormant
 }
 
 func (p *pendingClaim) isOverdue() bool { return p.requestCount > overdueRequestCount }
@@ -130,11 +131,27 @@ func (c *claimChecker) startRequest(pending *pendingClaim) {
 // sendRequest sends and counts a request only if the peer has received the last.
 func (c *claimChecker) sendRequest(pending *pendingClaim) {
 	peer := pending.peer
-	isResponsive := peer.silentSince == 0 && !c.isUnacknowledged(pending)
+	isResponsive := !pending.isSuspended && peer.silentSince == 0 && !c.isUnacknowledged(pending)
 	if isResponsive && c.announcer.transmitFrame(peer, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 0}) {
 		pending.requestCount++
 	}
 	c.startRequestTimer(pending)
+	c.enforceDeadline(pending)
+}
+
+// suspendRequests follows a change of whether peer holds the epoch of ring. Each return counts as a
+// request, or a peer could evade all of them.
+func (c *claimChecker) suspendRequests(peer *peerState, ring *epochRing, isSuspended bool) {
+	for _, pending := range peer.pendingClaims {
+		if pending.ring == ring {
+			pending.isSuspended = isSuspended
+			pending.requestCount += countTrue(!isSuspended)
+		}
+	}
+}
+
+func (c *claimChecker) enforceDeadline(pending *pendingClaim) {
+	peer := pending.peer
 	if pending.requestCount > 1 {
 		c.markDisputed(pending.account)
 	}
@@ -223,12 +240,12 @@ func (c *claimChecker) saveRecord(peer *peerState) {
 }
 
 // restoreRecord follows the first hello of a link. It repeats the request that the last link left unanswered.
-func (c *claimChecker) restoreRecord(peer *peerState) {
+func (c *claimChecker) restoreRecord(peer *peerState, isShared func(*epochRing) bool) {
 	record, _ := c.records.Find(peer.host.address.relay)
 	c.records.Delete(peer.host.address.relay)
 	peer.host.strikeCount, peer.host.hasOverdueClaim = record.strikeCount, false
 	if record.oldest.ring != nil && !record.oldest.ring.isRemoved {
-		record.oldest.peer = peer
+		record.oldest.peer, record.oldest.isSuspended = peer, !isShared(record.oldest.ring)
 		c.startRequest(&record.oldest)
 	}
 }

@@ -40,7 +40,7 @@ func (g *greeter) handleHello(peer *peerState, hello helloFrame) {
 	peer.host.accountCount = int(min(hello.accountCount, math.MaxInt32))
 	g.compareEpochs(peer, hello)
 	if isFirst {
-		g.claims.restoreRecord(peer)
+		g.claims.restoreRecord(peer, func(ring *epochRing) bool { return g.views.findSharedView(peer, ring.epoch.Tag) != nil })
 	}
 	if !peer.awaitsReferral {
 		g.discovery.considerAnchor(peer)

@@ -49,7 +49,7 @@ func (a *claimArbiter) handleClaimRequest(peer *peerState, request claimRequest)
 func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
 	var answered *pendingClaim
 	v := a.views.findView(reply.tag)
-	if v != nil {
+	if v != nil && (reply.isHosted || v.table.isBound(peer)) { // otherwise the request waits until peer has the epoch
 		answered = a.claims.finishRequest(v.makeClaimKey(peer, reply.account))
 	}
 	switch {
@@ -57,8 +57,6 @@ func (a *claimArbiter) handleClaimReply(peer *peerState, reply claimReply) {
 		a.counters.unsolicitedReply.Increment()
 	case reply.isHosted:
 		a.claims.checkClaim(answered.claimKey, reply.claim)
-	case !v.table.isBound(peer): // it does not hold the epoch
-		a.claims.reviewOverdueClaims(peer)
 	case answered.isOverdue(): // or a late denial would give false entries a few seconds each time
 		a.claims.addStrikes(peer, distrustStrikeCount)
 	default:

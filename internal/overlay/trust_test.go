@@ -144,6 +144,22 @@ func TestUnansweredClaimOutlastsItsLinkAndEndsInABan(t *testing.T) {
 	}
 }
 
+func TestDisowningAnEpochDoesNotEndAClaimRequest(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	for range 10 {
+		peer.advertiseAccount(peer.unhosted)
+		peer.subject.forwarder.Send(peer.Now(), forward.Request{Epoch: peer.view.epoch, Target: peer.unhosted})
+		peer.sendFrame(helloFrame{accountCount: 1})
+		peer.sendFrame(claimReply{tag: peer.view.epoch.Tag, account: peer.unhosted})
+		peer.sendFrame(helloFrame{accountCount: 1, epochs: []heldEpoch{peer.view.describeEpoch()}})
+	}
+	peer.advertiseAccount(peer.unhosted)
+	if entry, exists := peer.view.table.getEntry(peer.unhosted); exists {
+		t.Errorf("an account hosted nowhere has the entry %+v", entry)
+	}
+}
+
 func TestLateClaimRestoresTrust(t *testing.T) {
 	t.Parallel()
 	m, large := newZipfMesh(t)

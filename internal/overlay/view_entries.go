@@ -16,6 +16,7 @@ func (v *view) setBound(peer *peerState, isBound bool) {
 		v.table.routes.Bind(peer.host.id, route.Unbound)
 		v.exchanger.cancelExchange(peer)
 	}
+	v.claims.suspendRequests(peer, v.epochRing, !isBound)
 	v.handleLivenessChange(peer.host, isBound)
 	// A link of a later date is not for the ring, unless it brings a nearest neighbour.
 	if isBound && v.exchanger.hasConsideredPeers() && (!v.far.hasFinished || peer.host.addedAt <= v.announcedAt) {
