@@ -46,3 +46,14 @@ recipients, and before any lie is found, such a pair gets six and can still fail
 | Every report is audited | 1.0, 1.1, 2.6, 4.1 |
 | A return probes young outages after 250 ms | 1.0, 1.0, 1.1, 1.4 |
 | A return doubles the audited share | 1.0, 1.1, 1.1, 1.7 |
+
+## The cost on real machines
+
+With 4,000 real relays and a tenth of them offline, the pairs were most of the transit traffic: 0.46 probes, 0.44 deflections and 3.4 transits for each saved message, where the messages themselves need about 0.8.
+That is far more than the third that was calculated above.
+
+| Option | Result |
+|---|---|
+| **The pairs' hops are not acknowledged, and they are deflected only in the first five** | Kept. In one simulation of 200 relays, deflections fell from 4,614 to 2,858, and all transits from 51,400 to 44,400. A pair that is lost on the way is not detoured. |
+| A relay guards only 0.05 new absent destinations a second | It would remove about 85% of a typical relay's pairs (calculated). But a true and a false report look alike, so most messages behind a liar would fail, as all three cases of the test above did. |
+| The reporter proves that it hosts a ring neighbour of the target, with a MAC under that account's pair key | Not built. A proven report would need no pair and no audit, for one key agreement at each end. |

@@ -154,3 +154,9 @@ Random seed 376 missed the 30 s limit on recovery by 19 ms. The recipient's rela
 path, and after the relay was ready two of those in a row found no route. Each cost a whole interval of about 3.5 s, although the probe before them had reached the relay.
 A probe that finds no route directly after a busy reply is now repeated after 250 ms. That happens at most once for each busy reply, so a lying relay can at most double the probes.
 Keeping the path after a busy reply would be simpler, but that reply is not authenticated, and a dropping relay could then hold a sender on its path.
+
+## A delay signal for the relay's window: no gain
+
+After a large relay's pause, its backlog has one or two messages for each destination, so the destinations' windows do nothing, and new messages waited 1 to 2 s for about 15 s on real machines. A trial shrank the
+relay's window for each scheduled answer that took over twice the urgent ones' mean plus 150 ms. In the simulator, a relay with 30% of the accounts resumed on a machine of 5,500 datagrams a second.
+Its new messages had a p50 of 0.82 and 0.87 s without the signal and 0.69 and 0.77 s with it, and a p90 of 8 s either way. Its log had stalled, so most requests were probes that no window limits. The signal was not kept.

@@ -74,3 +74,26 @@ account's p50 was 30 ms: when one worker cannot keep up, the backlog of 384 is a
 aim in one run. But the p99 of all its messages had risen from 3.8 to 13 ms too, in nearly every second and on an idle machine. That looked like a
 regression. But runs of 8 s on the same guest gave 14.6, 14.6, 14.0 and 14.6 ms for 0fa4a26, 5c579b6, 7e8181e and ec8baff. The cause is
 the guest or older code, and is not established, so 5.1 ms remains the reference.
+
+## Without the mode
+
+Removing the detector made `hot-recipient` slower. Real processes on a quiet 32-core machine, 10 s of load; each value is one run. Latencies are in ms.
+
+| Version | p50 | p99 | p99 of a typical second | Other accounts' p99 | CPU, µs |
+|---|---|---|---|---|---|
+| `2d12b00` | 7.7, 6.9 | 17, 25 | 14 | 10, 10 | 489, 472 |
+| `7151267`, `f49ce3e` | 32, 32, 32 | 170, 148, 192 | 48 | 190, 162, 223 | 509, 539, 539 |
+| Every relay batches for 2 ms | 479 | 803 | 650 | 248 | 730 |
+| No relay batches | 19 | 40 | 36 | 38 | 647 |
+| No shortcuts | 42 | 174 | 63 | 162 | 580 |
+| No shortcuts, and 2 ms | 22 | 170 | 34 | 178 | 724 |
+| A batching relay adds processors after 30 ms of overlapping jobs, not 200 | 33, 33 | 100, 92 | 49 | 109, 112 | 539, 536 |
+| That, and offloaded work shortens the interval as a cost that no batch merges | 22, 23 | 95, 68 | 35 | 88, 88 | 553, 564 |
+
+The run's p99 is its first second, in which the hot relay does its key agreements on one processor. The median is the batches: a message waits for one at its sender, and for several at the hot relay.
+With shortcuts that relay also gets its messages from 127 peers, about one in a datagram, and has little CPU to spare for shorter batches.
+
+Neither of the last two rows was kept. The last took `peak` from 124 and 126 µs a message to 135, and its median from 34 to 23 ms. The one before it left `peak` as it was (121 and 130 µs), but may harm a saturated machine.
+With it, `sparse` had a p99 of 2,130 ms and 906 µs a message, against 295 ms and 765 µs for `2d12b00`. At half that size on a busy machine, p99 was 1,180 ms with it, 565 without and 139 for `2d12b00`,
+at 1,154, 1,153 and 1,005 µs. Those are single runs. So `sparse` has regressed without that change too, with about the same packets and syncs for each message, and the cause is not known.
+**The aim of staying within 10% of `2d12b00` is missed.** No variant without a mode came near it.
