@@ -23,7 +23,7 @@ Details that followed:
 ## Costs
 
 - **A restart after a full hour at the peak is slower.** Indexing 20 million keys took 11.6 to 13.3 s on a machine with a load of 190, nearly all in cache misses, and 6.9 s
-  after a prefetch of each record's 256 slots (`BenchmarkEvictedHour`, one run each). Shards do it in parallel. It was not measured on a quiet machine or with a whole relay.
+  after a prefetch of each record's 256 slots (`BenchmarkEvictedHour`, one run each). At raised priority it took 6.5 s. Shards do it in parallel. It was not measured with a whole relay.
 - The live log grows by 44 bytes a key, 0.9 GB a shard, and so does each replica's copy.
 - On a small disk the busiest senders now get 429 where their keys used to be dropped.
 - A client can cause a disk read in the step with each repetition of an evicted key, or request for its status. A retry of a failed message always could.

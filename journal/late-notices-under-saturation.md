@@ -5,7 +5,7 @@
 A run of 40,000 relays had 176 first notices later than 5 minutes, all on one machine whose 8 cores were saturated for 190 s. Its 160 relays ran at
 niceness 10 and its clients at -10. Three examples came 45 to 55 s after the messages should have failed. The promise leaves 35 s.
 
-**The main cause appears to be the relays' share of the CPU, and that is not fixed.** The search also found two defects that add to such a delay.
+**The main cause appears to be the relays' share of the CPU.** [A later change](notice-lead.md) deals with that. The search also found two defects that add to such a delay.
 Nothing shows how much they added in that run, and the run was not repeated.
 
 ## Evidence from the run
