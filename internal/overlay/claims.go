@@ -226,7 +226,9 @@ func (c *claimChecker) reviewOverdueClaims(peer *peerState) {
 func (c *claimChecker) saveRecord(peer *peerState) {
 	record := trustRecord{strikeCount: peer.host.strikeCount}
 	for _, pending := range peer.pendingClaims {
-		if pending.requestCount > 0 && peer.silentSince == 0 {
+		if c.isUnacknowledged(pending) { // as by a relay that has crashed
+			pending.requestCount--
+		} else if pending.requestCount > 0 {
 			c.markDisputed(pending.account)
 		}
 		if pending.requestCount >= record.oldest.requestCount {

@@ -160,6 +160,24 @@ func TestDisowningAnEpochDoesNotEndAClaimRequest(t *testing.T) {
 	}
 }
 
+func TestRelayThatKeepsCrashingIsNotBanned(t *testing.T) {
+	t.Parallel()
+	peer := newFaultyPeer(t)
+	peer.advertiseAccount(peer.unhosted)
+	peer.Kill()
+	peer.subject.overlay.claims.requestClaim(peer.view.makeClaimKey(peer.subject.overlay.peers.findPeer(peer.subject.FindPeer(peer.Relay)), peer.unhosted))
+	for range 2 * banRequestCount {
+		peer.Restart()
+		peer.Transport.Send(peer.Now(), peer.ConnectTo(peer.subject.Relay), encodeFrame(nil, helloFrame{epochs: []heldEpoch{peer.view.describeEpoch()}}))
+		peer.mesh.RunFor(peer.mesh.Conditions.Latency / 2)
+		peer.Kill()
+		peer.mesh.RunFor(time.Second)
+	}
+	if count := peer.subject.overlay.counters.bans.Value; count > 0 {
+		t.Errorf("the relay was banned %d times", count)
+	}
+}
+
 func TestLateClaimRestoresTrust(t *testing.T) {
 	t.Parallel()
 	m, large := newZipfMesh(t)
