@@ -39,15 +39,13 @@ func measureLoad(ctx context.Context, servers *cluster, settings options) (measu
 			return measured, err
 		}
 	}
+	cpuAtStart, err := servers.readCPUTime()
+	if err != nil {
+		return measured, err
+	}
 	count := int(float64(settings.rate) * settings.duration.Seconds())
 	run := load{settings, time.Now().Add(100 * time.Millisecond), make([]time.Duration, count)}
 	group, ctx := errgroup.WithContext(ctx)
-	var cpuAtStart time.Duration
-	group.Go(func() (err error) {
-		time.Sleep(time.Until(run.start.Add(settings.warmup)))
-		cpuAtStart, err = servers.readCPUTime()
-		return err
-	})
 	for index, stream := range streams {
 		group.Go(func() error { return run.publishMessages(ctx, stream, index) })
 		group.Go(func() error { return run.consumeMessages(ctx, stream, index) })
@@ -55,14 +53,12 @@ func measureLoad(ctx context.Context, servers *cluster, settings options) (measu
 	if err := group.Wait(); err != nil {
 		return measured, err
 	}
-	elapsed := time.Since(run.start) - settings.warmup
+	elapsed := time.Since(run.start)
 	cpuAtEnd, err := servers.readCPUTime()
-	latencies := run.latencies[int(float64(settings.rate)*settings.warmup.Seconds()):]
-	slices.Sort(latencies)
-	count = len(latencies)
+	slices.Sort(run.latencies)
 	return result{
 		Delivered: count,
-		P50Millis: latencies[count/2].Seconds() * 1000, P99Millis: latencies[count*99/100].Seconds() * 1000,
+		P50Millis: run.latencies[count/2].Seconds() * 1000, P99Millis: run.latencies[count*99/100].Seconds() * 1000,
 		DeliveredPerSecond: float64(count) / elapsed.Seconds(), DeliveredPerCPUSecond: float64(count) / (cpuAtEnd - cpuAtStart).Seconds(),
 	}, err
 }

@@ -15,18 +15,17 @@ import (
 )
 
 type options struct {
-	rate, bodySize, streamCount       int
-	ackInterval                       int
-	serverProcessors, basePort        int
-	serverCPUs                        string
-	duration, warmup, publishInterval time.Duration
+	rate, bodySize, streamCount int
+	ackInterval                 int
+	serverProcessors, basePort  int
+	serverCPUs                  string
+	duration, publishInterval   time.Duration
 }
 
 func main() {
 	var settings options
 	flag.IntVar(&settings.rate, "rate", 10000, "messages per second, open loop")
 	flag.DurationVar(&settings.duration, "duration", 20*time.Second, "length of the run")
-	flag.DurationVar(&settings.warmup, "warmup", 0, "first part of the run, which the figures leave out")
 	flag.DurationVar(&settings.publishInterval, "publish-interval", 0, "publish in one burst per interval, which trades latency for CPU")
 	flag.IntVar(&settings.bodySize, "body-bytes", 400, "size of each message")
 	flag.IntVar(&settings.streamCount, "streams", 1, "streams, each with one publisher and one consumer")
@@ -50,8 +49,8 @@ func main() {
 }
 
 func runBenchmark(settings options) error {
-	if min(settings.rate, settings.streamCount, settings.ackInterval) < 1 || settings.bodySize < indexSize || settings.warmup < 0 || settings.duration < settings.warmup+time.Second {
-		return errors.New("-rate, -streams and -ack-interval must be positive, -body-bytes at least 8, and -duration at least 1s above -warmup")
+	if min(settings.rate, settings.streamCount, settings.ackInterval) < 1 || settings.bodySize < indexSize || settings.duration < time.Second {
+		return errors.New("-rate, -streams and -ack-interval must be positive, -body-bytes at least 8, and -duration at least 1s")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
