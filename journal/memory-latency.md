@@ -23,7 +23,47 @@ floor is about 42 µs and 8 cores give 89 at 90,000 a second. The misses are thu
 
 ## Changes
 
-RESULTS
+On a machine that ran nothing else: 600,000 accounts on 8 cores, 24 peers at 80 ms, 90,000 sends and as many arrivals a second for 14 s. One run each.
+CPU is that of all 25 relays, and includes work on refused sends. Each row adds to the one above.
+
+| Version | Refused | p50, ms | CPU, µs a message | One collection, ms |
+|---|---|---|---|---|
+| `f4470f5` | 266,271 | 2,884 | 191 | 959, 1,044 |
+| Prefetching (`b4f9515`), fewer objects (`252e404`), a wider timer heap (`a22553d`), submissions in the batch (`c41b36e`), reused goroutines (`b2b8170`) | 76,358 | 2,163 | 161 | 782, 809 |
+| Huge pages (a prototype of `439c1c4`) | 0 | 451 | 131 | 474, 621 |
+
+The last run had worked off its backlog after 11 s, and then had a p99 of 247 to 290 ms on about 7 cores.
+
+Few changes have a figure of their own, because the development machine had a load of 50 to 470. There, two versions ran side by side with 150,000 accounts:
+
+| Change | Evidence by itself |
+|---|---|
+| Prefetching | 1.88 against 1.75 cores, in one pair of runs |
+| Fewer objects, the timer heap, submissions in the batch | Not separated. The heap was about 1% of the profile before and after, but a second heap was added meanwhile. |
+| Reused goroutines | Growing stacks had been 1.8% of the profile |
+| Half a second of plaintext (`fdc2d71`) | Reading and decrypting old bundles had been 6% of the profile. It is as much again once the relay is seconds behind. |
+| `flatmap` (`cb0d77f`) | Built-in maps had been 8% of the profile, and `flatmap` is 4%, without its prefetch instructions. Side by side, the gain was within the noise. |
+| Reused command buffers (`94a6214`) | A quarter of the 1.9 KB that was allocated for a send and an arrival |
+| One inversion for a batch of keys (`a1ccae2`) | 1.8% of the profile before, and under 0.5% after |
+| One agreement for two shards (`f141a47`) | Calculated: 14% of the agreements. Not measured. |
+
+## Result
+
+| Load | Before | With all changes (`ecb8c82`) |
+|---|---|---|
+| 45,000, 200 peers | p99 721 ms; 4.6 to 6.1 cores | p99 795 and 705 ms, but 287 and 274 from second 10 on; about 4.4 cores |
+| 90,000, 24 peers, 60 s | Not run for so long | 2.9% refused, p50 1.7 s. The host kept the guest's CPUs waiting for 111 s in all, and the relay got about 6.8 cores. |
+| `dense`, in turn with `e434dfb` (at `f141a47`) | 60.9 and 53.7 µs; p99 59 and 58 ms | 52.3 and 51.5 µs; p99 56 and 53 ms |
+
+**The garbage collector did cause the bad seconds.** Before huge pages, a cycle took two of the 8 cores for 0.8 s beside a load of 5.3, and that second had a p99 of 1,163 ms.
+Now the load is 4.4 cores, and the worst second with a cycle had 335 ms. What remains is the start of the trace, where every pair is new: 90,000 agreements a second need
+nearly four cores, and the replicas' windows are still closed. Two such seconds decide the p99 of 30.
+
+**90,000 is not sustained for a minute.** An earlier attempt is void: the host took up to 20 cores, and 5.0 million sends were refused. Both long runs had huge pages, as had the bad run of the
+earlier trial, so they stay a suspect. Against that, the waits were of CPUs that the host did not schedule, and other benchmarks without huge pages had such waits in the same hour.
+
+**`dense` gains little.** With 50 accounts a relay, the first five changes measured 45.8 and 51.4 µs against 45.8 and 46.2. Its state nearly fits the caches, and prefetching repeats work.
+Its profile has key agreements at 8%, the links' cipher at 6%, sealing at 5%, copies at 5% and the kernel at 16%, and nothing else above 4%. Twice NATS would need 34 µs.
 
 ## Design
 
