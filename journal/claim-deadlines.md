@@ -9,7 +9,7 @@ Ring entries that no message used were never checked. The limit of advertised en
 
 | Change | Why this form |
 |---|---|
-| The oldest unanswered request and the count of denials are stored by relay ID, and the request is repeated on the next link. | Each new link then counts as one more ignored request, so reconnecting hastens the ban. |
+| The oldest unanswered request and the count of denials are stored by relay ID, and the request is repeated on the next link. | Each link on which it is acknowledged counts as one more ignored request, so reconnecting hastens the ban. |
 | A request waits while the peer says that it lacks the epoch, and each return counts as one. | Disowning the epoch had excused a denial, and the dormant entries returned with the next hello. |
 | A request counts only once the transport has acknowledged it. | "Heard since the request" had counted up to 274 correct peers on a starved machine, in the run of 40,000 relays. |
 | The fourth request removes the peer's unverified entries, and the late claim brings them back by a new exchange and subscription. | The former 30 s of grace existed because distrust was permanent. A correct large relay regained 88% of its entries within 30 s in the test. |
@@ -34,3 +34,5 @@ That invariant is therefore still weaker than in 0.1: it holds after at most 4 h
 A new relay key still buys about 6 s of false entries from the first retry that checks one, which [varied paths](false-entries.md) cover.
 
 One honest source of denials was found on the way: a restarted relay answered "not hosted" for an account that it had not yet published in a second epoch. It now answers "unknown epoch".
+
+The first version counted every new link as an ignored request. Simulation seed 438 then banned a correct relay that exited 2 ms after each start. A request now counts only if it was acknowledged before its link ended.

@@ -60,4 +60,5 @@ But the angularly shortest edges also fill the gaps between the ring offsets, fo
 | One lookup a second | 2.94 | 0.50 | 99.59 |
 | **0.25 a second, after one for each account at once** | 2.88 | 0.32 | 99.58 |
 
-On 1,000 real relays, that gave 2.84 hops, 0.50% with six or more, and 99.66%; version 0.1 had 2.91, 0.47% and 99.6%.
+On 1,000 real relays, two runs gave 2.84 hops, 0.50% and 0.43% with six or more, and 99.65%; version 0.1 had 2.91, 0.47% and 99.6%. Other work saturated the machine in both,
+so their p99 of 606 and 512 ms says nothing about the routes, and a quiet run is still needed.
