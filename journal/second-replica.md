@@ -39,8 +39,12 @@ Real processes, 1,000 relays, 15 s, alternating on an idle machine. `5e351c8` se
 |---|---|---|---|---|
 | Conversations | `2d12b00` | 2,830; 2,925 | 16.4; 16.5 | 287; 287 |
 | | `5e351c8` | 2,222; 2,337 | 9.9; 9.9 | 258; 256 |
+| | `6f36121`, which sends every second; `2d12b00` beside it | 2,221; 2,837 | 10.3; 16.3 | 266; 287 |
 | None | `2d12b00` | 3,093 | 17.3 | 287 |
 | | `5e351c8` | 2,556 | 14.6 | 287 |
+| | `6f36121`; `2d12b00` beside it | 2,819; 3,150 | 14.9; 17.5 | 291; 324 |
+
+That is 78% of the CPU and 63% of the datagrams, so **half is missed**.
 
 ## Bytes
 

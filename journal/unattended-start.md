@@ -7,7 +7,7 @@ Those relays were there when the owner died, so they can fence it and leave thei
 
 ## What was built differently
 
-The implementation is not that model, and was not model-checked itself.
+The implementation is not that model, and was [model-checked later](model-of-a-start.md).
 
 | The model | Here | Why |
 |---|---|---|
@@ -44,6 +44,18 @@ Starts that block:
 Every other start takes under 10 s. Before, 541 and 785 of 800 blocked in the second row's case, with faster disks.
 
 With real processes, one of 12 relays was killed and restarted with a new boot ID after two others had left. It became ready by itself and received the message that had waited.
+
+`TestStartsAfterAPowerLossNeedNoOperator` then ran four times with 250 real processes, on 32 cores with a load of 100 to 380. No start of the 600 needed an operator.
+
+| Run | Could commit within 10 s, of 150 | Slowest, s | Also in the ring within 10 s |
+|---|---|---|---|
+| 1 | not measured; 8.0 s at most from a relay's first log line | | 95 |
+| 2 | 115 | 17.1 | 95 |
+| 3 | 146 | 12.5 | 135 |
+| 4: named relays send their statements when the link comes up | 150 | 4.9 | 140 |
+
+The first version of the test required `/readyz`, which includes the ring. It now requires a commit, and reports both. The slow starts of runs 2 and 3 were in rounds in which the machine was
+starved, and ordinary restarts were slow too. So the last row's gain is partly a calmer machine. The median fell from 2.3 to 1.2 s, because a start had asked for statements only before its second dial.
 
 ## Costs
 
