@@ -14,7 +14,7 @@ Each has a test that failed first.
 | Compaction never counted settings as live | An idle log was rewritten without end, at 5.8 MB a simulated second | `TestIdleLogOfSettingsIsNotCompactedForever` |
 | A link's loss threshold was its timeout, which pauses raise to 4 s | One lost packet stalled the link for 7.5 s | `TestOvertakenPacketDoesNotWaitForAnInflatedTimeout` |
 
-## Tests that changed since e434dfb
+## Tests that changed from e434dfb to 09dde72
 
 ### Restored
 
@@ -35,6 +35,7 @@ which replaces a slow member must not be paced, and led to the last bug above.
 | `TestLogAndIndexesStayBoundedUnderSteadyTraffic` | Sets a retention of 270 s, which was its effective one before keys were kept for an hour. Its bounds are unchanged. |
 | The tests of batching, of the collector, of connection capacity, and `TestSignatureChecksOfALargeRelayAreBounded` | They follow new formulas. The last one's bound is about the same. |
 | `TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits` | Now every misbehaviour instead of five, but with a shortcut table of 128 entries |
+| `TestEveryRingEntryIsVerifiedWithoutTraffic`, which is newer than e434dfb | Waits 4 hours instead of one, as the [documents](../docs/overlay.md#trust) now say. It fails with one. |
 | `TestKeysThatShareACacheSlotKeepTheirOwnConversions` | Deleted with its cache |
 
 ### As strict or stricter
@@ -46,7 +47,7 @@ All other changes follow a signature, move a helper or add cases.
 ### Changed by the reviewer
 
 `TestOldRecordsAreLoadedBeforeTheyAreRead` fills a log during an outage, and has rounds of 1 s instead of 2 s. Without the endless compaction the outage took 2 s longer, and ended a second before
-the messages' deadline. Its assertions are unchanged.
+the messages' deadline. Its assertions are unchanged, and a second reader found it as strict.
 
 ## Left as it is
 
