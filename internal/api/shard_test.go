@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -124,6 +125,28 @@ func TestLineDoesNotOvertakeOneThatItsFormerShardRefuses(t *testing.T) {
 		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodeNotReady)
 		requireCode(t, receiveSocketEvent(t, socket).Error, client.CodePredecessorRefused)
 	})
+}
+
+func TestReaderDecodesAheadOfOneShardOnlyWithASecondProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for processorCount, expectedStepCount := range map[int]int{1: 2, 2: 1} {
+		runtime.GOMAXPROCS(processorCount)
+		synctest.Test(t, func(t *testing.T) {
+			backend := delayedBackend{apitest.NewShardedBackend(1)}
+			socket, err := startVirtualServer(t, backend, 1<<30).OpenSocket(t.Context(), client.SocketOptions{SendOnly: true})
+			apitest.RequireNoError(t, err)
+			start := time.Now()
+			for range 2 {
+				apitest.RequireNoError(t, socket.Send(newSelfMessage("alice", "text")))
+				time.Sleep(time.Millisecond)
+			}
+			receiveSocketEvent(t, socket)
+			receiveSocketEvent(t, socket)
+			if stepCount := int(time.Since(start) / time.Second); stepCount != expectedStepCount {
+				t.Errorf("GOMAXPROCS %d: two batches took %d steps of the shard, expected %d", processorCount, stepCount, expectedStepCount)
+			}
+		})
+	}
 }
 
 func TestSubscriptionsWaitForARecoveringShardAndDelayNoOther(t *testing.T) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,8 @@ import (
 //
 //	reader: decode a batch -> shardQueue of each sender: Submit -> commit -> pump: results in line order
 //
-// The reader does not wait for a shard, so the shards work on successive batches in parallel.
+// The reader does not wait for a shard, so the shards work on successive batches in parallel, unless
+// canDecodeInParallel is false.
 type submitter struct {
 	handler *Handler
 	opener  caller
@@ -68,6 +70,9 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	if s.opener.usage.suspendedPairCount.Load() >= maxSuspendedPairs {
 		return errTooManySuspendedPairs
 	}
+	if !s.canDecodeInParallel() {
+		s.queued.Wait()
+	}
 	batch := lineBatchPool.Get().(*lineBatch)
 	batch.owner, batch.results = s, nil
 	if resultCount := batch.decodeLines(texts); resultCount > 0 {
@@ -92,6 +97,12 @@ func (s *submitter) submitLines(texts [][]byte) error {
 	}
 	batch.releaseReference()
 	return nil
+}
+
+// canDecodeInParallel is false for one shard on one processor. Decoding ahead of the shard would then only
+// allocate batches, and in overload keep the processor from the datagrams that complete earlier messages.
+func (s *submitter) canDecodeInParallel() bool {
+	return s.handler.backend.ShardCount() > 1 || runtime.GOMAXPROCS(0) > 1
 }
 
 // refuseLine gives the next line the result err.

@@ -37,6 +37,7 @@ type batcher struct {
 	// as it chose to, so neither its datagrams nor the disk writes that they cause count as inputs.
 	followsPeer bool
 	windowStart clock.Instant
+	updatedAt   clock.Instant // of the latest call of updateMode
 	inputCount  int
 	active      bool
 
@@ -71,6 +72,7 @@ func (b *batcher) recordStep() {
 // updateMode ends the current window if it is over, or if it already has enough inputs.
 func (b *batcher) updateMode(now clock.Instant) {
 	const inputsPerWindow = batchesPerWindow * minInputsPerBatch
+	b.excludeLateness(now)
 	elapsed := now.Sub(b.windowStart)
 	if elapsed < batchesPerWindow*b.interval && b.inputCount < inputsPerWindow {
 		return
@@ -78,6 +80,15 @@ func (b *batcher) updateMode(now clock.Instant) {
 	b.updateInterval()
 	b.active = b.interval > 0 && time.Duration(b.inputCount)*b.interval >= minInputsPerBatch*elapsed
 	b.windowStart, b.inputCount = now, 0
+}
+
+// excludeLateness makes a late batch count as one interval of the window. A process that waits for a CPU has
+// few inputs a second but many in each batch, and ending its batches would raise its cost per message.
+func (b *batcher) excludeLateness(now clock.Instant) {
+	if b.active {
+		b.windowStart = b.windowStart.Add(max(now.Sub(b.updatedAt)-b.interval, 0))
+	}
+	b.updatedAt = now
 }
 
 func (b *batcher) updateInterval() {

@@ -36,6 +36,25 @@ func TestBatchingFollowsTheInputRate(t *testing.T) {
 	}
 }
 
+func TestLateBatchesContinueWhileEachHasEnoughInputs(t *testing.T) {
+	const batchPeriod = 100 * time.Millisecond // of a process that waits for a CPU
+	for inputsPerBatch, expected := range map[int]bool{minInputsPerBatch: true, minInputsPerBatch - 1: false} {
+		state := &batcher{fullInterval: testBatchInterval}
+		runBatcher(state, 5000, 2, 0)
+		now := state.updatedAt
+		for range 3 * batchesPerWindow {
+			now = now.Add(batchPeriod)
+			for range inputsPerBatch {
+				state.recordStep()
+			}
+			state.updateMode(now)
+		}
+		if state.active != expected {
+			t.Errorf("%d inputs every %v: active = %t, expected %t", inputsPerBatch, batchPeriod, state.active, expected)
+		}
+	}
+}
+
 func TestOnePeerStartsNoBatching(t *testing.T) {
 	state := &batcher{fullInterval: testBatchInterval}
 	runBatcher(state, 2000, 1, 0)
