@@ -28,6 +28,7 @@ const (
 type collectorTuner struct {
 	percent         int
 	busyAt, quietAt clock.Instant // when it last was busy, and when a sample last was below busyCores
+	wasBatching     bool          // in the previous sample
 }
 
 // setHeapProfileRate leaves the rate alone if the environment sets it.
@@ -46,7 +47,7 @@ func newCollectorTuner() collectorTuner {
 }
 
 // updatePercent takes the number of cores used since the last call, and reports whether percent
-// changed. A relay that batches is busy however little CPU it gets.
+// changed. A relay that batches in two consecutive samples is busy, however little CPU it gets.
 func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatching bool) bool {
 	previous := t.percent
 	if cores < busyCores && !isBatching {
@@ -54,11 +55,12 @@ func (t *collectorTuner) updatePercent(now clock.Instant, cores float64, isBatch
 	}
 	switch {
 	case previous == 0:
-	case now.Sub(t.quietAt) >= busyDelay:
+	case now.Sub(t.quietAt) >= busyDelay, isBatching && t.wasBatching:
 		t.percent, t.busyAt = busyGCPercent, now
 	case now.Sub(t.busyAt) >= quietDelay:
 		t.percent = quietGCPercent
 	}
+	t.wasBatching = isBatching
 	return t.percent != previous
 }
 

@@ -5,6 +5,20 @@ import (
 	"time"
 )
 
+func TestCollectorBecomesBusyAfterTwoSamplesOfBatching(t *testing.T) {
+	tuner, now := collectorTuner{percent: quietGCPercent, quietAt: startInstant}, startInstant
+	for index, step := range []struct {
+		isBatching bool
+		expected   int
+	}{{true, quietGCPercent}, {false, quietGCPercent}, {true, quietGCPercent}, {true, busyGCPercent}} {
+		now = now.Add(usageSampleInterval)
+		tuner.updatePercent(now, busyCores/3, step.isBatching)
+		if tuner.percent != step.expected {
+			t.Fatalf("percent after sample %d is %d, expected %d", index, tuner.percent, step.expected)
+		}
+	}
+}
+
 func TestCollectorFollowsOnlyLastingChangesOfLoad(t *testing.T) {
 	t.Setenv("GOGC", "")
 	tuner, now := newCollectorTuner(), startInstant
