@@ -143,7 +143,7 @@ Faster join rounds (`ee8ef50`) explain the first column. Healing is worse than t
 machines of the cut-off site, presumably its large relays, while machines are half idle. About 1,000 link congestion events fall in the first 10 s of the first two runs. In the second, commits also
 timed out. It did not reproduce with 400 real or 800 simulated relays. `large-relay-healing.md` has the cause.
 
-Runs 1 to 16 are of version 0.1. The runs below follow the redesign for large relays. Their figures are in `docs/performance.md`.
+Runs 1 to 16 are of version 0.1. The runs below follow the redesign for large relays. The figures of the latest of each kind are in `docs/performance.md`.
 
 ## 17. A rehearsal in mid-redesign
 
@@ -243,3 +243,49 @@ only 0.1 idle cores after the power loss. p99 was 164 ms over the five minutes, 
 
 The counters showed what the guard against false reports of absence costs (`false-absence.md`), which had only been calculated: at second 350, 3.4 transits for each saved message, where the messages
 themselves need 0.8. The rest were probes for the offline tenth. Claim checks had also risen to 1.5 a message, one for each hop of each retry. Both were cut before run 25.
+
+## 25. Full size, at `cfe8c27`: the targets are met
+
+251 machines and the schedule of run 21, with the fixes of `local-health.md`, `crowded-targets.md` and `full-witness.md`. It held the machines for 17 minutes.
+
+| | Run 13, version 0.1 | Run 21 | Run 25 |
+|---|---|---|---|
+| Five minutes: p99, ms | 1,065 | 348 | 215 |
+| Worst window in them, ms | 3,998 | 61,866 | 836 |
+| 300,000/s: p99, ms | 381, without the hot recipient | 24,117 | 266 |
+| Late notices | 0 | 176 | 0 |
+| Refused or failed between live relays | | 113,809 | 278 |
+| Datagrams a second in the 10 s after the hubs' pause | | 4.29 M | 3.04 M |
+| CPU a message, µs | 4,528 | 5,184 | 4,587 |
+
+This time the loop of run 21 had its trigger and did not start. Machines 10 and 210 each restarted 160 relays under load, had under 0.7 idle cores for 90 to 130 s, and recovered by themselves.
+Their messages set the worst window of the five minutes, so that figure has little margin: they are 1.2% of the recipients.
+
+The hubs' return, which follows the five minutes, had a worst window of 7.7 s. The hot relay's machine had six idle cores meanwhile. Its 50 accounts share one shard, the senders pace
+40 s of backlog, and a pair's new message must follow its old ones.
+
+## 26. The 1,000 largest relays at `9d23a10`
+
+As run 23, with a shard for every 8,192 accounts instead of 32,768, and less overlay work. The mass failure itself improved: no relay stayed saturated, p99 was at most 1.4 s
+while the eighth was down, and refusals between live relays fell from 25,464 to 8,521. The epoch's spread no longer shows. The pause is unchanged.
+
+The restart got worse, and with it the whole run: p99 5,571 ms against 1,655. Relay 0 was ready after 28 s, and relay 1, which had not been down, rejected 11,000 arrivals a second
+because its log had stalled, with one idle core. In run 23 it had not. Its replica may have been on a restarted, saturated relay this time. I did not record the replicas, so that is a guess,
+and one run of each cannot separate placement from the change of shards. Relay 1 took 10% more CPU with 8 shards than with 3.
+
+## 27. Zipf placement and a cut-off site, at `9d23a10`
+
+Run 22 again, on machines of 8 cores and after `small-relay-overlay.md`. All relays were ready in 17 s, and the median one had 6,160 route entries and 8.5 MiB. No violation among 5,860,633 saved messages.
+Every fault is cheap while it lasts. Both returns, of the site and of the hubs, have a worst window of about 7 s: with conversations, most new messages belong to a pair that has older ones waiting.
+
+The backlog has a long tail. 1% of it arrived over 85 s after its fault had ended, and the last message after 224 s. At second 570, 140 s after the offline relays' return, all of them were ready and about 350 messages
+still waited. I take those for lost hints, which only the slow probes of an absent destination repair. Runs 24 and 28 show the same.
+
+## 28. 400 relays at `9d23a10`
+
+Four machines and scaled tables, beside runs 26 and 27 in one cluster: the column in the docs.
+
+## Next
+
+A relay's return is now the only fault that misses the worst window, in every shape. Drain the pairs that have a new message first, keep links through a 30 s pause, and find the lost hints.
+Record each large relay's replicas. Then run Zipf placement at full size.
