@@ -10,15 +10,20 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// readEvents serves one account's events as a page or as server-sent events.
-func (h *Handler) readEvents(w http.ResponseWriter, r *http.Request) (err error) {
-	var account caller
-	if ticket := r.URL.Query().Get("ticket"); ticket != "" {
-		account, err = h.tickets.openTicket(ticket, r.PathValue("account"), time.Now())
-		account.shard = h.findShard(account.handle)
-	} else {
-		account, err = h.authenticateAccount(r)
+// authenticateReader is authenticateAccount, but also accepts a ticket.
+func (h *Handler) authenticateReader(r *http.Request) (caller, error) {
+	ticket := r.URL.Query().Get("ticket")
+	if ticket == "" {
+		return h.authenticateAccount(r)
 	}
+	account, err := h.tickets.openTicket(ticket, r.PathValue("account"), time.Now())
+	account.shard = h.findShard(account.handle)
+	return account, err
+}
+
+// readEvents serves one account's events as a page or as server-sent events.
+func (h *Handler) readEvents(w http.ResponseWriter, r *http.Request) error {
+	account, err := h.authenticateReader(r)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -40,7 +41,7 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 		if !leases.HasLease(shardIndex) {
 			err = leases.RenewLease(shardIndex)
 		}
-		if err != nil {
+		if err != nil && !h.isReadingFailure(r) {
 			w.Header().Set("Connection", "close") // otherwise net/http first waits for the end of a streamed body
 			return err
 		}
@@ -50,6 +51,36 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 		}
 		return err
 	}
+}
+
+// isReadingFailure reports whether r reads events, and a failure notice is among the next ones. Such a read needs
+// no lease, because a notice is due within 5 minutes also on a relay that cannot commit.
+func (h *Handler) isReadingFailure(r *http.Request) bool {
+	const pageSize, maxPageCount = 128, 64
+	if r.Pattern != "GET /v1/accounts/{account}/events" && r.Pattern != "GET /v1/accounts/{account}/socket" {
+		return false
+	}
+	account, err := h.authenticateReader(r)
+	if err != nil {
+		return false
+	}
+	_, after, err := parseEventQuery(r, account)
+	page := message.Page{OmitsSentDetails: true, StopsAtDisk: true}
+	for pageCount := 0; err == nil && pageCount < maxPageCount; pageCount++ {
+		page.Reset()
+		after, err = queryService(account.shard, func(service message.Service) (message.Cursor, error) {
+			return service.ReadEvents(account.session, after, pageSize, &page)
+		})
+		switch {
+		case slices.ContainsFunc(page.Events, func(event message.Event) bool { return event.Type == message.EventFailed }):
+			return true
+		case page.Load != nil:
+			page.Load()
+		case len(page.Events) < pageSize:
+			return false
+		}
+	}
+	return false
 }
 
 // attemptRenewal precedes a stream whose lines can be denials. A restored relay stops during the attempt,

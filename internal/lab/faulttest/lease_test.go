@@ -3,6 +3,7 @@ package faulttest
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,5 +45,31 @@ func TestRelayThatMayHaveBeenRestoredWaitsForAReplica(t *testing.T) {
 		p.repeatRequest(conditionTimeout, p.readEvents)
 		p.sendMessage(p).waitForDelivery()
 		p.expectRefusal(client.CodeNotFound, getUnknownMessage)
+	})
+}
+
+func TestRelayWithoutALeaseStillShowsAFailureNotice(t *testing.T) {
+	t.Parallel()
+	const relay = 5
+	limits := []string{"delivery.commit_timeout=3s", "delivery.message_timeout=30s"}
+	scenario{hostedShare: 0.99, limits: limits, allowsFailures: true}.runScript(t, func(m *mesh) {
+		p := m.getProbe(relay)
+		unhosted := p.sendMessage(&probe{handle: m.load.Handles[slices.Index(m.load.Homes, workload.NoRelay)]})
+
+		m.injectFault(workload.Partition, relay)
+		m.injectFault(workload.Pause, relay)
+		time.Sleep(4 * time.Second)
+		m.injectFault(workload.Resume, relay)
+		p.repeatRequest(time.Minute, func(ctx context.Context, account *client.Account) error {
+			page, err := account.ReadEvents(ctx, client.EventQuery{})
+			isNotice := func(event client.Event) bool {
+				return event.Type == client.EventFailed && event.ID == unhosted.saved.ID
+			}
+			if err == nil && !slices.ContainsFunc(page.Events, isNotice) {
+				t.Errorf("the events are %+v, expected a refusal until the message has failed", page.Events)
+			}
+			return err
+		})
+		m.injectFault(workload.Heal)
 	})
 }
