@@ -84,6 +84,18 @@ type Restriction struct {
 	MessagesPerHour uint32 `json:"messages_per_hour"` // 0 is unlimited
 }
 
+// PreferencesUpdate changes Preferences. A nil field keeps its value.
+type PreferencesUpdate struct {
+	Accept        *Acceptance `json:"accept,omitzero"`
+	StrangerQuota *uint32     `json:"stranger_quota,omitzero"`
+}
+
+// RestrictionUpdate changes a Restriction. A nil field keeps its value.
+type RestrictionUpdate struct {
+	Suspended       *bool   `json:"suspended,omitzero"`
+	MessagesPerHour *uint32 `json:"messages_per_hour,omitzero"`
+}
+
 // Identify returns the account that token opens.
 func (c *Client) Identify(ctx context.Context, token string) (Identity, error) {
 	return callJSON[Identity](ctx, c, request{method: http.MethodGet, path: "/v1/whoami", token: token}, nil)
@@ -136,6 +148,11 @@ func (a *Account) GetPreferences(ctx context.Context) (Preferences, error) {
 	return callJSON[Preferences](ctx, a.client, a.newRequest(http.MethodGet, "/preferences"), nil)
 }
 
+// UpdatePreferences applies update atomically, and returns the resulting preferences.
+func (a *Account) UpdatePreferences(ctx context.Context, update PreferencesUpdate) (Preferences, error) {
+	return callJSON[Preferences](ctx, a.client, a.newRequest(http.MethodPut, "/preferences"), update)
+}
+
 // SetPreferences replaces the account's preferences.
 func (a *Account) SetPreferences(ctx context.Context, preferences Preferences) error {
 	return a.call(ctx, http.MethodPut, "/preferences", preferences)
@@ -149,6 +166,11 @@ func (a *Account) Export(ctx context.Context, move Move, output io.Writer) error
 // GetRestriction returns the operator's restriction of an account.
 func (a *Admin) GetRestriction(ctx context.Context, account string) (Restriction, error) {
 	return callJSON[Restriction](ctx, a.client, a.newAccountRequest(http.MethodGet, account, "/restriction"), nil)
+}
+
+// UpdateRestriction applies update atomically, and returns the resulting restriction.
+func (a *Admin) UpdateRestriction(ctx context.Context, account string, update RestrictionUpdate) (Restriction, error) {
+	return callJSON[Restriction](ctx, a.client, a.newAccountRequest(http.MethodPut, account, "/restriction"), update)
 }
 
 // SetRestriction replaces the operator's restriction of an account.

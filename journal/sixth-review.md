@@ -13,6 +13,12 @@ Each has a test that failed first.
 | The size limit of `accounts.json` followed a constant that was renamed | A relay with over 4 MiB of accounts could not upgrade | `TestLargeJSONFileIsMigrated` |
 | Compaction never counted settings as live | An idle log was rewritten without end, at 5.8 MB a simulated second | `TestIdleLogOfSettingsIsNotCompactedForever` |
 | A link's loss threshold was its timeout, which pauses raise to 4 s | One lost packet stalled the link for 7.5 s | `TestOvertakenPacketDoesNotWaitForAnInflatedTimeout` |
+| A `PUT` of preferences or of a restriction read and wrote in separate steps, as did their commands | A concurrent `PUT` of `messages_per_hour` ended a suspension | `TestConcurrentUpdatesOfSettingsKeepBothFields` |
+| A replica reserved any size that an owner announced | One owner made it refuse all new logs | `TestAnnouncedSizeReservesAtMostAnEqualShare` |
+| `Monitor.GetLevel` applied the decay | Timeouts depended on who had last read the level | `TestGetLevelDecaysWithoutMutatingTheMonitor` |
+
+An announcement now reserves at most an equal share of the available space. So large copies that start together can pass the limit for new logs, and the larger
+then move. `Transport.IsResuming`, which records a pause, is now `DetectResume`.
 
 ## Tests that changed from e434dfb to 09dde72
 
@@ -24,7 +30,8 @@ Each has a test that failed first.
 | `TestEpochCostsWhatChanged`, `TestConvergedTablesMatchTheLimits` | 20 minutes to converge, instead of 3 and 1 | The former times, with which they pass |
 
 The first row costs an owner and its second replica 11 datagrams in 5 s instead of 2, and the test of that cost now expects it. It also showed that the copy
-which replaces a slow member must not be paced, and led to the last bug above.
+which replaces a slow member must not be paced, and led to the bug of the loss threshold above.
+A second reader derived the same limit: five appends, their five link acknowledgements, and one answer to the sync. The simulation sends 217 of the 220 allowed.
 
 ### A different rule, on purpose
 
@@ -52,7 +59,4 @@ the messages' deadline. Its assertions are unchanged, and a second reader found 
 ## Left as it is
 
 - `replica.owner` and `transport.Transport` have too many jobs.
-- `Transport.IsResuming` and `congestion.Monitor.GetLevel` change state.
-- An owner can announce any size for a log that a replica already holds.
-- A `PUT` of preferences or of a restriction reads and then writes, so two at once can undo each other.
 - A second replica that falls behind is replaced only once it is 5 s behind, which took 24 s at 1 MB a second.

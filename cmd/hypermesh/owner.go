@@ -64,17 +64,17 @@ func newPreferencesCommand() *cobra.Command {
 	accept := flags.String("accept", "", "whose messages to accept: `anyone`, or followed")
 	quota := flags.Uint32("stranger-quota", 0, "unacknowledged messages from each account that this one does not follow; 0 is the relay's default")
 	command.RunE = runOwnerCall(connection, func(ctx context.Context, account *client.Account, _ []string) (client.Preferences, error) {
-		preferences, err := account.GetPreferences(ctx)
-		if err != nil || !flags.Changed("accept") && !flags.Changed("stranger-quota") {
-			return preferences, err
-		}
+		var update client.PreferencesUpdate
 		if flags.Changed("accept") {
-			preferences.Accept = client.Acceptance(*accept)
+			update.Accept = (*client.Acceptance)(accept)
 		}
 		if flags.Changed("stranger-quota") {
-			preferences.StrangerQuota = *quota
+			update.StrangerQuota = quota
 		}
-		return preferences, account.SetPreferences(ctx, preferences)
+		if update == (client.PreferencesUpdate{}) {
+			return account.GetPreferences(ctx)
+		}
+		return account.UpdatePreferences(ctx, update)
 	}, func(output io.Writer, preferences client.Preferences) {
 		fmt.Fprintf(output, "accept          %s\nstranger quota  %s\n", cli.EscapeText(string(preferences.Accept)), formatLimit(preferences.StrangerQuota, "the relay's default"))
 	})
@@ -119,17 +119,17 @@ func newAccountRestrictCommand(connection *connectionFlags) *cobra.Command {
 	isSuspended := flags.Bool("suspended", false, "refuse all of its sends")
 	limit := flags.Uint32("messages-per-hour", 0, "limit its sends; 0 is unlimited")
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (client.Restriction, error) {
-		restriction, err := admin.GetRestriction(ctx, arguments[0])
-		if err != nil || !flags.Changed("suspended") && !flags.Changed("messages-per-hour") {
-			return restriction, err
-		}
+		var update client.RestrictionUpdate
 		if flags.Changed("suspended") {
-			restriction.Suspended = *isSuspended
+			update.Suspended = isSuspended
 		}
 		if flags.Changed("messages-per-hour") {
-			restriction.MessagesPerHour = *limit
+			update.MessagesPerHour = limit
 		}
-		return restriction, admin.SetRestriction(ctx, arguments[0], restriction)
+		if update == (client.RestrictionUpdate{}) {
+			return admin.GetRestriction(ctx, arguments[0])
+		}
+		return admin.UpdateRestriction(ctx, arguments[0], update)
 	}, func(output io.Writer, restriction client.Restriction) {
 		fmt.Fprintf(output, "suspended          %t\nmessages per hour  %s\n", restriction.Suspended, formatLimit(restriction.MessagesPerHour, "unlimited"))
 	})

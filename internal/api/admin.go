@@ -19,7 +19,7 @@ type Administration interface {
 	SignEnrolment(ctx context.Context, account string) (client.Enrolment, error)
 	RotateKey(ctx context.Context, account string) (client.Enrolment, error)
 	GetRestriction(ctx context.Context, account string) (client.Restriction, error)
-	SetRestriction(ctx context.Context, account string, restriction client.Restriction) error
+	UpdateRestriction(ctx context.Context, account string, update client.RestrictionUpdate) (client.Restriction, error)
 	CreateToken(ctx context.Context, account string) (client.Token, error)
 	CreateUnrestrictedToken(ctx context.Context, account string) (client.Token, error)
 	ListTokens(ctx context.Context, account string) ([]client.Token, error)
@@ -52,7 +52,7 @@ func (h *Handler) listAdminRoutes() []route {
 		{http.MethodGet, accountPath + "/tokens", h.listTokens},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
 		{http.MethodGet, accountPath + "/restriction", serveAccountCall(admin.GetRestriction)},
-		{http.MethodPut, accountPath + "/restriction", h.setRestriction},
+		{http.MethodPut, accountPath + "/restriction", h.updateRestriction},
 		{http.MethodPost, accountPath + "/export", h.exportAccount},
 		{http.MethodPost, "/v1/admin/imports", h.importAccount},
 	}

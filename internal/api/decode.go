@@ -107,17 +107,11 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 }
 
 func decodeRequest[T any](w http.ResponseWriter, r *http.Request, limit int64) (value T, err error) {
-	err = decodeUpdate(w, r, limit, &value)
-	return value, err
-}
-
-// decodeUpdate changes the fields of value that the request names.
-func decodeUpdate(w http.ResponseWriter, r *http.Request, limit int64, value any) error {
 	body, err := readBody(w, r, limit)
-	if err != nil {
-		return err
+	if err == nil {
+		err = decodeJSON(body, &value)
 	}
-	return decodeJSON(body, value)
+	return value, err
 }
 
 // decodeSubmission decodes text into request, of which decoded is the message part, and converts

@@ -27,7 +27,7 @@ func (h *Handler) listOwnerRoutes() []route {
 		{http.MethodPut, accountPath + "/push", h.requireAccount(h.subscribePush)},
 		{http.MethodDelete, accountPath + "/push", h.requireAccount(unsubscribePush)},
 		{http.MethodGet, accountPath + "/preferences", h.requireAccount(getPreferences)},
-		{http.MethodPut, accountPath + "/preferences", h.requireAccount(setPreferences)},
+		{http.MethodPut, accountPath + "/preferences", h.requireAccount(updatePreferences)},
 	}
 	if h.config.Administration != nil {
 		routes = append(routes, route{http.MethodPost, accountPath + "/export", h.exportOwnAccount})
@@ -135,37 +135,45 @@ func savePushSubscription(w http.ResponseWriter, r *http.Request, account caller
 	})
 }
 
-func readPreferences(account caller) (client.Preferences, error) {
-	stored, err := queryService(account.shard, func(service message.Service) (message.Preferences, error) {
-		return service.GetPreferences(account.session)
-	})
+func convertPreferences(stored message.Preferences) client.Preferences {
 	preferences := client.Preferences{Accept: client.AcceptAnyone, StrangerQuota: stored.StrangerQuota}
 	if stored.RefusesStrangers {
 		preferences.Accept = client.AcceptFollowed
 	}
-	return preferences, err
+	return preferences
 }
 
 func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) error {
-	preferences, err := readPreferences(account)
-	return writeResult(w, preferences, err)
+	stored, err := queryService(account.shard, func(service message.Service) (message.Preferences, error) {
+		return service.GetPreferences(account.session)
+	})
+	return writeResult(w, convertPreferences(stored), err)
 }
 
-func setPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
-	request, err := readPreferences(account)
-	if err == nil {
-		err = decodeUpdate(w, r, maxRequestSize, &request)
-	}
+// updatePreferences reads and writes in one step of the shard, so that no concurrent update is lost.
+func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) error {
+	update, err := decodeRequest[client.PreferencesUpdate](w, r, maxRequestSize)
 	if err != nil {
 		return err
 	}
-	if request.Accept != client.AcceptAnyone && request.Accept != client.AcceptFollowed {
-		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected %q or %q", request.Accept, client.AcceptAnyone, client.AcceptFollowed)
+	if accept := update.Accept; accept != nil && *accept != client.AcceptAnyone && *accept != client.AcceptFollowed {
+		return message.Refuse(message.CodeInvalid, "accept is %.40q, expected %q or %q", *accept, client.AcceptAnyone, client.AcceptFollowed)
 	}
-	preferences := message.Preferences{RefusesStrangers: request.Accept == client.AcceptFollowed, StrangerQuota: request.StrangerQuota}
-	return writeCommitted(w, r, account, request, func(now clock.Instant, service message.Service, done func(error)) {
-		service.SetPreferences(now, account.session, preferences, done)
+	stored, err := AwaitResult(r.Context(), account.shard, func(now clock.Instant, service message.Service, done func(message.Preferences, error)) {
+		preferences, err := service.GetPreferences(account.session)
+		if err != nil {
+			done(preferences, err)
+			return
+		}
+		if update.Accept != nil {
+			preferences.RefusesStrangers = *update.Accept == client.AcceptFollowed
+		}
+		if update.StrangerQuota != nil {
+			preferences.StrangerQuota = *update.StrangerQuota
+		}
+		service.SetPreferences(now, account.session, preferences, func(err error) { done(preferences, err) })
 	})
+	return writeResult(w, convertPreferences(stored), err)
 }
 
 // exportOwnAccount also accepts an account that is already exported, so that a broken download can be repeated.
@@ -196,13 +204,11 @@ func (h *Handler) checkDestination(query url.Values) error {
 	return nil
 }
 
-func (h *Handler) setRestriction(w http.ResponseWriter, r *http.Request) error {
-	request, err := h.config.Administration.GetRestriction(r.Context(), r.PathValue("account"))
-	if err == nil {
-		err = decodeUpdate(w, r, maxRequestSize, &request)
-	}
+func (h *Handler) updateRestriction(w http.ResponseWriter, r *http.Request) error {
+	update, err := decodeRequest[client.RestrictionUpdate](w, r, maxRequestSize)
 	if err != nil {
 		return err
 	}
-	return writeResult(w, request, h.config.Administration.SetRestriction(r.Context(), r.PathValue("account"), request))
+	restriction, err := h.config.Administration.UpdateRestriction(r.Context(), r.PathValue("account"), update)
+	return writeResult(w, restriction, err)
 }

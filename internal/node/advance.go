@@ -34,7 +34,7 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 
 // DetectResume reports whether the process has just run again after a pause, and tells the machines.
 func (n *Node) DetectResume(now clock.Instant) bool {
-	isResuming := n.Transport.IsResuming(now)
+	isResuming := n.Transport.DetectResume(now)
 	if isResuming {
 		n.progress.waitingSince = now // the pause says nothing about the replicas
 		n.Delivery.HandleResume(now, n.Transport.IsStarved())

@@ -15,15 +15,32 @@ func (a *administration) GetRestriction(_ context.Context, account string) (clie
 	if err == nil {
 		a.relay.getShard(record).Query(func(service message.Service) { stored, err = service.GetRestriction(record.ID) })
 	}
-	return client.Restriction{Suspended: stored.IsSuspended, MessagesPerHour: stored.MessagesPerHour}, err
+	return convertRestriction(stored), err
 }
 
-func (a *administration) SetRestriction(ctx context.Context, account string, restriction client.Restriction) error {
+// UpdateRestriction reads and writes in one step of the shard, so that no concurrent update is lost.
+func (a *administration) UpdateRestriction(ctx context.Context, account string, update client.RestrictionUpdate) (client.Restriction, error) {
 	record, err := a.findRecord(account)
 	if err != nil {
-		return err
+		return client.Restriction{}, err
 	}
-	return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
-		service.SetRestriction(now, record.ID, message.Restriction{IsSuspended: restriction.Suspended, MessagesPerHour: restriction.MessagesPerHour}, done)
+	stored, err := api.AwaitResult(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(message.Restriction, error)) {
+		restriction, err := service.GetRestriction(record.ID)
+		if err != nil {
+			done(restriction, err)
+			return
+		}
+		if update.Suspended != nil {
+			restriction.IsSuspended = *update.Suspended
+		}
+		if update.MessagesPerHour != nil {
+			restriction.MessagesPerHour = *update.MessagesPerHour
+		}
+		service.SetRestriction(now, record.ID, restriction, func(err error) { done(restriction, err) })
 	})
+	return convertRestriction(stored), err
+}
+
+func convertRestriction(stored message.Restriction) client.Restriction {
+	return client.Restriction{Suspended: stored.IsSuspended, MessagesPerHour: stored.MessagesPerHour}
 }

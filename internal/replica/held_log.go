@@ -71,6 +71,9 @@ func (h *heldLog) markIncomplete() {
 
 func (h *heldLog) getSize() int64 { return int64(h.log.End() - h.log.Start()) }
 
+// getPendingBytes returns the part of the announced size that has not arrived.
+func (h *heldLog) getPendingBytes() int64 { return max(0, h.announcedBytes-h.getSize()) }
+
 func (h *heldLog) getDeadline() clock.Instant { return min(h.wakeAt, h.log.Deadline()) }
 
 // queueReport has a report sent once the manifest is durable. An owner has one request outstanding.

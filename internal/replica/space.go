@@ -66,12 +66,20 @@ func (s *service) canAllocate(now clock.Instant, size int64) bool {
 	return s.countAllocatedBytes()+size <= s.spare.byteCount/4*3
 }
 
-// hasSpaceFor counts the logs that are still being copied at their announced size.
+// hasSpaceFor reserves space for the logs that are still being copied. An announced size is unverified,
+// so each reserves at most an equal share of the available space, and the new log has a share too.
 func (s *service) hasSpaceFor(logBytes int64) bool {
+	availableBytes, shareCount := s.getCapacity()/4*3, int64(1)
 	for _, h := range s.held {
-		logBytes += max(h.getSize(), h.announcedBytes)
+		availableBytes -= h.getSize()
+		if h.getPendingBytes() > 0 {
+			shareCount++
+		}
 	}
-	return logBytes < s.getCapacity()/4*3
+	for _, h := range s.held {
+		logBytes += min(h.getPendingBytes(), max(0, availableBytes)/shareCount)
+	}
+	return logBytes < availableBytes
 }
 
 func (s *service) getSpaceLevel(h *heldLog) spaceLevel {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 const smallDiskSize = 4 << 20
@@ -87,5 +88,24 @@ func TestDiskThatAnotherProcessFillsIsNoticedByTheNextWrite(t *testing.T) {
 	owner.data.Capacity = owner.data.UsedBytes() + disk.BlockSize
 	if owner.commitRecords(1); owner.getLog().HasRoom() {
 		t.Fatal("the log has room on a full disk")
+	}
+}
+
+func TestAnnouncedSizeReservesAtMostAnEqualShare(t *testing.T) {
+	c := startCluster(t, 2)
+	owner, holder := c.nodes[0], c.nodes[1]
+	service, held := holder.replicator.service, holder.findCopy(owner)
+	admissionLimit := service.getCapacity() / 4 * 3
+	held.markIncomplete()
+	for _, announcedBytes := range []int64{admissionLimit - 1, int64(store.MaxPosition)} {
+		frame := owner.replicator.owner.buildConfigureFrame()
+		frame.logBytes = announcedBytes
+		service.handleConfigure(c.Now(), held.peer, 100, frame, false)
+		if !service.makeRoom(c.Now(), admissionLimit/3) {
+			t.Errorf("after an announcement of %d bytes, a log within its share was refused", announcedBytes)
+		}
+		if service.makeRoom(c.Now(), admissionLimit/3*2) {
+			t.Errorf("an announcement of %d bytes did not reserve its share", announcedBytes)
+		}
 	}
 }

@@ -95,7 +95,7 @@ func (t *Transport) handleInitiation(now clock.Instant, from path, index session
 	network, recipient := reader.Uint64(), identity.RelayTag(reader.Uint64())
 	attempt, cookie, message := reader.Uint8(), reader.Next(cookieSize), reader.Rest()
 	l, key := &t.listener, initiationKey{from, [keySize]byte(message)}
-	isUnexpected := t.IsResuming(now) && t.dialer.byEndpoint[from.endpoint] == 0
+	isUnexpected := t.DetectResume(now) && t.dialer.byEndpoint[from.endpoint] == 0
 	isLoaded := len(l.unconfirmed) >= t.limits.MaxHandshakes/2 || l.rate.Available(now) < t.limits.getHandshakeBurst()/2+1 ||
 		isUnexpected
 	answered, isRepeated := l.unconfirmed[key]

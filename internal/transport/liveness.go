@@ -51,8 +51,8 @@ func (t *Transport) IsStarved() bool {
 	return t.resumingUntil.Sub(t.redialingUntil) > 2*resumeDuration
 }
 
-// IsResuming reports whether the process has just run again after a pause.
-func (t *Transport) IsResuming(now clock.Instant) bool {
+// DetectResume records a pause if the timers are late at now, and reports whether the process has just run again after one.
+func (t *Transport) DetectResume(now clock.Instant) bool {
 	t.detectPause(now)
 	return now < t.resumingUntil
 }

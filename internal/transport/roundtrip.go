@@ -33,7 +33,8 @@ func (t *Transport) sampleDelay(now clock.Instant, s *session, sentAt clock.Inst
 	if !s.isSibling {
 		t.monitor.RecordDelivery(sentAt)
 	}
-	if t.IsResuming(now) && !t.IsStarved() {
+	isResuming := t.DetectResume(now)
+	if isResuming && !t.IsStarved() {
 		return 0
 	}
 	if !s.wasStalled {

@@ -157,6 +157,7 @@ func (t *Transport) dispatchDatagram(now clock.Instant, from path, datagram []by
 func (t *Transport) Advance(now clock.Instant) {
 	t.buffers.releaseLargeBuffers(now)
 	t.detectPause(now) // before the late timers run
+	t.monitor.ApplyDecay(now)
 	for t.timers.Deadline() <= now {
 		s := t.timers.PopEarliest()
 		switch s.state {

@@ -65,11 +65,12 @@ func (m *Monitor) AddQueueDelay(now clock.Instant, delay time.Duration) {
 
 // PostponeDecay records that a link is waiting for an acknowledgement, which will be a sample.
 func (m *Monitor) PostponeDecay(now clock.Instant) {
-	m.applyDecay(now)
+	m.ApplyDecay(now)
 	m.decayAt = now.Add(decayDelay + m.queueDelay)
 }
 
-func (m *Monitor) applyDecay(now clock.Instant) {
+// ApplyDecay advances both means to now, for IsLossHeavy and GetTimeoutMargin.
+func (m *Monitor) ApplyDecay(now clock.Instant) {
 	for m.decayAt <= now && (m.queueDelay > time.Millisecond || m.probeShare > 1.0/probeSampleCount) {
 		m.queueDelay = time.Duration(float64(m.queueDelay) * decayFactor)
 		m.probeShare *= decayFactor
@@ -79,13 +80,14 @@ func (m *Monitor) applyDecay(now clock.Instant) {
 
 // GetLevel returns the signal. Loss counts once it is heavy.
 func (m *Monitor) GetLevel(now clock.Instant) ratelimit.Congestion {
-	m.applyDecay(now)
-	level := ratelimit.Congestion(m.queueDelay) / ratelimit.Congestion(ratelimit.CongestedDelay)
+	decayed := *m
+	decayed.ApplyDecay(now)
+	level := ratelimit.Congestion(decayed.queueDelay) / ratelimit.Congestion(ratelimit.CongestedDelay)
 	if m.health.isStalled(now) {
 		level = max(level, stallLevel)
 	}
-	if m.IsLossHeavy() {
-		return max(level, ratelimit.Congestion(m.probeShare/congestedProbeShare))
+	if decayed.IsLossHeavy() {
+		return max(level, ratelimit.Congestion(decayed.probeShare/congestedProbeShare))
 	}
 	return level
 }
