@@ -64,6 +64,8 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Finding the end of a partition at the sender](probe-policy.md)
 - [Telling senders that a request is queued](queue-reports.md)
 - [Goodput at three times the capacity](overload-goodput.md)
+- [Admission in lasting overload](overload-admission.md)
+- [The sends of a pause, and the end of the backlog detector](send-backlog.md)
 - [Recovery from a returning backlog](overload-recovery.md)
 - [A hot recipient's neighbours](hot-recipient.md)
 - [The return of a paused hub](hub-return.md)
@@ -77,6 +79,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Forwarding before the sender's commit](commit-before-forwarding.md)
 - [Notices while the log cannot commit](late-notices.md)
 - [Late notices on a saturated machine](late-notices-under-saturation.md)
+- [Notices in time on a starved relay](notice-lead.md)
 - [Deadlines and horizons under wrong clocks](wrong-clocks.md)
 - [A night offline](automatic-retries.md)
 - [Why two reads of an event stream can differ](second-reads.md)
