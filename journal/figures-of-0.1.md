@@ -4,7 +4,7 @@ This was `docs/performance.md` until the redesign for large relays. Its runs are
 Its links and its plot are not maintained.
 
 Figures are from real relay processes. Durability and security are on, and clients use the public API. [meshlab](../docs/meshlab.md)
-defines the measures. See also [memory and disk](../docs/resources.md), [route quality](route-quality.md) and [embedding](embedding-performance.md).
+defines the measures. See also [memory and disk](../docs/resources.md), [route quality](../docs/route-quality.md) and [embedding](../docs/embedding-performance.md).
 
 ## Many machines
 
@@ -46,9 +46,9 @@ Rates are scheduled sends. Of the refusals, 6.3 M were on relays that were down,
 were not ready. 241 messages between live relays were refused or failed. The final backlog of 7.1 M messages cleared in 78 s.
 
 The bottleneck was the relay that received 6,750 messages/s, on a machine that was 10 to 28% idle. Three times its delay passed the
-senders' retry timeout, and it then got up to 1.7 duplicates per message for up to 50 s. Senders are now [told that a request is queued](flow-control.md#timeouts-and-loss),
+senders' retry timeout, and it then got up to 1.7 duplicates per message for up to 50 s. Senders are now [told that a request is queued](../docs/flow-control.md#timeouts-and-loss),
 which leaves 0.01 to 0.12 with 200 relays, and has not run at full size. The power losses dropped unsynced writes but kept the boot ID, so they
-did not exercise the [wait after a reboot](durability.md#what-a-start-waits-for).
+did not exercise the [wait after a reboot](../docs/durability.md#what-a-start-waits-for).
 
 ### By size
 
@@ -92,7 +92,7 @@ meshlab bench --workload workload --product-limits --rtt 80ms --warmup 20s --his
 | Sends between connected relays that got 503, of about 30,000 | **64, 55** |
 | All relays ready after, s | 29, 29 |
 
-The 503s come from cut-off relays that reach none of their ten [replicas and witnesses](promises.md#fault-model), and so cannot commit.
+The 503s come from cut-off relays that reach none of their ten [replicas and witnesses](../docs/promises.md#fault-model), and so cannot commit.
 
 **Relays with 200,000 accounts miss it.** With two of them among 200, on opposite sides, p99 is 16, 19 and 19 s, and the last message takes 21, 24 and 24 s.
 They are ready after two minutes. For that run, generate with
@@ -174,7 +174,7 @@ These runs have 1,000 relays with 50 accounts each, and strangers are 2.8 to 2.9
 | `lossy`: 250 ms, 1% loss | A | 8,400 | 15 s | 647 | 1,147 | 1,147 | 2,600 | 61 |
 
 The disk sets the latency of `sparse`. It completes about 25,000 syncs/s, all on one CPU, so each relay
-[commits](operating.md#batching-and-pacing) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
+[commits](../docs/operating.md#batching-and-pacing) about 12 times a second. The slowest 1% of messages wait about 100 ms for that commit to
 start, and 60 ms for it to end. The relays use 23 cores. The first second is often the worst, so shorter runs can exceed 250 ms.
 
 #### Quiet relays of earlier versions
