@@ -47,7 +47,7 @@ The log queue now allows the same 5 s after a pause as the admission rule.
 
 Holding sends relinked the relay half a second sooner and gained nothing, because the relay is short of CPU and the work only moves. The longer timeout avoided every
 handshake, 7 recruitments and nearly all `log_stalled` replies, and took 1.1 s off the p50 of the first two seconds. I did not adopt it: a replica must notice a lost
-link in time to find a restored owner. Both trials are in `fd87cc3` (tag `trial-overload-admission`).
+link in time to find a restored owner. Neither trial's code was kept.
 
 Part of that gain is the congestion window, so a link now inherits the window of the one that it replaces. Simulated at 200 ms, a busy link then carries 10.2 MB in the
 1.5 s after a resume instead of 0.6. On real processes the noise was larger than any effect, and the same goes for inbox slices of 16 ms instead of 64.
