@@ -56,7 +56,7 @@ type Controller struct {
 
 // New returns a Controller without flows.
 func New(config Config) *Controller {
-	return &Controller{config: config, window: window{size: initialWindowBytes}, outages: outageSet{guardBudget: ratelimit.NewBucket(guardedPerSecond, guardedBurst)}}
+	return &Controller{config: config, window: window{size: initialWindowBytes}}
 }
 
 // OpenDestination initializes d.

@@ -6,20 +6,15 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-// A relay whose audits have only confirmed reports guards guardedPerSecond new outages, after a burst of guardedBurst. With a
-// tenth of all relays offline, the pairs of all absent destinations would be most of the network's transit traffic.
-const guardedPerSecond, guardedBurst = 0.05, 4
-
-// deflectionSchedule guards an absent destination against a false report, whether or not it is audited.
+// deflectionSchedule guards every absent destination against a false report, whether or not it is audited.
 //
 // Paths to one destination converge, so only a deflected path may lead around the relay that made the report. Of a
 // complementary pair, one is deflected at that relay. A pair takes about 22 hops if the report is true, so a relay sends one
-// in each MaxProbeInterval. But a guarded destination gets two within the lifetime of a message, however many are absent.
+// in each MaxProbeInterval. But every destination gets two within the lifetime of a message, however many are absent.
 type deflectionSchedule struct {
 	pairAt       clock.Instant // of the latest pair, or the start of the outage
 	dueAt        clock.Instant // of the next probe of a pair, or clock.Never
 	endsAt       clock.Instant // when the destination's newest message fails
-	isGuarded    bool          // it gets pairs even while no report has been found false
 	isPairOpened bool          // the first probe of a pair has been sent
 }
 
@@ -38,8 +33,7 @@ func (c *Controller) scheduleDeflection(d *Destination) {
 	maxInterval := c.config.MessageLifetime / 25 * 12 // leaves 4% of the lifetime for the second pair's answer
 	interval := max(time.Duration(c.outages.counts[StateAbsent])*c.config.MaxProbeInterval, d.getMinAbsentInterval())
 	schedule.dueAt = schedule.pairAt.Add(min(interval, maxInterval))
-	isGuarded := schedule.isGuarded || c.outages.auditHalvings == 0
-	if !isGuarded || d.state != StateAbsent || schedule.dueAt > schedule.endsAt { // every probe in StateProbing takes a new path
+	if d.state != StateAbsent || schedule.dueAt > schedule.endsAt { // every probe in StateProbing takes a new path
 		schedule.dueAt = clock.Never
 	}
 }

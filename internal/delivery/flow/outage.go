@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/ratelimit"
 	"mosaiccommons.example/hypermesh/internal/rtt"
 )
 
@@ -46,8 +45,7 @@ type outageSet struct {
 	counts        [stateCount]int // except of StateOpen
 	timers        clock.TimerHeap[*Destination]
 	auditHalvings int
-	guardBudget   ratelimit.Bucket // see guardedPerSecond
-	cursor        int              // in destinations; see probeOthers
+	cursor        int // in destinations; see probeOthers
 }
 
 func (s *outageSet) setState(d *Destination, state State) {
@@ -73,7 +71,6 @@ func (s *outageSet) setState(d *Destination, state State) {
 func (c *Controller) startOutage(now clock.Instant, d *Destination, sentAt clock.Instant, failure Failure) {
 	d.outage = outage{startedAt: sentAt, probedAt: sentAt, isAudited: c.drawAudit()}
 	d.outage.deflection = deflectionSchedule{pairAt: sentAt, endsAt: now.Add(c.config.MessageLifetime)}
-	d.outage.deflection.isGuarded = c.outages.auditHalvings == 0 || c.outages.guardBudget.Take(now, 1)
 	if failure.isAbsence() {
 		d.outage.absentAt, d.outage.isCrowded = now, failure == FailureCrowded
 	}
