@@ -55,5 +55,5 @@ That is far more than the third that was calculated above.
 | Option | Result |
 |---|---|
 | **The pairs' hops are not acknowledged, and they are deflected only in the first five** | Kept. In one simulation of 200 relays, deflections fell from 4,614 to 2,858, and all transits from 51,400 to 44,400. A pair that is lost on the way is not detoured. |
-| A relay guards only 0.05 new absent destinations a second | It would remove about 85% of a typical relay's pairs (calculated). But a true and a false report look alike, so most messages behind a liar would fail, as all three cases of the test above did. |
+| A relay guards only 0.05 new absent destinations a second (`0ec1472`, reverted) | It would remove about 85% of a typical relay's pairs (calculated). But a true and a false report look alike, so most messages behind a liar would fail, as all three cases of the test above did. |
 | The reporter proves that it hosts a ring neighbour of the target, with a MAC under that account's pair key | Not built. A proven report would need no pair and no audit, for one key agreement at each end. |
