@@ -175,4 +175,5 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Fourth independent check](fourth-check.md)
 - [Final independent check](final-check.md)
 - [Fifth independent check](fifth-check.md)
+- [Sixth independent check](sixth-check.md)
 - [Review of the changes since 2d12b00](sixth-review.md)
