@@ -46,8 +46,6 @@ type batcher struct {
 	interval                     time.Duration
 }
 
-func (b *batcher) getInterval() time.Duration { return b.interval }
-
 // recordDatagram counts a burst from one peer as one input. isFirst marks the first datagram of a step.
 func (b *batcher) recordDatagram(source netip.AddrPort, isFirst bool) {
 	isSamePeer := source == b.lastPeer

@@ -244,7 +244,7 @@ func (d *driver) advance(now clock.Instant) {
 	if hasInboxBacklog {
 		d.advanceAt, deadline = now, now
 	} else if d.batcher.active && deadline > now {
-		deadline = now.Add(d.batcher.getInterval())
+		deadline = now.Add(d.batcher.interval)
 		d.advanceAt = deadline
 	}
 	if d.hasSiblings {

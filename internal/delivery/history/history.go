@@ -15,6 +15,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/fixed"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/prefetch"
@@ -241,10 +242,7 @@ func (h *History) indexEntry(entry *Entry) {
 	serial := live.first + live.count - ChunkSize + uint32(len(chunk.links))
 	selected, hash := h.selectIndex(h.GetKey(entry.Account, entry.ID))
 	selected.insertSlot(slot{hash, serial}, live)
-	if missingCount := int(entry.Account) + 1 - len(h.accounts); missingCount > 0 {
-		h.accounts = append(h.accounts, make([]accountList, missingCount)...)
-	}
-	list := &h.accounts[entry.Account]
+	list := dense.Locate(&h.accounts, entry.Account)
 	chunk.links = append(chunk.links, link{entry.Account, list.newest})
 	list.newest = serial
 	list.count++
