@@ -31,6 +31,7 @@ var accountSchema = schema{
 		idColumn:        {"id", []string{"accountid"}},
 	},
 	requiredCount: 1,
+	handleCount:   1,
 }
 
 // groupedInteger matches digit grouping that cannot be read as a decimal fraction.
@@ -41,14 +42,18 @@ func (m *importer) readAccounts(ctx context.Context) error {
 		return nil
 	}
 	lineNumbers, totalStake := map[identity.AccountID]int{}, uint64(0)
+	spellings := spellingCheck{}
 	return m.readTable(ctx, m.options.AccountsPath, accountSchema, func(row row) error {
 		account, err := parseAccount(row)
 		if err != nil {
 			return err
 		}
 		isTotal := row.hasColumn(stakeColumn) && len(lineNumbers) > 1 && (account.Stake == totalStake || account.Stake == uint64(len(lineNumbers)))
-		if isTotal && isTotalLabel(row.values[handleColumn]) || account.Handle == `\N` || account.Handle == "NULL" || rowCountFooter.MatchString(account.Handle) {
-			return fmt.Errorf("%q looks like a missing value or a total, not a handle; delete the row", account.Handle)
+		if isPlaceholderRow(row, isTotal) {
+			return fmt.Errorf("%q looks like a missing value or a total, not a handle; delete the row, or quote the handle and give its id", account.Handle)
+		}
+		if err := spellings.addRow(row, account.Handle); err != nil {
+			return err
 		}
 		totalStake += account.Stake
 		if row.hasColumn(stakeColumn) {
@@ -67,6 +72,20 @@ func (m *importer) readAccounts(ctx context.Context) error {
 		m.addAccount(account)
 		return nil
 	})
+}
+
+// isPlaceholderRow reports whether row is a total, a missing value or a database client's footer.
+// isTotal says that its stake is the sum or the count of the rows above.
+func isPlaceholderRow(row row, isTotal bool) bool {
+	handle, isQuoted, hasID := row.values[handleColumn], row.fields[handleColumn].isQuoted, len(row.values[idColumn]) > 0
+	switch {
+	case isTotal && isTotalLabel(handle):
+		return !isQuoted || !hasID // spreadsheets can quote a label
+	case rowCountFooter.Match(handle):
+		return !isQuoted && !hasID && len(row.values[stakeColumn]) == 0
+	default:
+		return !isQuoted && (string(handle) == `\N` || string(handle) == "NULL")
+	}
 }
 
 func parseAccount(row row) (account graph.Account, err error) {

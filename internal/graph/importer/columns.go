@@ -18,6 +18,7 @@ var followSchema = schema{
 			"target", "targetid", "dst", "dest", "destination", "to", "toid", "tonodeid", "node2", "id2", "targetaccountid"}},
 	},
 	requiredCount:  2,
+	handleCount:    2,
 	headerOptional: true,
 }
 
@@ -33,7 +34,7 @@ func (o Options) buildFollowSchema() (schema, error) {
 	followee, isFolloweeNumber := parseColumnNumber(o.FolloweeColumn)
 	switch {
 	case !isFollowerNumber && !isFolloweeNumber:
-		return schema{columns: []column{{name: o.FollowerColumn}, {name: o.FolloweeColumn}}, requiredCount: 2}, nil
+		return schema{columns: []column{{name: o.FollowerColumn}, {name: o.FolloweeColumn}}, requiredCount: 2, handleCount: 2}, nil
 	case isFollowerNumber != isFolloweeNumber || min(follower, followee) < 1 || max(follower, followee) > maxColumnNumber:
 		return schema{}, fmt.Errorf("columns %q and %q are not two names or two numbers from 1 to %d", o.FollowerColumn, o.FolloweeColumn, maxColumnNumber)
 	}

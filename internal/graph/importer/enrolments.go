@@ -32,6 +32,7 @@ var enrolmentSchema = schema{
 		submittedColumn: {"submitted", []string{"submittedat"}},
 	},
 	requiredCount: 2,
+	handleCount:   1,
 }
 
 // submission is one row of the enrolments file.
@@ -70,9 +71,16 @@ func (m *importer) readEnrolments(ctx context.Context) error {
 
 func (m *importer) readSubmissions(ctx context.Context) ([]submission, error) {
 	var submissions []submission
+	spellings := spellingCheck{}
 	err := m.readTable(ctx, m.options.EnrolmentsPath, enrolmentSchema, func(row row) (err error) {
 		current := submission{
 			lineNumber: row.lineNumber, handle: normalizeHandle(row.values[submitterColumn]), ordinal: absent, text: string(row.values[recordColumn]),
+		}
+		if spelling := row.getSpelling(); spelling != string(row.values[submitterColumn]) {
+			return fmt.Errorf("%+q may be the account %q or another one; remove the padding, or put the handle in quotation marks", spelling, current.handle)
+		}
+		if err := spellings.addRow(row, current.handle); err != nil {
+			return err
 		}
 		if ordinal, found := m.ordinals[current.handle]; found {
 			current.ordinal = ordinal

@@ -115,6 +115,7 @@ func (o Options) checkPaths() error {
 type row struct {
 	lineNumber int
 	values     [][]byte // in the schema's column order
+	fields     []field  // from which values were read
 	layout     *layout
 }
 
@@ -145,7 +146,7 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 			return ctx.Err()
 		}
 		rowCount++
-		return visit(row{lineNumber, values, &table.layout})
+		return visit(row{lineNumber, values, table.fields, &table.layout})
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", describePath(path), err)

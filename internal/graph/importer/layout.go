@@ -25,6 +25,7 @@ type column struct {
 type schema struct {
 	columns       []column
 	requiredCount int
+	handleCount   int // the leading columns that hold handles
 	// headerOptional permits a file without a header, whose first fields are the required columns.
 	headerOptional bool
 	// positions, if set, has the field index of each column in a file without a header.
@@ -38,6 +39,7 @@ type layout struct {
 	fieldCount    int    // of the header or, without one, of every row
 	header        []byte // nil if the file has none
 	mayHideHeader bool   // the first data row could be a header with unknown names
+	padding       headerPadding
 	firstDataLine int
 	warnings      []string
 }
@@ -113,7 +115,7 @@ func (s schema) parseHeader(titles []line, header line, separator byte) (layout,
 	names := trySplit(header.text, separator)
 	result := layout{
 		separator: separator, positions: s.locateColumns(names), fieldCount: len(names),
-		header: header.text, firstDataLine: header.number + 1,
+		header: header.text, firstDataLine: header.number + 1, padding: detectPadding(header, separator),
 	}
 	for position, name := range names {
 		if column := s.findColumn(name); column == absent {

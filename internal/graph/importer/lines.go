@@ -20,8 +20,21 @@ const (
 
 // line is a row of text that is not blank. It spans several lines of the file if a quoted field does.
 type line struct {
-	number int
-	text   []byte
+	number  int
+	text    []byte // see trimLine
+	written []byte
+}
+
+func newLine(number int, written []byte) line {
+	text, _ := trimLine(written)
+	return line{number, text, written}
+}
+
+// trimLine returns written without surrounding spaces, and the offset of that text. It also removes
+// the byte-order mark that concatenated files have at the start of each part.
+func trimLine(written []byte) (text []byte, offset int) {
+	text = bytes.TrimLeft(bytes.TrimPrefix(written, []byte(byteOrderMark)), " ")
+	return bytes.TrimRight(text, " "), len(written) - len(text)
 }
 
 // isComment accepts "#" (SNAP) and "%" (KONECT) as comment markers.
@@ -71,8 +84,7 @@ func splitLines(data []byte, atEOF bool) (advance int, token []byte, err error) 
 func (r *lineReader) readLine() (line, error) {
 	for {
 		text, err := r.scanText()
-		// Concatenated files have a byte-order mark at the start of each part.
-		current := line{r.lineCount, bytes.Trim(bytes.TrimPrefix(text, []byte(byteOrderMark)), " ")}
+		current := newLine(r.lineCount, text)
 		switch {
 		case err != nil:
 			return current, err
@@ -86,15 +98,15 @@ func (r *lineReader) readLine() (line, error) {
 }
 
 func (r *lineReader) completeQuotedField(current line) (line, error) {
-	current.text = bytes.Clone(current.text)
-	for len(current.text) < maxLineSize {
+	written := bytes.Clone(current.written)
+	for len(written) < maxLineSize {
 		text, err := r.scanText()
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		current.text = append(append(current.text, '\n'), text...)
+		written = append(append(written, '\n'), text...)
 		if err != nil || hasOpenQuote(text) {
-			return current, err
+			return newLine(current.number, written), err
 		}
 	}
 	return current, errors.New("a quotation mark is not closed")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -19,6 +20,7 @@ type tableReader struct {
 	sample   []line // lines that were read ahead and not yielded yet
 	splitter *fieldSplitter
 	values   [][]byte
+	fields   []field // from which values were read
 	// commentedWords maps the first field of each comment such as "#go,alice" to its line number.
 	// If that field turns out to be a handle, the comment was meant as data.
 	commentedWords map[string]int
@@ -30,6 +32,7 @@ func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
 		return nil, err
 	}
 	r := &tableReader{schema: schema, lines: lines, values: make([][]byte, len(schema.columns)), commentedWords: map[string]int{}}
+	r.fields = make([]field, len(schema.columns))
 	var rows, comments []line
 	for len(rows) < sampleRowCount {
 		current, err := lines.readLine()
@@ -38,7 +41,7 @@ func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
 		} else if err != nil {
 			return nil, lineError{current.number, err}
 		}
-		current.text = bytes.Clone(current.text)
+		current = newLine(current.number, bytes.Clone(current.written))
 		r.sample = append(r.sample, current)
 		if current.isComment() {
 			comments = append(comments, current)
@@ -99,17 +102,23 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if current.number < r.layout.firstDataLine || bytes.Equal(current.text, r.layout.header) {
 		return false, nil
 	}
-	fields, err := r.splitter.splitFields(current.text)
-	if len(fields) == 0 {
+	fields, err := r.splitter.splitFields(current.written)
+	hasText := func(value field) bool { return len(value.trimmed) > 0 }
+	if !slices.ContainsFunc(fields, hasText) {
 		return false, err
 	}
-	if len(fields) > r.layout.fieldCount || len(fields) < r.layout.fieldCount && r.layout.header == nil {
+	hasExtraFields := len(fields) > r.layout.fieldCount && slices.ContainsFunc(fields[r.layout.fieldCount:], hasText)
+	if hasExtraFields || len(fields) < r.layout.fieldCount && r.layout.header == nil {
 		return false, fmt.Errorf("row %.80q does not have %d fields separated by %q", current.text, r.layout.fieldCount, r.layout.separator)
 	}
 	for column, position := range r.layout.positions {
-		var value []byte
+		r.fields[column] = field{}
 		if position != absent && position < len(fields) {
-			value = fields[position]
+			r.fields[column] = fields[position]
+		}
+		value := r.fields[column].trimmed
+		if column < r.schema.handleCount {
+			value = r.fields[column].getHandle()
 		}
 		if name := r.schema.columns[column].name; len(value) == 0 && column < r.schema.requiredCount {
 			return false, fmt.Errorf("row %.80q has no %s", current.text, name)
