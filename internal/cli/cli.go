@@ -41,6 +41,7 @@ func Execute(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal terminates the process
+	defer flushOutput(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

@@ -41,12 +41,17 @@ func newRelayCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options := &slog.HandlerOptions{Level: level}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-			if cli.IsJSON(command) {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			newLogger := func(output io.Writer) *slog.Logger {
+				if cli.IsJSON(command) {
+					return slog.New(slog.NewJSONHandler(output, options))
+				}
+				return slog.New(slog.NewTextHandler(output, options))
 			}
+			cli.QueueOutput(command, func(output io.Writer, count int64) {
+				newLogger(output).Error("dropped log lines, because standard error was not read", "count", count)
+			})
 			setHeapProfileRate()
-			err := Run(command.Context(), config.Directory(directory), slog.New(handler))
+			err := Run(command.Context(), config.Directory(directory), newLogger(command.ErrOrStderr()))
 			if errors.Is(err, replica.ErrSuperseded) {
 				return &cli.ExitError{Status: supersededExitStatus, Err: err}
 			} else if err != nil {
