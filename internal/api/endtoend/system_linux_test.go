@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -84,7 +85,11 @@ func TestNewDirectoriesAreSyncedInTheirParents(t *testing.T) {
 }
 
 func TestHangupStopsARelayCleanly(t *testing.T) {
+	// Relays would inherit an ignored SIGHUP, as under nohup. A handled one is reset to its default.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	c := startCluster(t, 5)
+	signal.Stop(hangups)
 	c.runCommand("send --wait --from bob --to bob before")
 	stopped := c.Processes[1]
 	stopped.Signal(syscall.SIGHUP)
