@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 
 	"mosaiccommons.example/hypermesh/internal/embed"
@@ -66,9 +67,16 @@ func (c Cache) getDeltaPath(base, target graph.Hash) string {
 	return filepath.Join(c.Directory, fmt.Sprintf("%s.%s%s", target, base, deltaSuffix))
 }
 
-// VerifySnapshot returns ErrNoSnapshot unless the cache has every part of the snapshot, and its base
-// is intact. It removes a damaged base. A revision is verified whenever it is read.
+// VerifySnapshot returns ErrNoSnapshot unless the cache has every part of the snapshot intact.
+// It removes damaged parts.
 func (c Cache) VerifySnapshot(ctx context.Context, hash graph.Hash) error {
+	if h := c.readHistory(hash); h.isComplete {
+		for _, revision := range h.hashes[1:] {
+			if _, err := c.copyRevision(io.Discard, revision); err != nil && fileExists(c.getRevisionPath(revision)) {
+				return err
+			}
+		}
+	}
 	return c.FetchSnapshot(ctx, hash, nil)
 }
 

@@ -31,8 +31,10 @@ func (c Cache) StoreTransfer(ctx context.Context, target graph.Reference, transf
 	}
 	input, part := bufio.NewReaderSize(transfer, 64<<10), target
 	for {
-		header, _ := input.Peek(graph.RevisionHeaderSize) // the next read repeats an error
-		if !graph.IsRevision(header) {
+		header, err := input.Peek(graph.RevisionHeaderSize) // the next read repeats any other error
+		if len(header) == 0 && errors.Is(err, io.EOF) && part != target {
+			return fmt.Errorf("%w: the transfer ends before its part %s", ErrNoSnapshot, part.Hash)
+		} else if !graph.IsRevision(header) {
 			return c.storeBase(ctx, part, input)
 		}
 		info, err := graph.ReadRevisionInfo(header)
@@ -49,8 +51,8 @@ func (c Cache) StoreTransfer(ctx context.Context, target graph.Reference, transf
 			return err
 		}
 		c.recordUse(target.Hash)
-		if c.HasSnapshot(info.Previous.Hash) {
-			return nil
+		if err := c.VerifySnapshot(ctx, info.Previous.Hash); !errors.Is(err, ErrNoSnapshot) {
+			return err
 		}
 		part = info.Previous
 	}

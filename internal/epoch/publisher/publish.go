@@ -49,8 +49,18 @@ func (p Publication) Publish(ctx context.Context, endpoints []string) (string, e
 	return "", fmt.Errorf("no relay accepted epoch %d:\n%w", p.Manifest.Number, errors.Join(failures...))
 }
 
+// uploadSnapshot first omits what the relay holds. If that fails it uploads everything, because a
+// relay holds a snapshot in memory even if its files have been erased or damaged.
 func (p Publication) uploadSnapshot(ctx context.Context, client bulk.Client) error {
 	held := listHeldSnapshots(ctx, client)
+	err := p.uploadTransfer(ctx, client, held)
+	if err != nil && len(held) > 0 && !errors.Is(err, bulk.ErrRejected) && ctx.Err() == nil {
+		err = p.uploadTransfer(ctx, client, nil)
+	}
+	return err
+}
+
+func (p Publication) uploadTransfer(ctx context.Context, client bulk.Client, held []graph.Hash) error {
 	reader, writer := io.Pipe()
 	finished := make(chan struct{})
 	go func() {
