@@ -15,6 +15,7 @@ func (m *Manager) runSchedule(now clock.Instant) {
 	m.scheduleAt = clock.Never
 	m.addDueEpochs(now)
 	m.activateNewestDue(now)
+	m.hasCaughtUp = m.HasCaughtUp()
 	m.requestSurvey(now)
 	m.removeExpired(now)
 	m.startFetch(now)

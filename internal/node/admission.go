@@ -17,6 +17,7 @@ var (
 	refusalNoEpoch     = message.RefuseTemporarily(message.CodeNotReady, "the relay holds no epoch yet")
 	refusalRetired     = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch is retired, and the newest one is not loaded yet")
 	refusalUnconfirmed = message.RefuseTemporarily(message.CodeNotReady, "the relay is comparing its epochs with its peers")
+	refusalCatchingUp  = message.RefuseTemporarily(message.CodeNotReady, "the relay has not been in the epoch that its peers use since it started")
 	refusalBehind      = message.RefuseTemporarily(message.CodeNotReady, "the relay has not loaded the epoch that its peers use, so its accounts cannot receive")
 	refusalIsolated    = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer")
 	refusalNoReplica   = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer that stores a replica of its log")
@@ -49,6 +50,8 @@ func (n *Node) checkAdmission(now clock.Instant) *message.Refusal {
 		return refusalUnconfirmed
 	case n.Epochs.IsRetired(now):
 		return refusalRetired
+	case !n.Epochs.HasCaughtUp():
+		return refusalCatchingUp
 	}
 	return nil
 }
