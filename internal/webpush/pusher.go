@@ -77,6 +77,8 @@ func New(ctx context.Context, settings Settings, secret []byte, handleGone func(
 	transport := &http.Transport{
 		ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: requestTimeout,
 		MaxIdleConns: maxWorkers / 2, MaxIdleConnsPerHost: maxWorkers / 2, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseSize,
+		// A request timeout resets only its stream, so a connection that was dropped silently needs a ping.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: requestTimeout / 2, PingTimeout: requestTimeout / 2},
 	}
 	transport.DialContext = newDialer(settings, transport.CloseIdleConnections).openConnection
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
