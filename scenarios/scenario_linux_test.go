@@ -23,6 +23,8 @@ const (
 const (
 	scriptTimeout  = 10 * time.Minute
 	cleanupTimeout = 30 * time.Second
+	// Some open bugs depend on timing. A script that must pass runs only once.
+	maxReproductionAttempts = 5
 )
 
 // readKnownIssues returns that section of the README. A script that it links to is an expected failure.
@@ -78,6 +80,9 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			isExpectedFailure := strings.Contains(knownIssues, "(scenarios/"+name+")")
 			exitStatus, output := runScript(t, name, programDirectory)
+			for attempt := 1; isExpectedFailure && exitStatus != failedStatus && attempt < maxReproductionAttempts; attempt++ {
+				exitStatus, output = runScript(t, name, programDirectory)
+			}
 			switch {
 			case exitStatus == passedStatus && isExpectedFailure:
 				t.Errorf("expected a failure, but the script passed; remove it from the README's known issues\n%s", output)
