@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -102,7 +103,7 @@ func writeEvent(output io.Writer, event client.Event) error {
 	var text strings.Builder
 	fmt.Fprintln(&text, cli.EscapeText(describeEvent(event)))
 	if event.BinaryBody != nil {
-		fmt.Fprintf(&text, "    (%d bytes of binary data; --json shows them)\n", len(event.BinaryBody))
+		fmt.Fprintf(&text, "    (%d bytes of binary data, in base64)\n    %s\n", len(event.BinaryBody), base64.StdEncoding.EncodeToString(event.BinaryBody))
 	}
 	for line := range strings.Lines(event.Body) {
 		fmt.Fprintln(&text, "    "+cli.EscapeText(strings.TrimRight(line, "\r\n")))
