@@ -184,6 +184,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A dead HTTP/2 connection stopped all wake-ups](bug-dead-push-connection-stops-wake-ups.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
 - [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
+- [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
