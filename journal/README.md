@@ -180,11 +180,69 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 
 ## Bugs
 
+- [Anonymous connections block tcp fallback](bug-anonymous-connections-block-tcp-fallback.md)
+- [Changed address stays advertised](bug-changed-address-stays-advertised.md)
+- [Clock step delays notice](bug-clock-step-delays-notice.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
+- [Compaction deadlocks at held limit](bug-compaction-deadlocks-at-held-limit.md)
+- [Compaction exhausts full disk reserve](bug-compaction-exhausts-full-disk-reserve.md)
+- [Console acknowledges unshown messages](bug-console-acknowledges-unshown-messages.md)
+- [Console cannot send](bug-console-cannot-send.md)
+- [Console loses pending message](bug-console-loses-pending-message.md)
+- [Console reorders after outage](bug-console-reorders-after-outage.md)
+- [Console shows pending as failed](bug-console-shows-pending-as-failed.md)
+- [Cosigner ignores missing ledger](bug-cosigner-ignores-missing-ledger.md)
+- [Create after failed import is unusable](bug-create-after-failed-import-is-unusable.md)
+- [Create after restore splits account](bug-create-after-restore-splits-account.md)
+- [Created account lost with disk](bug-created-account-lost-with-disk.md)
+- [Cut off gateway is never replaced](bug-cut-off-gateway-is-never-replaced.md)
+- [Data loss revives moved account](bug-data-loss-revives-moved-account.md)
 - [A dead HTTP/2 connection stopped all wake-ups](bug-dead-push-connection-stops-wake-ups.md)
+- [Dead recipient refuses other conversations](bug-dead-recipient-refuses-other-conversations.md)
+- [Delete drops pending sends](bug-delete-drops-pending-sends.md)
+- [Discard races export](bug-discard-races-export.md)
+- [Eased fault tests](bug-eased-fault-tests.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
+- [Event stream refused without lease](bug-event-stream-refused-without-lease.md)
+- [Failing delivery seed](bug-failing-delivery-seed.md)
+- [Failing simulator seeds](bug-failing-simulator-seeds.md)
+- [Finished import accepted again](bug-finished-import-accepted-again.md)
+- [Former home names wrong relay](bug-former-home-names-wrong-relay.md)
+- [Full fault tests time out](bug-full-fault-tests-time-out.md)
+- [Full replica blocks its own backlog](bug-full-replica-blocks-its-own-backlog.md)
+- [Handle and id reorder on stream](bug-handle-and-id-reorder-on-stream.md)
 - [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
+- [Hostile peers and clients](bug-hostile-peers-and-clients.md)
 - [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
+- [Late handover strands restarted relay](bug-late-handover-strands-restarted-relay.md)
+- [Late notices and old reads](bug-late-notices-and-old-reads.md)
+- [Late tail dropped after move](bug-late-tail-dropped-after-move.md)
+- [Late tail restores no keys](bug-late-tail-restores-no-keys.md)
+- [Leave reports truncated export as complete](bug-leave-reports-truncated-export-as-complete.md)
+- [Old cursor skips new mailbox](bug-old-cursor-skips-new-mailbox.md)
+- [Old log served without data loss](bug-old-log-served-without-data-loss.md)
+- [One blocked pair is not routed around](bug-one-blocked-pair-is-not-routed-around.md)
+- [Outcome events overrun storage](bug-outcome-events-overrun-storage.md)
+- [Overload test fails](bug-overload-test-fails.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
+- [Rebalance answers 401](bug-rebalance-answers-401.md)
+- [Recreated account sees duplicate](bug-recreated-account-sees-duplicate.md)
+- [Redirect strands delivered messages](bug-redirect-strands-delivered-messages.md)
+- [Relays behind one router cannot deliver](bug-relays-behind-one-router-cannot-deliver.md)
+- [Repeated key refused after rename](bug-repeated-key-refused-after-rename.md)
+- [Restart loses wake up for failed event](bug-restart-loses-wake-up-for-failed-event.md)
+- [Restore on new address loses shard](bug-restore-on-new-address-loses-shard.md)
+- [Restore recreates shard empty](bug-restore-recreates-shard-empty.md)
+- [Retire after restore omits account](bug-retire-after-restore-omits-account.md)
+- [Revoked token locks out owner](bug-revoked-token-locks-out-owner.md)
+- [Saturation test was eased](bug-saturation-test-was-eased.md)
+- [Settled no after retry](bug-settled-no-after-retry.md)
+- [Settlement misses returned relay](bug-settlement-misses-returned-relay.md)
+- [Slow backlogs and starts](bug-slow-backlogs-and-starts.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
+- [Truncated cancel destroys account](bug-truncated-cancel-destroys-account.md)
+- [Udp blocked later isolates relay](bug-udp-blocked-later-isolates-relay.md)
+- [Unknown never settled behind auto retry](bug-unknown-never-settled-behind-auto-retry.md)
+- [Unsaved send arrives](bug-unsaved-send-arrives.md)
+- [Unsaved send repeated after pair drop](bug-unsaved-send-repeated-after-pair-drop.md)
