@@ -46,6 +46,7 @@ type compactor struct {
 	inbox     *inbox
 	outbox    *outbox
 	snapshots *snapshotter
+	shards    shardRegistry
 
 	phase    compactionPhase
 	stepAt   clock.Instant
@@ -178,6 +179,7 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 	}
 	if c.phase == phaseCommit {
 		c.settingsBytes = c.measuredBytes
+		c.shards.emitEntries(emit)
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
 		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(), true)+1, clock.Never
 	}

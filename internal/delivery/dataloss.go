@@ -8,6 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // lossHandler reports a loss of committed records, and absorbs those that turn up later.
@@ -19,6 +20,8 @@ type lossHandler struct {
 	outbox    *outbox
 	scheduler *scheduler
 	receiver  *receiver
+
+	latePhases map[identity.AccountID]record.Phase // the last of each account in the late tails
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -60,8 +63,17 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 // one may belong to the tail of another loss, which the client never saw.
 func (l *lossHandler) PreviewLateRecord(data []byte) {
 	var late record.Record
-	if late.Decode(data) != nil || late.Freed.IsZero() {
+	if late.Decode(data) != nil {
 		return // HandleLateRecord reports the error
+	}
+	if late.Kind == record.KindHome {
+		if l.latePhases == nil {
+			l.latePhases = map[identity.AccountID]record.Phase{}
+		}
+		l.latePhases[late.Account] = late.Home.Phase
+	}
+	if late.Freed.IsZero() {
+		return
 	}
 	state := l.accounts.getOrCreate(late.Account).getState()
 	if state.lateFreed == nil {
@@ -72,7 +84,7 @@ func (l *lossHandler) PreviewLateRecord(data []byte) {
 
 // HandleLateRecord takes the next record of a lost log tail that has turned up after a data loss.
 // An unacknowledged message is added to the end of the mailbox. A sent one fails as unknown
-// and is then settled. A token's revocation takes effect. Repeating records is harmless.
+// and is then settled. A token's revocation takes effect, and lost keys and shards return. Repeating records is harmless.
 func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	var late record.Record
 	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
@@ -83,8 +95,25 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	switch token := late.Token; {
 	case late.Kind == record.KindEvent:
 		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
+	case late.Kind == record.KindHome && late.Credentials != nil && late.Home.Phase == record.PhaseActive && e.latePhases[late.Account] == record.PhaseActive:
+		e.absorbCredentials(now, &late)
+	case late.Kind == record.KindShard && len(e.compactor.shards[late.ShardIndex]) == 0:
+		e.RegisterShard(now, late.ShardIndex, late.ShardMembership)
 	case late.Kind == record.KindToken && (token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}):
 		e.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
+	}
+}
+
+// absorbCredentials merges a late record of KindHome as it would a newer backup of the keys directory.
+func (h *hosting) absorbCredentials(now clock.Instant, late *record.Record) {
+	owner, isChanged := h.accounts.getOrCreate(late.Account), false
+	for _, key := range late.Credentials.Keys {
+		listed := identity.Account{ID: late.Account, Key: key, Lineage: late.Home.Lineage, MoveCounter: late.Home.MoveCounter}
+		isChanged = h.accounts.mergeListing(owner, listing{listed, late.Credentials.InitialTokens}) || isChanged
+	}
+	if isChanged {
+		h.logCredentials(now, owner)
+		h.outdated = append(h.outdated, owner.id)
 	}
 }
 

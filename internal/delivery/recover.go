@@ -107,6 +107,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		}
 		r.inbox.pairs.Gaps.Merge(applied.Gaps)
 		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
+	case record.KindShard:
+		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
 	case record.KindTick:
 		r.applyTick(now)
 	case record.KindHistory, record.KindAgedHistory:

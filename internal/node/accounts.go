@@ -41,7 +41,20 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 		n.WithdrawIfRetired(now, id)
 	}
 	n.initialAccounts = nil
-	outdated := n.Delivery.TakeOutdatedAccounts()
+	n.reportOutdatedAccounts(now, n.Delivery.TakeOutdatedAccounts())
+}
+
+func (n *Node) handleLateRecord(now clock.Instant, record []byte) {
+	n.Delivery.HandleLateRecord(now, record)
+	if !n.recovered {
+		return
+	}
+	if outdated := n.Delivery.TakeOutdatedAccounts(); len(outdated) > 0 {
+		n.reportOutdatedAccounts(now, outdated)
+	}
+}
+
+func (n *Node) reportOutdatedAccounts(now clock.Instant, outdated []identity.AccountID) {
 	for _, id := range outdated {
 		n.Overlay.RemoveAccount(now, id)
 		n.AnnounceAccount(now, id)

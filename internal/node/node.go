@@ -63,6 +63,7 @@ type Config struct {
 	// WakeDevice is that of delivery.Dependencies.
 	WakeDevice func(message.WakeUp)
 	// HandleOutdatedAccounts, if set, is called once the log is replayed, with the accounts for which it has a later state than Accounts.
+	// It is called again with those whose keys a late tail restores.
 	HandleOutdatedAccounts func([]identity.AccountID)
 	Offload                func(work func(), done func(now clock.Instant))
 	Wall                   clock.Wall
@@ -190,7 +191,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Machine: config.Machine, GetReservedBytes: n.estimateSnapshotSpace,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
-		HandleLateRecord:  func(now clock.Instant, record []byte) { n.Delivery.HandleLateRecord(now, record) },
+		HandleLateRecord:  n.handleLateRecord,
 	})
 	if err != nil {
 		return err

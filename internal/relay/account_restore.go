@@ -1,45 +1,60 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
-	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
-// restoreAccounts makes the account store agree with the log of home, which has a later state of ids.
-// The shard already serves those accounts, and the next start repeats what a failure leaves undone.
-func (a *administration) restoreAccounts(ctx context.Context, home *shard, ids []identity.AccountID) {
-	for _, id := range ids { // first, because clients need no record
-		if hosting, isRetired := home.getHosting(id); len(hosting.Keys) > 0 && !isRetired {
+// placeRestoredAccounts routes clients to those of ids that home serves and that are newer than the account
+// store, so that they need not wait for the other shards.
+func (a *administration) placeRestoredAccounts(home *shard, ids []identity.AccountID) {
+	for _, id := range ids {
+		hosting, isRetired := home.getHosting(id)
+		stored, err := a.relay.accounts.Get(id)
+		isNewer := errors.Is(err, accountstore.ErrNotFound) || stored.Lineage == hosting.Lineage && stored.MoveCounter < hosting.MoveCounter
+		if isNewer && len(hosting.Keys) > 0 && !isRetired {
 			a.relay.placement.setShard(id, uint8(home.index))
 		}
 	}
-	a.findInterruptedMoves(home)
-	a.relay.placement.unsettledShardCount.Add(-1)
-	a.relay.requestMaintenance()
-	if len(ids) == 0 {
-		return
+}
+
+// reconcileAccounts makes the placement and the account store agree with the newest state in all logs.
+// It does nothing until every shard's log has been read, and can be repeated after an error.
+func (a *administration) reconcileAccounts(ctx context.Context) error {
+	placement := &a.relay.placement
+	replayed := placement.replayedShards.Load()
+	if replayed != placement.knownShards.Load() {
+		return nil
 	}
-	for !a.relay.placement.isSettled() { // an account that this log has lost may be in another
-		if !clock.Sleep(ctx, drainPollInterval) {
-			return
+	for _, s := range a.relay.listShards() {
+		var ids []identity.AccountID
+		s.query(func(*node.Node) { ids = s.outdatedAccounts })
+		for _, id := range ids {
+			if err := cmp.Or(a.reconcileAccount(id), ctx.Err()); err != nil {
+				return fmt.Errorf("reconcile account %s: %w", id, err)
+			}
+		}
+		if len(ids) > 0 {
+			s.query(func(*node.Node) { s.outdatedAccounts = slices.Clone(s.outdatedAccounts[len(ids):]) })
+			a.relay.logger.Info("updated the keys directory from the log", "account_count", len(ids))
 		}
 	}
-	for _, id := range ids {
-		if ctx.Err() != nil {
-			return
-		}
-		if err := a.restoreRecord(home, id); err != nil {
-			a.relay.logger.Warn("cannot update the keys directory from the log", "account", id, "error", err)
-			return
+	for key := range a.conflicts.Range {
+		id, _ := key.(identity.AccountID)
+		if err := a.reconcileAccount(id); err != nil {
+			return err
 		}
 	}
-	a.relay.logger.Info("updated the keys directory from the log", "account_count", len(ids))
+	placement.settledShards.Store(replayed)
+	return nil
 }
 
 func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isRetired bool) {
@@ -47,10 +62,25 @@ func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isR
 	return hosting, isRetired
 }
 
-func (a *administration) restoreRecord(home *shard, id identity.AccountID) error {
+func (a *administration) reconcileAccount(id identity.AccountID) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	return a.storeHosting(home, id)
+	copies := a.relay.listAccountCopies(id)
+	if problem := a.relay.describeConflict(id, copies); problem != "" {
+		a.conflicts.Store(id, problem)
+	} else {
+		a.conflicts.Delete(id)
+	}
+	switch newest := copies[0]; {
+	case newest.rank == rankRebalanced: // the account store may have the last copy of its keys
+		return nil
+	case len(newest.Keys) == 0:
+		a.relay.placement.removeAccount(id, uint8(newest.shard.index))
+		return a.relay.accounts.Delete(id)
+	default:
+		a.relay.placement.setShard(id, uint8(newest.shard.index))
+		return a.storeHosting(newest.shard, id)
+	}
 }
 
 // storeHosting makes the placement and the account store say what the log of home does, unless the
@@ -71,6 +101,10 @@ func (a *administration) storeHosting(home *shard, id identity.AccountID) error 
 		return a.deleteRecord(id)
 	}
 	a.relay.placement.setShard(id, uint8(home.index))
+	if int(stored.Shard) == home.index && stored.Lineage == hosting.Lineage && stored.MoveCounter == hosting.MoveCounter && slices.Equal(stored.Tokens, hosting.Tokens) &&
+		slices.EqualFunc(stored.Keys, hosting.Keys, func(a, b *identity.PrivateKey) bool { return a.Public() == b.Public() }) {
+		return nil
+	}
 	return a.relay.accounts.Put(accountstore.Record{
 		ID: id, Handle: stored.Handle, Keys: hosting.Keys, Lineage: hosting.Lineage,
 		MoveCounter: hosting.MoveCounter, Shard: uint8(home.index), Tokens: hosting.Tokens,
@@ -78,6 +112,7 @@ func (a *administration) storeHosting(home *shard, id identity.AccountID) error 
 }
 
 func (a *administration) deleteRecord(id identity.AccountID) error {
-	a.relay.placement.removeAccount(id)
+	lastIndex, _ := a.relay.placement.findByID(id)
+	a.relay.placement.removeAccount(id, lastIndex)
 	return a.relay.accounts.Delete(id)
 }

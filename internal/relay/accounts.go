@@ -30,6 +30,7 @@ type administration struct {
 	// changeMutex serialises changes of the account store, and moves.
 	changeMutex   sync.Mutex
 	exporting     sync.Map // its keys are the IDs of the accounts whose export is being written
+	conflicts     sync.Map // from an account's ID to the result of describeConflict
 	isRebalancing atomic.Bool
 }
 
@@ -155,7 +156,7 @@ func (a *administration) describeEnrolment(record accountstore.Record, token str
 	return client.Enrolment{HostedAccount: account, Record: signEnrolment(record, listedKey), Token: token}
 }
 
-func (a *administration) CreateAccount(_ context.Context, account client.NewAccount) (client.Enrolment, error) {
+func (a *administration) CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {
 	account, err := normalizeNewAccount(account)
 	if err != nil {
 		return client.Enrolment{}, err
@@ -172,8 +173,11 @@ func (a *administration) CreateAccount(_ context.Context, account client.NewAcco
 	record, token := generateRecord(account.Account, id)
 	home := a.relay.chooseShard(id)
 	record.Shard = uint8(home.index)
-	if hosting, _ := home.getHosting(id); len(hosting.Keys) > 0 { // restoreAccounts may not have stored them yet
+	if hosting, _ := home.getHosting(id); len(hosting.Keys) > 0 { // reconcileAccounts may not have stored them yet
 		return client.Enrolment{}, refuseExisting(account.Account)
+	}
+	if err := a.relay.checkCommits(ctx, home); err != nil {
+		return client.Enrolment{}, err
 	}
 	if err := addRecord(a.relay.accounts, record); err != nil {
 		return client.Enrolment{}, err
@@ -190,7 +194,7 @@ func (a *administration) SignEnrolment(_ context.Context, account string) (clien
 	return a.describeEnrolment(record, ""), nil
 }
 
-func (a *administration) RotateKey(_ context.Context, account string) (client.Enrolment, error) {
+func (a *administration) RotateKey(ctx context.Context, account string) (client.Enrolment, error) {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	record, _, err := a.findTokens(account) // fails unless this relay is the account's home
@@ -199,6 +203,9 @@ func (a *administration) RotateKey(_ context.Context, account string) (client.En
 	}
 	if len(record.Keys) >= maxKeysPerAccount {
 		return client.Enrolment{}, message.Refuse(message.CodeConflict, "account %q has the limit of %d keys", account, maxKeysPerAccount)
+	}
+	if err := a.relay.checkCommits(ctx, a.relay.getShard(record)); err != nil {
+		return client.Enrolment{}, err
 	}
 	record.Keys = append(record.Keys, identity.GeneratePrivateKey())
 	if err := a.relay.accounts.Put(record); err != nil {

@@ -18,11 +18,13 @@ import (
 // for concurrent use.
 type placement struct {
 	version atomic.Uint64 // rises, under the mutex, whenever a result of findByNames may change
-	// unsettledShardCount counts the shards whose logs have not been read. A log may know better than an old backup.
-	unsettledShardCount atomic.Int32
+	// These have a bit for each shard that is known to exist, whose log has been read, and whose accounts
+	// have been reconciled. A log may know better than an old backup.
+	knownShards, replayedShards, settledShards atomic.Uint32
 
 	mutex         sync.RWMutex
 	shards        flatmap.Map[identity.AccountID, uint8]
+	formerShards  flatmap.Map[identity.AccountID, uint8] // the last shard of each account that has left, unless it is 0
 	accountCounts [api.MaxShards]int
 	moves         []shardMove // that have not finished
 	// active is the newest epoch that a shard has activated. That shard holds it until it activates a later one.
@@ -36,18 +38,32 @@ func (p *placement) setShard(id identity.AccountID, index uint8) {
 		p.accountCounts[previous]--
 	}
 	p.shards.Put(id, index)
+	p.formerShards.Delete(id)
 	p.version.Add(1)
 	p.accountCounts[index]++
 }
 
-func (p *placement) removeAccount(id identity.AccountID) {
+// removeAccount leaves the requests for an account to the shard at lastIndex, which knows its destination.
+func (p *placement) removeAccount(id identity.AccountID, lastIndex uint8) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if index, found := p.shards.Find(id); found {
 		p.accountCounts[index]--
 		p.shards.Delete(id)
-		p.version.Add(1)
 	}
+	p.formerShards.Delete(id)
+	if lastIndex > 0 {
+		p.formerShards.Put(id, lastIndex)
+	}
+	p.version.Add(1)
+}
+
+// findRoute returns the shard that hosts an account, or last did. The caller holds the mutex.
+func (p *placement) findRoute(id identity.AccountID) (index uint8, found bool) {
+	if index, found = p.shards.Find(id); found {
+		return index, true
+	}
+	return p.formerShards.Find(id)
 }
 
 func (p *placement) findByID(id identity.AccountID) (index uint8, found bool) {
@@ -58,7 +74,7 @@ func (p *placement) findByID(id identity.AccountID) (index uint8, found bool) {
 }
 
 // findByNames takes at most message.PrefetchCount handles or hexadecimal IDs. It yields 0 for an account
-// that is not hosted. Each level of the lookup has its own loop, so that the cache misses overlap.
+// that was never hosted. Each level of the lookup has its own loop, so that the cache misses overlap.
 func (p *placement) findByNames(names []string, shardIndexes []int) {
 	var accounts [message.PrefetchCount]graph.Index
 	var ids [message.PrefetchCount]identity.AccountID
@@ -81,7 +97,8 @@ func (p *placement) findByNames(names []string, shardIndexes []int) {
 		p.shards.Prefetch(ids[index])
 	}
 	for index, id := range ids[:len(names)] {
-		shardIndexes[index] = int(p.shards.Get(id))
+		home, _ := p.findRoute(id)
+		shardIndexes[index] = int(home)
 	}
 }
 
@@ -98,14 +115,15 @@ func (p *placement) countAccounts() int {
 	return p.shards.Len()
 }
 
-func (p *placement) isSettled() bool { return p.unsettledShardCount.Load() == 0 }
+// isSettled reports whether the placement and the account store agree with the logs of all shards.
+func (p *placement) isSettled() bool { return p.settledShards.Load() == p.knownShards.Load()|1 }
 
 // mayBeElsewhere reports whether a shard other than the one at index hosts an account, or may be about to.
 func (p *placement) mayBeElsewhere(id identity.AccountID, index uint8) bool {
 	isSettled := p.isSettled() // first, because a shard settles after its changes
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
-	home, found := p.shards.Find(id)
+	home, found := p.findRoute(id)
 	return !isSettled || found && home != index || slices.ContainsFunc(p.moves, func(move shardMove) bool { return move.id == id })
 }
 

@@ -58,7 +58,6 @@ type Relay struct {
 	placement           placement
 	hosting             node.HostingIndex
 	sharedKeys          *sealing.SharedKeys // nil while there is one shard
-	usedShards          atomic.Uint32       // a bit for each shard that reportUsedShard has named
 	maintenanceRequests chan struct{}
 	maintenance         sync.WaitGroup
 	exchangeCount       atomic.Int64 // see api.Config
@@ -94,7 +93,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		stopServing()
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
-		Backend: relay, Administration: &relay.administration, PushKey: relay.pusher.PublicKey(),
+		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -33,6 +35,10 @@ type shard struct {
 	streams     *tcpcarrier.Carrier
 	counters    counter.Set // guarded by the driver's mutex
 	cleanups    []func()    // run in reverse order
+
+	recoveryOnce     sync.Once
+	outdatedAccounts []identity.AccountID // the queue of reconcileAccounts; guarded by the driver's mutex
+	isRegistered     atomic.Bool          // the shard registry has committed a membership of this run
 }
 
 // knownEndpoints is what a node needs to join the mesh. See node.Config.
@@ -82,7 +88,9 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
 		IsOnOtherShard: func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },
 		HandleOutdatedAccounts: func(ids []identity.AccountID) {
-			r.background.Go(func() { r.administration.restoreAccounts(r.running, s, ids) })
+			s.outdatedAccounts = append(s.outdatedAccounts, ids...)
+			s.recoveryOnce.Do(func() { r.background.Go(func() { r.handleRecoveredShard(r.running, s, ids) }) })
+			r.requestMaintenance()
 		},
 		WakeDevice: r.pusher.Wake, Wall: s.readWallClock, Random: &s.random, Counters: &s.counters, Logger: r.logger,
 	}

@@ -77,7 +77,7 @@ func (r *Relay) startShards(accounts [][]node.Account) error {
 	openers.Wait()
 	err, all := errors.Join(failures...), slices.Concat(existing, added)
 	if err == nil {
-		r.placement.unsettledShardCount.Add(int32(len(added)))
+		r.placement.knownShards.Or(1<<len(all) - 1)
 		r.shards.Store(&all)
 	}
 	for _, s := range added {
@@ -116,23 +116,25 @@ func (r *Relay) requestMaintenance() {
 
 // reportUsedShard records evidence that the shard at index has run, although it may have no directory.
 func (r *Relay) reportUsedShard(index int) {
-	r.usedShards.Or(1 << index)
+	r.placement.knownShards.Or(2<<index - 1)
 	r.requestMaintenance()
 }
 
 // maintainShards adds shards, and moves accounts between them, until ctx ends.
 func (r *Relay) maintainShards(ctx context.Context) {
 	for ctx.Err() == nil {
-		hasAllShards, growthError := r.addMissingShards()
+		r.applyShardRegistry()
+		storeError := r.administration.reconcileAccounts(ctx)
+		hasAllShards, growthError := r.addMissingShards(ctx)
 		hasMoves, moveError := r.administration.moveAccounts(ctx)
-		err := errors.Join(growthError, moveError)
+		err := errors.Join(storeError, growthError, moveError)
 		switch {
 		case err != nil && ctx.Err() == nil:
-			r.logger.Warn("cannot add a shard or move an account", "error", err)
+			r.logger.Warn("cannot update the keys directory, add a shard or move an account", "error", err)
 			clock.Sleep(ctx, maintenanceRetryInterval)
 		case hasMoves:
-		case hasAllShards:
-			r.waitForMaintenanceRequest(ctx, nil)
+		case hasAllShards && r.placement.isSettled() && len(r.administration.listConflicts()) == 0:
+			r.waitForMaintenanceRequest(ctx, time.After(registryPollInterval))
 		default:
 			r.waitForMaintenanceRequest(ctx, time.After(maintenanceRetryInterval))
 		}
@@ -149,19 +151,21 @@ func (r *Relay) waitForMaintenanceRequest(ctx context.Context, timeout <-chan ti
 
 // addMissingShards starts the shards that have run before, and then creates those that the accounts need.
 //
-// A shard that has run must never be created again, because it would start with an empty log. If both
-// directories are older than the shard, only its replicas know of it. They dial it within the time
-// that the restored first shard waits for its own, so nothing is created before all have recovered.
-func (r *Relay) addMissingShards() (isFinished bool, err error) {
+// A shard that has run must never be created again, because it would start with an empty log. So
+// nothing is created before all logs are read, or before the shard registry has committed the new index.
+func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err error) {
 	shards := r.listShards()
 	isRecovered := r.placement.isSettled()
 	storedCount, err := countStoredShards(string(r.directory))
 	if err != nil {
 		return false, err
 	}
-	count := max(storedCount, bits.Len32(r.usedShards.Load()))
+	count := max(storedCount, bits.Len32(r.placement.knownShards.Load()))
 	neededCount := r.limits.Process.chooseShardCount(r.placement.countAccounts())
 	if count <= len(shards) && neededCount > len(shards) && isRecovered {
+		if err := r.registerShard(ctx, len(shards), nil); err != nil {
+			return false, err
+		}
 		count, err = len(shards)+1, initializeShard(string(r.directory), len(shards))
 	}
 	if err != nil || count <= len(shards) {
@@ -174,20 +178,18 @@ func (r *Relay) addMissingShards() (isFinished bool, err error) {
 	return false, nil
 }
 
-// chooseShard returns the shard that has data of an account, or else the recovered one with the fewest accounts.
+// chooseShard returns the shard with the newest state of an account, or else the registered one with the fewest accounts.
 func (r *Relay) chooseShard(id identity.AccountID) *shard {
 	shards := r.listShards()
 	if index, found := r.placement.findByID(id); found || len(shards) == 1 {
 		return shards[index]
 	}
+	if newest := r.listAccountCopies(id)[0]; newest.rank > rankAbsent {
+		return newest.shard
+	}
 	accountCounts, chosen := r.placement.listAccountCounts(len(shards)), r.primary
 	for _, s := range shards {
-		hasAccount := false
-		s.query(func(n *node.Node) { hasAccount = n.Delivery.HasAccount(id) })
-		if hasAccount {
-			return s
-		}
-		if s.isRecovered() && accountCounts[s.index] < accountCounts[chosen.index] {
+		if s.isRegistered.Load() && accountCounts[s.index] < accountCounts[chosen.index] {
 			chosen = s
 		}
 	}

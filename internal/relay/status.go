@@ -19,7 +19,7 @@ func ReadVersion() string {
 	return "(devel)"
 }
 
-// CheckReady implements api.Backend. A relay is ready when all of its shards are.
+// CheckReady implements api.Backend. A relay is ready when all of its shards are, and its accounts are reconciled.
 func (r *Relay) CheckReady() (err error) {
 	for _, s := range r.listShards() {
 		s.query(func(n *node.Node) { err = n.CheckReady(s.readClock()) })
@@ -27,7 +27,7 @@ func (r *Relay) CheckReady() (err error) {
 			return err
 		}
 	}
-	return nil
+	return r.checkSettled()
 }
 
 // GetStatus implements api.Backend.
@@ -36,6 +36,7 @@ func (r *Relay) GetStatus() client.RelayStatus {
 		RelayID: r.key.Public().String(), Version: ReadVersion(), UptimeSeconds: r.systemClock.readClock().Sub(startInstant).Seconds(),
 		Ready: true, HeldEpochs: []client.HeldEpoch{}, Replicas: []client.Replica{}, Counters: map[string]uint64{},
 	}
+	settlementError := r.checkSettled()
 	shards, histograms := r.listShards(), map[string]*counter.Histogram{}
 	problems := make([][]string, len(shards))
 	for _, s := range shards {
@@ -49,6 +50,10 @@ func (r *Relay) GetStatus() client.RelayStatus {
 	}
 	r.pusher.AddCounters(status.Counters)
 	status.Problems, status.Histograms = mergeProblems(problems), describeHistograms(histograms)
+	if settlementError != nil && (status.Ready || len(shards) > 1) {
+		status.Ready, status.Problems = false, append(status.Problems, "Not ready: "+settlementError.Error()+".")
+	}
+	status.Problems = append(status.Problems, r.administration.listConflicts()...)
 	if problem := r.administration.describeBalance(); problem != "" {
 		status.Problems = append(status.Problems, problem)
 	}

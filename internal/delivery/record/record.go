@@ -6,6 +6,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -48,6 +49,7 @@ const (
 	KindPolicy                  // Policy
 	KindRewoundPair             // Peer, Pair: the watermark and floor that replace forged ones
 	KindAgedHistory             // as KindHistory, and HistoryAge
+	KindShard                   // ShardIndex, ShardMembership: an entry of the shard registry
 	kindLimit
 )
 
@@ -78,7 +80,7 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in the kinds of history and KindTick
+	Account identity.AccountID // zero in the kinds of history, KindTick and KindShard
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
@@ -96,6 +98,8 @@ type Record struct {
 	HistoryAge         time.Duration       // in whole seconds; at least so long ago were the messages delivered
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
+	ShardIndex         uint8
+	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
 
 // Append appends the encoding of r.
@@ -143,6 +147,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
 		buffer = r.appendHome(buffer)
+	case KindShard:
+		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
 		for _, stamp := range r.Absorbed {
 			buffer = stamp.Append(buffer)
@@ -196,6 +202,8 @@ func (r *Record) Decode(data []byte) error {
 		r.Blocked = reader.Bool()
 	case KindHome:
 		r.readHome(&reader)
+	case KindShard:
+		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:
 		for r.Absorbed = nil; reader.Len() > 0; {
 			r.Absorbed = append(r.Absorbed, protocol.ReadSequence(&reader))

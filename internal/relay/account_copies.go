@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/node"
+)
+
+// maxListedConflicts bounds the accounts that the status describes as conflicting.
+const maxListedConflicts = 10
+
+// copyRank orders what the logs of different shards say about one account.
+type copyRank uint8
+
+const (
+	rankAbsent     copyRank = iota
+	rankRebalanced          // discarded after a move to another shard, which therefore has a later state
+	rankRetired             // discarded, deleted, or partly imported
+	rankKeyless
+	rankSuperseded // has keys, but another shard has the same lineage with a higher move counter
+	rankHosted
+	rankListed // has the key that the active epoch lists
+)
+
+// accountCopy is the state of an account in the log of one shard.
+type accountCopy struct {
+	delivery.HomeState
+	shard *shard
+	rank  copyRank
+}
+
+func (r *Relay) readAccountCopy(s *shard, id identity.AccountID) accountCopy {
+	result := accountCopy{shard: s}
+	var listedKey identity.PublicKey
+	s.query(func(n *node.Node) {
+		if !n.IsRecovered() {
+			return
+		}
+		result.HomeState = n.Delivery.GetHomeState(id)
+		if active := n.Epochs.Active(); active != nil {
+			if index, found := active.Snapshot.FindID(id); found {
+				listedKey = active.Snapshot.PublicKey(index)
+			}
+		}
+	})
+	switch {
+	case slices.ContainsFunc(result.Keys, func(key *identity.PrivateKey) bool { return key.Public() == listedKey }):
+		result.rank = rankListed
+	case len(result.Keys) > 0:
+		result.rank = rankHosted
+	case result.LacksKeys:
+		result.rank = rankKeyless
+	case r.findShardIndex(result.Destination) > 0:
+		result.rank = rankRebalanced
+	case result.IsRetired:
+		result.rank = rankRetired
+	}
+	return result
+}
+
+// listAccountCopies returns an account's state on every shard, the newest first. Among equals, that is the
+// shard where it is placed, so that no restart changes the choice.
+func (r *Relay) listAccountCopies(id identity.AccountID) (copies []accountCopy) {
+	placedIndex, _ := r.placement.findByID(id)
+	for _, s := range r.listShards() {
+		copies = append(copies, r.readAccountCopy(s, id))
+	}
+	for index, current := range copies {
+		if slices.ContainsFunc(copies, func(other accountCopy) bool {
+			return len(other.Keys) > 0 && other.Lineage == current.Lineage && other.MoveCounter > current.MoveCounter
+		}) {
+			copies[index].rank = min(current.rank, rankSuperseded)
+		}
+	}
+	copies[0], copies[placedIndex] = copies[placedIndex], copies[0]
+	slices.SortStableFunc(copies, func(a, b accountCopy) int {
+		if a.rank == b.rank && len(a.Keys) == 0 {
+			return cmp.Compare(b.MoveCounter, a.MoveCounter)
+		}
+		return cmp.Compare(b.rank, a.rank)
+	})
+	return copies
+}
+
+// findDepartureShard returns a shard that discarded an account at or after lineage and moveCounter, or nil.
+func (r *Relay) findDepartureShard(id identity.AccountID, lineage identity.Lineage, moveCounter uint32) (found *shard) {
+	for _, s := range r.listShards() {
+		s.query(func(n *node.Node) {
+			if n.IsRecovered() && n.Delivery.HasAccountLeft(id, lineage, moveCounter) {
+				found = s
+			}
+		})
+	}
+	return found
+}
+
+// describeConflict takes a result of listAccountCopies, and returns "" unless the logs contradict each other.
+func (r *Relay) describeConflict(id identity.AccountID, copies []accountCopy) string {
+	newest := copies[0]
+	if _, isPlaced := r.placement.findByID(id); isPlaced && newest.rank == rankRebalanced {
+		return fmt.Sprintf("Account %s was moved to shard %d, whose log has lost it. Its keys are kept in case a replica returns; "+
+			`"account delete" gives it up.`, id, r.findShardIndex(newest.Destination))
+	}
+	if len(newest.Keys) == 0 {
+		return ""
+	}
+	for _, other := range copies[1:] {
+		if isMoveSource := other.IsRetired && r.findShardIndex(other.Destination) > 0; len(other.Keys) > 0 && !isMoveSource {
+			return fmt.Sprintf("Account %s exists on shards %d and %d, and only the first copy is served. Both are kept; "+
+				`"account delete" removes the first, and the other is then served.`, id, newest.shard.index, other.shard.index)
+		}
+	}
+	if later := r.findDepartureShard(id, newest.Lineage, newest.MoveCounter); later != nil {
+		return fmt.Sprintf("Shard %d serves an outdated import of account %s, which has since left shard %d. "+
+			`Read its events, and then run "account delete".`, newest.shard.index, id, later.index)
+	}
+	return ""
+}
+
+func (a *administration) listConflicts() (problems []string) {
+	for _, problem := range a.conflicts.Range {
+		problems = append(problems, fmt.Sprint(problem))
+	}
+	slices.Sort(problems)
+	return problems[:min(len(problems), maxListedConflicts)]
+}
