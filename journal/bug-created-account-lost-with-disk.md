@@ -1,9 +1,13 @@
-# Created account lost with disk
+# A confirmed key was on one disk only
 
-`account create` confirms a key that is on one disk only.
+**Found by** an independent review. The printed token and record belonged to a key that a restore did not bring back.
 
-- **Found by** an independent test.
-- **Symptom.** `account create` confirms a key and a token that are on one disk only. Trigger: back up the keys; pause the other relays; create an account; lose the disk; restore the backup. CONTROL=1 pauses nothing. Expected: the creation is refused, or the account returns from the log ("Losing any one disk breaks no other promise"). Got: the printed token and enrolment record belong to a key that no longer exists.
-- **Cause**, from reading. journal/token-latency.md
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/created-account-lost-with-disk`, an expected failure.
+**Cause.** `account create` and `rotate-key` answered before their commit.
+
+**Fix.** Both first commit a barrier, so that a cut-off relay refuses without a change, and then await the key's commit. `account enrolment` awaits it too. If only the second commit fails, the error says how to continue.
+
+**Cost.** Two round trips to the replica, one of them under the relay's account mutex. A relay that reaches no replica refuses.
+
+**Open.** A relay that is stopped or has never had a replica still confirms from one disk, because a network's first accounts are created that way.
+
+**Test.** `scenarios/created-account-lost-with-disk`.

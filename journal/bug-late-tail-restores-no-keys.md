@@ -1,9 +1,11 @@
-# Late tail restores no keys
+# A late tail restored no keys
 
-Such records restore no keys.
+**Found by** an independent reading of the code. Accounts that were created or rotated in the lost records stayed without their keys.
 
-- **Found by** an independent test of the operator’s tools.
-- **Symptom.** A late tail restores neither the key nor the token of an account that is newer than the backup. Expected: its messages are readable (A3, D13). CONTROL=1 repeats the backup after the creation.
-- **Cause**, from reading. internal/delivery/dataloss.go:76 ignores KindHome credentials; hosting.keyless is computed only in Recover.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/late-tail-restores-no-keys`, an expected failure.
+**Cause.** `HandleLateRecord` ignored home records.
+
+**Fix.** They are merged as a newer backup would be, unless the tail ends with the account's export or deletion, and the account store follows.
+
+**Cost.** A returned key counts as the account's latest, even if another was made since.
+
+**Test.** `TestLateTailRestoresKeysExceptThoseOfDeletedAccounts`. It covers the delivery engine; no test runs this through a whole relay.

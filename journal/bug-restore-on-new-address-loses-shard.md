@@ -1,9 +1,11 @@
-# Restore on new address loses shard
+# A restore at a new address lost a shard
 
-A keys backup from before a relay's second shard loses that shard when it is restored at another address.
+**Found by** an independent test of the operator's tools. With a backup from before the second shard, the relay was ready without it and erased its accounts' keys.
 
-- **Found by** an independent test.
-- **Symptom.** A backup that predates a relay's second shard is restored on a machine with another IP address. Trigger: back up the keys of a relay with one shard; let it grow to two shards; run "rebalance"; lose its disk; restore the backup at another IP address. Every other relay stays up. CONTROL=1 restores at the same address. ACCOUNTS_PER_SHARD=8192 runs with the default limit. Expected: "backups of the keys directory from before remain usable", "on any machine", and nothing is gone. Got: the relay reports ready with one shard and no problem about it. The rebalanced accounts get 403, their delivered messages are unreachable, and their keys are erased from the restored accounts.db.
-- **Cause**, from reading. A shard without a directory is found only when a peer dials it (internal/relay/dispatch.go:23) or a move is unfinished (rebalance.go:62), and peers dial the old address. account_restore.go:71 then erases the keys, although the log's MovedTo names the relay's own shard.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/restore-on-new-address-loses-shard`, an expected failure.
+**Cause.** Only a replica's dial revealed a shard, and replicas dial the old address.
+
+**Fix.** Shard 0's log registers each shard's membership (record kind 15), and existing relays fill it in at their next start. A past move to a shard also proves that it exists. The relay is not ready until every known shard has recovered, and keeps the keys of an account whose target shard lacks it.
+
+**Cost.** One record for each change of a shard's membership, at most every 3 s. Earlier releases cannot read such a log. A log that only an earlier release wrote has no registry, so its shard still waits for a replica to make contact.
+
+**Test.** `scenarios/restore-on-new-address-loses-shard`, `TestShardRegistrySurvivesCompactionAndReturnsWithALateTail`.

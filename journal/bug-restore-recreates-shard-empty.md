@@ -1,9 +1,13 @@
-# Restore recreates shard empty
+# A restored relay created a shard again, empty
 
-Such a restore can start the shard again with an empty log.
+**Found by** an independent test of the operator's tools. The shard's accounts were gone, or the relay exited as superseded.
 
-- **Found by** an independent test.
-- **Symptom.** A restored relay creates its second shard again, with an empty log. Trigger: in a network of 40 relays, back up the keys of a relay with one shard; create accounts until it has two; lose its disk; restore the backup at another IP address. No other command is run, and every other relay stays up. CONTROL=1 restores at the same address. Expected: "A backup of any age works", "on any machine"; accounts that are newer than it return from the log. Got: the relay reports ready with an empty second shard. That shard's accounts, keys and messages are gone.
-- **Cause**, from reading. internal/relay/shards.go:165 initializes a shard as new if no peer has dialled it, and peers dial the old address.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/restore-recreates-shard-empty`, an expected failure.
+**Cause.** A shard that no peer had dialled counted as new.
+
+**Fix.** The shard registry commits an index before its shard is created, and the shard gets no account before its membership is committed there. An entry without a membership thus proves an empty shard, which starts without an operator.
+
+**Cost.** Two commits for each new shard.
+
+**Open.** If the disk is lost before this release has run once, and no account was rebalanced, nothing records the shard. Such a relay must be restored at its old address.
+
+**Test.** `scenarios/restore-recreates-shard-empty`.

@@ -8,15 +8,14 @@ import (
 )
 
 func TestShardRegistrySurvivesCompactionAndReturnsWithALateTail(t *testing.T) {
-	w, owner, peer := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
+	w, owner, _ := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
 	home := owner.home
 	home.engine.RegisterShard(w.now, 1, nil)
 	home.engine.RegisterShard(w.now, 1, []byte("membership"))
 	registeredEnd := home.log.End()
 	for range 50 {
-		peer.deliverEach(owner, "filler")
-		owner.readNewEvents()
-		owner.acknowledge()
+		home.engine.RegisterShard(w.now, 2, make([]byte, 4096))
+		w.runFor(time.Second)
 	}
 	w.runFor(5 * time.Second)
 	expectEqual(t, "whether the entry was trimmed", home.log.Start() >= registeredEnd, true)
