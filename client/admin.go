@@ -1,11 +1,15 @@
 package client
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"mosaiccommons.example/hypermesh/internal/exportframe"
 )
 
 // Admin makes requests with a relay's admin token. It is safe for concurrent use.
@@ -119,8 +123,16 @@ func (c *Client) downloadExport(ctx context.Context, r request, move Move, outpu
 		return err
 	}
 	defer body.Close()
-	_, err = io.Copy(output, body)
-	return err
+	// A proxy can end a truncated response without an error, so only the end frame proves completeness.
+	buffered := bufio.NewWriter(output) // retains a write error, which takes precedence
+	copied := io.TeeReader(body, buffered)
+	if err = exportframe.ReadMagic(copied); err == nil {
+		err = exportframe.SkipFrames(copied)
+	}
+	if err == nil { // the relay refuses another export until this response has ended
+		_, err = io.Copy(io.Discard, body)
+	}
+	return cmp.Or(buffered.Flush(), err)
 }
 
 // ImportAccount makes this relay the home of an account that was exported to it.

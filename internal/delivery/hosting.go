@@ -49,6 +49,7 @@ func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens [
 		return
 	}
 	owner := h.accounts.getOrCreate(added.ID)
+	h.abortReplacedImport(now, owner, added)
 	if h.accounts.mergeListing(owner, listing{added, tokens}) {
 		h.logCredentials(now, owner)
 	}
@@ -69,6 +70,7 @@ func (h *hosting) applyListings(now clock.Instant) {
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
 		compared := &comparisons[owner.index]
+		h.abortReplacedImport(now, owner, listed.Account)
 		compared.isChanged = table.mergeListing(owner, listed) || compared.isChanged
 		compared.keyCount++
 		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
@@ -86,6 +88,14 @@ func (h *hosting) applyListings(now clock.Instant) {
 		if owner.lacksKeys() {
 			h.keyless = append(h.keyless, owner)
 		}
+	}
+}
+
+// abortReplacedImport deletes the partial data of an unfinished import if listed was created in its place.
+func (h *hosting) abortReplacedImport(now clock.Instant, owner *account, listed identity.Account) {
+	if owner.home.Phase == record.PhaseImporting && listed.Lineage != owner.home.Lineage && !owner.hasLeft(listed.Lineage, listed.MoveCounter) {
+		owner.home.MoveCounter-- // the export's counter was never served here, so the file stays importable
+		h.discardAccount(now, owner)
 	}
 }
 

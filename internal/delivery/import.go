@@ -117,9 +117,32 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 		done(err)
 		return
 	}
+	m.activateAccount(now, owner, done)
+}
+
+func (m *mover) activateAccount(now clock.Instant, owner *account, done func(error)) {
 	m.hosting.setPhase(now, owner, record.PhaseActive)
 	m.events.revealStoredEvents(owner)
 	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
 	m.replayer.resumeMessages(now, m.outbox.listOwnMessages(owner))
 	m.events.awaitCommit(now, completion{done: done})
+}
+
+// HoldsExport reports whether export is the account's latest from this log, is for destination, and is not discarded.
+func (m *mover) HoldsExport(id identity.AccountID, export message.Export, destination identity.RelayTag) bool {
+	owner := m.accounts.byID.Get(id)
+	return m.isRecovered() && owner != nil && len(owner.keys) > 0 && owner.home.Phase == record.PhaseExported &&
+		owner.home.Destination == destination && export == message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
+}
+
+// CancelExport activates an exported account with its data and settings, under the export's move counter.
+// The export's destination must be this relay.
+func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func(error)) {
+	owner := m.accounts.byID.Get(id)
+	if owner == nil || owner.home.Phase != record.PhaseExported {
+		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
+		return
+	}
+	owner.home.MoveCounter++
+	m.activateAccount(now, owner, done)
 }

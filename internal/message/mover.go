@@ -2,11 +2,12 @@ package message
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/exportframe"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // MaxExportPieceSize is the size limit of a piece of an export, in bytes.
-const MaxExportPieceSize = 256 << 10
+const MaxExportPieceSize = exportframe.MaxPayloadSize
 
 // Move names the only relay that may import an export.
 type Move struct {

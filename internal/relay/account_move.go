@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/exportframe"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -87,7 +88,7 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
 		return move, message.Refuse(message.CodeInvalid, "to: %v", err)
 	}
-	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described.Account) == nil {
+	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described) == nil {
 		return move, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
 	}
 	return move, nil
@@ -105,6 +106,13 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	home := a.relay.chooseShard(header.ID)
 	// The offset of the clock converts the imported deadlines. A shard that has just started needs a second to measure it.
 	home.waitUntil(ctx, func(n *node.Node) bool { return n.Clock.IsSettled() || !n.IsRecovered() })
+	var isCancellation bool
+	home.query(func(n *node.Node) {
+		isCancellation = n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
+	})
+	if isCancellation {
+		return a.cancelMove(ctx, home, header, export)
+	}
 	err = importPieces(ctx, home, header, export)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
@@ -122,6 +130,29 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		})
 	}
 	return a.describeAccount(record), err
+}
+
+// cancelMove serves an account again from the data that home still holds. It only validates export,
+// so that a damaged file or a crash cannot destroy that data.
+func (a *administration) cancelMove(ctx context.Context, home *shard, header exportfile.Header, export io.Reader) (client.HostedAccount, error) {
+	if err := exportframe.SkipFrames(export); err != nil {
+		return client.HostedAccount{}, message.Refuse(message.CodeInvalid, "%v", err)
+	}
+	err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+		home.node.Delivery.CancelExport(now, header.ID, done)
+		home.node.AnnounceAccount(now, header.ID)
+	})
+	if err == nil { // after a crash, the next start updates the account store from the log
+		err = a.storeHosting(home, header.ID)
+	}
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	record, err := a.relay.accounts.Get(header.ID)
+	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	return a.describeAccount(record), nil
 }
 
 // waitUntil returns once condition holds or ctx ends.
@@ -166,7 +197,7 @@ func (a *administration) readHeader(export io.Reader) (exportfile.Header, error)
 func importPieces(ctx context.Context, home *shard, header exportfile.Header, export io.Reader) (err error) {
 	mover := home.node.Delivery
 	home.run(func(now clock.Instant) {
-		err = mover.BeginImport(now, header.ID, message.Export{Lineage: header.Lineage, MoveCounter: header.MoveCounter})
+		err = mover.BeginImport(now, header.ID, header.GetExport())
 		home.node.WithdrawIfRetired(now, header.ID)
 	})
 	for pieceCount := 0; err == nil; pieceCount++ {
@@ -189,9 +220,9 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	if err != nil {
 		return err
 	}
-	described := a.describeAccount(record)
-	if !force && described.State == client.AccountRetired {
-		if refusal := a.findNewHome(ctx, described.Account); refusal != nil {
+	probed, wasRetired := a.relay.getShard(record).getHosting(record.ID)
+	if !force && wasRetired {
+		if refusal := a.findNewHome(ctx, a.describeAccount(record)); refusal != nil {
 			return refusal
 		}
 	}
@@ -203,6 +234,11 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	}
 	if !force && current.MoveCounter != record.MoveCounter {
 		return message.Refuse(message.CodeConflict, "account %.80q has been imported here again", account)
+	}
+	// The probe is evidence only for the export that existed before it.
+	hosting, isRetired := a.relay.getShard(current).getHosting(current.ID)
+	if !force && (isRetired != wasRetired || hosting.Lineage != probed.Lineage || hosting.MoveCounter != probed.MoveCounter) {
+		return message.RefuseTemporarily(message.CodeConflict, "the export state of account %.80q changed during this request; repeat it once the latest export is imported", account)
 	}
 	return a.removeAccount(ctx, current, (*delivery.Engine).DiscardExport)
 }
@@ -231,10 +267,11 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 }
 
 // findNewHome returns nil if another relay answers for an account, and otherwise says why none does.
-func (a *administration) findNewHome(ctx context.Context, handle string) *message.Refusal {
+func (a *administration) findNewHome(ctx context.Context, account client.HostedAccount) *message.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
-	trace, err := a.relay.TraceRoute(ctx, handle)
+	handle := account.Account
+	trace, err := a.relay.TraceRoute(ctx, account.ID) // the handle may have passed to another account
 	if err != nil {
 		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %.80q, and the relay cannot search for its new home: %v; "+
 			"once its export is imported, use force", handle, err)

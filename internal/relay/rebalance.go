@@ -136,7 +136,11 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 		return err
 	}
 	record := accountstore.Record{ID: move.id, Keys: hosting.Keys, Lineage: export.Lineage, MoveCounter: export.MoveCounter}
-	if err := copyAccount(ctx, source, target, record); err != nil {
+	if err := copyAccount(ctx, source, target, record); message.HasCode(err, message.CodeConflict) {
+		a.relay.logger.Warn("the target shard has another state of the account, so the source shard keeps its exported copy",
+			"account", move.id, "source", move.source, "target", move.target, "error", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := a.storeHosting(target, move.id); err != nil {
@@ -150,8 +154,19 @@ func copyAccount(ctx context.Context, source, target *shard, record accountstore
 	target.run(func(now clock.Instant) {
 		err = target.node.Delivery.BeginImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
 	})
-	if message.HasCode(err, message.CodeConflict) { // an earlier attempt finished it
+	addKeys := func(now clock.Instant) {
+		for _, key := range appendAccountKeys(nil, record) {
+			target.node.AddAccount(now, key)
+		}
+	}
+	if message.HasCode(err, message.CodeConflict) {
+		hosting, isRetired := target.getHosting(record.ID)
+		if isRetired || hosting.Lineage != record.Lineage || hosting.MoveCounter != record.MoveCounter {
+			return err
+		}
+		// An earlier attempt finished the import.
 		return api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
+			addKeys(now)
 			target.node.Delivery.AwaitCommit(now, done)
 		})
 	}
@@ -169,9 +184,7 @@ func copyAccount(ctx context.Context, source, target *shard, record accountstore
 		return err
 	}
 	return api.AwaitCommit(ctx, target, func(now clock.Instant, _ message.Service, done func(error)) {
-		for _, key := range appendAccountKeys(nil, record) {
-			target.node.AddAccount(now, key)
-		}
+		addKeys(now)
 		target.node.Delivery.FinishImport(now, record.ID, done)
 		target.node.AnnounceAccount(now, record.ID)
 	})

@@ -7,21 +7,16 @@
 package exportfile
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"io"
 
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/exportframe"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
-
-// Version 1 has no lineage, and pieces of version 1.
-const magic, magicVersion1 = "hypermesh account 2\n", "hypermesh account 1\n"
 
 // Header names the account and holds its keys.
 type Header struct {
@@ -32,6 +27,11 @@ type Header struct {
 	Lineage     identity.Lineage    `json:"lineage,omitzero"`
 	MoveCounter uint32              `json:"move_counter"` // at the new home
 	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
+}
+
+// GetExport returns the export that h describes.
+func (h *Header) GetExport() message.Export {
+	return message.Export{Lineage: h.Lineage, MoveCounter: h.MoveCounter}
 }
 
 // ListSeeds returns Header.Seeds for keys.
@@ -52,38 +52,25 @@ func (h *Header) DeriveKeys() []*identity.PrivateKey {
 	return keys
 }
 
-type frameHeader struct{ Length, Checksum uint32 }
-
-func computeChecksum(payload []byte) uint32 {
-	return crc32.Checksum(payload, crc32.MakeTable(crc32.Castagnoli))
-}
-
 // WriteHeader starts a file.
 func WriteHeader(output io.Writer, header Header) error {
 	encoded, err := json.Marshal(header)
 	if err != nil {
 		return err
 	}
-	if _, err := io.WriteString(output, magic); err != nil {
+	if err := exportframe.WriteMagic(output); err != nil {
 		return err
 	}
 	return WritePiece(output, encoded)
 }
 
 // WritePiece appends a piece. An empty piece ends the file.
-func WritePiece(output io.Writer, piece []byte) error {
-	err := binary.Write(output, binary.LittleEndian, frameHeader{uint32(len(piece)), computeChecksum(piece)})
-	if err == nil {
-		_, err = output.Write(piece)
-	}
-	return err
-}
+func WritePiece(output io.Writer, piece []byte) error { return exportframe.WriteFrame(output, piece) }
 
 // ReadHeader reads the start of a file.
 func ReadHeader(input io.Reader) (header Header, err error) {
-	var prefix [len(magic)]byte
-	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:]) != magic && string(prefix[:]) != magicVersion1 {
-		return header, errors.New("the file is not an account export of format version 1 or 2")
+	if err := exportframe.ReadMagic(input); err != nil {
+		return header, err
 	}
 	encoded, err := ReadPiece(input)
 	if err != nil {
@@ -96,21 +83,4 @@ func ReadHeader(input io.Reader) (header Header, err error) {
 }
 
 // ReadPiece reads the next piece. An empty piece marks the end of the file.
-func ReadPiece(input io.Reader) ([]byte, error) {
-	var frame frameHeader
-	err := binary.Read(input, binary.LittleEndian, &frame)
-	if frame.Length > message.MaxExportPieceSize {
-		return nil, fmt.Errorf("the export is damaged: a frame has length %d, the limit is %d", frame.Length, message.MaxExportPieceSize)
-	}
-	piece := make([]byte, frame.Length)
-	if err == nil {
-		_, err = io.ReadFull(input, piece)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the export is truncated: %w", err)
-	}
-	if computeChecksum(piece) != frame.Checksum {
-		return nil, errors.New("the export is damaged: a frame's checksum does not match")
-	}
-	return piece, nil
-}
+func ReadPiece(input io.Reader) ([]byte, error) { return exportframe.ReadFrame(input) }
