@@ -143,6 +143,11 @@ func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
+	for range m.outbox.failures.Len() { // activateAccount queues the account's failures again
+		if failed := m.outbox.failures.PopFront(); failed.sender != owner {
+			m.outbox.failures.PushBack(failed)
+		}
+	}
 	owner.home.MoveCounter++
 	m.activateAccount(now, owner, done)
 }

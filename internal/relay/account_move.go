@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/exportframe"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -271,7 +272,11 @@ func (a *administration) findNewHome(ctx context.Context, account client.HostedA
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
 	handle := account.Account
-	trace, err := a.relay.TraceRoute(ctx, account.ID) // the handle may have passed to another account
+	if id, isListed := a.findListedID(handle, (*graph.Snapshot).FindHandle); isListed && id.String() != account.ID {
+		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %s, whose handle %.80q names another account now; "+
+			"once its export is imported, use force", account.ID, handle)
+	}
+	trace, err := a.relay.TraceRoute(ctx, handle)
 	if err != nil {
 		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %.80q, and the relay cannot search for its new home: %v; "+
 			"once its export is imported, use force", handle, err)
