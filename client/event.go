@@ -45,6 +45,7 @@ type Event struct {
 	Hops        int       `json:"hops,omitzero"`         // message
 	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
+	Deadline    time.Time `json:"deadline,omitzero"`     // failed, settled: that of the send or retry that it is about
 	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error
 }

@@ -40,6 +40,9 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 		output = appendOptionalString(output, `,"reason":`, event.Reason)
 		output = appendOptionalString(output, `,"delivery":`, string(event.Outcome))
 	}
+	if !event.Deadline.IsZero() {
+		output = appendTime(output, `,"deadline":`, event.Deadline)
+	}
 	if !event.RetryUntil.IsZero() {
 		output = appendTime(output, `,"retry_until":`, event.RetryUntil)
 	}

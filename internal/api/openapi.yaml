@@ -874,6 +874,7 @@ components:
         hops: {type: integer, format: int64}
         reason: {type: string}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
+        deadline: {type: string, format: date-time, description: "In failed and settled: the deadline of the send or retry that the event is about."}
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         error: {$ref: '#/components/schemas/Error'}
     EventPage:

@@ -101,6 +101,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 // sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes.
 func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
 	d.outbox.expireOutbox(now)
+	d.outbox.abandonSettlements(c)
 	if c.countCancellable() == 0 {
 		return
 	}
@@ -108,8 +109,12 @@ func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.
 	if result == sendAwaited {
 		return
 	}
-	age := d.limits.Retention.Duration - c.unsettled[0].expiresAt.Sub(now)
-	interval := computeCancelInterval(age, d.scheduler.destinations.Len())
+	remaining := max(0, c.unsettled[0].expiresAt.Sub(now))
+	interval := min(remaining, computeCancelInterval(d.limits.Retention.Duration-remaining, d.scheduler.destinations.Len()))
+	if c.unsettled[0].isPastRetention {
+		interval = d.limits.ProbeInterval.Duration << c.settlement.finalRequestCount
+		c.settlement.finalRequestCount++
+	}
 	c.settlement.dueAt = now.Add(minCancelInterval + d.scheduler.flow.AddJitter(interval)).RoundUp(time.Second)
 	if result != sendBlocked {
 		c.settlement.sentAt, c.settlement.isInFlight = now, true

@@ -95,6 +95,9 @@ func (l *eventLog) getIncarnation(owner *account) protocol.Incarnation {
 
 func (l *eventLog) allocateSequence(owner *account) protocol.Sequence {
 	state := owner.getState()
+	if owner.home.Lineage != 0 {
+		state.counter = max(state.counter, lineageCounterBase)
+	}
 	state.counter++
 	return protocol.Sequence{Incarnation: l.getIncarnation(owner), Counter: state.counter}
 }

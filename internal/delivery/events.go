@@ -66,9 +66,12 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 		cursor.Events.RaiseTo(owner.state.mailbox.Freed)
 		return cursor, nil
 	}
-	cursor, err := mailbox.ParseCursor(text, owner.id)
+	cursor, lineage, err := mailbox.ParseCursor(text, owner.id)
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
+	}
+	if !owner.isOwnCursor(cursor, lineage) {
+		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is from before this account was created again; read again without a cursor", text)
 	}
 	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
@@ -142,6 +145,9 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 	})
+	if stored.Type == record.TypeFailed || stored.Type == record.TypeSettled {
+		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.Deadline).UTC()
+	}
 	if stored.Roles&record.RoleOverdue != 0 {
 		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline)
 	}
@@ -165,7 +171,7 @@ func (r *eventReader) getPeerName(stored *record.Event) string {
 }
 
 func (r *eventReader) formatCursor(owner *account, cursor mailbox.Cursor) message.Cursor {
-	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id)))
+	return message.Cursor(r.buffers.strings.copyString(cursor.AppendFormatted(make([]byte, 0, 64), owner.id, owner.home.Lineage)))
 }
 
 // stringArena makes many short immutable strings with one allocation.

@@ -38,7 +38,7 @@ func TestEventsAreFreedWhenEveryTokenHasAcknowledged(t *testing.T) {
 func TestForeignAndFutureCursorsFailLoudly(t *testing.T) {
 	w, reader, other := newPair(t, nil)
 	other.readNewEvents()
-	future := mailbox.Cursor{Events: protocol.Sequence{Incarnation: 1, Counter: 1}}.AppendFormatted(nil, reader.account.ID)
+	future := mailbox.Cursor{Events: protocol.Sequence{Incarnation: 1, Counter: 1}}.AppendFormatted(nil, reader.account.ID, 0)
 	for cursor, code := range map[message.Cursor]message.Code{
 		other.cursor: message.CodeInvalid, "?": message.CodeInvalid, message.Cursor(future): message.CodeCursorExpired,
 	} {

@@ -44,11 +44,12 @@ type outgoing struct {
 	outcome             record.Outcome
 	reason              record.Reason
 
-	mayHaveArrived bool // some copy may have left this relay, in this run or an earlier one
-	awaitsCommit   bool // it must not be sent before its record is committed
-	isOverdue      bool // it has had its failure notice, and is still attempted: see autoretry.go
-	isLoaded       bool // the loader has been asked for its record
-	isRetained     bool // it is in outbox.messages
+	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
+	awaitsCommit    bool // it must not be sent before its record is committed
+	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
+	isLoaded        bool // the loader has been asked for its record
+	isRetained      bool // it is in outbox.messages
+	isPastRetention bool // it is kept only for its last cancel requests
 }
 
 // attemptState says what is known about the latest attempt of a pending message.
@@ -181,6 +182,11 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 	failures := &o.failures
 	for failures.Len() > o.limits.FailedMessages || failures.Len() > 0 && failures.Front().expiresAt <= now {
 		if expired := failures.PopFront(); expired.isRetained && expired.sender.home.Phase == record.PhaseActive {
+			if expired.conversation != nil && failures.Len() < o.limits.FailedMessages { // see abandonSettlements
+				expired.isPastRetention, expired.expiresAt = true, now.Add(o.limits.Retention.Duration)
+				failures.PushBack(expired)
+				continue
+			}
 			if expired.conversation != nil {
 				o.counters.abandoned.Increment()
 			}

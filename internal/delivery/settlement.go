@@ -13,14 +13,17 @@ import (
 const (
 	minCancelInterval = time.Second
 	maxCancelInterval = 5 * time.Minute
+	// maxFinalRequests is the number of unanswered cancel requests, after Limits.Retention, that end a settlement.
+	maxFinalRequests = 3
 )
 
 // settlement is the state of a conversation's cancel requests, which settle unknown outcomes.
 type settlement struct {
-	dueAt, sentAt clock.Instant // of the next and the latest request
-	requestCount  uint32        // since the last answer
-	ticket        flow.Ticket
-	isInFlight    bool
+	dueAt, sentAt     clock.Instant // of the next and the latest request
+	requestCount      uint32        // since the last answer
+	finalRequestCount uint8         // of those, the ones for a message that isPastRetention
+	ticket            flow.Ticket
+	isInFlight        bool
 }
 
 func (c *conversation) searchUnsettled(sequence protocol.Sequence) (index int, found bool) {
@@ -50,6 +53,19 @@ func (o *outbox) stopSettling(failed *outgoing) {
 // destinations spaces its requests as it does its probes, but at most triples that time.
 func computeCancelInterval(age time.Duration, destinationCount int) time.Duration {
 	return max(min(age/4, maxCancelInterval), min(2*age, time.Duration(destinationCount)*flow.ProbeSpacing))
+}
+
+// abandonSettlements forgets the messages whose final cancel requests had no answer. Time alone ends no
+// settlement: the recipient may have returned since the latest request, or a pending message may have prevented any.
+func (o *outbox) abandonSettlements(c *conversation) {
+	if c.settlement.finalRequestCount < maxFinalRequests {
+		return
+	}
+	c.settlement.finalRequestCount = 0
+	for c.countCancellable() > 0 && c.unsettled[0].isPastRetention {
+		o.counters.abandoned.Increment()
+		o.forgetMessage(c.unsettled[0])
+	}
 }
 
 // settleMessage handles an answer for a message that is no longer pending.

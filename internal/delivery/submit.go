@@ -42,10 +42,13 @@ func (s *submitter) getDeadline() clock.Instant {
 func (s *submitter) submitMessage(now clock.Instant, sender *account, request *message.Submission, done func(message.Saved, error)) {
 	added, err := s.prepareSubmission(now, sender, request)
 	if err != nil {
-		done(message.Saved{}, err)
+		if !s.answerInvalidRepetition(now, sender, request, err, done) {
+			s.counters.refusedInvalid.Increment()
+			done(message.Saved{}, err)
+		}
 		return
 	}
-	if request.IdempotencyKey != "" && s.answerRepetition(now, &added, request.IdempotencyKey, done) {
+	if request.IdempotencyKey != "" && s.answerRepetition(now, sender, added.id, request, done) {
 		return
 	}
 	own := &added.sender.state.sending.submissions
@@ -72,7 +75,6 @@ func (s *submitter) confirmSaved(now clock.Instant, saved history.Entry, done fu
 func (s *submitter) prepareSubmission(now clock.Instant, sender *account, request *message.Submission) (submission, error) {
 	index, err := s.validateSubmission(sender, request)
 	if err != nil {
-		s.counters.refusedInvalid.Increment()
 		return submission{}, err
 	}
 	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
@@ -80,31 +82,6 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
 	id, content := s.encodeSubmission(sender, recipient, request)
 	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry}, nil
-}
-
-// answerRepetition calls done if an earlier submission has the idempotency key of added, and reports whether it did.
-func (s *submitter) answerRepetition(now clock.Instant, added *submission, key string, done func(message.Saved, error)) bool {
-	earlier, isSaved, err := s.outbox.findSaved(added.sender, added.id)
-	queued := s.submissions.byKey[s.outbox.history.GetKey(added.sender.index, added.id)]
-	if queued != nil {
-		earlier.ID = queued.id
-	}
-	switch {
-	case err != nil:
-		done(message.Saved{}, err)
-	case isSaved && earlier.ID == added.id:
-		s.counters.repeated.Increment()
-		s.confirmSaved(now, earlier, done)
-	case queued != nil && earlier.ID == added.id:
-		done(message.Saved{}, errStillQueued)
-	case isSaved || queued != nil:
-		s.counters.refusedInvalid.Increment()
-		done(message.Saved{}, message.Refuse(message.CodeConflict,
-			"idempotency_key %q belongs to message %s, which has another recipient or content", key, earlier.ID))
-	default:
-		return false
-	}
-	return true
 }
 
 // saveSubmission saves added, and confirms it if done is not nil.

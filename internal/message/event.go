@@ -35,6 +35,7 @@ type Event struct {
 	Hops       int                // EventMessage
 	Reason     string             // EventFailed; EventSettled if it stays unknown
 	Outcome    Outcome            // EventFailed, EventSettled
+	Deadline   time.Time          // EventFailed, EventSettled: Saved.Deadline of the send or retry that it is about
 	RetryUntil time.Time          // EventFailed, if attempts go on
 	Content                       // EventMessage, EventSent
 }

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -11,9 +12,10 @@ import (
 )
 
 const (
-	cursorVersion     = 1
-	accountPrefixSize = 4 // detects a cursor that is used with the wrong account
-	maxCursorSize     = 66
+	cursorVersion        = 1
+	lineageCursorVersion = 2 // adds a lineage, which is not 0
+	accountPrefixSize    = 4 // detects a cursor that is used with the wrong account
+	maxCursorSize        = 72
 )
 
 // Cursor names the set of events that a client has seen: every event up to Events, and every
@@ -34,10 +36,14 @@ func (c *Cursor) RaiseTo(other Cursor) {
 	c.BeforeLoss.RaiseTo(other.BeforeLoss)
 }
 
-// AppendFormatted appends the URL-safe form of a cursor of account.
-func (c Cursor) AppendFormatted(text []byte, account identity.AccountID) []byte {
-	raw := append(make([]byte, 0, maxCursorSize), cursorVersion)
-	raw = c.Events.Append(append(raw, account[:accountPrefixSize]...))
+// AppendFormatted appends the URL-safe form of a cursor of one lineage of account.
+func (c Cursor) AppendFormatted(text []byte, account identity.AccountID, lineage identity.Lineage) []byte {
+	raw := append(append(make([]byte, 0, maxCursorSize), cursorVersion), account[:accountPrefixSize]...)
+	if lineage != 0 {
+		raw[0] = lineageCursorVersion
+		raw = binary.LittleEndian.AppendUint32(raw, uint32(lineage))
+	}
+	raw = c.Events.Append(raw)
 	if c.Events.Less(c.Notices) || !c.BeforeLoss.IsZero() {
 		raw = c.Notices.Append(raw)
 	}
@@ -47,17 +53,22 @@ func (c Cursor) AppendFormatted(text []byte, account identity.AccountID) []byte 
 	return base64.RawURLEncoding.AppendEncode(text, raw)
 }
 
-// ParseCursor decodes the result of AppendFormatted for the same account.
-func ParseCursor(text message.Cursor, account identity.AccountID) (Cursor, error) {
+// ParseCursor decodes the result of AppendFormatted for the same account. The lineage is 0 if text names none.
+func ParseCursor(text message.Cursor, account identity.AccountID) (Cursor, identity.Lineage, error) {
 	var raw [maxCursorSize]byte
 	var encoded [maxCursorSize * 4 / 3]byte
 	if len(text) > len(encoded) {
-		return Cursor{}, wire.ErrMalformed
+		return Cursor{}, 0, wire.ErrMalformed
 	}
 	size, err := base64.RawURLEncoding.Decode(raw[:], encoded[:copy(encoded[:], text)])
 	reader := wire.NewReader(raw[:size])
-	if err != nil || reader.Uint8() != cursorVersion || !bytes.Equal(reader.Next(accountPrefixSize), account[:accountPrefixSize]) {
+	version := reader.Uint8()
+	if err != nil || version != cursorVersion && version != lineageCursorVersion || !bytes.Equal(reader.Next(accountPrefixSize), account[:accountPrefixSize]) {
 		reader.Fail()
+	}
+	var lineage identity.Lineage
+	if version == lineageCursorVersion {
+		lineage = identity.Lineage(reader.Uint32())
 	}
 	cursor := Cursor{Events: protocol.ReadSequence(&reader)}
 	if reader.Len() > 0 {
@@ -66,5 +77,5 @@ func ParseCursor(text message.Cursor, account identity.AccountID) (Cursor, error
 	if reader.Len() > 0 {
 		cursor.BeforeLoss = protocol.ReadSequence(&reader)
 	}
-	return cursor, reader.Finish()
+	return cursor, lineage, reader.Finish()
 }

@@ -39,14 +39,14 @@ func TestSortKeepsTheNewestCopyOfEachLiveEvent(t *testing.T) {
 
 func FuzzParseCursor(f *testing.F) {
 	account := identity.AccountID{1}
-	f.Add(string(Cursor{newStamp(1), newStamp(5), newStamp(1)}.AppendFormatted(nil, account)))
+	f.Add(string(Cursor{newStamp(1), newStamp(5), newStamp(1)}.AppendFormatted(nil, account, 7)))
 	f.Fuzz(func(t *testing.T, text string) {
-		first, err := ParseCursor(message.Cursor(text), account)
+		first, lineage, err := ParseCursor(message.Cursor(text), account)
 		if err != nil {
 			return
 		}
-		second, err := ParseCursor(message.Cursor(first.AppendFormatted(nil, account)), account)
-		if err != nil || second.Events != first.Events || second.BeforeLoss != first.BeforeLoss || first.Events.Less(first.Notices) && second != first {
+		second, secondLineage, err := ParseCursor(message.Cursor(first.AppendFormatted(nil, account, lineage)), account)
+		if err != nil || secondLineage != lineage || second.Events != first.Events || second.BeforeLoss != first.BeforeLoss || first.Events.Less(first.Notices) && second != first {
 			t.Fatalf("%v became %v with error %v", first, second, err)
 		}
 	})

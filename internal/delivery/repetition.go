@@ -1,0 +1,68 @@
+package delivery
+
+import (
+	"errors"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// answerRepetition calls done if an earlier submission has the idempotency key of request, and reports whether
+// it did. id has at least the key's prefix.
+func (s *submitter) answerRepetition(now clock.Instant, sender *account, id message.ID, request *message.Submission, done func(message.Saved, error)) bool {
+	earlier, isSaved, err := s.outbox.findSaved(sender, id)
+	queued := s.submissions.byKey[s.outbox.history.GetKey(sender.index, id)]
+	if queued != nil {
+		earlier.ID = queued.id
+	}
+	switch {
+	case err != nil:
+		done(message.Saved{}, err)
+	case !isSaved && queued == nil:
+		return false
+	case earlier.ID != id && !s.matchesFormerRecipient(sender, earlier.ID, request):
+		s.counters.refusedInvalid.Increment()
+		done(message.Saved{}, message.Refuse(message.CodeConflict,
+			"idempotency_key %q belongs to message %s, which has another recipient or content", request.IdempotencyKey, earlier.ID))
+	case isSaved:
+		s.counters.repeated.Increment()
+		s.confirmSaved(now, earlier, done)
+	default:
+		done(message.Saved{}, errStillQueued)
+	}
+	return true
+}
+
+// answerInvalidRepetition is answerRepetition for a request whose validation returned cause. A refusal that
+// depends on the active epoch does not apply to a message that was saved in another.
+func (s *submitter) answerInvalidRepetition(now clock.Instant, sender *account, request *message.Submission, cause error, done func(message.Saved, error)) bool {
+	var refusal *message.Refusal
+	if request.IdempotencyKey == "" || !errors.As(cause, &refusal) {
+		return false
+	}
+	dependsOnEpoch := refusal.Code == message.CodeUnknownRecipient || refusal.Code == message.CodeNotEnrolled || refusal.Code == message.CodeForbidden
+	return dependsOnEpoch && s.answerRepetition(now, sender, s.deriveKeyPrefix(sender, request.IdempotencyKey), request, done)
+}
+
+// matchesFormerRecipient reports whether request has the ID savedID for an account that request.To has named.
+func (s *submitter) matchesFormerRecipient(sender *account, savedID message.ID, request *message.Submission) bool {
+	matchesRecipient := func(recipient identity.AccountID) bool {
+		id, _ := s.encodeSubmission(sender, recipient, request)
+		return id == savedID
+	}
+	if recipient, isID := identity.ParseAccountID(request.To); isID && matchesRecipient(recipient) {
+		return true
+	}
+	for _, held := range s.epochs.held {
+		if index, found := held.Snapshot.FindName(request.To); found && matchesRecipient(held.Snapshot.ID(index)) {
+			return true
+		}
+	}
+	retained := s.outbox.findMessage(sender, savedID)
+	if retained == nil {
+		return false
+	}
+	stored, err := s.events.readEvent(retained.position)
+	return err == nil && string(stored.PeerHandle) == request.To && matchesRecipient(retained.recipient)
+}
