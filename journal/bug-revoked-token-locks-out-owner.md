@@ -1,9 +1,7 @@
-# Revoked token locks out owner
+# A revoked token kept its streams and locked the owner out
 
-A revoked token keeps its send-only WebSockets, which lock the owner out.
+An independent test of the clients found that 256 send-only WebSockets outlived their token, so the owner got 429.
+Only subscriptions noticed a revocation. Send-only WebSockets, send streams and event streams of many accounts now watch their opener's token.
+The cost is one token check for each batch of the opener's events. Still open: a push retry can outlive a revocation.
 
-- **Found by** an independent test.
-- **Symptom.** Trigger: a restricted token opens WebSockets with send_only=true up to the account's limit, and the owner revokes it. Expected: the revocation ends its streams (api.md, Devices), so the owner can read events again. Got: all stay open, and the owner gets 429 for every read of events, WebSocket and export. CONTROL=1 opens ordinary WebSockets instead.
-- **Cause**, from reading. revocation ends streams only through `owner.notifyWatchers()` (internal/delivery/token.go:138). A send-only socket has no watcher (internal/api/socket.go:80), and keeps its place in the account's limit (internal/api/usage.go:90).
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/revoked-token-locks-out-owner`, an expected failure.
+Test: `scenarios/revoked-token-locks-out-owner`.

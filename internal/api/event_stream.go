@@ -60,6 +60,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 		return err
 	}
 	defer response.close()
+	defer watchRevocation(opener, response).close()
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
 	s := &eventStream{handler: h, opener: opener, response: response, filter: filter}
 	defer func() {

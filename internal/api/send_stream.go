@@ -19,6 +19,7 @@ func (h *Handler) serveSendStream(w http.ResponseWriter, r *http.Request, opener
 		return err
 	}
 	defer response.close()
+	defer watchRevocation(opener, response).close()
 	lines := h.newSubmitter(opener, &pump{stream: response})
 	defer lines.close()
 	reader := ndjson.NewReader(body)

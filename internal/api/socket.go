@@ -84,6 +84,9 @@ func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
 	go func() {
 		defer h.socketCount.Add(-1)
 		defer s.close()
+		if isSendOnly {
+			defer watchRevocation(account, s.output.stream).close()
+		}
 		s.output.stream.end(s.readRequests())
 	}()
 	return nil
