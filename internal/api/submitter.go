@@ -227,10 +227,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	if err == nil {
 		session, err = service.Authenticate(line.request.From, line.token)
 	}
-	pair := hashPair(line.request.From, line.request.To)
-	if line.request.Resume {
-		suspended.resume(pair)
-	} else if err == nil && suspended.contains(pair) {
+	if !suspended.admitLine(service, &line.request.SendRequest) && err == nil {
 		err = errPredecessorRefused
 	}
 	result.err = nil
@@ -241,7 +238,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 	if isTemporary(result.err) {
-		suspended.suspend(pair)
+		suspended.suspend(hashPair(resolvePairMember(service, line.request.From), resolvePairMember(service, line.request.To)))
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -19,7 +21,22 @@ var (
 
 var pairSeed = maphash.MakeSeed()
 
-func hashPair(from, to string) uint64 { return maphash.Comparable(pairSeed, [2]string{from, to}) }
+// pairMember is an account's ID, or a name that the active epoch does not resolve.
+type pairMember struct {
+	id   identity.AccountID
+	name string
+}
+
+func resolvePairMember(service message.Service, name string) pairMember {
+	if id, found := service.ResolveAccountName(name); found {
+		return pairMember{id: id}
+	}
+	return pairMember{name: name}
+}
+
+func hashPair(from, to pairMember) uint64 {
+	return maphash.Comparable(pairSeed, [2]pairMember{from, to})
+}
 
 // suspendedPairs holds the hashes of a stream's pairs whose latest line got a temporary refusal.
 // The client may have sent more lines since, and accepting one would reorder it with the resent line.
@@ -30,10 +47,26 @@ type suspendedPairs struct {
 	hashes map[uint64]struct{}
 }
 
-func (s *suspendedPairs) contains(hash uint64) bool {
+// admitLine applies request.Resume, and returns false if the request's pair is still suspended.
+// It also checks the unresolved names, under which a pair is suspended while no epoch lists them.
+func (s *suspendedPairs) admitLine(service message.Service, request *client.SendRequest) bool {
 	if s.accountCount.Load() == 0 {
-		return false
+		return true
 	}
+	recipients := [...]pairMember{resolvePairMember(service, request.To), {name: request.To}}
+	for _, from := range [...]pairMember{resolvePairMember(service, request.From), {name: request.From}} {
+		for _, to := range recipients {
+			if hash := hashPair(from, to); request.Resume {
+				s.resume(hash)
+			} else if s.contains(hash) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *suspendedPairs) contains(hash uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, found := s.hashes[hash]
@@ -53,9 +86,6 @@ func (s *suspendedPairs) suspend(hash uint64) {
 }
 
 func (s *suspendedPairs) resume(hash uint64) {
-	if s.accountCount.Load() == 0 {
-		return
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, found := s.hashes[hash]; found {

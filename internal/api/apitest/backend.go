@@ -181,6 +181,10 @@ func (s service) Authenticate(handle string, token message.TokenHash) (message.S
 	return message.Session{Account: identity.DeriveAccountID(handle), Token: token}, nil
 }
 
+func (service) ResolveAccountName(name string) (identity.AccountID, bool) {
+	return identity.DeriveAccountID(name), true
+}
+
 func (s service) Submit(_ clock.Instant, session message.Session, submission *message.Submission, done func(message.Saved, error)) {
 	b, sender := s.backend, s.backend.accounts[session.Account]
 	saved, isRepeat := sender.savedByKey[submission.IdempotencyKey]
