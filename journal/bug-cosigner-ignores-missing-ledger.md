@@ -1,9 +1,7 @@
-# Cosigner ignores missing ledger
+# A co-signer without its ledger signed an epoch twice
 
-A co-signer without its ledger signs a second manifest with one number.
-
-- **Found by** an independent test of the operator’s tools.
-- **Symptom.** A co-signer whose ledger is missing signs a second manifest with one number. Trigger: publishers 0 and 1 sign epoch 2. Publisher 1's key is restored without its ledger. Publisher 2, which missed epoch 2, proposes its own, and publisher 1 co-signs. Expected: a refusal ("The ledger is missing", docs/publishing.md). CONTROL=1 keeps the ledger.
-- **Cause**, from reading. internal/epoch/publisher/signer.go:122, CosignManifest, does not check ledgerLost; only line 95 does. From reading, the shrink check is skipped too.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/cosigner-ignores-missing-ledger`, an expected failure.
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** A key that was restored without its ledger co-signed a second manifest with one number.
+- **Cause.** Only a proposal checked for a missing ledger.
+- **Fix.** Proposing and co-signing share the check. A co-signer passes the network's newest manifest as `--previous`, which was refused before, and signs only that one or a later one.
+- **Test.** `scenarios/cosigner-ignores-missing-ledger`, which fails at 748df51.

@@ -1,9 +1,7 @@
-# Late handover strands restarted relay
+# A late key handover stranded restarted relays
 
-A key handover that is published after a later epoch strands restarted relays.
-
-- **Found by** an independent test of the operator’s tools.
-- **Symptom.** A handover that is published after a later epoch of the same keys makes every restarted relay reject the active epoch. Trigger: the handover (epoch 2) lacks its second signature, so the publishers skip it as docs/publishing.md describes (--previous epoch-1.json --number 3). The handover is then co-signed and published, and one relay restarts. Expected: `epoch publish` refuses the handover, or the restarted relay returns to epoch 3 and receives messages. CONTROL=1 does not publish the handover.
-- **Cause**, from reading. internal/epoch/manager.go:153,170 accept a handover below an accepted manifest of the same key generation. trust.go verifyManifest then rejects the active epoch with ErrRetiredKeys, from the saved state and from peers.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/late-handover-strands-restarted-relay`, an expected failure.
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** The publishers skipped a handover that lacked a signature, published the next epoch, and then completed and published the handover. Every relay that restarted rejected the active epoch.
+- **Cause.** A relay accepted a handover below a known manifest of the same keys, which made that manifest one of replaced keys.
+- **Fix.** A relay refuses to publish such a handover. It still accepts one from a peer: refusing there too would let replaced keys keep a relay from ever learning of the handover. If both do enter the mesh, through two relays at once, a relay that has refused the epoch of most peers is not ready until the successors publish. A manifest of replaced keys no longer ends the reading of the saved ones.
+- **Test.** `scenarios/late-handover-strands-restarted-relay`, which fails at 748df51.

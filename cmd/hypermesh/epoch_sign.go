@@ -43,8 +43,8 @@ The key's ledger, a file beside it, keeps it from ever signing two manifests wit
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 1 {
-				if slices.ContainsFunc([]string{"previous", "number", "activate-in"}, command.Flags().Changed) {
-					return errors.New("--previous, --number and --activate-in apply to a new manifest, not to co-signing")
+				if slices.ContainsFunc([]string{"number", "activate-in"}, command.Flags().Changed) {
+					return errors.New("--number and --activate-in apply to a new manifest, not to co-signing")
 				}
 				options.proposedPath = arguments[0]
 				if !command.Flags().Changed("out") {
@@ -120,19 +120,19 @@ func (o *epochSignOptions) signManifest() (*epoch.SignedManifest, error) {
 		return nil, err
 	}
 	defer o.proposal.Snapshot.Close()
-	if o.proposedPath != "" {
-		proposed, err := readManifest(o.proposedPath)
-		if err != nil {
-			return nil, err
-		}
-		return signer.CosignManifest(proposed, o.proposal.Terms)
-	}
 	if o.previousPath != "" {
 		previous, err := readManifest(o.previousPath)
 		if err != nil {
 			return nil, err
 		}
 		o.proposal.Previous = &previous.Manifest
+	}
+	if o.proposedPath != "" {
+		proposed, err := readManifest(o.proposedPath)
+		if err != nil {
+			return nil, err
+		}
+		return signer.CosignManifest(proposed, o.proposal.Terms)
 	}
 	o.proposal.IssuedAt = time.Now()
 	if !o.hasLeadTime {

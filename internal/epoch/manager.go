@@ -103,12 +103,22 @@ func (m *Manager) HasCaughtUp() bool { return m.hasCaughtUp || !m.MayBeOutdated(
 // IsBehind reports whether most peers pin their messages to an epoch that this relay does not hold,
 // so that it cannot receive them.
 func (m *Manager) IsBehind(now clock.Instant) bool {
+	if m.active != nil && m.survey.isAdoptedByMost(m.isForeignEpoch) {
+		return true
+	}
 	for _, r := range slices.Backward(m.records) {
 		if r.adoptedByPeersAt <= now {
 			return r.stage != stageHeld
 		}
 	}
 	return false
+}
+
+// isForeignEpoch reports whether entry is no older than the active epoch, and has a manifest that
+// this relay has refused: a second one for a number, or one of replaced keys.
+func (m *Manager) isForeignEpoch(entry inventoryEntry) bool {
+	r := m.findRecord(entry.number)
+	return entry.number >= m.active.manifest.Number && (r == nil || r.hash.Tag() != entry.tag)
 }
 
 // MayBeOutdated reports whether most peers use a later epoch than the active one, or none has answered yet.
@@ -118,8 +128,18 @@ func (m *Manager) MayBeOutdated() bool {
 
 // CheckManifest returns the error that Publish would return.
 func (m *Manager) CheckManifest(now clock.Instant, manifest *SignedManifest) error {
-	if err := m.checkManifest(now, manifest); !errors.Is(err, errAlreadyStored) {
-		return err
+	err := m.checkManifest(now, manifest)
+	if errors.Is(err, errAlreadyStored) {
+		return nil
+	}
+	return cmp.Or(err, m.checkHandoverOrder(manifest))
+}
+
+// checkHandoverOrder keeps a handover out of the mesh if its keys have since signed a later epoch,
+// which it would invalidate. From a peer it is accepted, so that replaced keys cannot block it.
+func (m *Manager) checkHandoverOrder(manifest *SignedManifest) error {
+	if index, exists := m.searchRecords(manifest.Number); !exists && index < len(m.records) && m.trust.isNextRotation(manifest) {
+		return fmt.Errorf("%w: the same keys have signed epoch %d; sign a handover that follows it", ErrConflict, m.records[len(m.records)-1].manifest.Number)
 	}
 	return nil
 }
@@ -127,6 +147,9 @@ func (m *Manager) CheckManifest(now clock.Instant, manifest *SignedManifest) err
 // Publish accepts a manifest from outside the mesh and spreads it. The Manager retains manifest.
 // Publishing a known manifest again succeeds.
 func (m *Manager) Publish(now clock.Instant, manifest *SignedManifest) error {
+	if m.checkHandoverOrder(manifest) != nil {
+		return m.CheckManifest(now, manifest)
+	}
 	if err := m.acceptManifest(now, manifest, 0); !errors.Is(err, errAlreadyStored) {
 		return err
 	}

@@ -47,7 +47,9 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		if reader.Err() != nil {
 			break
 		}
-		if err := m.acceptManifest(now, saved.manifest, saved.age+elapsed); err != nil {
+		if err := m.acceptManifest(now, saved.manifest, saved.age+elapsed); errors.Is(err, ErrRetiredKeys) {
+			continue // it arrived before the handover that precedes it
+		} else if err != nil {
 			return err
 		}
 		if r := m.findRecord(saved.manifest.Number); r != nil {

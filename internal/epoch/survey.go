@@ -70,6 +70,17 @@ func (s *survey) isHeldByHalf(number uint64) bool {
 	return 2*holderCount >= len(s.answers)
 }
 
+// isAdoptedByMost reports whether most surveyed peers have adopted an epoch that satisfies isMatch.
+func (s *survey) isAdoptedByMost(isMatch func(inventoryEntry) bool) bool {
+	adopterCount := 0
+	for _, answer := range s.answers {
+		if slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool { return entry.adoptionAge != 0 && isMatch(entry) }) {
+			adopterCount++
+		}
+	}
+	return 2*adopterCount > len(s.answers)
+}
+
 // findAdoption returns since when a majority of the surveyed peers have used the epoch with that
 // number or a later one, or clock.Never. The survey must have an answer.
 func (s *survey) findAdoption(number uint64) clock.Instant {

@@ -17,6 +17,7 @@ import (
 
 // Terms is what a publisher agrees to sign. A zero field means "as in the previous epoch".
 type Terms struct {
+	Previous           *epoch.Manifest // default: the last manifest that the key signed
 	Snapshot           *graph.Snapshot
 	AllowShrink        bool
 	Successors         epoch.Publishers
@@ -27,8 +28,7 @@ type Terms struct {
 // Proposal describes a new manifest.
 type Proposal struct {
 	Terms
-	Previous *epoch.Manifest // default: the last manifest that the key signed
-	Number   uint64          // default: one above Previous
+	Number   uint64 // default: one above Previous
 	IssuedAt time.Time
 	LeadTime time.Duration
 }
@@ -86,18 +86,27 @@ func (s *Signer) ChooseLeadTime(snapshot *graph.Snapshot, now time.Time) time.Du
 	}
 }
 
+// choosePrevious returns given, or else the last manifest that the key signed, or nil if it has signed none.
+func (s *Signer) choosePrevious(given *epoch.Manifest) (*epoch.Manifest, error) {
+	last, hasSigned := s.ledger.Networks[s.network.ID()]
+	switch {
+	case given == nil && s.ledgerLost:
+		return nil, fmt.Errorf("%s is missing: restore it, or pass the network's newest manifest as --previous", s.ledgerPath)
+	case given == nil && hasSigned:
+		return &last.Manifest, nil
+	case given != nil && given.Network != s.network.ID():
+		return nil, errors.New("the previous manifest belongs to another network")
+	}
+	return given, nil
+}
+
 // ProposeManifest creates and signs a manifest. If the proposal repeats the key's last one, it
 // returns that manifest again, so that an interrupted run can be repeated.
 func (s *Signer) ProposeManifest(proposal Proposal) (*epoch.SignedManifest, error) {
-	last, hasSigned := s.ledger.Networks[s.network.ID()]
-	previous := proposal.Previous
-	switch {
-	case previous == nil && s.ledgerLost:
-		return nil, fmt.Errorf("%s is missing: restore it, or pass the network's newest manifest as --previous", s.ledgerPath)
-	case previous == nil && hasSigned:
-		previous = &last.Manifest
-	case previous != nil && previous.Network != s.network.ID():
-		return nil, errors.New("the previous manifest belongs to another network")
+	last := s.ledger.Networks[s.network.ID()]
+	previous, err := s.choosePrevious(proposal.Previous)
+	if err != nil {
+		return nil, err
 	}
 	manifest := epoch.NewManifest(s.network, previous, proposal.Snapshot, proposal.IssuedAt, proposal.LeadTime)
 	if proposal.Number != 0 && proposal.Number < manifest.Number {
@@ -120,8 +129,14 @@ func (s *Signer) ProposeManifest(proposal Proposal) (*epoch.SignedManifest, erro
 // confirm the manifest's snapshot and everything else that it changes, so that a co-signer that runs
 // unattended cannot be led to hand over the network.
 func (s *Signer) CosignManifest(proposed *epoch.SignedManifest, terms Terms) (*epoch.SignedManifest, error) {
-	last := s.ledger.Networks[s.network.ID()].Manifest
+	last, err := s.choosePrevious(terms.Previous)
+	if err != nil {
+		return nil, err
+	}
+	last = cmp.Or(last, &epoch.Manifest{})
 	switch {
+	case terms.Previous != nil && proposed.Number <= last.Number && proposed.Hash() != last.Hash():
+		return nil, fmt.Errorf("refusing epoch %d: it does not follow the previous epoch, %d", proposed.Number, last.Number)
 	case proposed.Network != s.network.ID():
 		return nil, errors.New("manifest belongs to another network")
 	case proposed.Snapshot != terms.Snapshot.Hash() || proposed.SnapshotSize != terms.Snapshot.Size():

@@ -71,6 +71,12 @@ func newTerms(accountCount int, testKeys bool) Terms {
 	return Terms{Snapshot: snapshot}
 }
 
+func newProposal(accountCount int, previous *epoch.Manifest) Proposal {
+	proposal := Proposal{Terms: newTerms(accountCount, false)}
+	proposal.Previous = previous
+	return proposal
+}
+
 func TestSignerNeverSignsTwoManifestsWithOneNumber(t *testing.T) {
 	q := newQuorum(t)
 	first := q.proposeManifest(0, Proposal{Terms: newTerms(10, false)}, "")
@@ -79,11 +85,11 @@ func TestSignerNeverSignsTwoManifestsWithOneNumber(t *testing.T) {
 		t.Fatalf("epoch %d does not follow epoch 1", second.Number)
 	}
 	for _, previous := range []*epoch.Manifest{nil, &first.Manifest} {
-		if q.proposeManifest(0, Proposal{Terms: newTerms(11, false), Previous: previous}, "").Hash() != second.Hash() {
+		if q.proposeManifest(0, newProposal(11, previous), "").Hash() != second.Hash() {
 			t.Fatal("repeating a proposal created another manifest")
 		}
 	}
-	conflicting := Proposal{Terms: newTerms(12, false), Previous: &first.Manifest}
+	conflicting := newProposal(12, &first.Manifest)
 	q.proposeManifest(0, conflicting, "refusing another manifest for epoch 2")
 	if q.cosignManifest(1, second, newTerms(11, false), "").CountMissingSignatures() != 0 {
 		t.Fatal("two of three signatures are not enough")
