@@ -1,9 +1,7 @@
-# Changed address stays advertised
+# A relay went on advertising its old address
 
-A relay behind a router can go on advertising its old address.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: two relays have a forwarded port on routers that give outbound datagrams other ports. Neither sets advertise. Both routers get a new public address. The four public relays host no account. Expected: "A changed IP address needs no action" (docs/operating.md), so the two link again. Got: both go on advertising the old address, never link again, and messages between them fail. CONTROL=1 changes the addresses of routers that preserve the source port.
-- **Cause**, from reading. `internal/transport/advertisement.go:131` combines the voted address with the dial-back's port, and `:177` sends that as `advertisesConfigured`, which peers prefer to the source (`:56`). The vote changes only in successful outbound handshakes (`session.go:188`), of which it needs up to five, and links that follow the new address make none. The address in the dial-back's result is discarded.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/changed-address-stays-advertised`, an expected failure.
+- **Found by** an independent test of networks and addresses.
+- **Symptom.** Two relays with forwarded ports never linked again after their routers' addresses had changed.
+- **Cause.** The observed address changed only in outbound handshakes, and links that follow a new address make none.
+- **Fix.** A peer that follows a link to a new address reports it in a new link frame, which older relays ignore. The relay adopts an address that most of its recently used outbound links report. Counting each report as a vote was rejected, since one peer could repeat it; so was the address from a dial-back, which is one peer's word and up to 10 minutes late.
+- **Test.** `scenarios/changed-address-stays-advertised`, which fails at 748df51. It now checks the advertised endpoint too, because a detour through a relay without accounts would hide the bug.

@@ -1,9 +1,7 @@
-# Cut off gateway is never replaced
+# A gateway that could not forward was never replaced
 
-A gateway that is cut off is never replaced.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: the gateway of a relay without UDP is cut off from every relay but that client. The client can still reach five other gateways. Expected: the client takes another gateway, and messages between it and the other relays are delivered. Got: it keeps the gateway and reports ready with no problem, and no message to or from it is delivered. CONTROL=1 cuts the gateway off from the client too.
-- **Cause**, from reading. `internal/transport/tunnel.go:62` looks for another gateway only if the gateway's own link is silent. While it is not, `dialer.go:213` sends every handshake through it, and never over TCP.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/cut-off-gateway-is-never-replaced`, an expected failure.
+- **Found by** an independent test of networks and addresses.
+- **Symptom.** A relay without UDP kept a gateway that was cut off from all other relays. It was ready, and none of its messages arrived.
+- **Cause.** Only the silence of the gateway's own link started a search.
+- **Fix.** The gateway also counts as failed when a peer that has no other path times out and nothing authenticated has come through for 10 s. The client then dials over TCP too, and keeps the old gateway until another grants a tunnel. That covers a gateway that drops datagrams on purpose. Clients with working UDP do not apply the rule: little comes through their gateway, so every dead peer would replace it.
+- **Test.** `scenarios/cut-off-gateway-is-never-replaced`, which fails at 748df51.

@@ -1,9 +1,7 @@
-# One blocked pair is not routed around
+# Relays without accounts never carried a message
 
-One blocked pair of relays is not routed around.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: packets between the two relays that host accounts are dropped. Both keep their links to three relays that host none. Expected: messages go through one of those three, which "forwards other relays' messages" and "may host none" (docs/volunteering.md). Got: all five are ready, and every message between the two fails with no_route. CONTROL=1 gives each of the three an account, with the same packet filter.
-- **Cause**, from reading. next hops, scattered first hops and deflections come only from route entries (`internal/forward/request.go:45`, `variation.go:50`), and a peer without accounts has none. Only lookups have a fallback (`internal/overlay/operations.go:35`).
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/one-blocked-pair-is-not-routed-around`, an expected failure.
+- **Found by** an independent test of networks and addresses.
+- **Symptom.** With the path between the two hosting relays blocked, their messages failed although both were linked to three other relays.
+- **Cause.** First hops came only from route entries, and a peer without accounts has none.
+- **Fix.** A scattered retry starts at such a peer if no entry is usable, and for half of the deflecting variations. A path that works is kept, as for any varied path. Networks without such relays route as before.
+- **Test.** `scenarios/one-blocked-pair-is-not-routed-around`, which fails at 748df51.

@@ -1,9 +1,7 @@
-# Relays behind one router cannot deliver
+# Relays behind one router could not deliver to each other
 
-Relays behind one router can fail to deliver to each other.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: two relays share a home router without hairpinning, which forwards port 7400 to the first. The three public relays host no account. Expected: "A relay behind NAT ... needs no configuration" (docs/transport.md), so the two reach each other through the second's gateway. Got: both are ready with no problem, and messages from the first to the second are not delivered. CONTROL=1 gives each relay its own router.
-- **Cause**, from reading. `choosePath` (`internal/transport/path.go:79-80`) uses the own gateway only while `probeCount` is odd. Acknowledgements and receipts are never probed, so they take a direct path that has never worked, although the peer's packets come through the gateway.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/relays-behind-one-router-cannot-deliver`, an expected failure.
+- **Found by** an independent test of networks and addresses.
+- **Symptom.** Behind a router without hairpinning, messages from the relay with the forwarded port to the one with a tunnel failed.
+- **Cause.** The client answered on a direct path that had never worked. Only probes tried its gateway, and acknowledgements are never probed.
+- **Fix.** After four direct flushes that the peer has not followed, the client answers through its gateway. Probes, and one empty packet in 32 flushes, go on trying the direct path.
+- **Test.** `scenarios/relays-behind-one-router-cannot-deliver`, which fails at 748df51. It now checks the link's state too, because a detour through a relay without accounts would hide the bug.

@@ -1,9 +1,7 @@
-# Udp blocked later isolates relay
+# A running relay never fell back to TCP
 
-A running relay whose UDP is blocked never falls back to TCP.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: a firewall starts to drop all UDP of a running relay. TCP stays open. Expected: after about 6 s without an answer the relay uses a gateway over TLS (docs/transport.md). Got: it never tries TCP, has 0 peers and refuses sends until it is restarted. CONTROL=1 applies the same firewall before the relay starts.
-- **Cause**, from reading. `usesStreams` (`internal/transport/tunnel.go:162`) requires `workingFamilies == 0`. `path.go:107` sets those bits, and nothing clears them.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/udp-blocked-later-isolates-relay`, an expected failure.
+- **Found by** an independent test of networks and addresses.
+- **Symptom.** When a firewall began to drop its UDP, a relay lost all peers until it was restarted. One that lost only IPv4 took no gateway.
+- **Cause.** The families in which UDP works were recorded once, and never cleared.
+- **Fix.** A family is cleared when a handshake or four probes time out and no peer has answered in it for 10 s. That is the state of a relay that starts without it. Its links move to the gateway only once a tunnel is granted, so that UDP wins the race at the end of a plain outage. The machine's addresses are read again with each dial-back. The cost is TCP connection attempts during an outage. A test network's `blocked` and `loss` now apply to that fallback too, or it would cross their partitions. A relay with `advertise` still takes no gateway; it is not ready, and says that it reaches no peer.
+- **Test.** `scenarios/udp-blocked-later-isolates-relay` and `scenarios/ipv4-lost-later-takes-no-gateway`, which fail at 748df51.

@@ -24,6 +24,8 @@ type Topology interface {
 	VerifyEntry(now clock.Instant, held *epoch.Epoch, entry route.Entry, isRetry bool)
 	// IsDisputed reports whether a peer has recently failed to prove that it hosts account.
 	IsDisputed(account graph.Index) bool
+	// IsEmptyPeer reports whether peer has said that it hosts no account.
+	IsEmptyPeer(peer link.Peer) bool
 	// ReportDeadEnd reports that a delivery to target found no next hop.
 	ReportDeadEnd(now clock.Instant, held *epoch.Epoch, target graph.Index)
 	// GetRingRevision returns a number that changes whenever a hosted account gets a new neighbour.

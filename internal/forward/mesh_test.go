@@ -40,6 +40,7 @@ type testRelay struct {
 }
 
 func (r *testRelay) Table(*epoch.Epoch) *route.Table                            { return &r.table }
+func (r *testRelay) IsEmptyPeer(link.Peer) bool                                 { return false }
 func (r *testRelay) IsDisputed(graph.Index) bool                                { return false }
 func (r *testRelay) GetRingRevision() uint64                                    { return uint64(r.table.Len()) }
 func (r *testRelay) VerifyEntry(clock.Instant, *epoch.Epoch, route.Entry, bool) {}

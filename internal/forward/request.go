@@ -42,8 +42,7 @@ func (f *Forwarder) Send(now clock.Instant, request Request) bool {
 		return true
 	}
 	if request.Scatter {
-		first, found := f.pickRandomEntry(request.Epoch, &packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
-		if found && f.transmit(now, first.Peer, &packet) {
+		if first := f.pickFirstHop(now, request.Epoch, &packet); first != link.NoPeer && f.transmit(now, first, &packet) {
 			return true
 		}
 	}

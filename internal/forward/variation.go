@@ -17,6 +17,9 @@ const VariationDeflects = 1 << 15
 // The routine probes of absent targets are unreliable, and would always reach that length. They get about one deflection.
 const maxDeflectedHops, maxUnreliableDeflectedHops = 12, 5
 
+// maxScannedPeers bounds the search for a peer without accounts.
+const maxScannedPeers = 64
+
 // isInAvoidedHalf gives the same result at every hop. See Request.Variation.
 func (p *requestPacket) isInAvoidedHalf(peer link.Info) bool {
 	variation := p.attempt & variationMask
@@ -43,6 +46,28 @@ func (f *Forwarder) findDeflection(now clock.Instant, held *epoch.Epoch, packet 
 		return route.Entry{}, false
 	}
 	return f.pickRandomEntry(held, packet, func(peer link.Peer) bool { return f.isLastChoice(now, peer, packet) })
+}
+
+// pickFirstHop returns a pseudorandom peer at which a scattered attempt starts, or link.NoPeer. A peer
+// without accounts has no entry, but may be the only one that reaches the target. Such peers get every
+// second deflecting pair of variations, and all attempts if no entry is usable.
+func (f *Forwarder) pickFirstHop(now clock.Instant, held *epoch.Epoch, packet *requestPacket) link.Peer {
+	entry, found := f.pickRandomEntry(held, packet, func(peer link.Peer) bool { return f.isBusy(now, peer) })
+	const emptyPeerBits = VariationDeflects | 2
+	if packet.flags&flagVaried == 0 || found && packet.attempt&emptyPeerBits != emptyPeerBits {
+		return entry.Peer
+	}
+	chosen, highestScore, scannedCount := entry.Peer, uint64(0), 0
+	for peer := range f.links.Peers() {
+		score := fixed.Hash(packet.attempt&variationMask ^ uint64(f.links.Info(peer).Relay.Tag()))
+		if score > highestScore && f.topology.IsEmptyPeer(peer) && f.isUsable(peer, packet) && !f.isBusy(now, peer) {
+			chosen, highestScore = peer, score
+		}
+		if scannedCount++; scannedCount == maxScannedPeers {
+			break
+		}
+	}
+	return chosen
 }
 
 // pickRandomEntry returns the first entry of a usable peer from a pseudorandom angle onwards. Attempts

@@ -24,6 +24,8 @@ const (
 	// windowSize gives 3 MB/s at 80 ms, and bounds the bytes ahead of a log's records on the same link.
 	windowSize     = 16
 	maxConnections = 16
+	// maxInboundPerPeer leaves room for one connection that is closing.
+	maxInboundPerPeer = 2
 	// creditTimeout frees the connection of a peer that has stopped reading.
 	creditTimeout = 30 * time.Second
 )
@@ -184,7 +186,13 @@ func (m *Multiplexer) HandleFrame(now clock.Instant, peer link.Peer, frame []byt
 
 // acceptConnection leaves half of the connections for Dial.
 func (m *Multiplexer) acceptConnection(now clock.Instant, key connectionKey) {
-	if key.id%2 == 0 || len(m.connections) >= maxConnections/2 {
+	peerCount := 0
+	for other := range m.connections {
+		if other.peer == key.peer && other.id%2 == 1 {
+			peerCount++
+		}
+	}
+	if key.id%2 == 0 || len(m.connections) >= maxConnections/2 || peerCount >= maxInboundPerPeer {
 		m.sendFrame(now, key, frameClose, nil)
 		return
 	}

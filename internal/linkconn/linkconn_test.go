@@ -101,7 +101,7 @@ func TestConnectionEndsWithItsLinkOrABrokenLimit(t *testing.T) {
 
 func TestConnectionPastTheLimitIsRefused(t *testing.T) {
 	client, server := newLinkedEnds(t)
-	for range maxConnections / 2 {
+	for range maxInboundPerPeer {
 		connect(t, client, server)
 	}
 	refused, err := client.Dial(identity.RelayID{})

@@ -164,6 +164,12 @@ func (o *Overlay) IsDisputed(account graph.Index) bool {
 	return isDisputed
 }
 
+// IsEmptyPeer implements forward.Topology.
+func (o *Overlay) IsEmptyPeer(handle link.Peer) bool {
+	peer := o.peers.findPeer(handle)
+	return peer != nil && peer.isGreeted() && peer.host.accountCount == 0
+}
+
 // GetRingRevision implements forward.Topology.
 func (o *Overlay) GetRingRevision() uint64 { return o.ringRevision }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
+	"slices"
 	"sync/atomic"
 
 	"github.com/gammazero/deque"
@@ -14,6 +15,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/transport"
 	"mosaiccommons.example/hypermesh/internal/udp"
 )
 
@@ -53,6 +55,21 @@ func (o *conditionedOutput) Commit(destination netip.AddrPort, size int) {
 		o.delayed.PushBack(delayedDatagram{destination, size, o.now.Add(delay)})
 	default:
 		o.Sender.Commit(destination, size)
+	}
+}
+
+// conditionedStreams keeps the fallback to TCP from crossing a test network's partition.
+type conditionedStreams struct {
+	transport.StreamOutput
+	conditions *atomic.Pointer[conditions]
+}
+
+// SendDatagram implements transport.StreamOutput. It compares addresses, because an inbound connection has any port.
+func (s conditionedStreams) SendDatagram(endpoint netip.AddrPort, datagram []byte, mayDial bool) {
+	current := s.conditions.Load()
+	isBlocked := slices.ContainsFunc(current.Blocked, func(blocked netip.AddrPort) bool { return blocked.Addr() == endpoint.Addr() })
+	if !isBlocked && rand.Float64() >= current.Loss {
+		s.StreamOutput.SendDatagram(endpoint, datagram, mayDial)
 	}
 }
 

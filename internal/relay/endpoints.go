@@ -45,6 +45,8 @@ func (r *Relay) maintainEndpoints(ctx context.Context) {
 		if r.socket.HasCappedBufferOverflowed() {
 			warnOfOverflow()
 		}
+		local := r.listLocalEndpoints()
+		r.postToAll(func(now clock.Instant, n *node.Node) { n.Transport.SetLocalEndpoints(now, local) })
 		checker.checkReachability(ctx)
 	}
 }

@@ -83,7 +83,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
 		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered,
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
-		LocalEndpoints: r.listLocalEndpoints(), Streams: s.streams,
+		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
 		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
 		IsOnOtherShard: func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/transport"
@@ -31,29 +30,32 @@ type Carrier struct {
 	ctx    context.Context
 	dial   func(context.Context, netip.AddrPort) (net.Conn, error)
 	handle func(from netip.AddrPort, datagram []byte)
-
-	mutex  sync.Mutex
-	queues map[netip.AddrPort]chan []byte // of encoded datagrams, for each connection
+	slots  slotTable
 }
 
 // New returns a Carrier whose connections end with ctx. It calls handle on their goroutines, with a
 // datagram that is valid only during the call.
 func New(ctx context.Context, dial func(context.Context, netip.AddrPort) (net.Conn, error), handle func(from netip.AddrPort, datagram []byte)) *Carrier {
-	return &Carrier{ctx: ctx, dial: dial, handle: handle, queues: map[netip.AddrPort]chan []byte{}}
+	return &Carrier{ctx: ctx, dial: dial, handle: handle}
 }
 
 // SendDatagram implements transport.StreamOutput.
 func (c *Carrier) SendDatagram(endpoint netip.AddrPort, datagram []byte, mayDial bool) {
-	queue := c.findQueue(endpoint)
-	if queue == nil && mayDial {
-		queue = c.addQueue(endpoint)
-		if queue != nil {
-			go c.dialAndServe(endpoint, queue)
+	s := c.slots.findSlot(endpoint)
+	if s == nil && mayDial {
+		if s = c.slots.addSlot(c.ctx, endpoint, false); s != nil {
+			go c.dialAndServe(s)
 		}
 	}
+	if s == nil {
+		return
+	}
+	if transport.IsLinkDatagram(datagram) {
+		s.hasLink.Store(true)
+	}
 	select {
-	case queue <- append(binary.LittleEndian.AppendUint16(nil, uint16(len(datagram))), datagram...):
-	default: // also for a nil queue
+	case s.queue <- append(binary.LittleEndian.AppendUint16(nil, uint16(len(datagram))), datagram...):
+	default:
 	}
 }
 
@@ -64,51 +66,26 @@ func (c *Carrier) Serve(connection net.Conn) {
 	if err != nil {
 		return
 	}
-	endpoint := wire.UnmapEndpoint(remote)
-	if queue := c.addQueue(endpoint); queue != nil {
-		defer c.removeQueue(endpoint)
-		c.exchangeDatagrams(connection, endpoint, queue)
+	if s := c.slots.addSlot(c.ctx, wire.UnmapEndpoint(remote), true); s != nil {
+		defer c.slots.removeSlot(s)
+		c.exchangeDatagrams(connection, s)
 	}
 }
 
-func (c *Carrier) dialAndServe(endpoint netip.AddrPort, queue chan []byte) {
-	defer c.removeQueue(endpoint)
-	if connection, err := c.dial(c.ctx, endpoint); err == nil {
+func (c *Carrier) dialAndServe(s *slot) {
+	defer c.slots.removeSlot(s)
+	if connection, err := c.dial(s.ctx, s.endpoint); err == nil {
 		defer connection.Close()
-		c.exchangeDatagrams(connection, endpoint, queue)
+		c.exchangeDatagrams(connection, s)
 	}
-}
-
-func (c *Carrier) findQueue(endpoint netip.AddrPort) chan []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queues[endpoint]
-}
-
-// addQueue returns nil if endpoint has a connection, or there are too many.
-func (c *Carrier) addQueue(endpoint netip.AddrPort) chan []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.queues[endpoint] != nil || len(c.queues) == MaxConnections {
-		return nil
-	}
-	c.queues[endpoint] = make(chan []byte, queueLength)
-	return c.queues[endpoint]
-}
-
-func (c *Carrier) removeQueue(endpoint netip.AddrPort) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.queues, endpoint)
 }
 
 // exchangeDatagrams returns when reading fails. A failure to write closes the connection, which causes that.
-func (c *Carrier) exchangeDatagrams(connection net.Conn, endpoint netip.AddrPort, queue chan []byte) {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
+func (c *Carrier) exchangeDatagrams(connection net.Conn, s *slot) {
+	context.AfterFunc(s.ctx, func() { _ = connection.Close() }) // also ends a blocked write
 	go func() {
 		defer connection.Close()
-		writeDatagrams(ctx, connection, queue)
+		writeDatagrams(s.ctx, connection, s.queue)
 	}()
 	reader, buffer := bufio.NewReader(connection), make([]byte, transport.MaxDatagramSize)
 	for connection.SetDeadline(time.Now().Add(idleTimeout)) == nil {
@@ -116,7 +93,7 @@ func (c *Carrier) exchangeDatagrams(connection net.Conn, endpoint netip.AddrPort
 		if err != nil {
 			return
 		}
-		c.handle(endpoint, datagram)
+		c.handle(s.endpoint, datagram)
 	}
 }
 

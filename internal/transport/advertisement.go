@@ -86,7 +86,8 @@ type ownAddress struct {
 	local                []netip.AddrPort // see Config.LocalEndpoints
 	observed4, observed6 endpointVote
 	verdict              Verdict
-	dialledCount         int // see TakeDialledCount
+	dialledCount         int  // see TakeDialledCount
+	hasNewObservation    bool // a peer has reported another address since the last recountVotes
 
 	advertisement advertisement
 	advertisedAt  clock.Instant // of its last change
@@ -107,7 +108,7 @@ func (t *Transport) isDialable() bool {
 	switch {
 	case own.configured.IsValid():
 		return true
-	case t.usesStreams():
+	case t.usesStreams() || t.lostFamilies == familyIPv4 && t.workingFamilies == familyIPv6:
 		return false
 	case own.verdict != Verdict{}:
 		return !own.verdict.IsUnreachable
@@ -145,6 +146,12 @@ func (t *Transport) GetOwnEndpoint() netip.AddrPort {
 func (t *Transport) SetAdvertised(now clock.Instant, endpoint netip.AddrPort) {
 	t.own.configured = wire.UnmapEndpoint(endpoint)
 	t.checkTunnel(now)
+}
+
+// SetLocalEndpoints replaces Config.LocalEndpoints.
+func (t *Transport) SetLocalEndpoints(now clock.Instant, local []netip.AddrPort) {
+	t.own.local = local
+	t.scheduleTunnelCheck(now)
 }
 
 // SetVerdict reports whether a peer could dial this relay. It is ignored while Config.Advertise is set.
@@ -212,44 +219,4 @@ func (t *Transport) appendEndpoints(payload []byte, s *session) []byte {
 func (s *session) readEndpoints(reader *wire.Reader) {
 	s.advertisement = readAdvertisement(reader)
 	reader.Fill(s.observed[:])
-}
-
-// countVote takes what the peer of a new link observed in a handshake on the path used.
-func (a *ownAddress) countVote(s *session, used path) {
-	switch observed := s.observed.unpack(); {
-	case !used.isDirect() || used.isStream || s.isSibling || link.GetScope(observed) == link.ScopeNone:
-	case getFamily(observed) != getFamily(used.endpoint): // the peer made the initiation for the gateway, and repeated it here
-	case observed.Addr().Is4():
-		a.observed4.addVote(observed, s.isInbound)
-	default:
-		a.observed6.addVote(observed, s.isInbound)
-	}
-}
-
-// endpointVote finds the endpoint that most of the latest peers have observed, by the majority vote
-// of Boyer and Moore.
-type endpointVote struct {
-	endpoint        netip.AddrPort
-	lead            int
-	hasOutboundVote bool // until then, every peer has dialled this relay
-}
-
-const maxEndpointLead = 4
-
-// addVote counts an inbound link only while no other has voted, because anyone can open one.
-func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
-	if isInbound && v.hasOutboundVote {
-		return
-	}
-	if v.lead == 0 {
-		v.endpoint = observed
-	}
-	v.hasOutboundVote = !isInbound
-	switch {
-	case isInbound:
-	case observed == v.endpoint:
-		v.lead = min(v.lead+1, maxEndpointLead)
-	default:
-		v.lead--
-	}
 }

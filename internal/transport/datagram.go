@@ -110,3 +110,6 @@ func hasValidSize(kind byte, size int) bool {
 	}
 	return false
 }
+
+// IsLinkDatagram reports whether an outgoing datagram belongs to an authenticated link.
+func IsLinkDatagram(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == kindData }

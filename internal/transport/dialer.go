@@ -186,6 +186,7 @@ func (t *Transport) retryHandshake(now clock.Instant, s *session) {
 	if s.dial.timeoutCount == maxDeferredTimeouts || s.dial.timeoutCount == maxHandshakeTimeouts && !s.dial.wasDeferred {
 		t.counters.handshakesAbandoned.Increment()
 		t.dialer.hasAbandoned = t.dialer.hasAbandoned || s.dial.cookie == [cookieSize]byte{}
+		t.handlePathTimeout(now, s.endpoint)
 		t.removeSession(s)
 		return
 	}
@@ -208,11 +209,13 @@ func (s *session) getHandshakeTimeout() time.Duration {
 // it sends it through the gateway or over TCP as well, and the first response decides.
 func (t *Transport) sendOnDialPaths(now clock.Instant, s *session) {
 	t.sendOpening(now, s, path{endpoint: s.endpoint})
-	switch {
-	case t.canSendTo(s.endpoint) || s.endpoint == link.SiblingEndpoint:
-	case t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent:
+	if t.canSendTo(s.endpoint) || s.endpoint == link.SiblingEndpoint {
+		return
+	}
+	if t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent {
 		t.sendOpening(now, s, path{endpoint: s.endpoint, isViaGateway: true})
-	case t.usesStreams():
+	}
+	if t.usesStreams() && !t.hasWorkingGateway() {
 		t.sendOpening(now, s, path{endpoint: s.endpoint, isStream: true})
 	}
 }

@@ -31,6 +31,8 @@ func (t *Transport) sendPackets(now clock.Instant, s *session) {
 	}
 	if !chosen.isDirect() {
 		s.indirectCount++
+	} else if s.directAt == 0 {
+		s.directTrialCount = min(s.directTrialCount+1, maxDirectTrials)
 	}
 	t.scheduleRefresh(now, s, chosen)
 	if s.state == stateOpen && t.shouldPunch(s, chosen) {

@@ -15,6 +15,7 @@ const (
 	frameTunnelGrant
 	frameTunnelRefusal // optionally the ID and endpoint of another relay to ask
 	frameTunnelRelease
+	frameObservation // the endpoint from which the receiver's datagrams come
 )
 
 func (t *Transport) sendLinkFrame(now clock.Instant, s *session, kind byte, body []byte) {
@@ -36,6 +37,10 @@ func (t *Transport) handleLinkFrame(now clock.Instant, s *session, frame []byte)
 		t.handleTunnelRefusal(now, s, &reader)
 	case frameTunnelRelease:
 		t.removeClient(s)
+	case frameObservation:
+		reader.Fill(s.observed[:])
+		t.own.hasNewObservation = true
+		t.scheduleTunnelCheck(now)
 	default:
 		t.counters.rejectedMalformed.Increment()
 	}

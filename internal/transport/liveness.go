@@ -122,6 +122,9 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	if s.probeCount == minProbeCount {
 		s.congestion.HandleOutage()
 	}
+	if s.probeCount >= minProbeCount {
+		t.handlePathTimeout(now, s.endpoint)
+	}
 	s.probeAt = now.Add(max(timeout, min(timeout<<min(s.probeCount, 8), maxInterval)))
 	s.pendingFlags |= flagPing
 	if s.sender != nil {

@@ -74,15 +74,23 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 		return path{endpoint: gateway, client: s.relay.Tag(), isViaGateway: hasGateway && !t.canSendTo(gateway)}
 	case s.advertisement.kind == advertisesConfigured && s.probeCount%2 == 1 && !s.hasFreshDirectPath(now) && t.canSendTo(s.advertised):
 		return path{endpoint: s.advertised} // the router that forwards this port may have forgotten the peer's source
-	case s.directAt != 0 && (!s.isStream || !hasGateway):
+	case s.directAt != 0 && (!s.isStream || !t.hasWorkingGateway()):
 		return direct
-	case hasGateway && s.probeCount%2 == 1: // the untried direct path may be closed
+	case hasGateway && (s.probeCount%2 == 1) != s.isDirectPathClosed(): // probes alternate between the two paths
 	case t.canSendTo(s.endpoint):
 		return path{endpoint: s.endpoint}
 	case t.canSendTo(s.getAlternative()):
 		return path{endpoint: s.getAlternative()}
 	}
 	return path{endpoint: s.endpoint, isViaGateway: hasGateway}
+}
+
+// maxDirectTrials is the number of flushes on an unconfirmed direct path after which the peer would have followed it.
+const maxDirectTrials = 4
+
+// isDirectPathClosed reports whether the peer still writes through a gateway, although this relay has answered directly.
+func (s *session) isDirectPathClosed() bool {
+	return s.directTrialCount == maxDirectTrials && s.gatewayCounts.received > 0
 }
 
 func (s *session) hasFreshDirectPath(now clock.Instant) bool {
@@ -92,9 +100,16 @@ func (s *session) hasFreshDirectPath(now clock.Instant) bool {
 // followPath takes the path of the peer's latest authenticated datagram.
 func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 	s.gatewayCounts.received = from.countGateways()
+	if from.isViaGateway {
+		t.tunnel.recordForwarding(now)
+	}
 	// A gateway reports the peer's source, which is the best guess until a direct path is known.
 	if from.endpoint != s.endpoint && (from.isDirect() || from.client == 0 && !s.hasFreshDirectPath(now)) {
+		isMoved := s.directAt != 0 && from.isDirect() && !from.isStream && from.endpoint.Addr() != s.endpoint.Addr()
 		t.changeEndpoint(now, s, from.endpoint)
+		if isMoved {
+			t.reportObservation(now, s)
+		}
 	}
 	if from.isDirect() && from.endpoint == s.endpoint {
 		t.recordDirectPath(now, s, from)
@@ -102,10 +117,9 @@ func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 }
 
 func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
-	s.directAt, s.isStream, s.indirectCount = now, from.isStream, 0
-	if !from.isStream && from.endpoint != link.SiblingEndpoint && !t.canSendTo(from.endpoint) {
-		t.workingFamilies |= getFamily(from.endpoint)
-		t.scheduleTunnelCheck(now)
+	s.directAt, s.isStream, s.indirectCount, s.directTrialCount = now, from.isStream, 0, 0
+	if !from.isStream && from.endpoint != link.SiblingEndpoint {
+		t.recordWorkingFamily(now, from.endpoint)
 	}
 }
 
@@ -127,8 +141,8 @@ const punchThreshold, punchInterval = 2, 32
 
 // shouldPunch reports whether a flush on sent is to be followed by an empty packet to s.endpoint.
 func (t *Transport) shouldPunch(s *session, sent path) bool {
-	return sent.client != 0 && s.indirectCount%punchInterval == punchThreshold &&
-		t.tunnel.gateway != nil && s.endpoint != sent.endpoint && t.canSendTo(s.endpoint)
+	return (sent.client != 0 && s.endpoint != sent.endpoint || sent.client == 0 && sent.isViaGateway && s.isDirectPathClosed()) &&
+		s.indirectCount%punchInterval == punchThreshold && t.tunnel.gateway != nil && t.canSendTo(s.endpoint)
 }
 
 // A tunnelled relay keeps the direct path of a link open for warmDuration after its last frame, with an

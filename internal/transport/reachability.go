@@ -21,6 +21,8 @@ func (t *Transport) GetReachability() (reachability Reachability) {
 	switch {
 	case t.usesStreams():
 		reachability.Obstacle = "no UDP datagram has arrived, so it uses TCP"
+	case t.lostFamilies == familyIPv4 && !t.isDialable():
+		reachability.Obstacle = "no IPv4 datagram arrives any more"
 	case !t.isDialable():
 		reachability.Obstacle = "it is behind NAT or a firewall"
 	case t.needsTunnel() || reachability.Gateway.IsValid():

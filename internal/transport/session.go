@@ -31,7 +31,7 @@ type session struct {
 	nextAtEndpoint *session
 	advertised     netip.AddrPort // where the peer can be dialled
 	advertisement  advertisement
-	observed       packedEndpoint // where the peer reached this relay in the handshake
+	observed       packedEndpoint // where the peer last said that it reaches this relay
 	localIndex     sessionIndex
 	remoteIndex    sessionIndex
 	peer           link.Peer
@@ -40,6 +40,7 @@ type session struct {
 	state              sessionState
 	role               tunnelRole
 	indirectCount      uint8 // flushes through a gateway since the last direct datagram
+	directTrialCount   uint8 // direct flushes since then, while directAt is 0
 	gatewayCounts      gatewayCounts
 	holders            uint8       // bit set of link.Protocol
 	pendingFlags       packetFlags // force a packet in the next flush
@@ -184,9 +185,11 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	s.updateAdvertised()
 	if used.isDirect() {
 		t.recordDirectPath(now, s, used)
+	} else if used.isViaGateway {
+		t.tunnel.recordForwarding(now)
 	}
 	t.own.countVote(s, used)
-	if hasTunnel := t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent; hasTunnel != t.needsTunnel() || t.makeAdvertisement() != t.own.advertisement {
+	if t.hasWorkingGateway() != t.needsTunnel() || t.makeAdvertisement() != t.own.advertisement {
 		t.scheduleTunnelCheck(now)
 	}
 	if isAdvertisedStale {

@@ -40,6 +40,8 @@ type Transport struct {
 
 	own             ownAddress
 	workingFamilies families // in which a direct datagram has been authenticated
+	lostFamilies    families // which have worked, and then stopped
+	familyHeardAt   [familyIPv6 + 1]clock.Instant
 	tunnel          tunnel
 	clientCount     int // of links with roleClient
 	admitTransit    func(now clock.Instant, size int) bool

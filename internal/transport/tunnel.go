@@ -31,6 +31,8 @@ type tunnel struct {
 	gateway       *session
 	candidate     *session // has been asked to replace it
 	requestedAt   clock.Instant
+	forwardedAt   clock.Instant // when a datagram last came through the gateway
+	isStalled     bool          // the gateway answers, but seems to forward nothing
 	checkAt       clock.Instant // when checkTunnel runs next
 	refreshBudget ratelimit.Bucket
 	checkedAt     clock.Instant
@@ -43,13 +45,14 @@ func (t *Transport) scheduleTunnelCheck(now clock.Instant) {
 
 // noteLinkChange follows a change in the endpoint, advertisement, silence or state of a link.
 func (t *Transport) noteLinkChange(now clock.Instant, s *session) {
-	if s.role == roleGateway || t.tunnel.gateway == nil && t.needsTunnel() {
+	if s.role == roleGateway || !t.hasWorkingGateway() && t.needsTunnel() {
 		t.scheduleTunnelCheck(now)
 	}
 }
 
 // checkTunnel finds, replaces or releases the gateway, and then advertises the result.
 func (t *Transport) checkTunnel(now clock.Instant) {
+	t.recountVotes(now)
 	state, isNeeded := &t.tunnel, t.needsTunnel()
 	state.checkAt, state.checkedAt = clock.Never, now
 	if s := state.gateway; s != nil && (!isNeeded || !t.canBeGateway(s)) {
@@ -59,9 +62,9 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 		s.hasRefusedTunnel = true
 		t.releaseGateway(now, s)
 	}
-	if gateway := state.gateway; isNeeded && (gateway == nil || gateway.isSilent) {
+	if gateway := state.gateway; isNeeded && !t.hasWorkingGateway() {
 		state.checkAt = now.Add(tunnelCheckInterval)
-		if state.candidate == nil && (gateway == nil || now.Sub(gateway.waitingSince) >= tunnelCheckInterval) {
+		if state.candidate == nil && (gateway == nil || state.isStalled || now.Sub(gateway.waitingSince) >= tunnelCheckInterval) {
 			t.requestTunnel(now)
 		}
 	}
@@ -135,9 +138,12 @@ func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
 		return
 	}
 	if former := t.tunnel.gateway; former != nil {
+		former.hasRefusedTunnel = t.tunnel.isStalled
 		t.releaseGateway(now, former)
 	}
 	t.tunnel.gateway, t.tunnel.candidate = s, nil
+	t.tunnel.recordForwarding(now)
+	t.abandonLostPaths()
 	t.counters.tunnelsOpened.Increment()
 	t.updateAdvertisement(now)
 }
@@ -157,7 +163,7 @@ func (t *Transport) handleTunnelRefusal(now clock.Instant, s *session, reader *w
 	}
 }
 
-// usesStreams reports whether the relay falls back to TCP: a handshake has failed, and UDP has never worked.
+// usesStreams reports whether the relay falls back to TCP: a handshake or link has failed, and UDP does not work.
 func (t *Transport) usesStreams() bool {
 	return t.streams != nil && t.workingFamilies == 0 && t.dialer.hasAbandoned && !t.own.configured.IsValid()
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 const (
@@ -50,9 +52,7 @@ func (u *upload) releaseSlotLocked() {
 // parseSource returns the IPv4 address or the IPv6 /64 network of a remote endpoint.
 func parseSource(remoteEndpoint string) netip.Prefix {
 	endpoint, _ := netip.ParseAddrPort(remoteEndpoint) // net/http has formatted it
-	address := endpoint.Addr().Unmap()
-	source, _ := address.Prefix(min(address.BitLen(), 64))
-	return source
+	return link.GetSource(endpoint)
 }
 
 // admitUpload returns nil if no slot is free for source. If too many uploads are slow, it cancels

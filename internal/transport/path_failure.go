@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"net/netip"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+)
+
+// This file notices that a way to reach peers has stopped working: UDP in one family, or the gateway.
+
+// pathFailureTimeout is how long no peer must have answered on a kind of path before one peer's
+// timeout counts against that path.
+const pathFailureTimeout = downTimeout
+
+// handlePathTimeout follows a handshake, or minProbeCount probes, to endpoint without an answer.
+func (t *Transport) handlePathTimeout(now clock.Instant, endpoint netip.AddrPort) {
+	switch family := getFamily(endpoint); {
+	case endpoint == link.SiblingEndpoint || now < t.resumingUntil:
+	case t.canSendTo(endpoint):
+		if now.Sub(t.familyHeardAt[family]) >= pathFailureTimeout {
+			t.workingFamilies, t.lostFamilies = t.workingFamilies&^family, t.lostFamilies|family
+			t.dialer.hasAbandoned = true
+			t.scheduleTunnelCheck(now)
+		}
+	case t.hasWorkingGateway() && now.Sub(t.tunnel.forwardedAt) >= pathFailureTimeout:
+		t.tunnel.isStalled = true
+		t.scheduleTunnelCheck(now)
+	}
+}
+
+// recordWorkingFamily follows an authenticated UDP datagram that came straight from endpoint.
+func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPort) {
+	family := getFamily(endpoint)
+	t.familyHeardAt[family] = now
+	if !t.canSendTo(endpoint) {
+		t.workingFamilies, t.lostFamilies = t.workingFamilies|family, t.lostFamilies&^family
+		t.scheduleTunnelCheck(now)
+	}
+}
+
+// recordForwarding follows a new gateway, or an authenticated datagram that came through the gateway.
+func (t *tunnel) recordForwarding(now clock.Instant) { t.forwardedAt, t.isStalled = now, false }
+
+func (t *Transport) hasWorkingGateway() bool {
+	return t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent && !t.tunnel.isStalled
+}
+
+// abandonLostPaths moves the links of a lost family to the gateway.
+func (t *Transport) abandonLostPaths() {
+	for peer := range t.Peers() {
+		if s := t.peers[peer]; t.lostFamilies&getFamily(s.endpoint) != 0 && !s.isStream && !s.isSibling {
+			s.directAt = 0
+		}
+	}
+}
