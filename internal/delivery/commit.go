@@ -136,6 +136,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		waiter := queues.completions.PopFront()
 		waiter.finish(nil)
 	}
+	e.scheduler.releaseCommitted(now, committed)
 	queues.notifyAccounts()
 	e.replier.committed = committed
 	e.compactor.checkCompaction(now)

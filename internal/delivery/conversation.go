@@ -84,9 +84,9 @@ const (
 
 // findNextRequest keeps a pair within windowBytes of unresolved messages, which the recipient may have
 // to hold, and within one message after a deferral. A probe replaces whatever is in flight.
-func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) requestKind {
+func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, committed store.Position) requestKind {
 	hasRoom := c.flightBytes == 0 || c.flightBytes < windowBytes && c.deferralCount == 0
-	isActive := c.queue.Len() > 0 && c.pausedUntil <= now
+	isActive := c.queue.Len() > 0 && c.pausedUntil <= now && c.queue.Front().isCommitted(committed)
 	switch {
 	case c.awaitsWorker:
 		return requestNone
@@ -94,10 +94,15 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64) req
 		return requestMessage
 	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
 		return requestCancel
-	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom):
+	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom && c.queue.At(c.sentCount).isCommitted(committed)):
 		return requestMessage
 	}
 	return requestNone
+}
+
+// awaitsCommit reports whether the oldest pending message is not committed.
+func (c *conversation) awaitsCommit(committed store.Position) bool {
+	return c.queue.Len() > 0 && !c.queue.Front().isCommitted(committed)
 }
 
 // getDeadline returns when the conversation must next be served.

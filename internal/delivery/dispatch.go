@@ -44,6 +44,9 @@ func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
 	if c.retryAt <= now {
 		d.scheduler.detectLosses(now, c)
 	}
+	if c.awaitsCommit(d.log.Committed()) { // the key agreement overlaps the commit
+		d.transmitter.openChannel(now, c, d.transmitter.chooseEpoch(c.queue.Front()))
+	}
 	d.scheduler.scheduleConversation(now, c)
 	d.scheduler.closeIfFinished(now, c)
 }
@@ -56,7 +59,7 @@ func (d *dispatcher) sendRequests(now clock.Instant) {
 			continue
 		}
 		c := d.scheduler.findByToken(grant.Flow.Token())
-		switch c.findNextRequest(now, d.limits.WindowBytes) {
+		switch c.findNextRequest(now, d.limits.WindowBytes, d.log.Committed()) {
 		case requestMessage:
 			d.sendMessage(now, c, grant)
 		case requestCancel:

@@ -30,6 +30,7 @@ type outgoing struct {
 	epoch      uint64
 	deadline   int64          // Unix microseconds
 	position   store.Position // of the record with the content
+	savedEnd   store.Position // the send is committed once Log.Committed reaches it
 	outcomeEnd store.Position // outcome is committed once Log.Committed reaches it
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
@@ -45,7 +46,6 @@ type outgoing struct {
 	reason              record.Reason
 
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
-	awaitsCommit    bool // it must not be sent before its record is committed
 	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
 	isLoaded        bool // the loader has been asked for its record
 	isRetained      bool // it is in outbox.messages
@@ -66,13 +66,17 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 	created := o.spareMessages.get()
 	*created = outgoing{
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
-		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, size: entry.Size, attempts: event.Attempts,
+		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
 	}
 	return created
 }
 
 func (m *outgoing) isPending() bool { return m.outcome == record.OutcomePending }
+
+// isCommitted reports whether the message may be transmitted. If a crash lost the record of a transmitted
+// message, its repetition would get another epoch and timestamp, and could be settled as "no" wrongly.
+func (m *outgoing) isCommitted(committed store.Position) bool { return m.savedEnd <= committed }
 
 func (m *outgoing) getCharge() int64 { return computeCharge(int(m.size)) }
 
@@ -98,7 +102,8 @@ type outbox struct {
 	recordBytes                               int64
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that
-	// an earlier incarnation forwarded but did not commit.
+	// an earlier incarnation forwarded, but that the log lacks: after a data loss, or an upgrade from a
+	// version that forwarded before the commit.
 	uncommittedSendsUntil clock.Instant
 }
 

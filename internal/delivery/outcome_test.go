@@ -132,27 +132,27 @@ func TestReceiptWaitsUntilTheRecipientCanReadTheMessage(t *testing.T) {
 	recipient.expectBodies("a")
 }
 
-func TestUnsavedSendThatArrivedIsNeverReportedAsUndeliveredInALaterEpoch(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	sender.home.log.isReplicaStalled = true
-	unsaved := sender.send(recipient, "a")
-	w.runFor(time.Second)
-	sender.expectEvents()
-	sender.home.restart()
-	w.changeEpoch(epochtest.Change{})
-	w.removeOldestEpoch()
-	w.captureRequests, recipient.home.isCutOff = true, true
-	saved := sender.send(recipient, "a")
-	w.runFor(defaultTimeout)
-	recipient.home.isCutOff = false
-	w.runFor(10 * time.Second)
-	expectEqual(t, "completion of the unsaved send", unsaved.isDone, false)
-	for _, request := range w.requests {
-		expectEqual(t, "epoch of an attempt of the saved send", request.Epoch.Number, saved.Epoch)
+func TestUnsavedSendNeverArrivesAndItsRepetitionHasOneEpoch(t *testing.T) {
+	for name, recipientIndex := range map[string]int{"remote": 1, "local": 3} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, _ := newPair(t, nil)
+			recipient := w.users[recipientIndex]
+			sender.home.log.isReplicaStalled = true
+			sender.submit(&message.Submission{To: recipient.handle, Content: message.Content{Body: []byte("without a key")}})
+			unsaved := sender.send(recipient, "a")
+			w.runFor(time.Second)
+			expectEqual(t, "requests before the commit", w.requestCount, 0)
+			recipient.expectBodies()
+			sender.home.restart()
+			w.changeEpoch(epochtest.Change{})
+			saved := sender.send(recipient, "a")
+			w.runFor(2 * time.Second)
+			expectEqual(t, "completion of the unsaved send", unsaved.isDone, false)
+			sender.expectEvents("sent a", "delivered")
+			recipient.expectBodies("a")
+			expectEqual(t, "epochs of arrival and saving", [2]uint64{recipient.events[0].Epoch, saved.Epoch}, [2]uint64{2, 2})
+		})
 	}
-	sender.expectEvents("sent a", "failed no_route unknown", "settled yes")
-	recipient.expectBodies("a")
-	expectEqual(t, "epochs of arrival and saving", [2]uint64{recipient.events[0].Epoch, saved.Epoch}, [2]uint64{1, 2})
 }
 
 func TestCancelWaitsUntilTheEpochOfItsMessageIsActiveAgain(t *testing.T) {
@@ -207,15 +207,19 @@ func TestSecondReadDiffersOnlyInNoticesThatOvertookUncommittedEvents(t *testing.
 	dead.home.crash()
 	sender.send(dead, "committed")
 	w.runFor(time.Minute)
+	blocking.home.isCutOff = true
+	sender.send(blocking, "blocked")
+	w.runFor(time.Second)
 	sender.home.log.isReplicaStalled = true
-	sender.send(blocking, "uncommitted")
-	w.runFor(defaultTimeout - time.Minute)
-	sender.expectEvents("sent committed", "failed blocked unknown", "failed no_route unknown")
+	sender.send(dead, "uncommitted")
+	blocking.home.isCutOff = false
+	w.runFor(defaultTimeout - time.Minute - time.Second)
+	sender.expectEvents("sent committed", "sent blocked", "failed blocked unknown", "failed no_route unknown")
 	sender.home.log.resumeReplica()
 	w.runFor(time.Second)
 	sender.expectEvents("sent uncommitted", "settled no")
 	sender.cursor = ""
-	sender.expectEvents("sent committed", "sent uncommitted", "failed blocked no", "failed no_route unknown")
+	sender.expectEvents("sent committed", "sent blocked", "sent uncommitted", "failed blocked no", "failed no_route unknown")
 }
 
 func TestDroppedPairAnswersUnknownAndAcceptsNoReplay(t *testing.T) {

@@ -52,8 +52,6 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	}
 	retried := s.saveMessage(now, sender, &event, handle, arrivalNew)
 	retried.mayHaveArrived = mayHaveArrived
-	// If it were sent and then lost in a crash, the earlier send could be settled as "no" wrongly.
-	retried.awaitsCommit = true
 	return retried.summarize(), nil
 }
 

@@ -12,11 +12,14 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 const (
 	initialDeferral  = 50 * time.Millisecond
 	maxDeferralCount = 20 // keeps the doubled initialDeferral from overflowing
+	// lagSampleInterval is the timer of a conversation that awaits a commit. expiryQueue measures its lag from timers.
+	lagSampleInterval = time.Second
 )
 
 // scheduler owns the conversations, and decides which acts next. Package flow orders their requests, and
@@ -29,9 +32,17 @@ type scheduler struct {
 	admission     *admission.Controller
 	getCongestion func(clock.Instant) ratelimit.Congestion
 
-	ready    deque.Deque[*conversation]
-	timers   clock.TimerHeap[*conversation]
-	expiries expiryQueue
+	ready       deque.Deque[*conversation]
+	timers      clock.TimerHeap[*conversation]
+	expiries    expiryQueue
+	uncommitted deque.Deque[uncommittedMessage]
+}
+
+// uncommittedMessage is a queued message that may be transmitted once Log.Committed reaches end.
+type uncommittedMessage struct {
+	end     store.Position
+	token   uint64 // of its conversation, which may have closed
+	arrival arrivalKind
 }
 
 func newScheduler(shared *environment, accounts *accountTable, getCongestion func(clock.Instant) ratelimit.Congestion) *scheduler {
@@ -67,12 +78,16 @@ func (s *scheduler) getTimerDeadline() clock.Instant {
 
 // scheduleConversation tells flow control whether c has a request to send, and sets its timers.
 func (s *scheduler) scheduleConversation(now clock.Instant, c *conversation) {
-	if c.findNextRequest(now, s.limits.WindowBytes) != requestNone {
+	if c.findNextRequest(now, s.limits.WindowBytes, s.log.Committed()) != requestNone {
 		s.flow.Enqueue(now, &c.flow)
 	} else {
 		s.flow.Dequeue(now, &c.flow)
 	}
-	s.timers.SetTimer(&c.timer, c, c.getDeadline(now))
+	deadline := c.getDeadline(now)
+	if c.awaitsCommit(s.log.Committed()) {
+		deadline = min(deadline, now.Add(lagSampleInterval))
+	}
+	s.timers.SetTimer(&c.timer, c, deadline)
 	s.expiries.scheduleExpiry(c)
 }
 
@@ -96,6 +111,24 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	}
 	c.queue.PushBack(added)
 	s.expiries.scheduleExpiry(c)
+	if !added.isCommitted(s.log.Committed()) {
+		s.uncommitted.PushBack(uncommittedMessage{added.savedEnd, c.flow.Token(), arrival})
+	}
+	s.markReady(c)
+}
+
+// releaseCommitted schedules the messages whose records precede committed.
+func (s *scheduler) releaseCommitted(now clock.Instant, committed store.Position) {
+	retainCapacity(&s.uncommitted)
+	for s.uncommitted.Len() > 0 && s.uncommitted.Front().end <= committed {
+		released := s.uncommitted.PopFront()
+		if c := s.findByToken(released.token); c != nil {
+			s.releaseMessage(now, c, released.arrival)
+		}
+	}
+}
+
+func (s *scheduler) releaseMessage(now clock.Instant, c *conversation, arrival arrivalKind) {
 	if arrival == arrivalNew {
 		s.flow.RecordNewMessage(now, &c.flow)
 		if c.destination.flow.NeedsReturnHint(now) && s.shortcuts.FindPeer(c.destination.id) != link.NoPeer { // its home answers again

@@ -130,7 +130,7 @@ func TestMessageThatTheSenderForgotIsReceivedOnce(t *testing.T) {
 	sender.send(recipient, "forgotten")
 	sender.send(recipient, "successor")
 	w.runFor(2 * time.Second)
-	recipient.expectBodies("forgotten", "raises the floor", "successor")
+	recipient.expectBodies("raises the floor", "forgotten", "successor")
 	expectEqual(t, "deliveries", sender.home.getCount("messages_delivered"), 3)
 }
 
@@ -143,7 +143,7 @@ func TestLossInAPipelineIsRepairedWithinThreeRoundTrips(t *testing.T) {
 		bodies = append(bodies, sender.sendNumbered(recipient, fmt.Sprint(step, "-"), 25)...)
 		w.runFor(5 * time.Millisecond)
 	}
-	w.runFor(450 * time.Millisecond)
+	w.runFor(w.replicaDelay + 450*time.Millisecond) // the first attempt follows the commit
 	recipient.expectBodies(bodies...)
 	w.runFor(time.Second)
 	expectEqual(t, "requests", w.requestCount, len(bodies)+1)

@@ -77,7 +77,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	if err != nil {
 		return submission{}, err
 	}
-	// An earlier incarnation may have forwarded this ID and then crashed before it committed it.
+	// An earlier incarnation may have forwarded this ID: see uncommittedSendsUntil.
 	mayHaveArrived := request.IdempotencyKey != "" && now < s.outbox.uncommittedSendsUntil
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
 	id, content := s.encodeSubmission(sender, recipient, request)

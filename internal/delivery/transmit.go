@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"cmp"
-	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -11,9 +10,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/forward"
 )
-
-// commitPollInterval, about one commit, is the pause of a conversation whose next message awaitsCommit.
-const commitPollInterval = 50 * time.Millisecond
 
 // transmitter seals a conversation's requests and opens its replies, or hands the requests to a local recipient.
 type transmitter struct {
@@ -102,8 +98,7 @@ func (t *transmitter) awaitChannel(c *conversation, binding sealing.Binding, pai
 // transmitMessage makes one attempt to deliver the pending message at index.
 func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index int) sendResult {
 	sent := c.queue.At(index)
-	if sent.awaitsCommit && sent.position >= t.log.Committed() {
-		c.pausedUntil = now.Add(commitPollInterval)
+	if !sent.isCommitted(t.log.Committed()) {
 		return sendAwaited
 	}
 	pinned := t.chooseEpoch(sent)

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/lab/history"
@@ -30,26 +29,12 @@ type checker struct {
 	saved      []*messageState // in order of their replies
 	retried    []*messageState
 	violations []string
-	// repeatableSends holds the sends that a client may repeat with an idempotency key, or its relay with auto-retry.
-	repeatableSends map[history.Number]*repeatableSend
+	// autoRetrySends holds the sends that their relay may repeat in a later epoch.
+	autoRetrySends map[history.Number]*autoRetrySend
 }
 
-type repeatableSend struct {
-	submissions                           []submissionState
+type autoRetrySend struct {
 	firstEpoch, savedEpoch, receivedEpoch uint64 // 0 until observed
-	hasAutoRetry                          bool
-}
-
-// submissionState describes the sender's relay at one submission.
-type submissionState struct{ activeEpoch, generation uint64 }
-
-// hasRestartBetweenEpochs reports whether an earlier process got a submission in receivedEpoch than
-// one that got a submission in savedEpoch.
-func (s *repeatableSend) hasRestartBetweenEpochs() bool {
-	index := slices.IndexFunc(s.submissions, func(first submissionState) bool { return first.activeEpoch == s.receivedEpoch })
-	return index >= 0 && slices.ContainsFunc(s.submissions[index+1:], func(later submissionState) bool {
-		return later.activeEpoch == s.savedEpoch && later.generation != s.submissions[index].generation
-	})
 }
 
 type messageState struct {
@@ -74,23 +59,20 @@ type messageState struct {
 }
 
 func newChecker() checker {
-	return checker{messages: map[message.ID]*messageState{}, repeatableSends: map[history.Number]*repeatableSend{}}
+	return checker{messages: map[message.ID]*messageState{}, autoRetrySends: map[history.Number]*autoRetrySend{}}
 }
 
-func (c *checker) recordSubmission(number history.Number, state submissionState, hasAutoRetry bool) {
-	if c.repeatableSends[number] == nil {
-		c.repeatableSends[number] = &repeatableSend{hasAutoRetry: hasAutoRetry}
+func (c *checker) recordAutoRetrySend(number history.Number) {
+	if c.autoRetrySends[number] == nil {
+		c.autoRetrySends[number] = &autoRetrySend{}
 	}
-	c.repeatableSends[number].submissions = append(c.repeatableSends[number].submissions, state)
 }
 
 // reconcileEpoch returns the epoch to record for a reply or event, which the history requires to
-// be the same for all of one message. There are two exceptions. A relay forwards a submission before
-// it is saved, and can then crash; the client's repetition is saved in the epoch of its own time.
-// So a message may be received in the epoch of an earlier submission than the one that was saved.
-// And an automatic retry uses the active epoch, for which checkMessages requires the notice.
+// be the same for all of one message. There is one exception: an automatic retry uses the active
+// epoch, for which checkMessages requires the notice.
 func (c *checker) reconcileEpoch(m *messageState, number history.Number, observed uint64, isReception bool) uint64 {
-	s := c.repeatableSends[number]
+	s := c.autoRetrySends[number]
 	if s == nil {
 		return observed
 	}
@@ -99,8 +81,8 @@ func (c *checker) reconcileEpoch(m *messageState, number history.Number, observe
 		own = &s.receivedEpoch
 	}
 	s.firstEpoch, *own = cmp.Or(s.firstEpoch, observed), cmp.Or(*own, observed)
-	m.isLate = s.hasAutoRetry && s.savedEpoch != 0 && s.receivedEpoch > s.savedEpoch && !s.hasRestartBetweenEpochs()
-	if *own == observed && (m.isLate || s.hasRestartBetweenEpochs()) {
+	m.isLate = s.savedEpoch != 0 && s.receivedEpoch > s.savedEpoch
+	if *own == observed && m.isLate {
 		return s.firstEpoch
 	}
 	return observed

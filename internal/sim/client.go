@@ -133,9 +133,8 @@ func (c *client) submitSend(now clock.Instant, s *send) {
 	if c.profile.RepeatsUnconfirmed {
 		submission.IdempotencyKey = strconv.Itoa(int(s.number))
 	}
-	if active := c.relay.node.Epochs.Active(); active != nil && (c.profile.RepeatsUnconfirmed || submission.AutoRetry) {
-		state := submissionState{active.Number, c.relay.node.Replicator.Log().Generation()}
-		c.relay.RunShared(func() { c.relay.world.checker.recordSubmission(s.number, state, submission.AutoRetry) })
+	if submission.AutoRetry {
+		c.relay.RunShared(func() { c.relay.world.checker.recordAutoRetrySend(s.number) })
 	}
 	s.attemptCount++
 	s.isWaiting = true
