@@ -103,12 +103,16 @@ func newOverloadedSender(t *testing.T, overload func(*testRelay)) (w *world, sen
 	}
 	expectCode(t, err, message.CodeOverloaded)
 	w.relays[2].log.resumeReplica()
+	sender.home.log.resumeReplica() // only committed messages are transmitted
 	w.runFor(100 * time.Millisecond)
+	overload(sender.home)
 	return w, sender, known
 }
 
 func TestOverloadRefusesNewPairsOfBusySendersFirst(t *testing.T) {
 	w, sender, known := newOverloadedSender(t, func(home *testRelay) { home.log.isReplicaStalled = true })
+	w.check(sender.send(known, "uncommitted").err)
+	w.runFor(200 * time.Millisecond) // a commit that takes this long ends a burst
 	sender.sendNumbered(known, "known", 20)
 	sender.sendNumbered(w.users[3], "local", 20)
 	idle, stranger := w.users[6], w.users[len(w.users)-1]

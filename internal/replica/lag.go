@@ -37,7 +37,7 @@ func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 		m.hasKeptUp = m.hasKeptUp || now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent)
 		m.sampleEnd, m.sampleAt = o.flushed, now
 	}
-	if o.isOverloaded(now) || byteCount < minBacklogSize/2 || !isUrgent && now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent) {
+	if o.isOverloaded(now) || byteCount < minLagSize || !isUrgent && now.Sub(m.sampleAt) < o.getExpectedLag(r, isUrgent) {
 		m.hasKeptUp, m.laggingBytes = true, 0
 	}
 	if now < m.intervalEnd {
@@ -46,7 +46,7 @@ func (o *owner) checkLag(now clock.Instant, r *remote, isUrgent bool) {
 	progress := r.stream.acknowledged - m.startPosition
 	isGaining := !r.isCaughtUp() && byteCount < m.startBytes && progress >= 2*o.findLaggingBytes()
 	m.laggingBytes = 0
-	if !m.hasKeptUp && !isGaining && m.startBytes >= minBacklogSize/2 {
+	if !m.hasKeptUp && !isGaining && m.startBytes >= minLagSize {
 		if r.slowUntil == 0 {
 			o.counters.slowMembers.Increment()
 			m.peakBytes = 0

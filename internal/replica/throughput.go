@@ -12,8 +12,10 @@ const (
 	// what the log commits in the same time.
 	backlogDelay = 500 * time.Millisecond
 	// minBacklogSize applies while the throughput is unknown. The slowest supported uplink, of
-	// 5 Mbit/s, carries it to two replicas within backlogDelay.
-	minBacklogSize = 128 << 10
+	// 5 Mbit/s, carries it to two replicas within half of backlogDelay; the messages that it holds then follow.
+	minBacklogSize = 64 << 10
+	// minLagSize is the backlog from which a replica can count as slow. Senders are held back only above it.
+	minLagSize = 64 << 10
 )
 
 // throughputMeter counts bytes in consecutive windows of backlogDelay.
