@@ -1,9 +1,7 @@
-# Unsaved send repeated after pair drop
+# A message that was read was settled as `no`, and seen twice
 
-A message that was read can be settled as `no`, and its retry is then seen twice.
-
-- **Found by** an independent test.
-- **Symptom.** A message that was read is settled as "no", and its retry is seen twice, once the recipient has dropped the idle pair. Trigger: a send is forwarded, but its relay crashes and loses its disk before the commit. Seconds later the client repeats the key and gets 202, while the recipient's relay is cut off. The sender's relay is then off for over `retention`, as for a night. Meanwhile an epoch passes, and the recipient acknowledges and hears from another sender. Expected: `settled` with "yes" or `forgotten`, and one copy: "nothing that it may have seen is accepted again or called undelivered". Got: `settled` with "no", and a second copy after `retry`. To be quick it scales message_timeout to 10 s, and both retentions to 20 s. CONTROL=1 leaves out the crash: the send is committed and arrives, and only its receipt is lost.
-- **Cause**, from reading. the repetition gets a new `SavedAt` (`saveMessage`, internal/delivery/submit.go), which is above the horizon that the first copy left (`Sweep` and `Classify`, internal/delivery/dedup/table.go). `mayHaveArrived` is not sent to the recipient.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/unsaved-send-repeated-after-pair-drop`, an expected failure.
+- **Found by** an independent test of clients' records.
+- **Symptom.** A send arrived, and its relay lost its disk before the commit. The client repeated the key, and that relay was then off for over `retention`, while the recipient dropped the idle pair. The repetition was settled as `no`, and a retry added a second copy.
+- **Cause.** The repetition had a new "saved at", above the horizon that the first copy had left.
+- **Fix.** That of [the unsaved send](bug-unsaved-send-arrives.md), with its cost: a message that may have arrived is always in its sender's log, with its first timestamp.
+- **Test.** `scenarios/unsaved-send-repeated-after-pair-drop`. It required the unsaved send to arrive, which is now impossible. It now injects the same faults, and requires one copy, and no `no` if that send has arrived. It still fails at 748df51.
