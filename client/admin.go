@@ -118,6 +118,9 @@ func (a *Admin) ExportAccount(ctx context.Context, account string, move Move, ou
 
 func (c *Client) downloadExport(ctx context.Context, r request, move Move, output io.Writer) error {
 	r.query = url.Values{"to": {move.To}, "redirect": {strconv.FormatBool(move.Redirect)}}
+	if move.Force {
+		r.query.Set("force", "true")
+	}
 	body, err := c.sendRequest(ctx, r)
 	if err != nil {
 		return err
@@ -151,9 +154,17 @@ func (a *Admin) DiscardAccount(ctx context.Context, account string, force bool) 
 	return err
 }
 
-// DeleteAccount deletes the keys and data of an account, whether or not it was exported. The account
-// can return only with a new key, or through an export that was made earlier.
+// DeleteAccount deletes the keys and data of an account, whether or not it was exported. It is refused
+// while the account has pending sends. The account can return with a new key, or through an export that is not imported yet.
 func (a *Admin) DeleteAccount(ctx context.Context, account string) error {
 	_, err := callJSON[struct{}](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/delete"), nil)
+	return err
+}
+
+// ForceDeleteAccount is DeleteAccount, but drops pending sends without a notice.
+func (a *Admin) ForceDeleteAccount(ctx context.Context, account string) error {
+	r := a.newAccountRequest(http.MethodPost, account, "/delete")
+	r.query = url.Values{"force": {"true"}}
+	_, err := callJSON[struct{}](ctx, a.client, r, nil)
 	return err
 }

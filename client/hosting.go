@@ -53,8 +53,10 @@ type Enrolment struct {
 type Move struct {
 	// To is the ID of the only relay that will import the export, or its first 16 digits.
 	To string
-	// Redirect replaces the destination of an earlier export, which must never be imported.
+	// Redirect replaces the destination of an earlier export, once that relay has confirmed that it never imported it.
 	Redirect bool
+	// Force makes a Redirect without that confirmation. If the earlier export was imported, messages can be repeated, reordered or left there.
+	Force bool
 }
 
 // Token describes a bearer token. A relay stores only its hash, so Token is set only on creation.

@@ -103,16 +103,21 @@ func newAccountDeleteCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete HANDLE --yes",
 		Short: "Delete an account's keys, tokens and messages from this relay",
-		Long: `Delete an account's keys, tokens, unread messages and pending sends from this relay. Messages to it
-then fail. It can return only with a new key: "account create", here or on another relay.
+		Long: `Delete an account's keys, tokens and unread messages from this relay. This is refused while it has
+pending sends. Messages to it then fail. It can return with a new key ("account create", here or on
+another relay), or through an export that is not imported yet.
 To keep its key and messages, move it with "account export" instead.`,
 		Example: "  hypermesh account delete carol --yes",
 		Args:    cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm that the account's keys and messages will be lost")
+	force := command.Flags().Bool("force", false, "also drop its pending sends, without a notice")
 	command.RunE = runAdminCall(connection, func(ctx context.Context, admin *client.Admin, arguments []string) (movedAccount, error) {
 		if !*isConfirmed {
 			return movedAccount{}, errors.New("this deletes the account's keys and messages; read --help, then confirm with --yes")
+		}
+		if *force {
+			return movedAccount{Account: arguments[0]}, admin.ForceDeleteAccount(ctx, arguments[0])
 		}
 		return movedAccount{Account: arguments[0]}, admin.DeleteAccount(ctx, arguments[0])
 	}, writeDeletion)

@@ -20,6 +20,8 @@ const moveExample = `  hypermesh account export carol --to 3712f9aef5c7bee5 --ou
   hypermesh account import carol.export   # on relay 3712f9aef5c7bee5
   hypermesh account discard carol         # on the old relay`
 
+const forceRedirectUsage = "redirect without that confirmation, as after a mistyped ID; if the file was imported, messages can be repeated, reordered or left there"
+
 type movedAccount struct {
 	Account string `json:"account"`
 	File    string `json:"file,omitzero"`
@@ -30,7 +32,7 @@ func newAccountExportCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "export HANDLE --to RELAY --out FILE",
 		Short: "Retire an account on this relay, and write the file that moves it",
 		Long: `Retire an account on this relay, and write its keys, tokens, mailbox and pending sends to a file.
-Import the file within 4 minutes: messages to the account wait that long, and then fail.
+Import the file at once: a message to the account waits up to 265 s, and then fails.
 The export can be repeated until "account discard". To cancel the move, export with --redirect to this
 relay's own ID, and import that file here.`,
 		Example: moveExample,
@@ -54,7 +56,8 @@ func addExportFlags(command *cobra.Command) *exportFlags {
 	export := &exportFlags{command: command}
 	command.Flags().StringVar(&export.path, "out", "", "the `file` to create")
 	command.Flags().StringVar(&export.move.To, "to", "", "`ID` of the only relay that will import the file, as its \"status\" shows it")
-	command.Flags().BoolVar(&export.move.Redirect, "redirect", false, "replace the destination of an earlier export, which must never be imported")
+	command.Flags().BoolVar(&export.move.Redirect, "redirect", false, "replace the destination of an earlier export, if that relay confirms that it never imported it")
+	command.Flags().BoolVar(&export.move.Force, "force", false, forceRedirectUsage)
 	cli.RequireFlags(command, "to", "out")
 	return export
 }

@@ -39,8 +39,8 @@ func newRetireCommand() *cobra.Command {
 		Long: `Succeed only if the relay hosts no account, so that it can be stopped for good.
 
 With --to and --out, first export every account to a file in that directory, wait until another relay
-answers for it, and only then delete it here. Import the files on the new relay within 4 minutes:
-messages to the accounts wait that long, and then fail. An interrupted run can be repeated.`,
+answers for it, and only then delete it here. Import the files on the new relay at once: a message
+to one of the accounts waits up to 265 s, and then fails. An interrupted run can be repeated.`,
 		Example: `  hypermesh retire   # lists the accounts that are still hosted
   hypermesh retire --to 3712f9aef5c7bee5 --out exports
   for file in exports/*.export; do hypermesh account import "$file"; done   # meanwhile, on relay 3712f9aef5c7bee5`,
@@ -49,7 +49,8 @@ messages to the accounts wait that long, and then fail. An interrupted run can b
 	flags := command.Flags()
 	flags.StringVar(&options.move.To, "to", "", "`ID` of the relay that will import the accounts, as its \"status\" shows it")
 	flags.StringVar(&options.outputDirectory, "out", "", "`directory` for the export files")
-	flags.BoolVar(&options.move.Redirect, "redirect", false, "replace the destination of all earlier exports, which must never be imported")
+	flags.BoolVar(&options.move.Redirect, "redirect", false, "replace the destination of all earlier exports, if that relay confirms that it never imported them")
+	flags.BoolVar(&options.move.Force, "force", false, forceRedirectUsage)
 	flags.DurationVar(&options.importTimeout, "timeout", 10*time.Minute, "how long to wait for the imports")
 	command.MarkFlagsRequiredTogether("to", "out")
 	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (retirement, error) {

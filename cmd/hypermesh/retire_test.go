@@ -53,7 +53,7 @@ func TestRetireDeletesOnlyImportedAccounts(t *testing.T) {
 	expectRefusal("which is this relay", "--to", readStatus(sourceIndex).RelayID, "--out", "exports")
 	expectRefusal("no other relay answers", "--to", "0123456789abcdef", "--out", "exports", "--timeout", "1s")
 	expectRefusal(`Skipped account "carol"`, "--to", destinationID, "--out", "exports", "--timeout", "0s")
-	expectRefusal("no other relay answers", "--to", destinationID, "--out", "exports", "--timeout", "0s", "--redirect")
+	expectRefusal("no other relay answers", "--to", destinationID, "--out", "exports", "--timeout", "0s", "--redirect", "--force")
 
 	files, _ := filepath.Glob("exports/*.export")
 	for _, file := range files {

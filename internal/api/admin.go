@@ -28,6 +28,7 @@ type Administration interface {
 	ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error)
 	DiscardAccount(ctx context.Context, account string, force bool) error
 	DeleteAccount(ctx context.Context, account string) error
+	ForceDeleteAccount(ctx context.Context, account string) error
 }
 
 var _ Administration = (*client.Admin)(nil)
@@ -98,6 +99,13 @@ func (h *Handler) discardAccount(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (h *Handler) deleteAccount(w http.ResponseWriter, r *http.Request) error {
+	force, err := parseFlag(r.URL.Query(), "force")
+	switch {
+	case err != nil:
+		return err
+	case force:
+		return writeResult(w, struct{}{}, h.config.Administration.ForceDeleteAccount(r.Context(), r.PathValue("account")))
+	}
 	return writeResult(w, struct{}{}, h.config.Administration.DeleteAccount(r.Context(), r.PathValue("account")))
 }
 
@@ -148,9 +156,13 @@ func (h *Handler) writeExport(w http.ResponseWriter, r *http.Request, account st
 	if err != nil {
 		return err
 	}
+	force, err := parseFlag(r.URL.Query(), "force")
+	if err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &transfer{response: w, request: r}
-	move := client.Move{To: r.URL.Query().Get("to"), Redirect: redirect}
+	move := client.Move{To: r.URL.Query().Get("to"), Redirect: redirect, Force: force}
 	err = h.config.Administration.ExportAccount(r.Context(), account, move, body)
 	if err != nil && body.hasWritten {
 		h.config.Logger.Warn("account export was interrupted", "error", err)

@@ -311,7 +311,11 @@ paths:
           schema: {type: string}
         - name: redirect
           in: query
-          description: Replace the destination of an earlier export, which must never be imported.
+          description: Replace the destination of an earlier export, once that relay has confirmed that it never imported it.
+          schema: {type: boolean}
+        - name: force
+          in: query
+          description: Redirect without that confirmation. If the earlier export was imported, messages can be repeated, reordered or left there.
           schema: {type: boolean}
       responses:
         '200':
@@ -488,7 +492,13 @@ paths:
       operationId: deleteAccount
       tags: [operator]
       summary: Delete the keys and data of an account, whether or not it was exported
+      description: It is refused with 409 while the account has pending sends.
       security: [{adminToken: []}]
+      parameters:
+        - name: force
+          in: query
+          description: Drop pending sends without a notice.
+          schema: {type: boolean}
       responses:
         '200':
           description: They are deleted.
@@ -575,7 +585,11 @@ paths:
           schema: {type: string}
         - name: redirect
           in: query
-          description: Replace the destination of an earlier export, which must never be imported.
+          description: Replace the destination of an earlier export, once that relay has confirmed that it never imported it.
+          schema: {type: boolean}
+        - name: force
+          in: query
+          description: Redirect without that confirmation. If the earlier export was imported, messages can be repeated, reordered or left there.
           schema: {type: boolean}
       responses:
         '200':

@@ -46,6 +46,7 @@ type accountState struct {
 	absorbed   []protocol.Sequence  // sorted; see record.Record.Absorbed
 	settings   *accountSettings     // may be nil
 	departures []record.Departure
+	moveState  record.MoveState
 	gaps       dedup.Gaps // of earlier homes; see also dedup.Table.Gaps
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.

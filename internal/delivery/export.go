@@ -80,6 +80,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
 		}
+		m.hosting.submitter.flushSubmissions(now, owner)
 	case owner.home.Destination == move.Destination:
 		return owner, nil
 	case move.Redirect:

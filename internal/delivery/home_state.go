@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // HomeState is what one log says about an account's home. A relay compares those of its shards.
@@ -34,4 +35,27 @@ func (h *hosting) ListDiscardedAccounts() map[identity.AccountID]identity.RelayT
 		}
 	}
 	return destinations
+}
+
+// FindExport returns an account's latest export and its destination, or zero values unless it is exported and not discarded.
+func (h *hosting) FindExport(id identity.AccountID) (export message.Export, destination identity.RelayTag) {
+	if owner := h.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
+		return message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}, owner.home.Destination
+	}
+	return export, 0
+}
+
+// CountPendingSends returns the number of an account's saved messages that are still to be attempted. Those
+// of an unfinished import do not count, because its old home has them.
+func (h *hosting) CountPendingSends(id identity.AccountID) (pendingCount int) {
+	owner := h.accounts.byID.Get(id)
+	if owner == nil || owner.home.Phase == record.PhaseImporting {
+		return 0
+	}
+	for _, retained := range h.outbox.listOwnMessages(owner) {
+		if retained.isPending() {
+			pendingCount++
+		}
+	}
+	return pendingCount
 }

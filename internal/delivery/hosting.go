@@ -31,10 +31,11 @@ type Hosting struct {
 // hosting adds and deletes accounts.
 type hosting struct {
 	*environment
-	accounts *accountTable
-	events   *eventLog
-	outbox   *outbox
-	settings *settings
+	accounts  *accountTable
+	events    *eventLog
+	outbox    *outbox
+	settings  *settings
+	submitter *submitter
 
 	outdated []identity.AccountID // see TakeOutdatedAccounts
 	keyless  []*account           // as of Recover; see lacksKeys

@@ -151,6 +151,8 @@ func (r *replayer) applySetting(owner *account, setting *record.Record, position
 		}
 	case record.KindGaps:
 		state.gaps.Merge(setting.Gaps)
+	case record.KindMoveState:
+		state.moveState = setting.MoveState
 	case record.KindAbsorbed:
 		for _, stamp := range setting.Absorbed {
 			state.markAbsorbed(stamp)

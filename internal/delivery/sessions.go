@@ -79,6 +79,8 @@ func (s *sessions) findServedAccount(id identity.AccountID) (*account, error) {
 	switch {
 	case !s.isRecovered():
 		return nil, errRecovering
+	case !found.isServed() && s.isOnOtherShard != nil && s.isOnOtherShard(id):
+		return nil, errOtherShard
 	case !found.isServed():
 		return nil, message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id)
 	}

@@ -26,6 +26,9 @@ func emitSettings(owner *account, emit emitRecord) {
 	if gaps := owner.state.gaps; gaps != (dedup.Gaps{}) {
 		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: gaps})
 	}
+	if moveState := owner.state.moveState; moveState != (record.MoveState{}) {
+		emit(&record.Record{Kind: record.KindMoveState, Account: owner.id, MoveState: moveState})
+	}
 	emitOwnerSettings(owner, false, emit)
 	emitClientSettings(owner, owner.state.tokens, emit)
 }

@@ -20,7 +20,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.sessions = &sessions{environment: shared, accounts: accounts, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{environment: shared, accounts: accounts, events: events, inbox: inbox, sessions: e.sessions, storage: e.storage}
 	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
-	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings}
+	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter}
 	e.replayer = &replayer{
 		environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, scheduler: e.scheduler,
 		compactor: e.compactor, settings: e.settings, hosting: e.hosting, stored: historyReader{environment: shared, accounts: accounts},

@@ -168,3 +168,14 @@ func (q *submissionQueue) expireWaits(now clock.Instant, timeout time.Duration, 
 		}
 	}
 }
+
+// flushSubmissions saves the queued submissions of a sender that is about to leave, so that they move with it.
+// A refusal instead would let later sends overtake them at the new home.
+func (s *submitter) flushSubmissions(now clock.Instant, sender *account) {
+	own, queue := &sender.getState().sending.submissions, &s.submissions
+	for own.first != nil && s.epochs.active != nil {
+		queue.senders.Rotate(queue.senders.Index(func(other *senderSubmissions) bool { return other == own }))
+		next, done := queue.pop(now)
+		s.saveSubmission(now, &next, done)
+	}
+}

@@ -91,3 +91,15 @@ func TestLogQueueRefusesNoSendWhileTheRelayResumes(t *testing.T) {
 	w.runFor(1100 * time.Millisecond)
 	expectCode(t, bulk.submit(newLargeSubmission(recipient, 51)).err, message.CodeOverloaded)
 }
+
+func TestQueuedSubmissionsMoveWithTheirAccount(t *testing.T) {
+	w, bulk, recipient := newPair(t, nil)
+	w.users[3].sendLarge(w.users[2], 50)
+	burst := bulk.sendLarge(recipient, 200)
+	bulk.moveTo(w.relays[2])
+	w.runFor(5 * time.Second)
+	for _, saved := range burst {
+		expectEqual(t, "success", saved.isDone && saved.err == nil, true)
+	}
+	recipient.expectLargeMessages(len(burst))
+}

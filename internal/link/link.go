@@ -45,7 +45,8 @@ const (
 	ProtocolShortcut // holds links, and has no frames
 	ProtocolClock
 	ProtocolConnection
-	ProtocolLimit // one above the highest protocol
+	ProtocolRenunciation // cannot hold links
+	ProtocolLimit        // one above the highest protocol
 )
 
 // Info describes an established link.

@@ -35,16 +35,10 @@ type accountCopy struct {
 
 func (r *Relay) readAccountCopy(s *shard, id identity.AccountID) accountCopy {
 	result := accountCopy{shard: s}
-	var listedKey identity.PublicKey
+	listedKey := r.findListedKey(id)
 	s.query(func(n *node.Node) {
-		if !n.IsRecovered() {
-			return
-		}
-		result.HomeState = n.Delivery.GetHomeState(id)
-		if active := n.Epochs.Active(); active != nil {
-			if index, found := active.Snapshot.FindID(id); found {
-				listedKey = active.Snapshot.PublicKey(index)
-			}
+		if n.IsRecovered() {
+			result.HomeState = n.Delivery.GetHomeState(id)
 		}
 	})
 	switch {

@@ -139,3 +139,10 @@ func (a settledAdministration) DeleteAccount(ctx context.Context, account string
 	}
 	return a.administration.DeleteAccount(ctx, account)
 }
+
+func (a settledAdministration) ForceDeleteAccount(ctx context.Context, account string) error {
+	if err := a.relay.waitUntilSettled(ctx); err != nil {
+		return err
+	}
+	return a.administration.ForceDeleteAccount(ctx, account)
+}

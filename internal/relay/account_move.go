@@ -17,10 +17,12 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
+	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
 )
 
 const (
 	newHomeProbeTimeout   = 5 * time.Second
+	pendingSendsTimeout   = 5 * time.Second
 	conditionPollInterval = 100 * time.Millisecond
 )
 
@@ -35,11 +37,11 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 		return message.Refuse(message.CodeConflict, "another export of account %.80q is still being written", account)
 	}
 	defer a.exporting.Delete(record.ID)
-	move, err := a.validateMove(ctx, record, requested)
+	move, replaced, err := a.validateMove(ctx, record, requested)
 	if err != nil {
 		return err
 	}
-	record, export, err := a.beginExport(ctx, record.ID, move)
+	record, export, err := a.beginExport(ctx, record.ID, move, replaced)
 	if err != nil {
 		return err
 	}
@@ -59,8 +61,8 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	return err
 }
 
-// beginExport retires an account, and returns its keys as they are at that moment.
-func (a *administration) beginExport(ctx context.Context, id identity.AccountID, move message.Move) (accountstore.Record, message.Export, error) {
+// beginExport retires an account, and returns its keys as they are at that moment. A redirect replaces no export but replaced.
+func (a *administration) beginExport(ctx context.Context, id identity.AccountID, move message.Move, replaced renunciation.Subject) (accountstore.Record, message.Export, error) {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	record, err := a.findRecord(id.String())
@@ -68,6 +70,13 @@ func (a *administration) beginExport(ctx context.Context, id identity.AccountID,
 		return record, message.Export{}, err
 	}
 	home := a.relay.getShard(record)
+	switch current := home.findExport(id); {
+	case !move.Redirect || current.Destination == 0 || current.Destination == move.Destination:
+	case current != replaced:
+		return record, message.Export{}, message.RefuseTemporarily(message.CodeConflict, "the export state of account %s changed during this request", id)
+	case a.relay.findShardIndex(current.Destination) >= 0 && a.relay.mayHaveImported(current):
+		return record, message.Export{}, message.Refuse(message.CodeConflict, "another shard of this relay has imported account %s", id)
+	}
 	export, err := api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(message.Export, error)) {
 		home.node.Delivery.BeginExport(now, id, move, done)
 		home.node.WithdrawIfRetired(now, id)
@@ -84,15 +93,28 @@ func (s *shard) readExport(id identity.AccountID, offset uint64) (piece []byte, 
 	return piece, next, err
 }
 
-func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (message.Move, error) {
-	move := message.Move{Redirect: requested.Redirect}
+// validateMove also returns the earlier export, once a redirect may replace it.
+func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (move message.Move, replaced renunciation.Subject, err error) {
+	move.Redirect = requested.Redirect
 	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
-		return move, message.Refuse(message.CodeInvalid, "to: %v", err)
+		return move, replaced, message.Refuse(message.CodeInvalid, "to: %v", err)
 	}
+	if move.Destination == 0 {
+		return move, replaced, message.Refuse(message.CodeInvalid, "to is %s, expected the ID of a relay", move.Destination)
+	}
+	if requested.Force && !requested.Redirect {
+		return move, replaced, message.Refuse(message.CodeInvalid, "force is valid only with redirect")
+	}
+	home := a.relay.getShard(record)
+	replaced = home.findExport(record.ID)
 	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described) == nil {
-		return move, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
+		return move, replaced, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
 	}
-	return move, nil
+	isReplacing := move.Redirect && replaced.Destination != 0 && replaced.Destination != move.Destination
+	if isReplacing && !requested.Force && a.relay.findShardIndex(replaced.Destination) < 0 {
+		err = a.relay.obtainRenunciation(ctx, home, replaced)
+	}
+	return move, replaced, err
 }
 
 // ImportAccount can be repeated after a crash at any step. The pieces durably mark the account as
@@ -102,6 +124,9 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	defer a.changeMutex.Unlock()
 	header, err := a.readHeader(export)
 	if err != nil {
+		return client.HostedAccount{}, err
+	}
+	if err := a.relay.checkNotRenounced(header.ID, header.GetExport()); err != nil {
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)
@@ -244,18 +269,44 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	return a.removeAccount(ctx, current, (*delivery.Engine).DiscardExport)
 }
 
+// DeleteAccount gives the account's sends pendingSendsTimeout to be delivered, and is refused if any remains.
 func (a *administration) DeleteAccount(ctx context.Context, account string) error {
+	record, err := a.findRecord(account)
+	if err != nil {
+		return err
+	}
+	draining, cancel := context.WithTimeout(ctx, pendingSendsTimeout)
+	defer cancel()
+	a.relay.getShard(record).waitUntil(draining, func(n *node.Node) bool { return n.Delivery.CountPendingSends(record.ID) == 0 })
+	return a.deleteAccount(ctx, record.ID.String(), func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error)) {
+		if pendingCount := engine.CountPendingSends(id); pendingCount > 0 {
+			done(message.Refuse(message.CodeConflict, "account %.80q has %d saved messages that are not delivered yet, and would get no failure notice; "+
+				"suspend it and repeat this once they have an outcome, discard it if it has moved, or use force to drop them", account, pendingCount))
+			return
+		}
+		engine.DeleteAccount(now, id, done)
+	})
+}
+
+func (a *administration) ForceDeleteAccount(ctx context.Context, account string) error {
+	return a.deleteAccount(ctx, account, (*delivery.Engine).DeleteAccount)
+}
+
+// removal deletes an account from an Engine, or refuses to.
+type removal func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error))
+
+func (a *administration) deleteAccount(ctx context.Context, account string, remove removal) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	record, err := a.findRecord(account)
 	if err != nil {
 		return err
 	}
-	return a.removeAccount(ctx, record, (*delivery.Engine).DeleteAccount)
+	return a.removeAccount(ctx, record, remove)
 }
 
 // removeAccount deletes the record once remove is committed. After a crash between the two, the next start does.
-func (a *administration) removeAccount(ctx context.Context, record accountstore.Record, remove func(*delivery.Engine, clock.Instant, identity.AccountID, func(error))) error {
+func (a *administration) removeAccount(ctx context.Context, record accountstore.Record, remove removal) error {
 	home := a.relay.getShard(record)
 	err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
 		remove(home.node.Delivery, now, record.ID, done)

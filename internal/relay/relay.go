@@ -22,6 +22,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/linkconn"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/rawio"
+	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
 	"mosaiccommons.example/hypermesh/internal/udp"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
@@ -43,6 +44,7 @@ type Relay struct {
 	conditions     atomic.Pointer[conditions]
 	accounts       *accountstore.Store
 	administration administration
+	renunciations  *renunciation.Service
 	distribution   *distribution.Service
 	epochs         *sharedEpochs
 	pusher         *webpush.Pusher
@@ -106,7 +108,7 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, loaded conf
 		configuration: loaded, systemClock: newSystemClock(rawio.ReadSuspendedTime), running: running, fail: fail, logger: logger,
 		linkListener: linkconn.NewListener(), maintenanceRequests: make(chan struct{}, 1),
 	}
-	r.administration.relay = r
+	r.administration.relay, r.renunciations = r, r.newRenunciationService()
 	r.conditions.Store(&conditions{})
 	r.shards.Store(new([]*shard))
 	r.primary = r.newShard(0)

@@ -17,6 +17,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/dense"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -72,7 +73,11 @@ func (r *Relay) startShards(accounts [][]node.Account) error {
 	failures := make([]error, len(added))
 	var openers sync.WaitGroup
 	for offset, s := range added {
-		openers.Go(func() { failures[offset] = r.openShard(s, accounts[offset], endpoints) })
+		openers.Go(func() {
+			if failures[offset] = r.openShard(s, accounts[offset], endpoints); failures[offset] == nil {
+				s.node.Transport.Register(link.ProtocolRenunciation, r.renunciations.NewHandler(s.relayID, s.node.Transport))
+			}
+		})
 	}
 	openers.Wait()
 	err, all := errors.Join(failures...), slices.Concat(existing, added)

@@ -104,12 +104,49 @@ func TestExportToAMistypedRelayIsRedirected(t *testing.T) {
 	c.expectAccountState(1, "bob", client.AccountActive)
 	c.runCommand("account export bob --out mistyped.export --to 0123456789abcdef")
 	c.expectFailure("already exported to relay 0123456789abcdef", "account export bob --out bob.export --to", c.getRelayID(2))
-	c.runCommand("account export bob --out bob.export --redirect --to", c.getRelayID(2)[:16])
+	c.expectFailure("has not confirmed", "account export bob --out bob.export --redirect --to", c.getRelayID(2))
+	c.runCommand("account export bob --out bob.export --redirect --force --to", c.getRelayID(2)[:16])
 	c.runCommand("account import bob.export --relay 2")
 	c.runCommand("send --wait --from alice --to bob after")
 	expectText(t, c.runCommand("inbox bob --relay 2"), "before", "after")
 	apitest.WaitUntil(t, "the former home finds the new one", func() bool { return c.newCommand("trace bob --relay 1").Run() == nil })
-	c.expectFailure("already hosts", "account export bob --out stale.export --redirect --to", c.getRelayID(0))
+	c.expectFailure("already hosts", "account export bob --out stale.export --redirect --force --to", c.getRelayID(0))
+}
+
+func TestRedirectedExportCannotBeImported(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("send --wait --from alice --to bob before")
+	c.runCommand("account export bob --out first.export --to", c.getRelayID(2))
+	export, err := os.ReadFile(filepath.Join(c.workingDirectory, "first.export"))
+	apitest.RequireNoError(t, err)
+	c.writeFile("truncated.export", string(export[:len(export)-1]))
+	c.expectFailure("truncated", "account import truncated.export --relay 2")
+	c.runCommand("account export bob --out second.export --redirect --to", c.getRelayID(0))
+	c.restartRelay(2)
+	c.expectFailure("has redirected", "account import first.export --relay 2")
+	c.runCommand("account import second.export --relay 0")
+	c.runCommand("account export bob --relay 0 --out third.export --to", c.getRelayID(2))
+	c.runCommand("account import third.export --relay 2")
+	expectText(t, c.runCommand("inbox bob --relay 2"), "before")
+}
+
+// No relay answers for the account here, as if the export had never been imported.
+func TestRedirectIsRefusedAfterTheAccountHasLeftItsDestination(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("account export bob --out first.export --to", c.getRelayID(2))
+	c.runCommand("account import first.export --relay 2")
+	c.runCommand("account export bob --relay 2 --out second.export --to", c.getRelayID(0))
+	c.expectFailure("has imported the earlier export", "account export bob --relay 1 --out stale.export --redirect --to", c.getRelayID(1))
+}
+
+func TestDeletionIsRefusedWhileSendsArePending(t *testing.T) {
+	c := startCluster(t, 5)
+	c.killRelay(c.findHome("carol").Index)
+	c.runCommand("send --from bob --to carol pending")
+	c.expectFailure("1 saved messages", "account delete bob --yes")
+	c.expectAccountState(1, "bob", client.AccountActive)
+	c.runCommand("account delete bob --yes --force")
+	c.expectFailure("holds no key", "account delete bob --yes --relay 1")
 }
 
 // An import commits the pieces, then stores the keys, then activates the account. This test builds

@@ -82,5 +82,5 @@ func (r *Record) isExportOf(account identity.AccountID) bool {
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account
 	}
-	return r.Kind != KindPurge && r.Kind != KindTick && r.Kind != KindShard && r.Account == account
+	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindMoveState}, r.Kind) && r.Account == account
 }

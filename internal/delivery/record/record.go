@@ -50,6 +50,7 @@ const (
 	KindRewoundPair             // Peer, Pair: the watermark and floor that replace forged ones
 	KindAgedHistory             // as KindHistory, and HistoryAge
 	KindShard                   // ShardIndex, ShardMembership: an entry of the shard registry
+	KindMoveState               // MoveState
 	kindLimit
 )
 
@@ -98,6 +99,7 @@ type Record struct {
 	HistoryAge         time.Duration       // in whole seconds; at least so long ago were the messages delivered
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
+	MoveState          MoveState
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
@@ -147,6 +149,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
 	case KindHome:
 		buffer = r.appendHome(buffer)
+	case KindMoveState:
+		buffer = r.MoveState.append(buffer)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
@@ -202,6 +206,8 @@ func (r *Record) Decode(data []byte) error {
 		r.Blocked = reader.Bool()
 	case KindHome:
 		r.readHome(&reader)
+	case KindMoveState:
+		r.MoveState = readMoveState(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:

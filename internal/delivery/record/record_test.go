@@ -43,6 +43,7 @@ func listTestRecords() []Record {
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{Departure{5, 6}, 2}},
 		{Kind: KindAgedPair, Account: account, Peer: peer, PairAge: dedup.Age{IdleSeconds: 1, IncarnationSeconds: 2, Incarnation: 3}},
 		{Kind: KindPurge, Account: account},
 	}

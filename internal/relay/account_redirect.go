@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
+)
+
+// renunciationTimeout is how long a redirect waits for the answer of the earlier destination.
+const renunciationTimeout = 10 * time.Second
+
+func (r *Relay) newRenunciationService() *renunciation.Service {
+	return renunciation.New(renunciation.Config{
+		SendFrame: r.sendFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExport, Go: r.background.Go,
+	})
+}
+
+// sendFrame uses every shard that has a link to relay, since any of those links may be dead.
+func (r *Relay) sendFrame(relay identity.RelayTag, frame []byte) {
+	r.postToAll(func(now clock.Instant, n *node.Node) {
+		if peer := n.Transport.FindByTag(relay); peer != link.NoPeer {
+			n.Transport.Send(now, peer, frame)
+		}
+	})
+}
+
+// findListedKey returns the key that the active epoch lists for an account, or zero.
+func (r *Relay) findListedKey(id identity.AccountID) (key identity.PublicKey) {
+	r.primary.query(func(n *node.Node) {
+		if active := n.Epochs.Active(); active != nil {
+			if index, found := active.Snapshot.FindID(id); found {
+				key = active.Snapshot.PublicKey(index)
+			}
+		}
+	})
+	return key
+}
+
+// findExport returns the latest export of an account from s. Its Destination is 0 unless s still holds the exported data.
+func (s *shard) findExport(id identity.AccountID) (subject renunciation.Subject) {
+	s.query(func(n *node.Node) {
+		subject.Account = id
+		subject.Export, subject.Destination = n.Delivery.FindExport(id)
+	})
+	return subject
+}
+
+// mayHaveImported is false only if no shard has served the export. The relay must be settled.
+func (r *Relay) mayHaveImported(subject renunciation.Subject) bool {
+	return slices.ContainsFunc(r.listShards(), func(s *shard) (mayHaveImported bool) {
+		s.query(func(n *node.Node) { mayHaveImported = n.Delivery.MayHaveImported(subject.Account, subject.Export) })
+		return mayHaveImported
+	})
+}
+
+// renounceExport answers an old home. The first shard's log has the renunciations of all shards.
+func (a *administration) renounceExport(subject renunciation.Subject) renunciation.Answer {
+	a.changeMutex.Lock() // waits for an import in progress
+	defer a.changeMutex.Unlock()
+	r := a.relay
+	switch {
+	case r.checkSettled() != nil:
+		return renunciation.AnswerNone
+	case r.mayHaveImported(subject):
+		return renunciation.AnswerImported
+	}
+	err := api.AwaitCommit(r.running, r.primary, func(now clock.Instant, _ message.Service, done func(error)) {
+		r.primary.node.Delivery.RenounceExport(now, subject.Account, subject.Export, done)
+	})
+	if err != nil {
+		return renunciation.AnswerNone
+	}
+	return renunciation.AnswerRenounced
+}
+
+// checkNotRenounced refuses the import of an export that its old home may have replaced. The caller holds changeMutex.
+func (r *Relay) checkNotRenounced(id identity.AccountID, export message.Export) (err error) {
+	r.primary.query(func(n *node.Node) {
+		if n.Delivery.HasRenounced(id, export) {
+			err = message.Refuse(message.CodeConflict, "the old home of account %s has redirected the export with move counter %d; import its latest export", id, export.MoveCounter)
+		}
+	})
+	return err
+}
+
+// obtainRenunciation returns nil once the destination of subject, which is another relay, has renounced it.
+// Silence proves nothing: a relay that is down or cut off may have imported the export, and confirmed messages.
+func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject renunciation.Subject) error {
+	ctx, cancel := context.WithTimeout(ctx, renunciationTimeout)
+	defer cancel()
+	hosting, _ := home.getHosting(subject.Account)
+	listedKey, answer := r.findListedKey(subject.Account), renunciation.AnswerNone
+	if index := slices.IndexFunc(hosting.Keys, func(key *identity.PrivateKey) bool { return key.Public() == listedKey }); index >= 0 {
+		answer = r.renunciations.RequestRenunciation(ctx, subject, hosting.Keys[index])
+	}
+	switch answer {
+	case renunciation.AnswerRenounced:
+		return nil
+	case renunciation.AnswerImported:
+		return message.Refuse(message.CodeConflict, "relay %s has imported the earlier export of account %s; export the account from its present home", subject.Destination, subject.Account)
+	default:
+		return message.Refuse(message.CodeConflict, "relay %s has not confirmed that it never imported the earlier export of account %s, so it may hold messages that this relay lacks; "+
+			"repeat this once it is ready, or import the file there and export the account from there. If that ID was wrong, or that relay never got the file or is gone for good, add force",
+			subject.Destination, subject.Account)
+	}
+}
