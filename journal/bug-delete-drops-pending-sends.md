@@ -1,9 +1,8 @@
-# Delete drops pending sends
-
-`account delete` drops saved, pending sends without a notice.
+# `account delete` dropped pending sends
 
 - **Found by** an independent test.
-- **Symptom.** account delete drops the account's saved, pending sends. Trigger: a message waits for a stopped relay, its sender is deleted, and the relay returns. Expected: the deletion is refused, or the message arrives. CONTROL=1 leaves out the deletion.
-- **Cause**, from reading. Deletion removes the pending sends by design.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/delete-drops-pending-sends`, an expected failure.
+- **Symptom.** Saved messages of a deleted account neither arrived nor had a notice.
+- **Cause.** Deletion purged them by design.
+- **Fix.** It waits up to 5 s for them, and is refused if any is still attempted, automatic retries included. The check and the deletion are one step of the shard. `--force` drops them. Delivering them after the deletion was rejected: it needs the key that the command promises to erase, and nobody could read a failure notice.
+- **Cost.** A script that deletes a busy account must suspend it and wait, or pass `--force`.
+- **Test.** `scenarios/delete-drops-pending-sends`, `TestDeletionIsRefusedWhileSendsArePending`.

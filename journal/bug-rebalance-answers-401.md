@@ -1,9 +1,8 @@
-# Rebalance answers 401
-
-During `rebalance`, queued sends get 401 instead of 503.
+# Queued sends got 401 during `rebalance`
 
 - **Found by** an independent test.
-- **Symptom.** Sends with a valid token get 401 while "rebalance" moves their account. Trigger: accounts send bursts of 16 kB messages on send streams, at a round trip of 80 ms, during "rebalance". CONTROL=1 omits the rebalance. Expected: "its clients get 503 and retry ... Keys, tokens and cursors stay valid". Got: sends that wait in front of the log get 401 unauthorized, which is permanent, so no client repeats them.
-- **Cause**, from reading. internal/delivery/submit.go:136 answers queued submissions with errUnauthorized, bypassing sessions.refuseAccount.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/rebalance-answers-401`, an expected failure.
+- **Symptom.** Sends with a valid token got a final 401 while their account moved between shards. An export did the same, and an operator's token commands got 404.
+- **Cause.** A send that waited in front of the log was refused as if its account had been deleted.
+- **Fix.** An export first saves the account's queued sends, which get 202 and move with it. Refusing them with 503 was rejected: a later line of the same stream could already be saved on the other shard, ahead of their repetitions. The operator's commands get 503.
+- **Cost.** Those sends, at most 2 s of one account's queue, enter the log at once.
+- **Test.** `scenarios/rebalance-answers-401`, `TestQueuedSubmissionsMoveWithTheirAccount`. No test covers the operator's 503.

@@ -1,9 +1,9 @@
-# Redirect strands delivered messages
-
-`export --redirect` while the first destination is down strands delivered messages there.
+# A redirect stranded delivered messages
 
 - **Found by** an independent test.
-- **Symptom.** A redirected move strands messages that were reported as delivered. Trigger: export an account to relay 1, which imports it and receives a message; relay 1 is killed; export again with --redirect to relay 2 and import there; relay 1 returns. CONTROL=1 leaves relay 1 running. Expected: the redirect is refused, or the account's one home has every delivered message, once and in order. Got: the message stays on relay 1, and the new home never has it.
-- **Cause**, from reading. Silence counts as "not imported": `relay/account_move.go:90`
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/redirect-strands-delivered-messages`, an expected failure.
+- **Symptom.** `export --redirect` while the first destination was down made two homes. Messages that the first had confirmed never reached the second.
+- **Cause.** A trace that reached no relay counted as proof that the export was not imported. It also misses an account that was imported and exported again.
+- **Fix.** The old home asks the first destination over a link, with a request that the account's key signs. That relay checks all shards under the mutex of imports, commits a record that bars the export, and answers. Without that answer the redirect is refused unless it has `--force`.
+- **Why silence cannot be enough.** The old home sees the same if the ID was mistyped, and if the destination imported the file in a partition and then died. Redeeming each import at the old home would tell them apart, but would make an import fail once the old machine is off, which is the commoner case.
+- **Cost.** A mistyped ID, an account that is not enrolled, and a destination to which the old home has no link need `--force`, after a wait of up to 10 s. In a large network most pairs of relays have no link; importing the file and exporting from there is safe without one. One record kind and one link protocol are new. Two tests of mistyped IDs now pass `--force`; one first expects the refusal.
+- **Test.** `scenarios/redirect-strands-delivered-messages`, `TestRedirectedExportCannotBeImported`, `TestRedirectIsRefusedAfterTheAccountHasLeftItsDestination`.

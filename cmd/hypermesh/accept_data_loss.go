@@ -17,7 +17,8 @@ func newAcceptDataLossCommand() *cobra.Command {
 		Short: "Let a relay whose restore is blocked start without its newest data",
 		Long: `A relay that lost its data directory waits for the replicas that may hold its newest messages;
 "status" names them. If they are gone for good, this command starts the relay with the data that
-it has. Saved messages can be missing afterwards, and every account gets a data_loss event.`,
+it has. Saved messages can be missing afterwards, and every account gets a data_loss event, unless
+the relay waited only to have a start or a change of replicas recorded.`,
 		Example: "  hypermesh accept-data-loss --dir /var/lib/hypermesh/keys --yes",
 		Args:    cobra.NoArgs,
 	}
