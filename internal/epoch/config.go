@@ -105,6 +105,8 @@ type Config struct {
 	State []byte
 	// SaveState, if set, stores state without blocking. It may retain the slice.
 	SaveState func(state []byte)
+	// ExpectsPeers is false for a relay that knows no other. Any other awaits an answer before it activates a new epoch.
+	ExpectsPeers bool
 
 	Limits   Limits
 	Random   *rand.ChaCha8

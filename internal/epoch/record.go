@@ -39,6 +39,7 @@ type record struct {
 	// the retention of earlier epochs start. Both are clock.Never before that.
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
+	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	stage        stage
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld

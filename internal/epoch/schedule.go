@@ -52,10 +52,22 @@ func (m *Manager) activateNewestDue(now clock.Instant) {
 	}
 }
 
-// isRoutable reports whether messages pinned to r would find relays that hold it. A relay with no
-// active epoch has no better choice.
+// isRoutable reports whether messages pinned to r would find relays that hold it.
 func (m *Manager) isRoutable(r *record) bool {
-	return m.active == nil || r.adoptedByPeersAt != clock.Never || m.survey.isHeldByHalf(r.manifest.Number)
+	switch {
+	case r.adoptedByPeersAt != clock.Never || m.active == nil && (r.adoptedHereAt != clock.Never || !m.hasEarlierChoice(r)):
+		return true
+	case len(m.survey.answers) == 0:
+		return !r.wasLackedByPeers && (!m.config.ExpectsPeers || m.survey.answeredAt != 0)
+	}
+	return m.survey.isHeldByHalf(r.manifest.Number)
+}
+
+// hasEarlierChoice reports whether an epoch before r is held, or may yet be.
+func (m *Manager) hasEarlierChoice(r *record) bool {
+	return slices.ContainsFunc(m.records, func(earlier *record) bool {
+		return earlier.manifest.Number < r.manifest.Number && earlier.supported && (earlier.stage == stageHeld || earlier.failureCount < reloadFailureLimit)
+	})
 }
 
 // requestSurvey asks peers at once about each epoch that falls due and cannot be activated.
@@ -80,6 +92,7 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 	m.survey.addAnswer(surveyAnswer{peer, now, theirs.entries}, now.Add(-m.config.Limits.getSurveyLifetime()))
 	for _, r := range m.records {
 		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
+		r.wasLackedByPeers = !m.survey.isHeldByHalf(r.manifest.Number)
 		m.followAdoption(now, r)
 	}
 	m.updateExpiries(now)

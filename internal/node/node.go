@@ -113,8 +113,8 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	var err error
 	n.Epochs, err = epoch.NewManager(now, epoch.Config{
 		Network: config.Network, Links: n.ExternalLinks(), Loader: config.Loader,
-		Observers: observers,
-		State:     config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
+		Observers: observers, ExpectsPeers: len(config.Bootstrap)+len(config.Remembered) > 0,
+		State: config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 	})
 	if err != nil {

@@ -207,6 +207,9 @@ func (c *claimChecker) advance() {
 			c.finishRequest(pending.claimKey)
 			c.reviewOverdueClaims(pending.peer)
 		case c.isOverloaded(): // a missing reply proves nothing, and distrust would add load
+			if pending.requestCount > 0 && !c.isUnacknowledged(pending) {
+				c.markDisputed(pending.account) // retries still get past a false entry
+			}
 			c.startRequestTimer(pending)
 		default:
 			c.sendRequest(pending)

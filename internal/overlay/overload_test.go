@@ -76,6 +76,9 @@ func TestOverloadDefersDistrust(t *testing.T) {
 	if peer.mesh.RunFor(40 * time.Second); state.host.isDistrusted() {
 		t.Error("a claim counted as unanswered under overload")
 	}
+	if !peer.subject.overlay.IsDisputed(peer.neighbour) {
+		t.Error("retries do not pass over an entry whose claim is withheld under overload")
+	}
 	peer.mesh.queueDelay = 0
 	if peer.mesh.RunFor(15 * time.Second); !state.host.isDistrusted() {
 		t.Error("the claim did not count as unanswered after the overload")

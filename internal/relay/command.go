@@ -24,7 +24,7 @@ func NewCommands() []*cobra.Command {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return cache.RunWorker(command.Context(), command.InOrStdin())
+			return cache.RunWorker(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	}}
 }

@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) != 2 || os.Args[1] != WorkerSubcommand {
 		os.Exit(m.Run())
 	}
-	if err := RunWorker(context.Background(), os.Stdin); err != nil {
+	if err := RunWorker(context.Background(), os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,9 +14,13 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
 // WorkerSubcommand is the hidden subcommand of hypermesh that calls RunWorker.
@@ -29,6 +34,10 @@ const workerNiceness = 10
 // is a few large arrays without pointers.
 const workerGCPercent = 5
 
+// maxMissedHeartbeats is how many of the relay's own ticks may pass without a byte from its worker.
+// Counting ticks spares a worker that was suspended together with the relay.
+const maxMissedHeartbeats = 60
+
 // FindWorkerCommand returns the Cache.WorkerCommand of a hypermesh process. It must not be used in
 // another executable, such as a test.
 func FindWorkerCommand() ([]string, error) {
@@ -40,9 +49,9 @@ func FindWorkerCommand() ([]string, error) {
 	return []string{executable, WorkerSubcommand}, err
 }
 
-// RunWorker executes the task on input. It returns early at the end of input, when the relay has
+// RunWorker executes the task on input, and writes a byte to output every heartbeatInterval. It returns early at the end of input, when the relay has
 // exited; the process must then exit too.
-func RunWorker(ctx context.Context, input io.Reader) error {
+func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	var received task
 	if err := json.NewDecoder(input).Decode(&received); err != nil {
 		return fmt.Errorf("read task: %w", err)
@@ -58,7 +67,32 @@ func RunWorker(ctx context.Context, input io.Reader) error {
 		_, _ = io.Copy(io.Discard, input)
 		result <- errors.New("the relay has exited")
 	}()
-	return <-result
+	heartbeats := time.Tick(heartbeatInterval)
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-heartbeats:
+			_, _ = output.Write([]byte{0}) // the relay's exit ends input too
+		}
+	}
+}
+
+// workerWatchdog receives a worker's heartbeats.
+type workerWatchdog struct{ missedCount atomic.Int32 }
+
+func (w *workerWatchdog) Write(heartbeats []byte) (int, error) {
+	w.missedCount.Store(0)
+	return len(heartbeats), nil
+}
+
+// watchHeartbeats calls cancel once they have stopped. It returns when ctx ends.
+func (w *workerWatchdog) watchHeartbeats(ctx context.Context, cancel context.CancelCauseFunc) {
+	for clock.Sleep(ctx, heartbeatInterval) {
+		if w.missedCount.Add(1) > maxMissedHeartbeats {
+			cancel(fmt.Errorf("no heartbeat for %s", maxMissedHeartbeats*heartbeatInterval))
+		}
+	}
 }
 
 // runTask executes a task in a child process, whose memory and CPU time are then not the relay's.
@@ -67,6 +101,10 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 	if len(c.WorkerCommand) == 0 {
 		return t.execute(ctx)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var watchdog workerWatchdog
+	go watchdog.watchHeartbeats(ctx, cancel)
 	command := exec.CommandContext(ctx, c.WorkerCommand[0], c.WorkerCommand[1:]...)
 	command.Args[0] = os.Args[0]
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
@@ -76,7 +114,7 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 	// Linux keeps a priority per thread. That of a process group covers all of its threads.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var diagnostics bytes.Buffer
-	command.Stderr = &diagnostics
+	command.Stdout, command.Stderr = &watchdog, &diagnostics
 	input, err := command.StdinPipe()
 	if err != nil {
 		return err
@@ -87,7 +125,7 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 	_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
 	_ = json.NewEncoder(input).Encode(t)                                      // Wait reports an early exit
 	if err := command.Wait(); err != nil {
-		return fmt.Errorf("%s worker: %w: %.500s", t.Kind, err, bytes.TrimSpace(diagnostics.Bytes()))
+		return fmt.Errorf("%s worker: %w: %.500s", t.Kind, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(diagnostics.Bytes()))
 	}
 	return nil
 }
