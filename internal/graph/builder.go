@@ -56,6 +56,8 @@ type Builder struct {
 	HasTestKeys bool
 	// Previous, if set, makes the result Revise(Previous, snapshot). The result does not refer to it.
 	Previous *Snapshot
+	// RefusesShrink makes the build fail unless the result passes Summary.CheckShrink against Previous.
+	RefusesShrink bool
 
 	accounts []Account
 	chunks   [][]edge // from the ordinal of a follower to that of a followee
@@ -110,12 +112,15 @@ func (b *Builder) BuildFile(path string) (*Snapshot, error) {
 
 // takeEncoder resets the Builder, and returns a function that writes a snapshot file of the given size.
 func (b *Builder) takeEncoder() (writeFile func(io.Writer) error, size int64, err error) {
-	previous := b.Previous
+	previous, refusesShrink := b.Previous, b.RefusesShrink
 	source, err := b.takeContent()
 	if err != nil || previous == nil {
 		return source.writeFile, source.header.computeFileSize(), err
 	}
 	snapshot, err := source.buildSnapshot()
+	if err == nil && refusesShrink {
+		err = snapshot.Summarize().CheckShrink(previous.Summarize(), "the previous one")
+	}
 	if err == nil {
 		snapshot, err = Revise(previous, snapshot)
 	}

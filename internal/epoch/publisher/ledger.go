@@ -11,8 +11,6 @@ import (
 
 const (
 	ledgerSuffix = ".ledger"
-	// maxShrinkPercent is the largest loss of accounts, keys or follows that is signed without confirmation.
-	maxShrinkPercent = 10
 	// maxNumberGap keeps one proposer from exhausting the epoch numbers.
 	maxNumberGap = 1_000_000
 )
@@ -52,27 +50,6 @@ func (e ledgerEntry) checkNumber(manifest *epoch.Manifest) error {
 		return fmt.Errorf("refusing another manifest for epoch %d: this key has already signed epoch %d (%s)", manifest.Number, last, e.Manifest.Hash())
 	case manifest.Number-last > maxNumberGap:
 		return fmt.Errorf("refusing epoch %d: it is more than %d after epoch %d, the last that this key signed", manifest.Number, maxNumberGap, last)
-	}
-	return nil
-}
-
-// checkShrink refuses a snapshot that looks like the result of a truncated export.
-func (e ledgerEntry) checkShrink(next graph.Summary) error {
-	const advice = "the export may be incomplete; pass --allow-shrink if that is intended"
-	for _, total := range []struct {
-		name          string
-		before, after int
-	}{
-		{"accounts", e.Snapshot.AccountCount, next.AccountCount},
-		{"enrolled accounts", e.Snapshot.EnrolledCount, next.EnrolledCount},
-		{"follows", e.Snapshot.FollowCount, next.FollowCount},
-	} {
-		if 100*int64(total.before-total.after) > maxShrinkPercent*int64(total.before) {
-			return fmt.Errorf("snapshot has %d %s, down from %d in epoch %d: %s", total.after, total.name, total.before, e.Manifest.Number, advice)
-		}
-	}
-	if next.AccountCount == 0 {
-		return fmt.Errorf("snapshot has no accounts: %s", advice)
 	}
 	return nil
 }

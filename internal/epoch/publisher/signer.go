@@ -157,7 +157,7 @@ func (s *Signer) signManifest(manifest *epoch.SignedManifest, terms Terms) (*epo
 	if err := cmp.Or(s.network.CheckSnapshot(terms.Snapshot), last.checkNumber(&manifest.Manifest)); err != nil {
 		return nil, err
 	}
-	if err := last.checkShrink(summary); err != nil && !terms.AllowShrink {
+	if err := summary.CheckShrink(last.Snapshot, fmt.Sprintf("epoch %d", last.Manifest.Number)); err != nil && !terms.AllowShrink {
 		return nil, err
 	}
 	if err := manifest.Sign(s.key); err != nil {

@@ -34,6 +34,7 @@ type Options struct {
 	FollowerColumn, FolloweeColumn string
 	Undirected                     bool // each row is a follow in both directions
 	TestKeys                       bool // see graph.Builder.TestKeys
+	AllowShrink                    bool // replace the file at PreviousPath even with a much smaller snapshot
 
 	StandardInput io.Reader // default os.Stdin
 	Log           io.Writer // receives progress and warnings; default io.Discard
@@ -69,7 +70,7 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 			return nil, err
 		}
 		defer previous.Close()
-		m.builder.Previous = previous
+		m.builder.Previous, m.builder.RefusesShrink = previous, options.replacesPrevious() && !options.AllowShrink
 	}
 	for _, readInput := range []func(context.Context) error{m.readAccounts, m.readFollows, m.readEnrolments} {
 		if err := readInput(ctx); err != nil {
@@ -87,6 +88,12 @@ func Import(ctx context.Context, options Options) (*graph.Snapshot, error) {
 		return m.builder.Build()
 	}
 	return m.builder.BuildFile(options.OutputPath)
+}
+
+func (o Options) replacesPrevious() bool {
+	previous, _ := os.Stat(o.PreviousPath)
+	output, _ := os.Stat(o.OutputPath)
+	return os.SameFile(previous, output)
 }
 
 func (o Options) checkPaths() error {
