@@ -1,9 +1,8 @@
-# Console reorders after outage
+# The console reordered messages after a long outage
 
-The console reorders messages after its relay was down for over 4 minutes.
-
-- **Found by** an independent test.
-- **Symptom.** The console reorders after its relay was down for over 4 minutes: the first message fails and the later ones go out by themselves.
-- **Cause**, from reading. `console/assets/outbox.js:68`
-- **Fix.** None; the bug is open.
-- **Test.** There is no expected-failure test.
+- **Found by** an independent test of the clients.
+- **Symptom.** After its relay was down for over 4 minutes, the first message failed and the later ones went out by themselves. Retry then put the first one last.
+- **Cause.** The outbox skipped failed entries. It also had separate queues for an account's handle and its ID.
+- **Fix.** Only a recipient's first entry is posted, so later ones wait until the user retries or edits a failed one. A typed ID is resolved to its handle, for which `GET /v1/addresses` now takes an ID.
+- **Cost.** A conversation cannot be opened by ID while the relay is down.
+- **Test.** `TestConsoleKeepsTheOrderAfterALongOutage`, which kills the relay and advances the page's clock. The earlier console delivers "third", "second", "first".

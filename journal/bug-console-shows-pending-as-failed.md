@@ -1,9 +1,8 @@
-# Console shows pending as failed
+# The console showed a pending message as failed, or one message twice
 
-The console can show a pending message as failed, or one message twice.
-
-- **Found by** an independent test.
-- **Symptom.** After a reload the console shows a retried, pending message as failed, so users type it again. Its list counts messages that are still being tried as failed, and a lost response shows one message twice.
-- **Cause**, from reading. A retry has no event; `conversations.js:159`
-- **Fix.** None; the bug is open.
-- **Test.** There is no expected-failure test.
+- **Found by** an independent test of the clients.
+- **Symptom.** After a reload, a retried message appeared as failed, so users typed it again. The list counted messages that were still being tried as failed. After a lost response, the message appeared twice.
+- **Cause.** A retry has no event, and the console believed the latest one. An outbox entry with an error was rendered beside its own `sent` event.
+- **Fix.** A failure is checked with a status request before it is shown, and again when its conversation is opened or the window gets the focus. If the relay does not answer, the failure is shown as the event gave it. An outcome whose `deadline` precedes the retry's is ignored. An entry is hidden while a new `sent` event has its content. If it has expired meanwhile, its key is repeated, provided that the relay still has that message's status and therefore its key.
+- **Cost and limits.** One request for each failure. Another device's retry shows only at the next check or outcome. An expired entry whose key the relay has forgotten stays beside its message, as "may have been sent".
+- **Test.** `TestConsoleShowsARetriedMessageAsPendingAfterAReload`, `TestConsoleDoesNotCountAnAutomaticRetryAsFailed` and `TestConsoleShowsAMessageOnceAfterALostResponse` fail with the earlier console. `TestConsoleIgnoresTheSettlementOfAnEarlierSend` delays a poll, so it cannot run with that one.

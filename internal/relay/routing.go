@@ -18,13 +18,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/route"
 )
 
-// findAccount looks up a handle in the active epoch. The caller holds the mutex.
+// findAccount looks up a handle or an ID in the active epoch. The caller holds the mutex.
 func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 	active := s.node.Epochs.Active()
 	if active == nil {
 		return nil, 0, s.node.CheckReady(s.readClock())
 	}
-	index, found := active.Snapshot.FindHandle(handle)
+	index, found := active.Snapshot.FindName(handle)
 	if !found {
 		return nil, 0, message.Refuse(message.CodeNotFound, "epoch %d has no account %q", active.Number, handle)
 	}

@@ -15,7 +15,7 @@ import (
 
 type parameters map[string]any
 
-// browser is one tab of headless Chromium, driven by the DevTools protocol over a pipe.
+// browser is the newest tab of headless Chromium, driven by the DevTools protocol over a pipe.
 // An uncaught exception or a violation of the content security policy fails the test.
 type browser struct {
 	t         *testing.T
@@ -53,6 +53,13 @@ func startBrowser(t *testing.T, url string) *browser {
 	apitest.RequireNoError(t, replyReader.SetReadDeadline(time.Now().Add(5*time.Minute)))
 
 	b := &browser{t: t, commands: commandWriter, replies: bufio.NewReader(replyReader)}
+	b.openTab(url)
+	return b
+}
+
+// openTab leaves the current tab open. Later calls go to the new one.
+func (b *browser) openTab(url string) {
+	b.sessionID = ""
 	targetID := b.callMethod("Target.createTarget", parameters{"url": "about:blank"}).TargetID
 	b.sessionID = b.callMethod("Target.attachToTarget", parameters{"targetId": targetID, "flatten": true}).SessionID
 	b.callMethod("Runtime.enable", nil)
@@ -62,7 +69,6 @@ func startBrowser(t *testing.T, url string) *browser {
 	b.callMethod("Page.enable", nil)
 	b.loadPage("Page.navigate", parameters{"url": url})
 	b.waitForExpression(`location.protocol === "http:" && document.readyState === "complete"`)
-	return b
 }
 
 // methodResult is the union of the results that the tests use.

@@ -1,7 +1,9 @@
 // Requests to the relay that serves this page.
 
 const requestTimeoutMillis = 15000;
-const silenceTimeoutMillis = 40000; // more than two keepalive intervals
+const pollTimeoutMillis = 40000;
+// A browser has six HTTP/1.1 connections to a relay for all its tabs, so no read of events may keep one for long.
+const pollWait = "2s";
 const reconnectDelayMillis = 1000;
 
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
@@ -23,28 +25,15 @@ async function fetchResponse(path, options) {
   throw error ? createRefusalError(error) : Object.assign(new Error(`A proxy answered with HTTP status ${response.status} in place of the relay.`), { status: response.status });
 }
 
-// Returns the decoded response.
-export async function callRelay(method, path, token, body) {
+// Returns the decoded response. options replace those of fetch.
+export async function callRelay(method, path, token, body, options) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetchResponse(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(requestTimeoutMillis) });
+  const response = await fetchResponse(path, { method, headers, body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.timeout(requestTimeoutMillis), ...options });
   return response.json().catch((cause) => Promise.reject(createUnreachableError(cause)));
 }
 
-// Yields the lines of a response, and calls handleChunk whenever bytes arrive.
-async function* readLines(response, handleChunk) {
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = ""; ;) {
-    const { value, done } = await reader.read().catch((cause) => Promise.reject(createUnreachableError(cause)));
-    if (done) throw createUnreachableError();
-    handleChunk();
-    const lines = (rest + value).split("\n");
-    rest = lines.pop();
-    yield* lines;
-  }
-}
-
 export class Account {
-  #cursor = "";
+  #position = { cursor: "" };
 
   constructor(handle, token) {
     Object.assign(this, { handle, token, path: `/v1/accounts/${encodeURIComponent(handle)}` });
@@ -58,46 +47,35 @@ export class Account {
     return callRelay("POST", this.path + subpath, this.token, body);
   }
 
-  // Calls handleEvent for each event, across reconnections, and rejects on a permanent error.
-  // handleConnection gets null or the error that is being retried. After handleGap, events were
-  // skipped or will be repeated.
-  async followEvents({ handleEvent, handleConnection, handleGap }) {
-    for (;;) {
-      const error = await this.#readStream(handleEvent, handleConnection).catch((cause) => cause);
-      if (error.code === "cursor_expired" && this.#cursor) {
-        this.#cursor = "";
-        handleGap();
-        continue;
-      }
-      if (!isTemporary(error)) throw error;
-      handleConnection(error);
-      await sleep(reconnectDelayMillis);
-    }
+  // Makes followEvents start again after the token's last acknowledgement.
+  restartEvents() {
+    this.#position = { cursor: "" };
   }
 
-  // Reads server-sent events until it rejects. EventSource would hide the status and the keepalives.
-  async #readStream(handleEvent, handleConnection) {
-    const controller = new AbortController();
-    let watchdog;
-    const restartWatchdog = () => {
-      clearTimeout(watchdog);
-      watchdog = setTimeout(() => controller.abort(), silenceTimeoutMillis);
-    };
-    restartWatchdog();
-    try {
-      const headers = { Authorization: `Bearer ${this.token}`, Accept: "text/event-stream" };
-      const response = await fetchResponse(`${this.path}/events?${new URLSearchParams({ after: this.#cursor })}`, { headers, signal: controller.signal });
-      handleConnection(null);
-      for await (const line of readLines(response, restartWatchdog)) {
-        if (!line.startsWith("data: ")) continue;
-        const event = JSON.parse(line.slice("data: ".length));
-        if (event.error) throw createRefusalError(event.error);
-        this.#cursor = event.cursor;
-        handleEvent(event);
+  // Calls handleEvents for each page of events, across reconnections, and rejects on a permanent error.
+  // handleConnection gets null or the error that is being retried. After handleGap, events were
+  // skipped or will be repeated.
+  async followEvents({ handleEvents, handleConnection, handleGap }) {
+    for (let isConnected = false; ;) {
+      const position = this.#position;
+      const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected ? pollWait : "0s" })}`;
+      const options = { priority: "low", signal: AbortSignal.timeout(pollTimeoutMillis) }; // a send gets the next free connection
+      const [page, error] = await callRelay("GET", path, this.token, undefined, options).then((result) => [result], (cause) => [null, cause]);
+      isConnected = !error;
+      if (position !== this.#position) continue;
+      if (page) {
+        position.cursor = page.cursor;
+        handleConnection(null);
+        handleEvents(page.events);
+      } else if (error.code === "cursor_expired" && position.cursor) {
+        this.restartEvents();
+        handleGap();
+      } else if (isTemporary(error)) {
+        handleConnection(error);
+        await sleep(reconnectDelayMillis);
+      } else {
+        throw error;
       }
-    } finally {
-      clearTimeout(watchdog);
-      controller.abort();
     }
   }
 }

@@ -1,26 +1,24 @@
-// The conversation list and the open thread, derived from the account's event stream and its outbox.
+// The conversation list and the open thread, derived from the account's events and its outbox.
 
+import { callRelay } from "./api.js";
 import { Composer } from "./composer.js";
 import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
+import { hasFailed, isDisplayable, isFinished, isShown, Mailbox } from "./mailbox.js";
 import { Outbox } from "./outbox.js";
+import { Outcomes } from "./outcomes.js";
 import { Bubble, Thread } from "./thread.js";
 
-const maxRetainedMessages = 5000;
 const maxShownMessages = 300;
+const dataLossText = "The operator restarted this relay without its newest data. Recent messages may be missing.";
+const truncationText = "Only the oldest and the newest messages are loaded. Read and acknowledge the oldest to load more.";
 
-const getText = (message) => message.body ?? `(${atob(message.body_base64).length} bytes of binary data)`;
-const getPreview = (message) => getText(message).slice(0, 120);
+function getText(content) {
+  if (!content) return "(The text of this message was cleared, or has not been loaded.)";
+  return content.body ?? `(${atob(content.body_base64).length} bytes of binary data, in base64)\n${content.body_base64}`;
+}
+
+const getPreview = (content) => getText(content).slice(0, 120);
 const describeReason = (reason) => (reason ? `Reason: ${reason.replaceAll("_", " ")}.` : "");
-
-function setBounded(map, key, value) {
-  if (map.set(key, value).size > maxRetainedMessages) map.delete(map.keys().next().value);
-}
-
-// A delivery is final, even if a restarted relay then reports the message as failed.
-function mergeOutcome(earlier, { type, delivery, reason, retry_until }) {
-  const isDelivered = earlier?.state === "delivered" || type === "delivered" || delivery === "yes";
-  return isDelivered ? { state: "delivered", reason: "" } : { state: "failed", delivery, reason: (!earlier?.retryUntil && earlier?.reason) || reason, retryUntil: retry_until };
-}
 
 function createAvatar(handle) {
   const avatar = createElement("span", { class: "avatar", "aria-hidden": true }, [...handle][0]);
@@ -28,39 +26,44 @@ function createAvatar(handle) {
   return avatar;
 }
 
+// Returns the handle for a typed name, so that an account has one conversation and one queue in the outbox.
+async function resolveHandle(name) {
+  return /^[0-9a-f]{32}$/i.test(name) ? (await callRelay("GET", `/v1/addresses/${name}`)).account : name.normalize();
+}
+
 export class Conversations {
-  #messages = new Map(); // by "TYPE ID" in arrival order; a message to oneself is both sent and received
-  #earlyOutcomes = new Map(); // by ID; a notice can overtake its sent event
-  #bubbles = new WeakMap(); // by message or outbox entry
+  #mailbox = new Mailbox();
+  #displayedOutcomes = new Map(); // by each message that is on the page
+  #bubbles = new WeakMap(); // by content, message without content, or outbox entry
   #rows = new Map(); // the buttons of the list, by peer
   #thread = new Thread();
+  #earlierButton = createElement("button", { id: "show-earlier", click: () => this.#showEarlierMessages() });
+  #shownLimit = maxShownMessages;
   #composer;
   #outbox;
-  #cursor = "";
+  #outcomes;
   #isRenderPending = false;
 
   constructor(account, traceRoute) {
     this.account = account;
-    this.#outbox = new Outbox(account, (changed) => {
-      if (changed?.error) showAlert(`Your message to ${changed.message.to} is not confirmed${changed.state === "sending" ? " yet" : ""}. ${changed.error}`, changed);
-      else if (changed) withdrawAlert(changed);
-      this.#scheduleRender();
-    });
+    this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
+    this.#outbox = new Outbox(account, this.#mailbox, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry, saved) => this.#addSaved(entry, saved) });
     this.#composer = new Composer(account?.handle, (message) => {
       this.#outbox.addMessage(message);
       this.#thread.showNewest();
     });
-    handleSubmit("#open-conversation", ({ peer }) => {
-      if (peer.value.trim()) this.#selectPeer(peer.value.trim());
+    handleSubmit("#open-conversation", async ({ peer }) => {
+      if (peer.value.trim()) this.#selectPeer(await resolveHandle(peer.value.trim()));
       peer.value = "";
     });
     findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer)));
     findElement("#acknowledge").addEventListener("click", () => runAction(() => this.#acknowledgeEvents()));
+    addEventListener("focus", () => this.#checkDisplayedFailures());
     this.#scheduleRender();
   }
 
   get hasUnsentMessages() {
-    return this.#outbox.hasUnsavedEntries;
+    return this.#outbox.entries.length > 0;
   }
 
   get hasDrafts() {
@@ -68,69 +71,88 @@ export class Conversations {
   }
 
   handleEvent(event) {
-    this.#cursor = event.cursor;
-    if (event.type === "message" || event.type === "sent") this.#addMessage(event);
-    else if (event.type === "data_loss") showAlert("The operator restarted this relay without its newest data. Recent messages may be missing.");
-    else if (["delivered", "failed", "settled"].includes(event.type)) this.#recordOutcome(event);
+    const message = this.#mailbox.addEvent(event);
+    if (message?.type === "data_loss") showAlert(dataLossText);
+    else if (message && event.type !== message.type) this.#outcomes.applyEvent(message, event);
+    if (!this.#composer.peer && message?.peer && isDisplayable(message)) this.#composer.selectPeer(message.peer);
     this.#scheduleRender();
+  }
+
+  handleEvents(events) {
+    for (const event of events) this.handleEvent(event);
+    this.#outbox.resumeEchoedEntries();
   }
 
   // Asks for the outcomes that were among the skipped events.
-  async handleGap() {
+  handleGap() {
     showAlert("Another tab or device with this token has cleared messages that this tab has not shown.");
-    for (const entry of this.#outbox.entries.filter(({ state }) => state === "saved")) {
-      this.#addMessage({ ...entry.message, type: "sent", id: entry.id, sent_at: Date.now() });
-    }
-    for (const { id, to } of [...this.#messages.values()].filter(({ type, state }) => type === "sent" && state === "pending")) {
-      const status = await this.account.getResource(`/messages/${id}`).catch(() => ({ state: "failed", delivery: "unknown", reason: "outcome_was_cleared" }));
-      if (status.state !== "pending") this.#recordOutcome({ ...status, type: status.state, id, to });
-      this.#scheduleRender();
-    }
+    this.#mailbox.forgetCursors();
+    for (const message of this.#mailbox.messages.filter(({ type }) => type === "sent")) this.#outcomes.requestStatus(message);
   }
 
-  #addMessage(event) {
-    const key = `${event.type} ${event.id}`, peer = event.from ?? event.to;
-    if (this.#messages.has(key)) return;
-    setBounded(this.#messages, key, { ...event, peer, state: "pending", ...this.#earlyOutcomes.get(event.id) });
-    if (event.type === "sent" && !this.#outbox.entries.some(({ id }) => id === event.id)) this.#outbox.markEchoed(event);
-    if (!this.#composer.peer) this.#composer.selectPeer(peer);
+  #addSaved(entry, { id, deadline }) {
+    const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id, sent_at: Date.now() });
+    message.deadline ??= deadline;
+    if (entry.mayBeSent) this.#outcomes.requestStatus(message); // its events may have been acknowledged
   }
 
-  #recordOutcome(event) {
-    const message = this.#messages.get(`sent ${event.id}`);
-    const outcome = mergeOutcome(message ?? this.#earlyOutcomes.get(event.id), event);
-    if (message) Object.assign(message, outcome);
-    else setBounded(this.#earlyOutcomes, event.id, outcome);
-    if (event.type === "failed" && outcome.state === "failed") showAlert(`Your message to ${event.to} ${event.retry_until ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(event.reason)}`, event.id);
-    if (outcome.state === "delivered") withdrawAlert(event.id);
+  #reportEntry(entry) {
+    if (entry?.error) showAlert(`Your message to ${entry.message.to} is not confirmed${entry.state === "sending" ? " yet" : ""}. ${entry.error}`, entry);
+    else if (entry) withdrawAlert(entry);
+    this.#scheduleRender();
+  }
+
+  #reportOutcome(message, isQuiet) {
+    const { state, reason, retryUntil } = message.outcome;
+    if (state === "failed" && !isQuiet) showAlert(`Your message to ${message.peer} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
+    else if (state !== "checking") withdrawAlert(message);
+    this.#scheduleRender();
+  }
+
+  // Another tab or device may have retried them.
+  #checkDisplayedFailures() {
+    for (const message of [...this.#displayedOutcomes.keys()].filter(hasFailed)) this.#outcomes.requestStatus(message);
+  }
+
+  // A message counts as shown if it is on the page when the user acts. One that only passed through the thread does not.
+  #markDisplayedAsShown() {
+    for (const [message, outcome] of this.#displayedOutcomes) message.shownOutcome = outcome;
   }
 
   #selectPeer(peer) {
+    this.#markDisplayedAsShown();
     this.#composer.selectPeer(peer);
+    this.#shownLimit = maxShownMessages;
     this.#renderAll();
     this.#thread.showNewest();
     this.#composer.focusField();
+    this.#checkDisplayedFailures();
   }
 
-  async #retryMessage(message) {
-    const { reason } = message;
-    Object.assign(message, { state: "pending", reason: "" }); // first, because the outcome can precede the response
-    this.#scheduleRender();
-    try {
-      await this.account.postRequest(`/messages/${message.id}/retry`);
-    } catch (error) {
-      if (message.state === "pending") Object.assign(message, { state: "failed", reason });
-      this.#scheduleRender();
-      throw error;
-    }
+  #showEarlierMessages() {
+    this.#shownLimit = Infinity;
+    this.#renderAll();
+    this.#thread.showOldest();
   }
 
+  // A cursor acknowledges every earlier event, so this stops before the first one that must stay.
   async #acknowledgeEvents() {
-    if (!this.#cursor || !confirm("The relay will delete all events so far, including older ones that are not shown. Continue?")) return;
-    const finished = [...this.#messages].filter(([, message]) => message.type === "message" || (message.state !== "pending" && !(message.state === "failed" && message.retryUntil)));
-    await this.account.postRequest("/events/ack", { cursor: this.#cursor });
-    for (const [key] of finished) this.#messages.delete(key);
+    this.#markDisplayedAsShown();
+    const echoes = new Set(this.#outbox.entries.map((entry) => this.#outbox.findEcho(entry)));
+    const isClearable = (message) => isShown(message) && isFinished(message) && !echoes.has(message);
+    const { cursor, blocker } = this.#mailbox.findAcknowledgeable(isClearable);
+    if (cursor) {
+      if (!confirm("The relay will delete the messages that you have been shown. Continue?")) return;
+      await this.account.postRequest("/events/ack", { cursor });
+    }
+    this.#mailbox.removeAcknowledged(cursor, isClearable);
+    if (this.#mailbox.needsReload) {
+      this.#mailbox.removeAll();
+      this.account.restartEvents();
+    }
     this.#scheduleRender();
+    if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${blocker.peer} has an unread message. It and all later messages are kept.`);
+    if (blocker) throw new Error(`Your message to ${blocker.peer} is still being tried. It and all later messages are kept.`);
   }
 
   #scheduleRender() {
@@ -139,67 +161,78 @@ export class Conversations {
   }
 
   #renderAll() {
-    for (const entry of this.#outbox.entries.filter(({ id }) => this.#messages.has(`sent ${id}`))) this.#outbox.removeEntry(entry);
     this.#isRenderPending = false;
     const { peer } = this.#composer;
-    const messagesByPeer = Map.groupBy([...this.#messages.values()].reverse(), (message) => message.peer);
-    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter((entry) => entry.error || !entry.isEchoed), (entry) => entry.message.to);
-    const peers = new Set([...entriesByPeer.keys(), ...messagesByPeer.keys(), ...this.#composer.listPeers(), ...(peer ? [peer] : [])]);
+    const messagesByPeer = Map.groupBy(this.#mailbox.messages.filter(isDisplayable), (message) => message.peer);
+    const dataLosses = messagesByPeer.get(undefined) ?? [], messages = messagesByPeer.get(peer) ?? [];
+    messagesByPeer.delete(undefined);
+    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter((entry) => entry.state === "unsent" || !this.#outbox.findEcho(entry)), (entry) => entry.message.to);
+    const displayed = messages.filter((message, index) => index >= messages.length - this.#shownLimit || hasFailed(message) || !isFinished(message));
+    this.#displayedOutcomes = new Map([...dataLosses, ...displayed].map((message) => [message, message.outcome]));
+    const newestFirst = this.#mailbox.messages.map((message) => message.peer).reverse().filter((other) => messagesByPeer.has(other));
+    const peers = new Set([...entriesByPeer.keys(), ...newestFirst, ...this.#composer.listPeers(), ...(peer ? [peer] : [])]);
     this.#rows = new Map([...peers].map((other) => [other, this.#renderRow(other, messagesByPeer.get(other), entriesByPeer.get(other))]));
     setChildren(findElement("#conversations"), [...this.#rows.values()]);
+    setText(findElement("#mailbox-notice"), [dataLosses.length > 0 && dataLossText, this.#mailbox.isTruncated && truncationText].filter(Boolean).join(" "));
     setText(findElement("#thread-title"), peer ?? "No conversation yet");
     findElement("#trace-peer").hidden = !peer;
-    const shown = (messagesByPeer.get(peer) ?? []).filter((message, index) => index < maxShownMessages || message.state === "failed");
-    this.#thread.setElements([...shown.reverse().map((message) => this.#renderMessage(message)), ...(entriesByPeer.get(peer) ?? []).map((entry) => this.#renderEntry(entry))]);
+    const earlierCount = messages.length - displayed.length;
+    setText(this.#earlierButton, `Show ${earlierCount} earlier ${earlierCount === 1 ? "message" : "messages"}`);
+    this.#thread.setElements([
+      ...(earlierCount > 0 ? [this.#earlierButton] : []),
+      ...displayed.map((message) => this.#renderMessage(message)),
+      ...(entriesByPeer.get(peer) ?? []).map((entry) => this.#renderEntry(entry)),
+    ]);
   }
 
-  // messages has the newest first.
   #renderRow(peer, messages = [], entries = []) {
-    const row = this.#rows.get(peer) ?? createElement("button", { click: () => this.#selectPeer(peer) }, createAvatar(peer), createElement("b", {}, peer), createElement("span", {}));
-    const failureCount = messages.filter(({ type, state }) => type === "sent" && state === "failed").length + entries.filter(({ error }) => error).length;
-    const draft = peer === this.#composer.peer ? "" : this.#composer.getDraftText(peer), latest = entries.at(-1)?.message ?? messages[0];
-    let summary = latest ? getPreview(latest) : "New conversation";
+    const row = this.#rows.get(peer) ?? createElement("button", { click: () => this.#selectPeer(peer) },
+      createAvatar(peer), createElement("b", {}, peer), createElement("span", { class: "unread" }), createElement("span", {}));
+    const failureCount = messages.filter(hasFailed).length + entries.filter(({ state }) => state === "unsent").length;
+    const unreadCount = messages.filter((message) => !isShown(message, this.#displayedOutcomes.get(message))).length;
+    const draft = peer === this.#composer.peer ? "" : this.#composer.getDraftText(peer);
+    let summary = entries.length + messages.length > 0 ? getPreview(entries.at(-1)?.message ?? messages.at(-1).content) : "New conversation";
     if (draft) summary = `Draft: ${getPreview({ body: draft })}`;
     if (failureCount) summary = `${failureCount} failed`;
     row.setAttribute("aria-current", peer === this.#composer.peer);
+    setText(row.querySelector(".unread"), unreadCount > 0 ? `${unreadCount} unread` : "");
     row.lastChild.className = failureCount ? "hint warning" : "hint";
     setText(row.lastChild, summary);
     return row;
   }
 
-  #getBubble(key, message, createActions) {
+  #getBubble(key, content, isOutgoing, createActions) {
     if (!this.#bubbles.has(key)) {
-      const quoted = this.#messages.get(`message ${message.reply_to}`) ?? this.#messages.get(`sent ${message.reply_to}`);
-      const quote = message.reply_to && (quoted ? getPreview(quoted) : "an earlier message");
-      const content = { text: getText(message), quote, sentAt: message.sent_at && new Date(message.sent_at), isOutgoing: message.type !== "message" };
-      this.#bubbles.set(key, new Bubble(content, createActions()));
+      const quoted = (this.#mailbox.findMessage("message", content?.reply_to) ?? this.#mailbox.findMessage("sent", content?.reply_to))?.content;
+      const quote = content?.reply_to && (quoted ? getPreview(quoted) : "an earlier message");
+      this.#bubbles.set(key, new Bubble({ text: getText(content), quote, sentAt: content?.sent_at && new Date(content.sent_at), isOutgoing }, createActions()));
     }
     return this.#bubbles.get(key);
   }
 
   #renderMessage(message) {
-    const bubble = this.#getBubble(message, message, () => ({
-      ...(message.type === "sent" && { Retry: () => runAction(() => this.#retryMessage(message)), Cancel: () => runAction(() => this.account.postRequest(`/messages/${message.id}/cancel`)) }),
-      Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(message) }),
+    const { content, outcome: { state, delivery, reason, retryUntil } } = message, isOutgoing = message.type === "sent";
+    const bubble = this.#getBubble(content ?? message, content, isOutgoing, () => ({
+      ...(isOutgoing && { Retry: () => runAction(() => this.#outcomes.retryMessage(message)), Cancel: () => runAction(() => this.account.postRequest(`/messages/${message.id}/cancel`)) }),
+      Reply: () => this.#composer.startReply({ id: message.id, preview: getPreview(content) }),
     }));
-    if (message.type === "message") return bubble.update({ status: `${message.hops} ${message.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
-    const hasFailed = message.state === "failed";
-    if (hasFailed && message.retryUntil) {
-      return bubble.update({ className: "pending", status: `trying until ${new Date(message.retryUntil).toLocaleString()}`, reason: describeReason(message.reason), labels: ["Cancel", "Reply"] });
-    }
-    const status = hasFailed && message.delivery === "unknown" ? "failed, delivery unknown" : message.state;
-    return bubble.update({ className: message.state, status, reason: describeReason(message.reason), labels: hasFailed ? ["Retry", "Reply"] : ["Reply"] });
+    if (!isOutgoing) return bubble.update({ status: `${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
+    if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, labels: ["Reply"] });
+    if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: describeReason(reason), labels: ["Cancel", "Reply"] });
+    return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: describeReason(reason), labels: ["Retry", "Reply"] });
   }
 
   #renderEntry(entry) {
-    const bubble = this.#getBubble(entry, entry.message, () => ({
+    const bubble = this.#getBubble(entry, entry.message, true, () => ({
       Retry: () => runAction(() => this.#outbox.retryEntry(entry)),
       Edit: () => runAction(() => {
+        this.#outbox.withdrawEntry(entry);
         this.#composer.restoreText(entry.message.body);
-        this.#outbox.removeEntry(entry);
       }),
     }));
-    if (entry.state !== "unsent") return bubble.update({ className: "pending", status: entry.error ? "retrying" : entry.state, reason: entry.error, labels: [] });
-    return bubble.update({ className: "failed", status: entry.mayBeSent ? "failed, may have been sent" : "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
+    if (entry.state === "unsent") return bubble.update({ className: "failed", status: entry.mayBeSent ? "failed, may have been sent" : "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
+    if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.error, labels: entry.mayBeSent ? ["Retry"] : ["Retry", "Edit"] });
+    if (this.#outbox.findPredecessor(entry)?.error) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: ["Edit"] });
+    return bubble.update({ className: "pending", status: "sending", labels: [] });
   }
 }

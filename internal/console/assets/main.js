@@ -21,8 +21,8 @@ function pollRelay(refresh) {
 async function followAccount(account) {
   try {
     await account.followEvents({
-      handleEvent: (event) => conversations.handleEvent(event),
-      handleGap: () => conversations.handleGap(),
+      handleEvents: (events) => conversations?.handleEvents(events),
+      handleGap: () => conversations?.handleGap(),
       handleConnection: (error) => setProblem("stream", error && "reconnecting"),
     });
   } catch (error) {

@@ -25,6 +25,11 @@ export class Thread {
     this.#keepPosition();
   }
 
+  showOldest() {
+    this.#showsNewest = false;
+    this.#list.scrollTop = this.#scrollTop = 0;
+  }
+
   setElements(elements) {
     setChildren(this.#list, elements);
     this.#keepPosition();

@@ -1,0 +1,136 @@
+package endtoend
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+)
+
+// openConsole signs in as alice.
+func (c *testCluster) openConsole() *browser {
+	page := startBrowser(c.t, c.findHome("alice").APIURL)
+	c.signIn(page)
+	return page
+}
+
+func (c *testCluster) signIn(page *browser) {
+	page.submitForm("#sign-in", "alice", c.findHome("alice").Accounts["alice"])
+	page.waitForText("#identity", "alice")
+}
+
+// clickButton clicks the first visible button with that label below selector.
+func (b *browser) clickButton(selector, label string) {
+	b.t.Helper()
+	b.waitForExpression(fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((button) => button.checkVisibility() && button.textContent === %q)
+		.some((button) => button.click() ?? true)`, selector+" button", label))
+}
+
+// acknowledgeEvents returns once the console has handled the response, if it has made a request.
+func (b *browser) acknowledgeEvents() {
+	b.t.Helper()
+	b.evaluateExpression(`{
+		const originalFetch = fetch;
+		window.confirm = () => true;
+		window.isAcknowledged = true;
+		window.fetch = (...parameters) => {
+			window.isAcknowledged = false;
+			return originalFetch(...parameters).then(async (response) => {
+				const result = await response.json();
+				setTimeout(() => requestAnimationFrame(() => { window.isAcknowledged = true; }));
+				return Object.assign(response, { json: async () => result });
+			});
+		};
+		document.querySelector("#acknowledge").click();
+		window.fetch = originalFetch;
+	}`)
+	b.waitForExpression(`isAcknowledged`)
+}
+
+// sendNumbers sends the bodies "0" to count-1 to alice, and waits for their arrival.
+func (c *testCluster) sendNumbers(from string, count int) {
+	sender := c.openAccount(from).NewSender()
+	defer sender.Close()
+	for index := range count {
+		_, err := sender.Enqueue(c.t.Context(), client.SendRequest{Message: client.Message{To: "alice", Body: strconv.Itoa(index)}})
+		apitest.RequireNoError(c.t, err)
+	}
+	waitForEvents(c.t, c.openAccount("alice"), client.EventMessage, count)
+}
+
+func (c *testCluster) expectMessageCount(expected int) {
+	c.t.Helper()
+	if count := len(waitForEvents(c.t, c.openAccount("alice"), client.EventMessage, 0)); count != expected {
+		c.t.Fatalf("the mailbox has %d messages, expected %d", count, expected)
+	}
+}
+
+func TestConsoleAcknowledgesOnlyShownMessages(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	c.sendNumbers("bob", 350)
+	page.waitForText("#messages", "349")
+	page.acknowledgeEvents()
+	c.expectMessageCount(350)
+	page.waitForText("#conversations", "50 unread")
+
+	_, err := c.openAccount("carol").Send(t.Context(), client.Message{To: "alice", BinaryBody: []byte{0xff, 0, 1}})
+	apitest.RequireNoError(t, err)
+	page.waitForText("#conversations", "carol1 unread")
+	page.clickButton("#messages", "Show 50 earlier messages")
+	page.expectValue(`document.querySelector(".message p").textContent`, "0")
+	page.acknowledgeEvents()
+	c.expectMessageCount(1)
+	page.waitForText("#alert", "carol has an unread message")
+
+	page.submitForm("#open-conversation", "carol")
+	page.waitForText("#messages", "/wAB")
+	page.acknowledgeEvents()
+	c.expectMessageCount(0)
+}
+
+func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) {
+	const messageCount = 6500
+	c := startClusterWithOptions(t, 3, cluster.Options{Limits: []string{"delivery.stranger_messages=10000"}})
+	c.sendNumbers("bob", messageCount)
+	page := c.openConsole()
+	page.evaluateExpression(`window.shownBodies = new Set()`)
+	for _, remainingCount := range []int{messageCount - 1000, 0} {
+		page.waitForText("#messages", strconv.Itoa(messageCount-1))
+		page.evaluateExpression(`document.querySelector("#show-earlier")?.click();
+			for (const text of document.querySelectorAll(".content p")) shownBodies.add(text.textContent)`)
+		page.acknowledgeEvents()
+		c.expectMessageCount(remainingCount)
+	}
+	page.expectValue(`shownBodies.size`, float64(messageCount))
+}
+
+func TestConsoleKeepsAPendingMessageAcrossAnAcknowledgementAndAReload(t *testing.T) {
+	c := startCluster(t, 4)
+	c.runCommand("send --wait --from bob --to alice earlier")
+	c.killRelay(c.findHome("bob").Index)
+	alice, page := c.openAccount("alice"), c.openConsole()
+	page.waitForText("#messages", "earlier")
+	page.submitForm("#composer", "still pending")
+	id := waitForEvents(t, alice, client.EventSent, 1)[0].ID
+	page.waitForText(".outgoing .pending", "pending")
+	page.acknowledgeEvents()
+	c.expectMessageCount(0)
+	page.reloadPage()
+	page.waitForText(".outgoing:has(.pending)", "still pending")
+
+	_, err := alice.CancelMessage(t.Context(), id)
+	apitest.RequireNoError(t, err)
+	page.waitForText(".outgoing:has(.failed)", "still pending")
+
+	// Another client of the token acknowledges the sent event.
+	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), waitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
+	page.reloadPage()
+	page.waitForText(".outgoing:has(.failed)", "Reason: cancelled")
+	page.clickButton(".outgoing", "Retry")
+	c.restartRelay(c.findHome("bob").Index)
+	c.expectBodies("bob", "still pending")
+}

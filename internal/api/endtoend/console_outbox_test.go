@@ -1,0 +1,95 @@
+package endtoend
+
+import (
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+)
+
+const (
+	messageCountExpression = `document.querySelectorAll(".message").length`
+	// advanceClockExpression passes the outbox's timeout of 4 minutes.
+	advanceClockExpression = `{ const getTime = Date.now; Date.now = () => getTime() + 5 * 60 * 1000; }`
+	// dropResponsesExpression discards the response to each send while dropsResponses is true.
+	dropResponsesExpression = `{
+		const originalFetch = fetch;
+		window.dropsResponses = true;
+		window.fetch = (url, options) => originalFetch(url, options).then((response) => (url.endsWith("/messages") && dropsResponses ? Promise.reject(new TypeError()) : response));
+	}`
+)
+
+func TestConsoleKeepsTheOrderAfterALongOutage(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	c.killRelay(c.findHome("alice").Index)
+	page.typeKeys("first\nsecond\n")
+	page.waitForText("#alert", "cannot be reached")
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".outgoing:has(.failed)", "first")
+	c.restartRelay(c.findHome("alice").Index)
+	page.waitForText("#readiness", "relay ready")
+	bob, err := c.findHome("bob").Client.Identify(t.Context(), c.findHome("bob").Accounts["bob"])
+	apitest.RequireNoError(t, err)
+	page.submitForm("#open-conversation", bob.ID)
+	page.waitForExpression(`document.querySelector("#open-conversation input").value === ""`)
+	page.submitForm("#composer", "third")
+	page.submitForm("#open-conversation", "carol")
+	page.submitForm("#composer", "not delayed")
+	c.expectBodies("carol", "not delayed")
+	c.expectBodies("bob")
+	page.submitForm("#open-conversation", "bob")
+	page.clickButton(".outgoing", "Retry")
+	c.expectBodies("bob", "first", "second", "third")
+}
+
+func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	page.evaluateExpression(dropResponsesExpression)
+	page.typeKeys("once\n")
+	page.waitForText(".outgoing:has(.delivered)", "once")
+	page.waitForText("#alert", "not confirmed yet")
+	page.waitForExpression(messageCountExpression + " === 1")
+	page.expectValue(countsNoFailureExpression, true)
+
+	c.killRelay(c.findHome("alice").Index)
+	page.typeKeys("once\n")
+	page.evaluateExpression(advanceClockExpression + "dropsResponses = false")
+	page.waitForText(".failed", "may have been sent")
+	c.restartRelay(c.findHome("alice").Index)
+	page.waitForExpression(messageCountExpression + ` === 2 && document.querySelectorAll(".delivered").length === 2`)
+	c.expectBodies("bob", "once", "once")
+}
+
+func TestConsoleSendsOnceARateLimitIsLifted(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("account restrict alice --messages-per-hour 1")
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	page.typeKeys("allowed\nwithdrawn\n")
+	page.waitForText(".outgoing:has(.pending)", "retrying")
+	page.clickButton(".outgoing", "Edit")
+	page.expectValue(draftExpression, "withdrawn")
+	page.submitForm("#composer", "limited")
+	page.waitForText(".outgoing:has(.pending)", "limitedretrying")
+	c.runCommand("account restrict alice --messages-per-hour 0")
+	c.expectBodies("bob", "allowed", "limited")
+}
+
+func TestConsoleSendsAndReceivesInManyTabs(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	for range 8 {
+		page.openTab(c.findHome("alice").APIURL)
+		c.signIn(page)
+	}
+	page.submitForm("#open-conversation", "bob")
+	page.typeKeys("from the ninth tab\n")
+	page.waitForText(".outgoing:has(.delivered)", "from the ninth tab")
+	_, err := c.openAccount("bob").Send(t.Context(), client.Message{To: "alice", Body: "a reply"})
+	apitest.RequireNoError(t, err)
+	page.waitForText("#messages", "a reply")
+}

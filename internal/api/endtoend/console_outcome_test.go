@@ -1,0 +1,64 @@
+package endtoend
+
+import (
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+)
+
+const countsNoFailureExpression = `document.querySelector("#conversations .warning") === null`
+
+func TestConsoleShowsARetriedMessageAsPendingAfterAReload(t *testing.T) {
+	c := startCluster(t, 4)
+	alice, page := c.openAccount("alice"), c.openConsole()
+	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", true))
+	page.submitForm("#open-conversation", "bob")
+	page.typeKeys("retried\n")
+	page.waitForText(".failed", "failed")
+	c.killRelay(c.findHome("bob").Index)
+	page.clickButton(".outgoing", "Retry")
+	id := waitForEvents(t, alice, client.EventFailed, 1)[0].ID
+	apitest.WaitUntil(t, "the retry is saved", func() bool {
+		status, err := alice.GetMessageStatus(t.Context(), id)
+		return err == nil && status.State == client.StatePending
+	})
+	page.reloadPage()
+	page.waitForText(".outgoing .pending", "pending")
+	page.expectValue(countsNoFailureExpression+` && document.querySelector("#alert").hidden`, true)
+}
+
+func TestConsoleIgnoresTheSettlementOfAnEarlierSend(t *testing.T) {
+	c := startCluster(t, 4)
+	alice, page, bobIndex := c.openAccount("alice"), c.openConsole(), c.findHome("bob").Index
+	c.runCommand("send --wait --from alice --to bob first")
+	c.killRelay(bobIndex)
+	saved := runJSON[client.MessageStatus](c, "send --from alice --to bob retried")
+	c.runCommand("cancel --from alice", saved.ID)
+	page.waitForText(".failed", "delivery unknown")
+	page.evaluateExpression(`{
+		const originalFetch = fetch, resumed = new Promise((resolve) => { window.resumeEvents = resolve; });
+		window.fetch = (url, options) => originalFetch(url, options).then((response) => (url.includes("/events?") ? (window.isPaused = true, resumed.then(() => response)) : response));
+	}`)
+	page.waitForExpression(`window.isPaused`)
+	c.restartRelay(bobIndex)
+	waitForEvents(t, alice, client.EventSettled, 1)
+	c.killRelay(bobIndex)
+	page.clickButton(".outgoing", "Retry")
+	page.waitForText(".outgoing .pending", "pending")
+	c.runCommand("send --wait --from carol --to alice after the settlement")
+	page.evaluateExpression(`resumeEvents()`)
+	page.waitForText("#conversations", "after the settlement")
+	page.waitForText(".outgoing .pending", "pending")
+	page.expectValue(countsNoFailureExpression, true)
+}
+
+func TestConsoleDoesNotCountAnAutomaticRetryAsFailed(t *testing.T) {
+	c := startCluster(t, 4)
+	c.setLimit(0, "delivery", "message_timeout", "2s")
+	c.killRelay(c.findHome("bob").Index)
+	page := c.openConsole()
+	c.runCommand("send --auto-retry --from alice --to bob overdue")
+	page.waitForText(".outgoing", "trying until")
+	page.expectValue(countsNoFailureExpression, true)
+}

@@ -1,0 +1,89 @@
+// The messages that the event stream has reported, and how far their events may be acknowledged.
+
+const maxNewestMessages = 5000;
+const maxOldestMessages = 1000;
+
+// An outcome is immutable. Its state is "pending", "delivered" or "failed", or "checking" for a failure
+// that a retry may have superseded.
+export const pendingOutcome = { state: "pending" };
+
+export const hasFailed = ({ outcome }) => outcome.state === "failed" && !outcome.retryUntil;
+
+// The relay may still report a failure of an unfinished message, and the user then needs its text.
+export const isFinished = (message) => message.type !== "sent" || message.outcome.state === "delivered" || hasFailed(message);
+
+// An outcome alone is displayed, except a delivered event.
+export const isDisplayable = ({ content, hasFailureEvent }) => Boolean(content || hasFailureEvent);
+
+// shownOutcome is the outcome with which message was last displayed. A delivery need not be displayed again.
+export function isShown(message, shownOutcome = message.shownOutcome) {
+  return !isDisplayable(message) || shownOutcome === message.outcome || (shownOutcome?.state === "pending" && message.outcome.state === "delivered");
+}
+
+// A message has a type ("message", "sent" or "data_loss"), id, peer and outcome, and its event in content.
+// That is missing if it was acknowledged earlier, or if a notice has overtaken it.
+export class Mailbox {
+  messages = []; // in arrival order
+  // isTruncated means that messages between the oldest and the newest were dropped, and must be read again.
+  isTruncated = false;
+  #messagesByKey = new Map(); // by "TYPE ID"; a message to oneself is both sent and received
+  #unacknowledged = []; // { cursor, message } of consecutive events, from the token's last acknowledgement on
+
+  findMessage(type, id) {
+    return this.#messagesByKey.get(`${type} ${id}`);
+  }
+
+  // Returns the message that event is about. An event without a cursor is not from the relay.
+  addEvent(event) {
+    const type = ["delivered", "failed", "settled"].includes(event.type) ? "sent" : event.type;
+    if (!["message", "sent", "data_loss"].includes(type)) return undefined;
+    const id = event.id ?? event.cursor;
+    const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: event.from ?? event.to, outcome: pendingOutcome });
+    if (event.type === type && !message.content?.cursor) {
+      if (!message.content) message.outcome = { ...message.outcome }; // so that it is not shown yet
+      Object.assign(message, { content: event, peer: event.from ?? event.to });
+    }
+    if (event.cursor && !this.isTruncated) this.#unacknowledged.push({ cursor: event.cursor, message });
+    return message;
+  }
+
+  // Must be called when the stream starts again from the token's last acknowledgement.
+  forgetCursors() {
+    this.#unacknowledged = [];
+  }
+
+  // Returns the cursor before the first event whose message fails isClearable, and that message.
+  findAcknowledgeable(isClearable) {
+    const index = this.#unacknowledged.findIndex(({ message }) => !isClearable(message));
+    return { cursor: this.#unacknowledged[(index < 0 ? this.#unacknowledged.length : index) - 1]?.cursor, blocker: this.#unacknowledged[index]?.message };
+  }
+
+  // Removes the messages that pass isClearable and have no event after cursor.
+  removeAcknowledged(cursor, isClearable) {
+    const acknowledged = this.#unacknowledged.splice(0, this.#unacknowledged.findLastIndex((entry) => entry.cursor === cursor) + 1);
+    const candidates = new Set(this.isTruncated ? acknowledged.map(({ message }) => message) : this.messages);
+    for (const { message } of this.#unacknowledged) candidates.delete(message);
+    this.messages = this.messages.filter((message) => !(candidates.has(message) && isClearable(message) && this.#messagesByKey.delete(`${message.type} ${message.id}`)));
+  }
+
+  get needsReload() {
+    return this.isTruncated && this.#unacknowledged.length === 0;
+  }
+
+  removeAll() {
+    Object.assign(this, { messages: [], isTruncated: false });
+    this.#messagesByKey.clear();
+    this.forgetCursors();
+  }
+
+  #addMessage(message) {
+    this.#messagesByKey.set(`${message.type} ${message.id}`, message);
+    if (this.messages.push(message) <= maxOldestMessages + maxNewestMessages) return message;
+    const [dropped] = this.messages.splice(maxOldestMessages, 1);
+    this.#messagesByKey.delete(`${dropped.type} ${dropped.id}`);
+    const index = this.#unacknowledged.findIndex((entry) => entry.message === dropped);
+    if (index >= 0) this.#unacknowledged.length = index;
+    this.isTruncated = true;
+    return message;
+  }
+}

@@ -1,0 +1,91 @@
+// The outcomes of sent messages. A retry has no event, so only a status request can tell whether a failure still holds.
+
+import { isTemporary, sleep } from "./api.js";
+import { pendingOutcome } from "./mailbox.js";
+
+const retryDelayMillis = 5000;
+const deliveredOutcome = { state: "delivered" };
+const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
+
+export class Outcomes {
+  #account;
+  #mailbox;
+  #handleChange;
+  #isChecking = false;
+
+  // handleChange gets each message whose outcome has changed.
+  constructor(account, mailbox, handleChange) {
+    this.#account = account;
+    this.#mailbox = mailbox;
+    this.#handleChange = handleChange;
+  }
+
+  applyEvent(message, { type, delivery, reason, deadline, retry_until }) {
+    message.hasFailureEvent ||= type !== "delivered";
+    if (type === "delivered" || delivery === "yes") return this.#setOutcome(message, deliveredOutcome);
+    const isAboutEarlierSend = Date.parse(deadline) < Date.parse(message.deadline);
+    if (!isAboutEarlierSend) this.#setOutcome(message, { state: "checking", delivery, reason: reason ?? message.outcome.reason, retryUntil: retry_until });
+    this.requestStatus(message); // also for an earlier send, because correcting a clock changes a deadline
+  }
+
+  requestStatus(message) {
+    message.needsStatus = message.outcome.state !== "delivered";
+    queueMicrotask(() => this.#checkStatuses()); // after the other events of the page
+  }
+
+  async retryMessage(message) {
+    const { outcome } = message;
+    message.isRetrying = true;
+    this.#setOutcome(message, pendingOutcome); // first, because the outcome can precede the response
+    try {
+      ({ deadline: message.deadline } = await this.#account.postRequest(`/messages/${message.id}/retry`));
+    } catch (error) {
+      if (message.outcome === pendingOutcome) this.#setOutcome(message, { ...outcome, delivery: error.status < 500 ? outcome.delivery : "unknown" }, true);
+      throw error;
+    } finally {
+      message.isRetrying = false;
+      this.requestStatus(message);
+    }
+  }
+
+  // A delivery is final, even if a restarted relay then reports the message as failed.
+  #setOutcome(message, outcome, isQuiet = false) {
+    const isUnchanged = ["state", "delivery", "reason", "retryUntil"].every((field) => message.outcome[field] === outcome[field]);
+    if (isUnchanged || message.outcome.state === "delivered") return;
+    message.outcome = outcome;
+    this.#handleChange(message, isQuiet);
+  }
+
+  async #checkStatuses() {
+    if (this.#isChecking) return;
+    this.#isChecking = true;
+    const findNext = () => this.#mailbox.messages.findLast(({ needsStatus, isRetrying }) => needsStatus && !isRetrying);
+    for (let message = findNext(); message; message = findNext()) await this.#checkStatus(message);
+    this.#isChecking = false;
+  }
+
+  async #checkStatus(message) {
+    const { outcome } = message;
+    message.needsStatus = false;
+    if (outcome.state === "delivered") return;
+    const [status, error] = await this.#account.getResource(`/messages/${message.id}`).then((result) => [result], (cause) => [null, cause]);
+    if (error && isTemporary(error)) {
+      message.needsStatus = true;
+      for (const unchecked of this.#mailbox.messages) this.#acceptFailure(unchecked); // a notice must not wait for the relay
+      return sleep(retryDelayMillis);
+    }
+    if (message.outcome !== outcome || message.needsStatus || message.isRetrying) return; // the response is outdated
+    if (status) this.#applyStatus(message, status);
+    else if (error.code === "not_found" && outcome.state === "pending") this.#applyStatus(message, clearedStatus);
+    else this.#acceptFailure(message);
+  }
+
+  #applyStatus(message, { state, delivery, reason, deadline, retry_until }) {
+    message.deadline = deadline;
+    this.#setOutcome(message, state === "failed" ? { state, delivery, reason, retryUntil: retry_until } : { state });
+  }
+
+  #acceptFailure(message) {
+    if (message.outcome.state === "checking") this.#setOutcome(message, { ...message.outcome, state: "failed" });
+  }
+}
