@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,6 +28,11 @@ const (
 	maxReproductionAttempts = 5
 )
 
+// A script with upgradePrefix starts with the programs of a release, which RELEASED_PROGRAMS names.
+const upgradePrefix = "upgrade-"
+
+var releaseCommits = []string{"2d12b00", "748df51"}
+
 // readKnownIssues returns that section of the README. A script that it links to is an expected failure.
 func readKnownIssues(t *testing.T) string {
 	t.Helper()
@@ -39,27 +45,59 @@ func readKnownIssues(t *testing.T) string {
 	return section
 }
 
-func buildPrograms(t *testing.T) (programDirectory string) {
+func runCommand(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %v: %v\n%s", name, arguments, err, output)
+	}
+}
+
+func buildPrograms(t *testing.T, sourceDirectory string) (programDirectory string) {
 	t.Helper()
 	programDirectory = t.TempDir()
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", programDirectory, "../cmd/...").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	runCommand(t, "go", "build", "-C", sourceDirectory, "-o", programDirectory, "./cmd/...")
 	return programDirectory
 }
 
-func runScript(t *testing.T, name, programDirectory string) (exitStatus int, output []byte) {
+// buildRelease skips the test in a checkout without the history, such as a shallow clone.
+func buildRelease(t *testing.T, commit string) (programDirectory string) {
+	t.Helper()
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("the repository lacks commit %s", commit)
+	}
+	sourceDirectory := t.TempDir()
+	archive := filepath.Join(sourceDirectory, "source.tar")
+	runCommand(t, "git", "-C", "..", "archive", "--output", archive, commit)
+	runCommand(t, "tar", "-xf", archive, "-C", sourceDirectory)
+	return buildPrograms(t, sourceDirectory)
+}
+
+func runScript(t *testing.T, name, programDirectory string, environment ...string) (exitStatus int, output []byte) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", "-B", name, programDirectory)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // the script then stops its relays
-	command.WaitDelay = cleanupTimeout
+	command.WaitDelay, command.Env = cleanupTimeout, append(os.Environ(), environment...)
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil {
 		t.Fatal(err)
 	}
 	return command.ProcessState.ExitCode(), output
+}
+
+func runUpgrades(t *testing.T, releasedDirectory, programDirectory string) {
+	names, _ := filepath.Glob(upgradePrefix + "*") // the pattern is valid
+	commands := []string{"upgrade-keeps-accounts MODE=kill SHARDS=1", "upgrade-keeps-accounts MODE=erase", "upgrade-keeps-accounts MODE=restore"}
+	for _, command := range append(commands, names...) {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			words := append(strings.Fields(command), "RELEASED_PROGRAMS="+releasedDirectory)
+			if exitStatus, output := runScript(t, words[0], programDirectory, words[1:]...); exitStatus != passedStatus {
+				t.Errorf("exit status %d\n%s", exitStatus, output)
+			}
+		})
+	}
 }
 
 func TestScenarios(t *testing.T) {
@@ -70,10 +108,16 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownIssues, programDirectory := readKnownIssues(t), buildPrograms(t)
+	knownIssues, programDirectory := readKnownIssues(t), buildPrograms(t, "..")
+	for _, commit := range releaseCommits {
+		t.Run("from-"+commit, func(t *testing.T) {
+			t.Parallel()
+			runUpgrades(t, buildRelease(t, commit), programDirectory)
+		})
+	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if entry.IsDir() || strings.Contains(name, ".") {
+		if entry.IsDir() || strings.Contains(name, ".") || strings.HasPrefix(name, upgradePrefix) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

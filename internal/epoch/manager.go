@@ -96,10 +96,6 @@ func (m *Manager) IsConfirmed(now clock.Instant) bool {
 	return m.survey.answeredAt != 0 && now.Sub(m.survey.answeredAt) < m.config.Limits.getSurveyLifetime()
 }
 
-// HasCaughtUp reports whether the relay has been in the epoch that most peers use, or a later one,
-// since its start. It must refuse sends before that: its active epoch may be one that it had left.
-func (m *Manager) HasCaughtUp() bool { return m.hasCaughtUp || !m.MayBeOutdated() }
-
 // IsBehind reports whether most peers pin their messages to an epoch that this relay does not hold,
 // so that it cannot receive them.
 func (m *Manager) IsBehind(now clock.Instant) bool {

@@ -39,6 +39,7 @@ type record struct {
 	// the retention of earlier epochs start. Both are clock.Never before that.
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
+	isAdoptionSaved                 bool
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	stage        stage

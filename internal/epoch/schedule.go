@@ -15,7 +15,8 @@ func (m *Manager) runSchedule(now clock.Instant) {
 	m.scheduleAt = clock.Never
 	m.addDueEpochs(now)
 	m.activateNewestDue(now)
-	m.hasCaughtUp = m.HasCaughtUp()
+	m.updateCaughtUp(now)
+	m.saveAdoption(now)
 	m.requestSurvey(now)
 	m.removeExpired(now)
 	m.startFetch(now)
@@ -55,7 +56,7 @@ func (m *Manager) activateNewestDue(now clock.Instant) {
 // isRoutable reports whether messages pinned to r would find relays that hold it.
 func (m *Manager) isRoutable(r *record) bool {
 	switch {
-	case r.adoptedByPeersAt != clock.Never || m.active == nil && (r.adoptedHereAt != clock.Never || !m.hasEarlierChoice(r)):
+	case min(r.adoptedByPeersAt, r.adoptedHereAt) != clock.Never || m.active == nil && !m.hasEarlierChoice(r):
 		return true
 	case len(m.survey.answers) == 0:
 		return !r.wasLackedByPeers && (!m.config.ExpectsPeers || m.survey.answeredAt != 0)

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +20,10 @@ const (
 // network really uses, whatever its own calendar clock says and whether or not a published
 // snapshot has spread.
 type survey struct {
-	requestedAt map[link.Peer]clock.Instant // of each peer's oldest unanswered request
-	answers     []surveyAnswer              // oldest first, one for each peer
-	answeredAt  clock.Instant               // of the latest answer; zero before the first
+	requestedAt     map[link.Peer]clock.Instant // of each peer's oldest unanswered request
+	answers         []surveyAnswer              // oldest first, one for each peer
+	answeredAt      clock.Instant               // of the latest answer; zero before the first
+	firstAnsweredAt clock.Instant
 }
 
 type surveyAnswer struct {
@@ -52,6 +54,7 @@ func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
 		s.answers = slices.Delete(s.answers, 0, 1)
 	}
 	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
+	s.firstAnsweredAt = cmp.Or(s.firstAnsweredAt, answer.receivedAt)
 }
 
 func (s *survey) removePeer(peer link.Peer) {

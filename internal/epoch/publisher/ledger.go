@@ -26,6 +26,7 @@ type ledger struct {
 type ledgerEntry struct {
 	Manifest epoch.Manifest `json:"manifest"`
 	Snapshot graph.Summary  `json:"snapshot"`
+	Base     graph.Hash     `json:"base,omitzero"` // of that snapshot; earlier versions omit it
 }
 
 func newLedger() ledger { return ledger{formatVersion, map[epoch.Hash]ledgerEntry{}} }

@@ -76,8 +76,9 @@ const (
 // gets DefaultLeadTime, but does not cut short the lead time of its base.
 func (s *Signer) ChooseLeadTime(snapshot *graph.Snapshot, now time.Time) time.Duration {
 	last := s.ledger.Networks[s.network.ID()]
+	hasOtherBase := last.Base != graph.Hash{} && last.Base != snapshot.Base().Hash()
 	switch {
-	case snapshot.RevisionCount() > 0:
+	case snapshot.RevisionCount() > 0 && !hasOtherBase:
 		return max(DefaultLeadTime, min(last.Manifest.ActivatesAt.Sub(now), NewBaseLeadTime))
 	case last.Snapshot.RevisionCount > 0:
 		return NewBaseLeadTime
@@ -163,7 +164,7 @@ func (s *Signer) signManifest(manifest *epoch.SignedManifest, terms Terms) (*epo
 	if err := manifest.Sign(s.key); err != nil {
 		return nil, err
 	}
-	s.ledger.Networks[s.network.ID()], s.ledgerLost = ledgerEntry{manifest.Manifest, summary}, false
+	s.ledger.Networks[s.network.ID()], s.ledgerLost = ledgerEntry{manifest.Manifest, summary, terms.Snapshot.Base().Hash()}, false
 	if err := atomicfile.WriteJSON(s.ledgerPath, s.ledger, privateMode); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,31 @@
+package epoch
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// reloadTimeout is how long after the first answer a starting relay waits for an epoch that is due.
+// Peers that have restarted with it may still be reloading an epoch that all of them had used.
+const reloadTimeout = answerTimeout
+
+// HasCaughtUp reports whether the relay has been in the epoch that most peers use, or a later one,
+// since its start. It must refuse sends before that: its active epoch may be one that it had left.
+func (m *Manager) HasCaughtUp() bool { return m.hasCaughtUp }
+
+func (m *Manager) updateCaughtUp(now clock.Instant) {
+	m.hasCaughtUp = m.hasCaughtUp || !m.MayBeOutdated() && !slices.ContainsFunc(m.records, func(r *record) bool {
+		if r.manifest.Number <= m.active.manifest.Number || !r.supported {
+			return false
+		}
+		return r.adoptedHereAt != clock.Never || r.activatesAt <= now && !m.isDue(now, m.survey.firstAnsweredAt.Add(reloadTimeout))
+	})
+}
+
+// saveAdoption has the state saved again once the active epoch counts as adopted, which can be after its activation.
+func (m *Manager) saveAdoption(now clock.Instant) {
+	if r := m.active; r != nil && !r.isAdoptionSaved && m.isDue(now, r.adoptedHereAt) {
+		r.isAdoptionSaved, m.stateChanged = true, true
+	}
+}
