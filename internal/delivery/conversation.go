@@ -179,29 +179,6 @@ func (c *conversation) getQueues() admission.Queues {
 	return admission.Queues{Sender: &c.sender.state.sending.pending, Destination: &c.destination.pending, Pair: &c.pending}
 }
 
-// floorTracker computes protocol.Message.Floor. The floor may pass a message only after its outcome
-// is known and committed: until then, a restarted sender could ask the recipient about it again.
-type floorTracker struct {
-	current, next protocol.Sequence
-	nextEnd       store.Position // next becomes current once Log.Committed reaches it
-	retryCount    int            // pending retries, whose origins the floor must not pass
-}
-
-func (c *conversation) computeFloor(committed store.Position) protocol.Sequence {
-	floor := &c.floor
-	if committed < floor.nextEnd {
-		return floor.current
-	}
-	floor.current = floor.next
-	if len(c.unsettled) == 0 && floor.retryCount == 0 {
-		floor.next, floor.nextEnd = c.queue.Front().Sequence, c.outcomeEnd
-		if committed >= floor.nextEnd {
-			floor.current = floor.next
-		}
-	}
-	return floor.current
-}
-
 // isStalled reports whether the recipient is unreachable or has asked the sender to wait.
 func (c *conversation) isStalled() bool { return c.flow.IsStalled() || c.deferralCount > 0 }
 

@@ -101,10 +101,10 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	}
 }
 
-// sendCancels asks the recipient, in the active epoch, to settle the oldest unknown outcomes.
+// sendCancels asks the recipient to settle the oldest unknown outcomes.
 func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
 	d.outbox.expireOutbox(now)
-	d.outbox.abandonSettlements(c)
+	d.outbox.abandonSettlements(now, c)
 	if c.countCancellable() == 0 {
 		return
 	}

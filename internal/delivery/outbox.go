@@ -193,7 +193,7 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 				continue
 			}
 			if expired.conversation != nil {
-				o.counters.abandoned.Increment()
+				o.abandonSettlement(now, expired)
 			}
 			if expired.expiresAt > now && expired.outcome == record.OutcomeUnknown { // it may have arrived, so its key must stay
 				entry := expired.summarize()

@@ -38,6 +38,7 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 // completeMessage records the delivery of the pending message at index.
 func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) {
 	delivered := o.dequeueMessage(now, c, index, record.OutcomeYes)
+	c.floor.deliveryCount++
 	if delivered.isOverdue {
 		o.appendOutcome(now, c, delivered, record.TypeSettled)
 		o.counters.deliveredOverdue.Increment()
@@ -104,6 +105,7 @@ func (o *outbox) trackFailure(now clock.Instant, failed *outgoing) {
 	}
 	index, _ := c.searchUnsettled(failed.Sequence)
 	failed.conversation, c.unsettled = c, slices.Insert(c.unsettled, index, failed)
+	c.floor.addOrigin(failed)
 	o.unsettledCount++
 	o.scheduler.markReady(c)
 }

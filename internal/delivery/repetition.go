@@ -1,9 +1,11 @@
 package delivery
 
 import (
+	"bytes"
 	"errors"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -21,10 +23,14 @@ func (s *submitter) answerRepetition(now clock.Instant, sender *account, id mess
 		done(message.Saved{}, err)
 	case !isSaved && queued == nil:
 		return false
-	case earlier.ID != id && !s.matchesFormerRecipient(sender, earlier.ID, request):
+	case !protocol.IsSameMessage(earlier.ID, id) && !s.matchesFormerRecipient(sender, earlier.ID, request):
 		s.counters.refusedInvalid.Increment()
 		done(message.Saved{}, message.Refuse(message.CodeConflict,
 			"idempotency_key %q belongs to message %s, which has another recipient or content", request.IdempotencyKey, earlier.ID))
+	case request.AutoRetry && s.lacksAutoRetry(sender, earlier.ID, queued):
+		s.counters.refusedInvalid.Increment()
+		done(message.Saved{}, message.Refuse(message.CodeConflict,
+			"idempotency_key %q belongs to message %s, which was sent without auto_retry", request.IdempotencyKey, earlier.ID))
 	case isSaved:
 		s.counters.repeated.Increment()
 		s.confirmSaved(now, earlier, done)
@@ -45,24 +51,19 @@ func (s *submitter) answerInvalidRepetition(now clock.Instant, sender *account, 
 	return dependsOnEpoch && s.answerRepetition(now, sender, s.deriveKeyPrefix(sender, request.IdempotencyKey), request, done)
 }
 
-// matchesFormerRecipient reports whether request has the ID savedID for an account that request.To has named.
+// matchesFormerRecipient reports whether request has the content of the message savedID, and names its
+// recipient by the ID, or by the handle that it had then.
 func (s *submitter) matchesFormerRecipient(sender *account, savedID message.ID, request *message.Submission) bool {
-	matchesRecipient := func(recipient identity.AccountID) bool {
-		id, _ := s.encodeSubmission(sender, recipient, request)
-		return id == savedID
+	recipient, _ := identity.ParseAccountID(request.To)
+	id, _ := s.encodeSubmission(sender, recipient, request.To, request)
+	return protocol.IsSameMessage(id, savedID) || bytes.Equal(id[protocol.StableIDSize:], savedID[protocol.StableIDSize:])
+}
+
+// lacksAutoRetry reports whether the undelivered message with the idempotency key of id has no auto-retry.
+func (s *submitter) lacksAutoRetry(sender *account, id message.ID, queued *queuedSubmission) bool {
+	if queued != nil {
+		return !queued.hasAutoRetry
 	}
-	if recipient, isID := identity.ParseAccountID(request.To); isID && matchesRecipient(recipient) {
-		return true
-	}
-	for _, held := range s.epochs.held {
-		if index, found := held.Snapshot.FindName(request.To); found && matchesRecipient(held.Snapshot.ID(index)) {
-			return true
-		}
-	}
-	retained := s.outbox.findMessage(sender, savedID)
-	if retained == nil {
-		return false
-	}
-	stored, err := s.events.readEvent(retained.position)
-	return err == nil && string(stored.PeerHandle) == request.To && matchesRecipient(retained.recipient)
+	retained := s.outbox.findMessage(sender, id)
+	return retained != nil && !retained.HasAutoRetry
 }

@@ -106,9 +106,7 @@ func (s *scheduler) enqueueMessage(now clock.Instant, c *conversation, added *ou
 	if !added.isOverdue {
 		added.class = s.admission.Add(now, c.getQueues(), arrival == arrivalRestored || c.isStalled())
 	}
-	if added.IsRetry() {
-		c.floor.retryCount++
-	}
+	c.floor.addOrigin(added)
 	c.queue.PushBack(added)
 	s.expiries.scheduleExpiry(c)
 	if !added.isCommitted(s.log.Committed()) {
@@ -144,9 +142,7 @@ func (s *scheduler) detachMessage(removed *outgoing) {
 	if !removed.isOverdue {
 		s.admission.Remove(c.getQueues(), removed.class)
 	}
-	if removed.IsRetry() {
-		c.floor.retryCount--
-	}
+	c.floor.removeOrigin(removed)
 	c.setState(removed, attemptNone)
 	removed.conversation = nil
 }

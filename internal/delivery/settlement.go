@@ -43,6 +43,7 @@ func (o *outbox) stopSettling(failed *outgoing) {
 	} else {
 		c.unsettled = slices.Delete(c.unsettled, index, index+1)
 	}
+	c.floor.removeOrigin(failed)
 	failed.conversation = nil
 	c.settlement.isInFlight = c.settlement.isInFlight && len(c.unsettled) > 0
 	o.unsettledCount--
@@ -57,15 +58,24 @@ func computeCancelInterval(age time.Duration, destinationCount int) time.Duratio
 
 // abandonSettlements forgets the messages whose final cancel requests had no answer. Time alone ends no
 // settlement: the recipient may have returned since the latest request, or a pending message may have prevented any.
-func (o *outbox) abandonSettlements(c *conversation) {
+func (o *outbox) abandonSettlements(now clock.Instant, c *conversation) {
 	if c.settlement.finalRequestCount < maxFinalRequests {
 		return
 	}
 	c.settlement.finalRequestCount = 0
 	for c.countCancellable() > 0 && c.unsettled[0].isPastRetention {
-		o.counters.abandoned.Increment()
-		o.forgetMessage(c.unsettled[0])
+		abandoned := c.unsettled[0]
+		o.abandonSettlement(now, abandoned)
+		o.forgetMessage(abandoned)
 	}
+}
+
+// abandonSettlement reports that the outcome of an unsettled message stays unknown.
+func (o *outbox) abandonSettlement(now clock.Instant, abandoned *outgoing) {
+	abandoned.reason = record.ReasonForgotten
+	o.appendOutcome(now, abandoned.conversation, abandoned, record.TypeSettled)
+	o.counters.abandoned.Increment()
+	o.stopSettling(abandoned)
 }
 
 // settleMessage handles an answer for a message that is no longer pending.

@@ -3,6 +3,7 @@ package delivery
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
@@ -80,7 +81,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	// An earlier incarnation may have forwarded this ID: see uncommittedSendsUntil.
 	mayHaveArrived := request.IdempotencyKey != "" && now < s.outbox.uncommittedSendsUntil
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
-	id, content := s.encodeSubmission(sender, recipient, request)
+	id, content := s.encodeSubmission(sender, recipient, handle, request)
 	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry}, nil
 }
 
@@ -148,8 +149,9 @@ func (s *submitter) checkEnrolment(sender *account, recipient graph.Index) error
 }
 
 // encodeSubmission returns a message's ID and encoded content. The first half of the ID depends
-// only on the sender and the idempotency key, so one index finds a message by either.
-func (s *submitter) encodeSubmission(sender *account, recipient identity.AccountID, request *message.Submission) (id message.ID, content []byte) {
+// only on the sender and the idempotency key, so one index finds a message by either. Four bytes
+// follow that add the recipient's ID and the content, and four that add its handle and the content.
+func (s *submitter) encodeSubmission(sender *account, recipient identity.AccountID, handle string, request *message.Submission) (id message.ID, content []byte) {
 	if request.IdempotencyKey == "" {
 		binary.LittleEndian.PutUint64(id[:], s.random.Uint64())
 		binary.LittleEndian.PutUint64(id[8:], s.random.Uint64())
@@ -160,8 +162,11 @@ func (s *submitter) encodeSubmission(sender *account, recipient identity.Account
 	contentStart := len(s.buffers.content) + len(recipient)
 	s.buffers.content = protocol.AppendContent(append(s.buffers.content, recipient[:]...), &request.Content)
 	digest := sha256.Sum256(s.buffers.content)
-	copy(id[history.KeyPrefixSize:], digest[:])
-	return id, s.buffers.content[contentStart:]
+	copy(id[history.KeyPrefixSize:protocol.StableIDSize], digest[:])
+	hashed := s.buffers.content
+	s.buffers.content = wire.AppendBytes(hashed, handle)
+	binary.LittleEndian.PutUint32(id[protocol.StableIDSize:], crc32.ChecksumIEEE(s.buffers.content[contentStart:]))
+	return id, hashed[contentStart:]
 }
 
 // deriveKeyPrefix returns an ID with only its first half set. It leaves the input of that hash in buffers.content.

@@ -204,26 +204,47 @@ func (t *transmitter) openReply(now clock.Instant, c *conversation, payload []by
 	return reply
 }
 
+// chooseCancelEpoch returns the active epoch if it lists usable keys of both ends of c, and otherwise the
+// latest earlier one that does. It returns the active epoch, which may be nil, if there is none.
+func (t *transmitter) chooseCancelEpoch(c *conversation) *epoch.Epoch {
+	active := t.epochs.active
+	isUsable := func(held *epoch.Epoch) bool {
+		recipient, isListed := held.Snapshot.FindID(c.destination.id)
+		return isListed && !held.Snapshot.PublicKey(recipient).IsZero() && c.sender.locate(held).key != nil
+	}
+	if active == nil || isUsable(active) {
+		return active
+	}
+	var latest *epoch.Epoch
+	for _, held := range t.epochs.held {
+		if held.Number < active.Number && (latest == nil || latest.Number < held.Number) && isUsable(held) {
+			latest = held
+		}
+	}
+	return cmp.Or(latest, active)
+}
+
 func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendResult {
-	if result := t.openChannel(now, c, t.epochs.active); result != sendStarted {
+	chosen := t.chooseCancelEpoch(c)
+	if result := t.openChannel(now, c, chosen); result != sendStarted {
 		return result
 	}
 	cancels := make([]protocol.Descriptor, min(c.countCancellable(), protocol.MaxCancels))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
 		cancels[index] = c.unsettled[index].Descriptor
-		if cancels[index].SavedAt.Epoch > t.epochs.active.Number {
+		if cancels[index].SavedAt.Epoch > chosen.Number {
 			return sendBlocked
 		}
 	}
 	t.counters.cancels.Increment()
 	if c.channel.local != nil {
-		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: t.epochs.active.Number, route: replyRoute{local: c}}
+		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: chosen.Number, route: replyRoute{local: c}}
 		t.local.receiveCancels(now, &t.source, cancels)
 		return sendStarted
 	}
 	t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], cancels)
-	if !t.sendRequest(now, c, t.epochs.active, c.unsettled[0], c.settlement.requestCount > 0) {
+	if !t.sendRequest(now, c, chosen, c.unsettled[0], c.settlement.requestCount > 0) {
 		return sendRejected
 	}
 	return sendStarted

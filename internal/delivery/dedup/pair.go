@@ -107,7 +107,7 @@ func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 		end, _ := p.searchAccepted(protocol.Sequence{Incarnation: descriptor.Sequence.Incarnation})
 		candidates = candidates[:end]
 	}
-	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return accepted.ID == descriptor.ID })
+	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
 }
 
 // releaseAccepted forgets the messages from start up to, but excluding, limit.

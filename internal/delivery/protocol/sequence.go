@@ -102,6 +102,14 @@ func ReadTimestamp(reader *wire.Reader) Timestamp {
 	return Timestamp{reader.Uvarint(), int64(reader.Uint64())}
 }
 
+// StableIDSize is the size in bytes of the part of a message ID that does not depend on the recipient's handle.
+const StableIDSize = 12
+
+// IsSameMessage reports whether two IDs have the same sender, idempotency key, recipient and content.
+func IsSameMessage(first, second message.ID) bool {
+	return [StableIDSize]byte(first[:]) == [StableIDSize]byte(second[:])
+}
+
 // Descriptor is what a recipient needs to decide whether it has seen a message.
 type Descriptor struct {
 	ID       message.ID
