@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -9,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 
 // openPair returns the pair of an authenticated request, or nil if the table is full.
 func (r *receiver) openPair(now clock.Instant, from *source) *dedup.Pair {
-	r.recordFirstRequest(now, from)
+	from.recipient.getState() // a local recipient may have none yet
 	key := dedup.Key{Sender: from.sender, Recipient: from.recipient.index}
 	if pair := r.inbox.pairs.FindPair(now, key); pair != nil {
 		return pair
@@ -37,16 +39,6 @@ func (r *receiver) openPair(now clock.Instant, from *source) *dedup.Pair {
 		return nil
 	}
 	return r.inbox.pairs.CreatePair(now, key, r.log.End())
-}
-
-// recordFirstRequest notes from which epoch on a created account has been here. Before that, it may have
-// had another key and home.
-func (r *receiver) recordFirstRequest(now clock.Instant, from *source) {
-	state := from.recipient.getState()
-	if from.recipient.home.Lineage != 0 && state.gaps.CompleteFrom == 0 {
-		state.gaps.CompleteFrom = from.epochNumber
-		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindGaps, Gaps: state.gaps}, true)
-	}
 }
 
 // sweepPairs drops some idle pairs. Normally their epochs must be gone, so that the horizon cannot
@@ -90,9 +82,9 @@ func (r *receiver) answerMessage(now clock.Instant, from *source, pair *dedup.Pa
 func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	switch {
-	case verdict == protocol.VerdictBarred && subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom:
+	case (verdict == protocol.VerdictBarred || verdict == protocol.VerdictBlocked) && r.isInGap(from, subject):
 		answer.Verdict = protocol.VerdictLost
-	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject):
+	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject) && !from.recipient.isCreatedAfter(subject):
 		answer.Horizon = r.inbox.getGaps(from.recipient).GetHorizon(subject)
 	}
 	var watermark protocol.Sequence
@@ -100,6 +92,20 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 		watermark = pair.Watermark
 	}
 	r.replier.queueAnswer(now, from, watermark, answer)
+}
+
+// isInGap reports whether the relay may lack the record of a message's arrival.
+func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
+	mayPrecedeCreation := subject.RecipientKey == 0 && from.recipient.home.Lineage != 0 && subject.SavedAt.Epoch < from.epochNumber
+	return mayPrecedeCreation || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
+}
+
+// isCreatedAfter reports whether a message may have arrived under a key that the account has lost. Such a
+// message is accepted only as an automatic retry, which is documented to go on under a new key.
+func (a *account) isCreatedAfter(subject *protocol.Descriptor) bool {
+	return subject.RecipientKey != 0 && !slices.ContainsFunc(a.keys, func(key *identity.PrivateKey) bool {
+		return protocol.NewKeyTag(key.Public()) == subject.RecipientKey
+	})
 }
 
 func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
@@ -149,12 +155,16 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
 func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
-	horizon := r.inbox.getGaps(r.accounts.all[pair.Recipient]).GetHorizon(descriptor)
+	recipient := r.accounts.all[pair.Recipient]
+	horizon := r.inbox.getGaps(recipient).GetHorizon(descriptor)
 	if pair.IsReplacedBy(descriptor) {
 		r.early.dropQueue(pair.Key)
 		r.changePair(now, pair, descriptor, dedup.State{})
 	}
 	verdict := pair.Classify(descriptor, horizon)
+	if verdict != protocol.VerdictDelivered && (descriptor.IsRetry() || !descriptor.HasAutoRetry) && recipient.isCreatedAfter(descriptor) {
+		return protocol.VerdictForgotten
+	}
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
 		// The horizon must go on barring the message after the pair is dropped.
 		r.changePair(now, pair, descriptor, dedup.State{})

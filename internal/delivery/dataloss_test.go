@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -71,6 +72,26 @@ func TestLateTailOfAnUndetectedRollbackIsReportedAndSettled(t *testing.T) {
 	w.runFor(time.Minute)
 	sender.expectEvents("data_loss", "failed data_loss unknown", "settled forgotten unknown")
 	expectEqual(t, "unsettled messages", home.engine.Status().UnsettledMessages, 0)
+}
+
+func TestRetryOfAMessageInALostTailIsNeverSettledAsNo(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	saved := sender.send(recipient, "a")
+	w.runFor(time.Second)
+	recipient.expectBodies("a")
+	recipient.home.isCutOff, w.dropReplies = true, false
+	recipient.home.loseTail(0)
+	sender.readNewEvents()
+	for range 2 {
+		w.runFor(defaultTimeout)
+		recipient.home.isCutOff = false
+		w.runFor(time.Minute)
+		sender.expectEvents("failed no_route unknown", "settled forgotten unknown")
+		w.changeEpoch(epochtest.Change{})
+		recipient.home.isCutOff = true
+		sender.retry(saved.ID)
+	}
 }
 
 func TestLateTailOmitsAcknowledgedMessages(t *testing.T) {

@@ -107,7 +107,7 @@ func TestBlockedSenderFailsUntilUnblocked(t *testing.T) {
 
 func TestOneSenderCannotFillAMailbox(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.limits.MailboxBytes = 12000 // about 20 small messages
+	w.limits.MailboxBytes = 12100 // about 20 small messages
 	recipient.home.restart()
 	bodies := sender.sendNumbered(recipient, "m", 14)
 	last := sender.send(recipient, "last")

@@ -93,7 +93,7 @@ func TestFormerHomeCannotDisturbTheNewLineage(t *testing.T) {
 	former.expectEvents("sent old", "delivered", "sent late", "failed forgotten unknown")
 }
 
-func TestNewHomeDoesNotDenyWhatTheFormerOneReceived(t *testing.T) {
+func TestNewHomeNeitherDeniesNorRepeatsWhatTheFormerOneReceived(t *testing.T) {
 	for name, newHome := range map[string]int{"the sender's relay": 0, "another relay": 2} {
 		t.Run(name, func(t *testing.T) {
 			w, sender, recipient := newPair(t, nil)
@@ -107,10 +107,38 @@ func TestNewHomeDoesNotDenyWhatTheFormerOneReceived(t *testing.T) {
 			sender.deliverEach(recipient, "b", "c")
 			sender.retry(saved.ID)
 			w.runFor(2 * time.Second)
-			sender.expectEvents("sent a", "failed key_unusable unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "delivered")
-			recipient.expectBodies("b", "c", "a")
+			sender.expectEvents("sent a", "failed key_unusable unknown", "settled forgotten unknown", "sent b", "delivered", "sent c", "delivered", "failed forgotten unknown")
+			recipient.expectBodies("b", "c")
 		})
 	}
+}
+
+func TestAutomaticRetryUnderANewKeyIsNeverSettledAsNo(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	saved := sender.sendWithAutoRetry(recipient, "a")
+	w.runFor(defaultTimeout)
+	recipient.expectBodies("a")
+	w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, saved.ID, done) }))
+	sender.readNewEvents()
+	recipient.createAgain(w.relays[2])
+	w.dropReplies = false
+	w.runFor(time.Minute)
+	sender.expectEvents("settled forgotten unknown")
+}
+
+func TestCreatedAccountKnowsTheOutcomeOfEveryMessageForItsOwnKey(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.createAgain(w.relays[2])
+	recipient.home.isCutOff = true
+	saved := sender.send(recipient, "a")
+	w.runFor(defaultTimeout)
+	recipient.rotateKey()
+	recipient.home.isCutOff = false
+	w.runFor(time.Minute)
+	sender.retry(saved.ID)
+	w.runFor(2 * time.Second)
+	sender.expectEvents("sent a", "failed no_route unknown", "settled no", "delivered")
 }
 
 // restartWithBackup restarts the relay with a keys directory that lists only listed.

@@ -3,7 +3,9 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -26,7 +28,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if failed == nil || failed.isPending() {
 		return saved, nil
 	}
-	handle, err := s.validateRetry(sender, failed.recipient)
+	recipient, err := s.validateRetry(sender, failed.recipient)
 	if err == nil && failed.SavedAt.Epoch > s.epochs.active.Number {
 		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
 	}
@@ -45,24 +47,28 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
-	event.ID, event.HasAutoRetry = id, failed.HasAutoRetry
+	snapshot := s.epochs.active.Snapshot
+	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry
 	mayHaveArrived := failed.outcome == record.OutcomeUnknown
-	if mayHaveArrived && failed.reason != record.ReasonLost {
-		event.Origin, event.SavedAt = failed.Origin, failed.SavedAt
+	if mayHaveArrived {
+		event.SavedAt, event.RecipientKey = failed.SavedAt, failed.RecipientKey
 	}
-	retried := s.saveMessage(now, sender, &event, handle, arrivalNew)
+	if mayHaveArrived && failed.reason != record.ReasonLost { // the floor has passed the origin of a lost one
+		event.Origin = failed.Origin
+	}
+	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew)
 	retried.mayHaveArrived = mayHaveArrived
 	return retried.summarize(), nil
 }
 
-func (s *submitter) validateRetry(sender *account, recipient identity.AccountID) (handle string, err error) {
+func (s *submitter) validateRetry(sender *account, recipient identity.AccountID) (graph.Index, error) {
 	active := s.epochs.active
 	if active == nil {
-		return "", errNoEpoch
+		return 0, errNoEpoch
 	}
 	index, found := active.Snapshot.FindID(recipient)
 	if !found {
-		return "", s.epochs.refuseUnlisted(message.Refuse(message.CodeUnknownRecipient, "epoch %d does not list recipient %s", active.Number, recipient))
+		return 0, s.epochs.refuseUnlisted(message.Refuse(message.CodeUnknownRecipient, "epoch %d does not list recipient %s", active.Number, recipient))
 	}
-	return active.Snapshot.Handle(index), s.checkEnrolment(sender, index)
+	return index, s.checkEnrolment(sender, index)
 }

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/crc32"
@@ -80,15 +81,19 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	}
 	// An earlier incarnation may have forwarded this ID: see uncommittedSendsUntil.
 	mayHaveArrived := request.IdempotencyKey != "" && now < s.outbox.uncommittedSendsUntil
+	recipientKey := protocol.NewKeyTag(s.epochs.active.Snapshot.PublicKey(index))
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
 	id, content := s.encodeSubmission(sender, recipient, handle, request)
-	return submission{sender: sender, recipient: recipient, handle: handle, id: id, content: content, mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry}, nil
+	return submission{
+		sender: sender, recipient: recipient, recipientKey: recipientKey, handle: handle, id: id, content: content,
+		mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry,
+	}, nil
 }
 
 // saveSubmission saves added, and confirms it if done is not nil.
 func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
-	event.ID, event.HasAutoRetry = added.id, added.hasAutoRetry
+	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival)
 	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {
@@ -178,7 +183,7 @@ func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (i
 }
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
-// has set the event's Roles, ID, Peer and Content, and for a retry Origin and SavedAt.
+// has set the event's Roles, ID, Peer and Content, and for a retry what it keeps of the Descriptor.
 func (s *submitter) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, arrival arrivalKind) *outgoing {
 	conversation := s.scheduler.openConversation(sender, event.Peer)
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
@@ -187,9 +192,8 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	event.Deadline, event.ClockOffset = savedAt+s.limits.MessageTimeout.Microseconds(), s.measureClockOffset(now)
 	event.Sequence = s.events.allocateSequence(sender)
 	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage
-	if event.Origin.IsZero() {
-		event.Origin, event.SavedAt = event.Sequence, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt}
-	}
+	event.Origin = cmp.Or(event.Origin, event.Sequence)
+	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
 	saved := s.outbox.createMessage(sender, event, s.events.appendEvent(now, sender, event, 0, nil))
 	sender.state.sending.submissions.recordAppend(saved.position, s.log.Committed(), int(saved.size))
 	saved.expiresAt = now.Add(s.limits.getLifetime())

@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/counter"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -51,6 +52,7 @@ type senderSubmissions struct {
 type submission struct {
 	sender                       *account
 	recipient                    identity.AccountID
+	recipientKey                 protocol.KeyTag
 	handle                       string // of recipient
 	id                           message.ID
 	content                      []byte

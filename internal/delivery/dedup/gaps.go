@@ -9,8 +9,8 @@ type Gaps struct {
 	Horizon protocol.Timestamp
 	// AutoRetryHorizon replaces it for messages with auto-retry, and covers only the pairs that had one.
 	AutoRetryHorizon protocol.Timestamp
-	// A message from before the epoch CompleteFrom may be in a log tail that was lost, or at a former
-	// home whose key was lost. It is accepted, but never said not to have arrived.
+	// A message from before the epoch CompleteFrom may be in a log tail that was lost.
+	// It is accepted, but never said not to have arrived.
 	CompleteFrom uint64
 }
 

@@ -110,6 +110,14 @@ func IsSameMessage(first, second message.ID) bool {
 	return [StableIDSize]byte(first[:]) == [StableIDSize]byte(second[:])
 }
 
+// KeyTag abbreviates a public key. It is never 0.
+type KeyTag uint32
+
+// NewKeyTag returns the tag of key.
+func NewKeyTag(key identity.PublicKey) KeyTag {
+	return max(1, KeyTag(binary.LittleEndian.Uint32(key[:])>>1)) // 31 bits save a byte of the encoding
+}
+
 // Descriptor is what a recipient needs to decide whether it has seen a message.
 type Descriptor struct {
 	ID       message.ID
@@ -120,6 +128,9 @@ type Descriptor struct {
 	SavedAt Timestamp
 	// Lineage is the sender's. Sequence numbers of two lineages are unrelated.
 	Lineage identity.Lineage
+	// RecipientKey is the key for which the earliest send that may have arrived was sealed. A recipient
+	// that never held it was created since, and cannot know the outcome. Earlier versions leave it 0.
+	RecipientKey KeyTag
 	// HasAutoRetry says that attempts may go on for days, so the recipient must remember the message as long.
 	HasAutoRetry bool
 }
@@ -130,18 +141,19 @@ func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
 // Append appends the encoding of d.
 func (d *Descriptor) Append(buffer []byte) []byte {
 	buffer = d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
-	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(d.Lineage)), d.HasAutoRetry)
+	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(d.RecipientKey)<<32|uint64(d.Lineage)), d.HasAutoRetry)
 }
 
 // Read decodes a Descriptor into d.
 func (d *Descriptor) Read(reader *wire.Reader) {
 	d.ReadVersion1(reader)
-	d.Lineage, d.HasAutoRetry = identity.Lineage(reader.Uvarint()), reader.Bool()
+	packed := reader.Uvarint()
+	d.Lineage, d.RecipientKey, d.HasAutoRetry = identity.Lineage(packed), KeyTag(packed>>32), reader.Bool()
 }
 
 // ReadVersion1 decodes the Descriptor of a log record of version 1, which ends after SavedAt.
 func (d *Descriptor) ReadVersion1(reader *wire.Reader) {
 	reader.Fill(d.ID[:])
 	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
-	d.Lineage, d.HasAutoRetry = 0, false
+	d.Lineage, d.RecipientKey, d.HasAutoRetry = 0, 0, false
 }
