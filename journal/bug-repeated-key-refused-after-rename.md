@@ -1,10 +1,9 @@
-# Repeated key refused after rename
+# The repetition of a delivered send was refused after a rename
 
-Repeating a delivered send gets 404 once its recipient is renamed.
-
-- **Found by** an independent test.
-- **Symptom.** The repetition of a saved send is refused once the recipient has been renamed. Trigger: send with an idempotency key; the next epoch gives the recipient another handle; repeat the same request. CONTROL=1 renames another account. Expected: 202 with the same ID ("The same key again gives the same id"). Got: 404 unknown_recipient, so a client that missed the first 202 concludes that nothing was sent.
-- **Cause**, from reading. The recipient is resolved before the key: `delivery/submit.go:42`
-- **Fix.** A known key is compared with the account that the name has in any held epoch, or in the record of a pending or failed message.
-- **Cost and limits.** Partial: once the old epoch is dropped, after 15 minutes, repeating a delivered send by its old handle gets a 409 that names the message. The history stores no recipient.
-- **Test.** `scenarios/repeated-key-refused-after-rename` and `TestRepetitionSurvivesChangesOfItsRecipient`.
+- **Found by** an independent test of clients' records.
+- **Symptom.** After an epoch renamed the recipient, the same request got 404, so a client that had missed the first 202 concluded that nothing was sent. A handle that had passed to another account gave 409, and a sender that had left the graph 403.
+- **Cause.** The recipient was resolved before the key was looked up, and the message ID covered only the recipient's account ID.
+- **Fix.** The key is looked up first. The last 4 bytes of an ID are now a checksum of the content and the recipient's handle, so a repetition matches by account ID or by that handle for as long as its key is remembered.
+- **What failed.** The first fix resolved the name in every held epoch. Those go after 15 minutes, and a key stays for an hour.
+- **Cost.** One CRC-32 for each send with a key. Other content under a used key goes unnoticed with a probability of about 2^-31, instead of 2^-64. A message saved by 748df51 matches by account ID only.
+- **Test.** `scenarios/repeated-key-refused-after-rename`, which fails at 748df51, and `TestRepetitionSurvivesChangesOfItsRecipient`.

@@ -1,10 +1,8 @@
-# Settlement misses returned relay
+# Unknown outcomes were dropped without an event
 
-`unknown` can stay unsettled although the recipient's relay returns within the hour.
-
-- **Found by** an independent test.
-- **Symptom.** An unknown outcome must be settled if the recipient's relay is reachable within retention (an hour by default). Trigger: messages to RECIPIENT_COUNT accounts of a stopped relay fail as unknown. That relay returns at 70% of retention, and stays. Expected: each unknown outcome gets a settled event. Got: many get none, because the next cancel request is due after retention has ended. CONTROL=1 starts the relay at 10% of retention. message_timeout is 5 s and retention 120 s, instead of 270 s and 1 h.
-- **Cause**, from reading. `delivery/settlement.go:51`, `scheduler.go:174`
-- **Fix.** A cancel request is due at the end of `retention`, and two more follow.
-- **Cost and limits.** Three more requests for each dead pair. A relay that is reachable only between two requests is still missed, and `failed_messages` still ends settlements.
-- **Test.** `scenarios/settlement-misses-returned-relay`.
+- **Found by** an independent test of clients' records, and a reading of the code.
+- **Symptom.** 135 of 200 `unknown` outcomes were never settled, although the recipients' relay returned at 70% of `retention`. None was after an epoch had removed either account, or after `failed_messages` later failures.
+- **Cause.** The next cancel request was due after the end of `retention`. Cancel requests used only the active epoch. A relay that gave up said nothing.
+- **Fix.** A request is due at the end of `retention`, and two more follow. They use the latest held epoch that lists both accounts. Whenever the relay gives up, it appends `settled` with the final reason `forgotten`.
+- **Cost and limits.** Three more requests for each dead pair, and one event for each of its messages. A relay that is reachable only between two requests is missed. `failed_messages` still bounds the memory, so a flood of failures ends the oldest settlements early, but visibly.
+- **Test.** `scenarios/settlement-misses-returned-relay`, which fails at 748df51, `TestAbandonedSettlementHasAFinalEvent` and `TestUnknownOutcomeIsSettledAfterAnEpochRemovesAnEnd`.
