@@ -1,9 +1,7 @@
-# Compaction exhausts full disk reserve
+# On a full disk, compaction used up the reserve for acknowledgements
 
-On a full disk, compaction makes acknowledgements and starts fail.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: a relay stores 2.4 MB of unread messages and 1.2 MB of acknowledged ones. Another process keeps its disk full. All settings are the defaults. Expected: sends are refused, but "notices and acknowledgements go on ... in at least 256 KiB that is already allocated" (docs/durability.md), and the mailbox stays readable across a restart. Got: the full disk starts a compaction pass whose copies exceed the allocated space. Nothing commits any more: the first acknowledgement gets 503, and after a restart the relay never becomes ready, so no event can be read. CONTROL=1 omits the acknowledged messages, so no pass starts; the disk is filled as well. Exit status: 1 bug, 0 no bug, 2 setup error.
-- **Cause**, from reading. `checkCompaction` (internal/delivery/compact.go:119) starts a pass when `HasRoom` is false and the log exceeds 1.25 times its live data. It does not check that the copies fit into the allocated space. Every later record queues behind copies that cannot be written.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/compaction-exhausts-full-disk-reserve`, an expected failure.
+- **Found by** an independent test of storage.
+- **Symptom.** While another process kept the disk full, the first acknowledgement got 503, and a restart never became ready.
+- **Cause.** The lack of space started a pass, whose copies exceeded the allocated space. Every later record queued behind them.
+- **Fix.** A pass [copies only what fits](bug-compaction-deadlocks-at-held-limit.md), waits while a segment is being created, and uses `min_free_bytes` only if it frees a segment. A rule that let any pass with few copies use the reserve failed its test: successive passes halved it to nothing. Sends are now also refused while the disk could not take the copies of one segment, which is up to 96 MiB instead of 32. A relay that 748df51 left stuck has no space even for its start's first record, and no trim is known to be safe before that commits. It says so in `status`, and was ready 1 s after 2 MiB were freed.
+- **Test.** `scenarios/compaction-exhausts-full-disk-reserve`, which fails at 748df51.

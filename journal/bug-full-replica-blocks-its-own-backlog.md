@@ -1,9 +1,7 @@
-# Full replica blocks its own backlog
+# A sender's backlog kept it from being its recipient's only replica
 
-On a very small disk, a sender's backlog keeps it from being the recipient's replica, and so cannot drain.
-
-- **Found by** an independent test.
-- **Symptom.** Trigger: four of 6 relays are killed, among them both replicas of relay 0, whose log has 3 MB. Relay 0 has a 96 MiB file system. All settings are the defaults. Expected: "With up to 11 relays, any two that stay linked keep working with each other": 8,000 messages between the two survivors, which both clients acknowledge at once, all get 202. Got: undelivered messages fill the sender's share after about 800 sends, and every send gets 429 for 60 s. CONTROL=1 leaves a third relay running. Exit status: 1 bug, 0 no bug, 2 setup error.
-- **Cause**, from reading. The recipient's log has 428 bytes
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/full-replica-blocks-its-own-backlog`, an expected failure.
+- **Found by** an independent test of storage.
+- **Symptom.** Two relays survived, one on a 96 MiB disk. Its sends to the other got 429 for good after about 800 messages.
+- **Cause.** The sender's own log used up the spare space, so it declined the recipient's log of 428 bytes. Without a replica the recipient could not take the backlog.
+- **Fix.** A small log gets space on loan from what is free beyond `min_free_bytes`, if its owner finds no other replica. Segments of held logs are at most a sixteenth of the spare space, and those of the own log an eighth of what is free beyond `min_free_bytes`. A loan takes up to 16 MiB for each such log from the relay's own capacity, and a log of over 7 MiB gets none.
+- **Test.** `scenarios/full-replica-blocks-its-own-backlog`, which fails at 748df51.

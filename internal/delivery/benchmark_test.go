@@ -50,6 +50,12 @@ func (l *ringLog) Append(_ clock.Instant, data []byte, _ bool) store.Position {
 
 func (l *ringLog) IsBacklogged(clock.Instant) bool { return false }
 
+func (l *ringLog) GetCopyRoom(store.Position) int64 { return 1 << 40 }
+func (l *ringLog) GetDueTrim() store.Position       { return 0 }
+func (l *ringLog) RequestCapacity()                 {}
+func (l *ringLog) ReserveCopyRoom(int64)            {}
+func (l *ringLog) IsAllocating() bool               { return false }
+
 func (l *ringLog) ScheduleCommit(clock.Instant) {}
 
 func (l *ringLog) FindLoad(store.Position) func() { return nil }

@@ -56,6 +56,7 @@ type compactor struct {
 	resumeAt clock.Instant    // no pass starts before it
 	trimmed  store.Position   // the mark of the last finished pass
 
+	pendingBytes int64          // an estimate of what the pass has yet to copy
 	budget       int            // what remains of compactionStepCost
 	lastPosition store.Position // of the latest copy
 	credit       int64          // bytes that may be copied
@@ -103,6 +104,29 @@ func (c *compactor) getCompactionSlack() int64 {
 // So up to three quarters of a small log may be dead, and half of a large one.
 func getTargetSize(live, slack int64) int64 { return 2*live + slack + 2*min(live, slack) }
 
+// isTrimDue reports whether the log asks for a pass, whatever its size.
+func (c *compactor) isTrimDue() bool {
+	due := c.log.GetDueTrim()
+	return due > c.trimmed && c.isRecovered() && due > c.log.Start()
+}
+
+func (c *compactor) getDeadline() clock.Instant {
+	if c.phase == phaseIdle && c.isTrimDue() {
+		return c.resumeAt
+	}
+	return c.stepAt
+}
+
+func (c *compactor) advanceCompaction(now clock.Instant) {
+	switch {
+	case now < c.getDeadline():
+	case c.phase == phaseIdle:
+		c.checkCompaction(now)
+	default:
+		c.stepCompaction(now)
+	}
+}
+
 // checkCompaction ends a pass whose copies are committed, and starts one if the log has reached its
 // target size. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
@@ -116,7 +140,7 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 	if c.phase != phaseIdle || now < c.resumeAt {
 		return
 	}
-	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) {
+	if live := c.estimateLiveBytes(); size < getTargetSize(live, slack) && !c.isTrimDue() {
 		hasRoom := c.log.HasRoom()
 		if hasRoom && size < c.log.GetCapacity()/4*3 || size < live+live/4+slack/256 {
 			return
@@ -125,10 +149,11 @@ func (c *compactor) checkCompaction(now clock.Instant) {
 			c.resumeAt = now.Add(fullLogPassInterval)
 		}
 	}
-	c.mark = end
-	for len(c.marks) > 0 && (c.mark == end || c.marks[0] <= start+span) {
-		c.mark, c.marks = c.marks[0], c.marks[1:]
+	if !c.planPass(start, end, span) {
+		c.resumeAt = now.Add(fullLogPassInterval)
+		return
 	}
+	c.log.ReserveCopyRoom(c.pendingBytes)
 	c.phase, c.stepAt, c.index, c.stamp, c.measuredBytes = phaseAccounts, now, 0, protocol.Sequence{}, 0
 	c.credit, c.creditedEnd, c.creditedAt = compactionStepCost, end, now
 }
@@ -159,13 +184,21 @@ func (c *compactor) addCompactionCredit(now clock.Instant) {
 
 func (c *compactor) stepCompaction(now clock.Instant) {
 	c.addCompactionCredit(now)
-	if c.log.IsBacklogged(now) || c.credit <= 0 {
+	if c.log.IsBacklogged(now) || c.log.IsAllocating() || c.credit <= 0 {
 		c.stepAt = now.Add(compactionBackoff)
 		return
 	}
+	// The room can shrink during a pass, and the estimate can be too low. The next pass is measured again.
+	roomBytes := c.log.GetCopyRoom(c.mark)
+	if roomBytes < max(c.pendingBytes, 1) {
+		c.abortPass(now)
+		return
+	}
+	c.credit = min(c.credit, roomBytes)
 	emit := func(copied *record.Record) {
 		c.lastPosition = c.events.appendRecord(now, copied, false)
 		c.budget -= len(c.buffers.write)
+		c.pendingBytes = max(0, c.pendingBytes-int64(len(c.buffers.write)+recordOverhead))
 		c.credit, c.creditedEnd = c.credit-int64(len(c.buffers.write)), c.log.End()
 		c.counters.compactedBytes.Add(len(c.buffers.write))
 	}
@@ -173,7 +206,7 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 	for c.budget = compactionStepCost; c.budget > 0 && c.credit > 0 && c.phase != phaseCommit; c.budget -= examineCost {
 		if err := c.compactNextItem(now, emit); err != nil {
 			c.logger.Error("log compaction failed", "error", err)
-			c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, now.Add(compactionErrorPause)
+			c.abortPass(now.Add(compactionErrorPause))
 			return
 		}
 	}
@@ -182,7 +215,15 @@ func (c *compactor) stepCompaction(now clock.Instant) {
 		c.shards.emitEntries(emit)
 		// The horizon stands in for the dropped pairs, whose records the trim removes.
 		c.end, c.stepAt = c.events.appendRecord(now, c.inbox.newGapsRecord(), true)+1, clock.Never
+		c.pendingBytes = 0
 	}
+	c.log.ReserveCopyRoom(c.pendingBytes)
+}
+
+// abortPass trims nothing. The copies so far stay valid, so no later pass repeats them.
+func (c *compactor) abortPass(resumeAt clock.Instant) {
+	c.phase, c.stepAt, c.resumeAt = phaseIdle, clock.Never, resumeAt
+	c.log.ReserveCopyRoom(0)
 }
 
 // compactNextItem copies one item if it depends on a record before the mark, or starts the next phase.
@@ -323,8 +364,13 @@ func (c *compactor) compactAccount(owner *account, emit emitRecord) error {
 		emitSettings(owner, emit)
 	}
 	if state.settingsPosition != noPosition {
-		c.measuredBytes += int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize + measureOwnerSettings(state)
+		c.measuredBytes += estimateSettingsBytes(owner)
 	}
 	c.index, c.stamp = c.index+1, protocol.Sequence{}
 	return nil
+}
+
+func estimateSettingsBytes(owner *account) int64 {
+	state := owner.state
+	return int64(2+len(owner.keys)+len(state.tokens)+len(state.blocked))*settingSize + int64(len(state.absorbed))*acceptedSize + measureOwnerSettings(state)
 }

@@ -48,8 +48,19 @@ type Log interface {
 	DataLossGeneration() uint64
 	// HasRoom reports whether new messages may be appended. Append works regardless.
 	HasRoom() bool
+	// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
+	// More might never be committed.
+	GetCopyRoom(before store.Position) int64
+	// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
+	ReserveCopyRoom(byteCount int64)
+	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.
+	IsAllocating() bool
+	// GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
+	GetDueTrim() store.Position
 	// GetCapacity returns the size in bytes to which the log can grow.
 	GetCapacity() int64
+	// RequestCapacity says that GetCapacity has limited an account.
+	RequestCapacity()
 	// IsBacklogged reports whether a record appended now would wait long behind uncommitted ones.
 	IsBacklogged(now clock.Instant) bool
 }
@@ -183,9 +194,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
-	if now >= e.compactor.stepAt {
-		e.compactor.stepCompaction(now)
-	}
+	e.compactor.advanceCompaction(now)
 	e.loader.startJob()
 	e.scheduler.expiries.dueAt = e.scheduler.getDeadline()
 }
@@ -196,7 +205,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.compactor.stepAt)
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

@@ -21,6 +21,7 @@ type fakeLog struct {
 	isFull, isReplicaStalled       bool
 	isDiskStalled                  bool
 	capacity                       int64                   // 0 is unlimited
+	copyRoom                       int64                   // of each pass; 0 is unlimited
 	loaded                         map[store.Position]bool // nil keeps every record in memory
 	coldReadCount                  int
 	flushAt                        clock.Instant
@@ -33,6 +34,14 @@ func (l *fakeLog) Generation() uint64         { return l.generation }
 func (l *fakeLog) DataLossGeneration() uint64 { return l.dataLossGeneration }
 func (l *fakeLog) HasRoom() bool              { return !l.isFull && int64(l.end-l.start) < l.GetCapacity() }
 func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40) }
+func (l *fakeLog) GetDueTrim() store.Position { return 0 }
+func (l *fakeLog) RequestCapacity()           {}
+func (l *fakeLog) ReserveCopyRoom(int64)      {}
+func (l *fakeLog) IsAllocating() bool         { return false }
+
+func (l *fakeLog) GetCopyRoom(store.Position) int64 {
+	return cmp.Or(l.copyRoom, 1<<40)
+}
 
 func (l *fakeLog) Append(_ clock.Instant, data []byte, urgent bool) store.Position {
 	position := l.end

@@ -59,6 +59,7 @@ func (s *storage) checkStorage(now clock.Instant, owner *account, hasAutoRetry b
 
 // reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.
 func (s *storage) reclaimSpace(now clock.Instant) {
+	s.log.RequestCapacity()
 	s.outbox.expireOutbox(now)
 	s.compactor.checkCompaction(now)
 }
@@ -67,7 +68,11 @@ func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
 func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
-	return admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
+	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
+	if isFull {
+		s.log.RequestCapacity()
+	}
+	return isFull
 }
 
 // chargeEntry adds an event to the quotas if sign is 1, and removes it if sign is -1.

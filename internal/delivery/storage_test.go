@@ -125,3 +125,36 @@ func TestIdleLogOfSettingsIsNotCompactedForever(t *testing.T) {
 	w.runFor(time.Second)
 	expectEqual(t, "bytes copied in an idle second", owner.home.getCount("compacted_bytes")-compactedBytes, 0)
 }
+
+func TestCompactionCopiesNoMoreThanTheLogHasRoomFor(t *testing.T) {
+	const copyRoom = 20 << 10
+	w, sender, dormant := newPair(t, nil)
+	home, active := dormant.home, w.users[4]
+	home.log.copyRoom = 1
+	var expected []string
+	for number := range 60 {
+		expected = append(expected, fmt.Sprint(number, strings.Repeat("x", 4000)))
+		for _, recipient := range []*user{dormant, active, active} {
+			sender.submit(&message.Submission{To: recipient.handle, Content: message.Content{Body: []byte(expected[number])}})
+		}
+		w.runFor(time.Second)
+		active.expectBodies(expected[number], expected[number])
+		active.acknowledge()
+	}
+	home.log.isFull = true
+	sender.send(active, "finds the log full")
+	w.runFor(10 * time.Second)
+	expectEqual(t, "bytes copied without room", home.getCount("compacted_bytes"), 0)
+
+	home.log.copyRoom = copyRoom
+	for start, end, timeoutAt := home.log.start, home.log.end, w.now.Add(4*time.Minute); end-start > 450<<10; w.runFor(time.Millisecond) {
+		if home.log.end-end > copyRoom || w.now > timeoutAt {
+			t.Fatalf("a pass has appended %d bytes to a log of %d, with room for %d", home.log.end-end, end-start, copyRoom)
+		}
+		if home.log.start != start {
+			start, end = home.log.start, home.log.end
+		}
+	}
+	home.restart()
+	dormant.expectBodies(expected...)
+}

@@ -21,6 +21,8 @@ type Memory struct {
 	Latency time.Duration
 	// Capacity limits the sum of the file sizes, in bytes. Growth beyond it fails with ErrFull.
 	Capacity int64
+	// IsOutOfInodes makes every Create fail with ErrFull, whatever FreeBytes says.
+	IsOutOfInodes bool
 	// WriteError, if not nil, is the result of every Write, which then stores nothing.
 	WriteError error
 	// WriteCount is the number of completed durable writes.
@@ -67,7 +69,7 @@ func (m *Memory) Create(name string, size int64, done func(clock.Instant, File, 
 	file := &memoryFile{directory: m, blocks: map[int64][]byte{}, info: m.generateInfo(0)}
 	m.files[name] = file
 	m.scheduleCompletion(func(now clock.Instant) {
-		if size > m.countFreeBytes() {
+		if size > m.countFreeBytes() || m.IsOutOfInodes {
 			delete(m.files, name)
 			done(now, nil, ErrFull)
 			return

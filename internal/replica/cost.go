@@ -15,7 +15,8 @@ const nearerMargin = 15 * time.Millisecond
 type penalty uint16
 
 const (
-	penaltyIndirect      penalty = 1 << iota // the log would pass a gateway, at the cost of its transit budget and of a detour
+	penaltySmall         penalty = 1 << iota // its capacity limits the accounts
+	penaltyIndirect                          // the log would pass a gateway, at the cost of its transit budget and of a detour
 	penaltySharedAddress                     // with another member, so the two would fail together
 	penaltySlow
 	penaltySameKernel
@@ -59,6 +60,9 @@ func (o *owner) getMemberCost(r *remote) cost {
 	if o.Links.Info(r.peer).Indirect {
 		c.penalty |= penaltyIndirect
 	}
+	if o.isTooSmall(r) {
+		c.penalty |= penaltySmall
+	}
 	if r.slowUntil != 0 {
 		c.penalty |= penaltySlow
 	}
@@ -91,7 +95,7 @@ func (o *owner) findWorstMember(members []*remote) *remote {
 // getAcceptedPenalties returns the drawbacks that do not justify asking peers to exceed their share of logs.
 func (o *owner) getAcceptedPenalties() penalty {
 	if o.Limits.AllowSameMachine {
-		return penaltyIndirect | penaltySharedAddress | penaltySameMachine
+		return penaltySmall | penaltyIndirect | penaltySharedAddress | penaltySameMachine
 	}
-	return penaltyIndirect | penaltySharedAddress
+	return penaltySmall | penaltyIndirect | penaltySharedAddress
 }

@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindLocation:
+	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindLocation, kindRoom:
 		return true
 	default:
 		return false
@@ -26,6 +26,10 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindAck:
 		if f := readAckFrame(reader); reader.Finish() == nil {
 			o.handleAck(now, peer, id, f)
+		}
+	case kindRoom:
+		if f := readRoomFrame(reader); reader.Finish() == nil {
+			o.handleRoom(peer, id, f)
 		}
 	case kindRecords:
 		if batch := readBatch(reader); reader.Finish() == nil {

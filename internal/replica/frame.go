@@ -31,6 +31,7 @@ const (
 	kindDismiss
 	kindDeposit
 	kindStatement
+	kindRoom
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -96,6 +97,9 @@ type configureFrame struct {
 	named            []member // by the membership
 	isRunning        bool     // the owner has no more use for the statements so far
 }
+
+// hasAlternatives is false once other relays have refused the owner, or if its commits wait for a recruit.
+func (f configureFrame) hasAlternatives() bool { return f.maxHeldLogs <= fairHeldLogs+1 }
 
 func (f configureFrame) appendTo(buffer []byte) []byte {
 	buffer = appendPosition(append(appendVersion(buffer, f.version), f.maxHeldLogs), store.Position(f.logBytes))
@@ -175,6 +179,20 @@ func readAckFrame(reader *wire.Reader) ackFrame {
 		reader.Fail()
 	}
 	return f
+}
+
+// roomFrame tells an owner how much space a replica has for its log. None is sent while that could limit nothing.
+type roomFrame struct {
+	end      store.Position // beyond which records may be refused; never zero
+	capacity int64          // the size at which the log would be told spaceLow
+}
+
+func (f roomFrame) appendTo(buffer []byte) []byte {
+	return appendPosition(appendPosition(buffer, f.end), store.Position(f.capacity))
+}
+
+func readRoomFrame(reader *wire.Reader) roomFrame {
+	return roomFrame{readPosition(reader), int64(readPosition(reader))}
 }
 
 // fetchFrame requests the records that start in [from, limit). Repeating the request ID only

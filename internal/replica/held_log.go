@@ -19,6 +19,8 @@ type heldLog struct {
 	metadata    heldMetadata
 	absentSince clock.Instant // the absence before it is counted in the metadata
 	wakeAt      clock.Instant
+	// settledTerm is the owner's last term in which the copy was up to date and had space. See service.getRecordLimit.
+	settledTerm term
 }
 
 // ownerSession is the state that ends with the link to the owner.
@@ -33,6 +35,7 @@ type ownerSession struct {
 	streamID     requestID // zero if no stream is open
 	acknowledged store.Position
 	space        spaceLevel     // as last acknowledged
+	room         roomFrame      // as last sent, or zero
 	isProbed     bool           // an acknowledgement is due even without progress
 	reliableEnd  store.Position // acknowledgements are reliable until one reaches it
 
@@ -118,7 +121,7 @@ func (h *heldLog) rewind(id requestID, frame rewindFrame) {
 		h.discardDamagedRecords(frame.position)
 		return
 	}
-	h.streamID, h.acknowledged, h.reliableEnd, h.space = id, frame.position, 0, spaceAmple
+	h.streamID, h.acknowledged, h.reliableEnd, h.space, h.room = id, frame.position, 0, spaceAmple, roomFrame{}
 	h.metadata.completeAt, h.metadata.isSuffix = frame.completeAt, frame.isSuffix
 	h.log.ExpectBacklog(frame.completeAt)
 	h.saveMetadata()
@@ -205,8 +208,29 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	h.contactAt = now.Add(maxContactInterval).RoundUp(time.Second)
 }
 
+// isStreamConfirmed reports whether the owner has been told that its stream is open.
+func (h *heldLog) isStreamConfirmed() bool {
+	return h.err == nil && h.streamID != 0 && (!h.isReportDue || h.reportID != h.streamID)
+}
+
+// isRoomOutdated reports whether the owner must be sent current.
+func (h *heldLog) isRoomOutdated(current roomFrame) bool {
+	roomBytes := int64(current.end - h.log.End())
+	if h.room.end == 0 {
+		return min(roomBytes, current.capacity) < ampleCapacityFactor*h.getSize()+ampleCapacity
+	}
+	endChange, capacityChange := int64(current.end)-int64(h.room.end), current.capacity-h.room.capacity
+	return max(endChange, -endChange) > roomBytes/8 || max(capacityChange, -capacityChange) > current.capacity/8
+}
+
+func (h *heldLog) sendRoom(now clock.Instant, current roomFrame) {
+	if h.isStreamConfirmed() && h.isRoomOutdated(current) && h.sendToOwner(now, current.appendTo(beginFrame(h.frame, kindRoom, h.streamID))) {
+		h.room = current
+	}
+}
+
 func (h *heldLog) sendAck(now clock.Instant, space spaceLevel) {
-	if h.err != nil || h.streamID == 0 || h.isReportDue && h.reportID == h.streamID {
+	if !h.isStreamConfirmed() {
 		return
 	}
 	ack := ackFrame{h.log.Synced(), space}

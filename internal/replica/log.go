@@ -45,13 +45,8 @@ func (l *Log) Committed() store.Position { return l.committed }
 func (l *Log) HasRoom() bool {
 	// A trim of the whole log frees its space only once another record follows.
 	awaitsRecord := l.requestedTrim == l.End() && int64(l.log.End()-l.log.Start()) >= l.Limits.MinSegmentBytes
-	return l.IsReady() && (l.log.HasRoom() && !l.areReplicasFull || awaitsRecord) &&
+	return l.IsReady() && ((*owner)(l).hasSpace() || awaitsRecord) &&
 		int64(l.End()-l.committed) < l.Limits.MaxUncommittedBytes
-}
-
-// GetCapacity returns the size to which the log could grow on the local disk, as last measured.
-func (l *Log) GetCapacity() int64 {
-	return min(l.Limits.MaxLogBytes, l.log.AllocatedBytes()+max(0, l.freeBytes-l.Limits.MinFreeBytes))
 }
 
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
@@ -104,6 +99,9 @@ func (l *Log) FindLoad(position store.Position) (load func()) {
 func (l *Log) Trim(_ clock.Instant, before store.Position) {
 	l.requestedTrim = max(l.requestedTrim, l.log.findEntryStart(before))
 	l.streamAt = 0
+	if l.placement.isSuffixAlone {
+		(*owner)(l).requestReview()
+	}
 }
 
 // ScheduleCommit has the records appended so far committed from deadline on, or earlier.

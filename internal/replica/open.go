@@ -108,7 +108,7 @@ func (o *owner) openFiles() (err error) {
 		return err
 	}
 	options := o.buildStoreOptions(o.Limits.MaxLogBytes, o.counters.ownSyncs)
-	options.MinFreeBytes = o.Limits.MinFreeBytes
+	options.MinFreeBytes = max(o.Limits.MinFreeBytes, o.Limits.MinSegmentBytes)
 	options.MinRecentBytes = min(2*lazyBatchSize, o.Limits.MinSegmentBytes) // followers are served from memory
 	if o.log, err = openIndexedLog(ownLogName, options); err != nil {
 		return err
@@ -162,6 +162,7 @@ func (r *Replicator) startService(now clock.Instant, isRestored bool) {
 			r.service.evictHeldLog(h)
 		}
 	}
+	_, r.service.openedBytes = r.service.measureUsage()
 	if isRestored || !r.service.witnessTable.areSaltsCurrent() {
 		r.service.witnessTable.replaceSalts()
 	}

@@ -64,6 +64,8 @@ type owner struct {
 	requestedTrim    store.Position
 	stagedTrim       store.Position // the requestedTrim that is applied next
 	areReplicasFull  bool
+	capacity         replicaCapacity
+	copyBytes        int64 // see Log.ReserveCopyRoom
 
 	expectedAt     clock.Instant // of the next advance
 	failoverDelay  failoverDelay

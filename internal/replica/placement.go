@@ -14,6 +14,8 @@ type placement struct {
 	preferredPrimary identity.RelayID // a better primary than the current one, or noRelay
 	isSettled        bool             // no acknowledgement can change the membership
 	isSearching      bool             // a new peer could become a member
+	suffixAloneAt    clock.Instant    // zero unless the primary has a suffix and no member receives the whole log
+	isSuffixAlone    bool             // suffixAloneAt has passed
 
 	exclusions                      []identity.RelayID // recently tried candidates, oldest first
 	exclusionsExpireAt              clock.Instant
@@ -79,9 +81,11 @@ func (o *owner) reviewMembership(now clock.Instant) {
 	if !o.isPrimaryResponsive() {
 		o.lastInterruption = o.getRequiredEnd()
 	}
+	o.reviewCapacity(now, c)
 	next.primary = o.choosePrimary(c)
 	next.base = o.chooseBase(next.primary)
 	o.endSuffixes(c)
+	o.reviewLoneSuffix(now, c)
 	o.announceMembership(now)
 	next.members = nil
 	for _, r := range o.remotes {

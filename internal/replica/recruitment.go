@@ -89,6 +89,9 @@ func (o *owner) chooseUpgrade(now clock.Instant, worst *remote) (recruit member,
 	if worst.stream.lag.laggingBytes == 0 {
 		bound.penalty &^= penaltySlow
 	}
+	if o.needsLargerReplicas() {
+		bound.penalty |= penaltySmall
+	}
 	if bound.penalty > p.worstPenalty {
 		p.upgradeAt, p.upgradeInterval = 0, 0
 	}

@@ -187,7 +187,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 
 func (o *owner) buildConfigureFrame() configureFrame {
 	return configureFrame{
-		version: o.membership.version, maxHeldLogs: o.getMaxHeldLogs(), logBytes: int64(o.log.End() - o.log.Start()),
+		version: o.membership.version, maxHeldLogs: o.getMaxHeldLogs(), logBytes: o.getAnnouncedBytes(),
 		sealedMembership: o.sealedMembership, named: o.membership.listDistinctRelays(), isRunning: o.hasRecordedRun(),
 	}
 }

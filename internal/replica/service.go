@@ -21,17 +21,19 @@ type service struct {
 	held         []*heldLog
 	witnessTable *witnessTable
 	spare        spareSpace
+	openedBytes  int64 // the size of the held records at the start
 }
 
 func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 	name := fmt.Sprintf("%s%x", heldLogPrefix, ownerID[:])
+	h := &heldLog{environment: s.environment, ownerID: ownerID}
 	options := s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs)
-	options.CanAllocate = s.canAllocate
+	options.GetSegmentLimit = func(now clock.Instant) int64 { return s.getSegmentLimit(now, h) }
 	log, err := openIndexedLog(name, options)
 	if err != nil {
 		return nil, err
 	}
-	h := &heldLog{environment: s.environment, ownerID: ownerID, log: log}
+	h.log = log
 	if err := h.loadMetadata(); err != nil {
 		log.Close()
 		return nil, fmt.Errorf("open %s: %w", name, err)
@@ -89,7 +91,7 @@ func (s *service) advance(now clock.Instant) {
 	for _, h := range s.held {
 		if now >= h.getDeadline() {
 			h.advance(now)
-			h.sendAck(now, s.getSpaceLevel(h))
+			s.reportSpace(now, h)
 		}
 	}
 }
@@ -129,7 +131,7 @@ func (s *service) handleConfigure(now clock.Instant, peer link.Peer, id requestI
 		h.configure(now, frame, isRetired)
 		s.limitRetiredLogs()
 	case isRetired:
-	case !s.makeRoom(now, frame.logBytes):
+	case !s.makeRoom(now, frame.logBytes) && !s.acceptsOnLoan(frame):
 		s.counters.refusedSpace.Increment()
 		s.sendFrame(now, peer, beginFrame(s.frame, kindNoSpace, id))
 	case !s.isFairShare(now, peer, frame) || s.dataStamp.id == 0:
@@ -169,7 +171,7 @@ func (s *service) makeRoom(now clock.Instant, logBytes int64) bool {
 // relays have refused it, a log is also kept off an overloaded relay if it is large, and off a relay that holds
 // one of another shard of the same relay. Those have one endpoint.
 func (s *service) isFairShare(now clock.Instant, peer link.Peer, frame configureFrame) bool {
-	hasAlternatives := frame.maxHeldLogs <= fairHeldLogs+1
+	hasAlternatives := frame.hasAlternatives()
 	if hasAlternatives && s.isOverloaded(now) && frame.logBytes > largeLogSize {
 		return false
 	}
@@ -228,7 +230,7 @@ func (s *service) handleAppend(now clock.Instant, peer link.Peer, id requestID, 
 	case batch.Start() != h.log.End() || header.trimBefore > h.log.Synced():
 		s.counters.rejectedUnexpected.Increment()
 		h.endTransfers()
-	case s.exceedsShare(h, s.Limits.MaxHeldBytes+h.getSize()-int64(batch.End()-max(header.trimBefore, h.log.Start()))),
+	case s.exceedsShare(h, s.getRecordLimit(h)+h.getSize()-int64(batch.End()-max(header.trimBefore, h.log.Start()))),
 		h.log.End()-h.log.Synced() > streamWindow+store.MaxEntrySize:
 		s.counters.refusedSpace.Increment()
 		h.endTransfers()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -10,6 +9,13 @@ import (
 
 // spaceCheckInterval is the lifetime of a measurement of the disk's free space.
 const spaceCheckInterval = time.Second
+
+// No quota or compaction of an owner depends on a capacity above ampleCapacityFactor times its log's size
+// plus ampleCapacity.
+const (
+	ampleCapacityFactor = 64
+	ampleCapacity       = 1 << 30
+)
 
 // spaceLevel is what a replica tells an owner about the space for its log.
 type spaceLevel uint8
@@ -28,21 +34,26 @@ const (
 //	  7/8   the larger logs are told spaceLow
 //	  1     they are told spaceOverdrawn
 //	of the spare space
-//	  3/4   no segment is allocated, whatever an owner does
+//	  3/4   no segment is allocated, whatever an owner does, unless it is on loan
+//
+// This relay's own data can use up the spare space with messages for an owner that has no other replica, and
+// that cannot receive them without one. So a small log gets space on loan, from what the own log leaves free.
 type spareSpace struct {
 	byteCount int64
+	loanBytes int64 // what is free beyond min_free_bytes and the next snapshot
 	measureAt clock.Instant
 }
 
 // measureSpareSpace wakes every held log if the result changes what one must tell its owner.
 func (s *service) measureSpareSpace(now clock.Instant) {
-	s.spare = spareSpace{math.MaxInt64, now.Add(spaceCheckInterval)}
+	s.spare = spareSpace{int64(store.MaxPosition), int64(store.MaxPosition), now.Add(spaceCheckInterval)}
 	if freeBytes, err := s.Data.FreeBytes(); err == nil {
 		s.freeBytes = min(freeBytes, int64(store.MaxPosition))
-		s.spare.byteCount = freeBytes - 2*s.Limits.MinFreeBytes - s.GetReservedBytes() + s.countAllocatedBytes()
+		s.spare.loanBytes = s.freeBytes - s.Limits.MinFreeBytes - s.GetReservedBytes()
+		s.spare.byteCount = s.spare.loanBytes - s.Limits.MinFreeBytes + s.countAllocatedBytes()
 	}
 	for _, h := range s.held {
-		if h.streamID != 0 && h.space != s.getSpaceLevel(h) {
+		if h.streamID != 0 && (h.space != s.getSpaceLevel(h) || h.isRoomOutdated(s.buildRoomFrame(h))) {
 			h.wakeAt = 0
 		}
 	}
@@ -61,9 +72,79 @@ func (s *service) getCapacity() int64 {
 	return max(0, min(s.Limits.MaxHeldBytes, s.spare.byteCount/2-max(0, s.countAllocatedBytes()-recordBytes)))
 }
 
-func (s *service) canAllocate(now clock.Instant, size int64) bool {
+// getUnallocatedBytes returns the spare space from which the held logs may still get segments.
+func (s *service) getUnallocatedBytes() int64 {
+	return s.spare.byteCount/4*3 - s.countAllocatedBytes()
+}
+
+// getLoanBytes returns by how much a log of logBytes may grow on loan.
+func (s *service) getLoanBytes(logBytes int64) int64 {
+	return min(s.Limits.MinFreeBytes/2-logBytes, s.spare.loanBytes)
+}
+
+// fitsLoan reports whether a loan has space for a log of logBytes, and for its compaction.
+func (s *service) fitsLoan(logBytes int64) bool {
+	return s.getLoanBytes(logBytes) > logBytes+s.Limits.MinSegmentBytes
+}
+
+func (s *service) acceptsOnLoan(frame configureFrame) bool {
+	logCount, byteCount := s.measureUsage()
+	return !frame.hasAlternatives() && s.fitsLoan(frame.logBytes) &&
+		logCount < s.Limits.MaxHeldLogs && byteCount+frame.logBytes < s.Limits.MaxHeldBytes/4*3
+}
+
+// getSegmentLimit keeps segments small beside the spare space, because only whole ones are freed.
+func (s *service) getSegmentLimit(now clock.Instant, h *heldLog) int64 {
 	s.measureSpareSpace(now)
-	return s.countAllocatedBytes()+size <= s.spare.byteCount/4*3
+	minBytes := s.Limits.MinSegmentBytes
+	return max(min(s.getUnallocatedBytes(), max(s.spare.byteCount/16, minBytes)), min(s.getLoanBytes(h.getSize()), minBytes))
+}
+
+// getRecordLimit returns the size of all held records beyond which h gets no more. An owner that starts must
+// commit all that it has synced before it can compact any of it, so until then it has an overdraft. That
+// also adds to what this relay held at its own start, which can include trimmed records or follow a higher limit.
+func (s *service) getRecordLimit(h *heldLog) int64 {
+	limit := min(s.Limits.MaxHeldBytes, int64(store.MaxPosition))
+	if h.settledTerm == h.metadata.version.term {
+		return limit
+	}
+	return max(limit+limit/8, max(limit, s.openedBytes)+s.Limits.MinFreeBytes/2)
+}
+
+// computeShare returns h's part of byteCount. Half is divided equally among the held logs, and half by their sizes.
+func (s *service) computeShare(h *heldLog, byteCount int64) int64 {
+	logCount, heldBytes := s.measureUsage()
+	return int64(float64(byteCount) * (1/float64(max(1, logCount)) + float64(h.getSize())/float64(max(1, heldBytes))) / 2)
+}
+
+// getSizeLimit returns the size to which h can grow before it exceeds its share of maxBytes.
+func (s *service) getSizeLimit(h *heldLog, maxBytes int64) int64 {
+	logCount, heldBytes := s.measureUsage()
+	return max(h.getSize()+s.computeShare(h, maxBytes-heldBytes), maxBytes/int64(max(1, logCount)))
+}
+
+// getRoom returns by how much h can grow.
+func (s *service) getRoom(h *heldLog) int64 {
+	diskBytes := h.log.GetRoom(max(s.computeShare(h, s.getUnallocatedBytes()), s.getLoanBytes(h.getSize())))
+	return max(0, min(s.getSizeLimit(h, s.getRecordLimit(h))-h.getSize(), diskBytes))
+}
+
+func (s *service) buildRoomFrame(h *heldLog) roomFrame {
+	loanCapacity := min((h.getSize()+s.getLoanBytes(h.getSize()))/2-s.Limits.MinSegmentBytes, s.getSizeLimit(h, s.Limits.MaxHeldBytes/8*7))
+	return roomFrame{
+		end:      min(max(1, h.log.End()+store.Position(s.getRoom(h))), store.MaxPosition),
+		capacity: min(max(s.getSizeLimit(h, s.getCapacity()/8*7), loanCapacity), int64(store.MaxPosition)),
+	}
+}
+
+// reportSpace acknowledges what h has synced, and tells its owner what is left.
+func (s *service) reportSpace(now clock.Instant, h *heldLog) {
+	level := s.getSpaceLevel(h)
+	if current := h.metadata.version.term; level == spaceAmple && h.log.history.getLastTerm() == current {
+		h.settledTerm = current
+	}
+	h.sendRoom(now, s.buildRoomFrame(h))
+	h.sendAck(now, level)
 }
 
 // hasSpaceFor reserves space for the logs that are still being copied. An announced size is unverified,
@@ -83,10 +164,14 @@ func (s *service) hasSpaceFor(logBytes int64) bool {
 }
 
 func (s *service) getSpaceLevel(h *heldLog) spaceLevel {
-	switch capacity := s.getCapacity(); {
+	capacity := s.getCapacity()
+	if s.fitsLoan(h.getSize()) {
+		capacity = s.Limits.MaxHeldBytes
+	}
+	switch {
 	case s.exceedsShare(h, capacity):
 		return spaceOverdrawn
-	case s.exceedsShare(h, capacity/8*7) || !h.log.HasRoom():
+	case s.exceedsShare(h, capacity/8*7) || !h.log.HasRoom() || s.getRoom(h) < 2*s.getReserveBytes():
 		return spaceLow
 	}
 	return spaceAmple

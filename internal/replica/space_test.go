@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,90 @@ func TestAnnouncedSizeReservesAtMostAnEqualShare(t *testing.T) {
 			t.Errorf("an announcement of %d bytes did not reserve its share", announcedBytes)
 		}
 	}
+}
+
+// The owner is in the state that an earlier version's compaction left: it has synced more than its replicas accept.
+func TestStartCommitsALogThatExceedsMaxHeldBytes(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MaxHeldBytes = 200 << 10
+	c.addNodes(3)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	for owner.getLog().End() < 220<<10 {
+		owner.appendRecord(true)
+	}
+	if c.RunFor(time.Minute); len(owner.pending) == 0 {
+		t.Fatal("a running owner committed more than max_held_bytes")
+	}
+	applyToNodes((*node).start, c.nodes)
+	owner.waitUntilRecovered()
+	c.waitUntil("compaction has room", 3*time.Second, func() bool { return owner.getLog().GetCopyRoom(owner.getLog().End()) > 1000 })
+	owner.commitRecords(1)
+	owner.trimRecords(len(owner.committed) - 1)
+	c.waitUntil("the trim makes room", 3*time.Second, owner.getLog().HasRoom)
+	c.waitUntilStable()
+}
+
+func TestCopyRoomCommitsAndLeavesAReserve(t *testing.T) {
+	for name, limitSpace := range map[string]func(owner, replica *node){
+		"own disk":         func(owner, _ *node) { owner.data.Capacity = owner.data.UsedBytes() + 100<<10 },
+		"own inodes":       func(owner, _ *node) { owner.data.IsOutOfInodes = true },
+		"replica's disk":   func(_, replica *node) { replica.data.Capacity = replica.data.UsedBytes() },
+		"replica's inodes": func(_, replica *node) { replica.data.IsOutOfInodes = true },
+		"max_held_bytes":   func(_, replica *node) { replica.replicator.Limits.MaxHeldBytes = 600 << 10 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSmallSegmentCluster(t, 2)
+			owner := c.nodes[0]
+			owner.fillLog(400 << 10)
+			limitSpace(owner, c.nodes[1])
+			log, before := owner.getLog(), owner.getLog().End()/3
+			for owner.maxRecordSize = 200; log.GetCopyRoom(before) > 300; c.RunFor(10 * time.Millisecond) {
+				owner.commitRecords(1)
+			}
+			if owner.commitRecords(5); log.HasRoom() || log.GetCopyRoom(log.End()) < 300 {
+				t.Fatalf("HasRoom is %t, and a trim of the whole log may copy %d bytes", log.HasRoom(), log.GetCopyRoom(log.End()))
+			}
+			owner.trimRecords(len(owner.committed) - 1)
+			owner.commitRecords(1)
+		})
+	}
+}
+
+func TestSmallLogWithoutAnotherReplicaIsHeldOnLoan(t *testing.T) {
+	c := newCluster(t, 1)
+	c.limits.MinFreeBytes = 512 << 10
+	c.addNodes(4)
+	c.waitUntilStable()
+	owner := c.nodes[0]
+	members := owner.listMembers()
+	holder := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != owner && !slices.Contains(members, n) })]
+	holder.data.Capacity = holder.data.UsedBytes() + c.limits.MinFreeBytes*3/2
+	c.RunFor(5 * time.Second)
+	applyToNodes((*node).stop, members)
+	for range 100 { // several times the loan passes through the log
+		c.waitUntil("the log has room", 5*time.Second, owner.getLog().HasRoom)
+		owner.commitRecords(30)
+		owner.trimRecords(len(owner.committed) - 1)
+	}
+	if freeBytes, _ := holder.data.FreeBytes(); freeBytes < c.limits.MinFreeBytes {
+		t.Fatalf("%d bytes are free, expected at least min_free_bytes", freeBytes)
+	}
+}
+
+func TestLogMovesToLargerReplicasWhenTheirCapacityLimitsIt(t *testing.T) {
+	c := startSmallSegmentCluster(t, 8)
+	owner := c.nodes[0]
+	applyToNodes(func(n *node) { n.data.Capacity = smallDiskSize }, c.nodes[1:])
+	owner.fillLog(smallDiskSize / 32)
+	c.RunFor(10 * time.Second)
+	sentBytes := owner.replicator.counters.sentBytes
+	sentBytes.Value = 0
+	owner.getLog().RequestCapacity()
+	if c.RunFor(time.Minute); sentBytes.Value > 0 || owner.getLog().GetCapacity() > smallDiskSize/2 {
+		t.Fatalf("%d bytes were sent to peers of one size, and the capacity is %d", sentBytes.Value, owner.getLog().GetCapacity())
+	}
+	c.addNodes(1)
+	c.waitUntil("the capacity has grown", 5*time.Minute, func() bool { return owner.getLog().GetCapacity() > smallDiskSize })
+	c.waitUntil("the large peer is the primary", time.Minute, func() bool { return owner.listMembers()[0] == c.nodes[8] })
 }

@@ -244,3 +244,16 @@ func TestUnfinishedStartDoesNotOutrankALaterRun(t *testing.T) {
 	owner.replicator.HandleFrame(c.Now(), owner.FindPeer(loner.Relay), report{state: copyRetired, sealedMembership: sealed}.appendTo(beginFrame(nil, kindReport, 0)))
 	owner.expectRecoveryWithoutLoss(10)
 }
+
+func TestRunningOwnerNeedsAWriteQuorumIfAllThatItReachesHaveRebooted(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	members := owner.listMembers()
+	applyToNodes((*node).losePower, members, witnesses)
+	applyToNodes((*node).start, members, witnesses[:2])
+	owner.appendRecord(true)
+	if c.RunFor(time.Minute); len(owner.pending) == 0 {
+		t.Fatal("a record was committed with four rebooted relays of ten")
+	}
+	witnesses[2].start()
+	owner.commitRecords(1)
+}

@@ -91,6 +91,8 @@ func (r *Replicator) Status() Status {
 	case o.isReady():
 		status.State, status.Summary = "ready", o.describeRunning(caughtUpCount)
 		status.Healthy = caughtUpCount > 0 && log.HasRoom()
+	case !o.log.HasRoom() && o.log.GetRoom(0) < 0:
+		status.State, status.Summary = "replicating", "the disk is full; the start continues once a few megabytes are free"
 	case o.phase == phaseRestoring && source != nil:
 		status.RestoredBytes, status.RestoreBytes = int64(source.fetch.next-source.fetch.start), int64(source.fetch.end-source.fetch.start)
 		status.State = "restoring"
@@ -164,6 +166,8 @@ func (o *owner) describeRunning(caughtUpCount int) string {
 		return "new messages are refused: the disk is nearly full, or the log has reached max_log_bytes"
 	case o.areReplicasFull:
 		return "new messages are refused: every replica is nearly out of space"
+	case !o.hasSpace():
+		return "new messages are refused: compaction needs the space that the disk or the primary replica has left"
 	case caughtUpCount == 0:
 		return "nothing can be saved until a replica is reachable and has the log"
 	}

@@ -32,6 +32,7 @@ type stream struct {
 	lag          lagMeter
 	throughput   throughputMeter // of acknowledgements
 	space        spaceLevel
+	room         roomFrame // zero unless the member has sent one
 }
 
 // getRequiredEnd returns how much of the log a member needs in order to be the primary.
@@ -159,7 +160,8 @@ func (o *owner) applyTrim() {
 		o.stagedTrim = o.requestedTrim
 	}
 	isBehind := func(r *remote) bool {
-		return r.stream.id != 0 && r.stream.sent < o.stagedTrim && o.requestedTrim-r.stream.sent < maxTrimDelay ||
+		isWorthSpace := r.failedSince == 0 || o.hasSpace()
+		return r.stream.id != 0 && r.stream.sent < o.stagedTrim && o.requestedTrim-r.stream.sent < maxTrimDelay && isWorthSpace ||
 			r.request.id != 0 && r.request.kind == kindRewind && r.failedSince == 0
 	}
 	if o.stagedTrim > o.log.Start() && o.stagedTrim < o.committed && o.stagedTrim <= o.getTrimLimit() && !o.hasRemote(isBehind) {
@@ -189,7 +191,7 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, mode streamMode) {
 	default:
 		s.lazyAt = 0
 	}
-	if int64(s.trim-s.sentTrim) >= o.Limits.MinSegmentBytes {
+	if int64(s.trim-s.sentTrim) >= o.Limits.MinSegmentBytes || s.trim > s.sentTrim && s.space != spaceAmple {
 		o.sendAppend(now, r, urgencyLazy, s.sent)
 	}
 	o.checkProgress(now, r, mode == modeUrgent)

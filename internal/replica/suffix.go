@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
@@ -13,7 +14,8 @@ import (
 // When all replicas of a large log have failed, commits do not wait for a new copy. A recruit receives only
 // a suffix, with which it becomes the primary. Unless a replica returns, another then receives the whole log.
 // The former primary stays a member as the base: it holds every committed record before the suffix, so a
-// restore needs both.
+// restore needs both. If no other peer takes the log, the owner compacts all that precedes the suffix, which
+// is then a whole copy.
 //
 //	owner     |==========================|=======>
 //	base      |===========================|         unreachable
@@ -74,6 +76,7 @@ func (o *owner) planSuffix(r *remote, frame *rewindFrame) (suffixStart store.Pos
 	m := &o.membership
 	isPrimary := r.id == m.primary || o.saving != nil && r.id == o.saving.membership.primary
 	switch {
+	case isPrimary && r.report.isSuffix && !frame.isReset && o.isSuffixWhole(r.report.start) && frame.position >= o.committed:
 	case isPrimary && r.report.isSuffix && !frame.isReset:
 		suffixStart = r.report.start
 	case !isPrimary && !m.isRequired(r.id) && (frame.isReset || r.report.isSuffix) && o.isCopyAwaited(r):
@@ -106,6 +109,42 @@ func (o *owner) chooseBase(next identity.RelayID) base {
 
 func (o *owner) hasWholePrimary() bool {
 	return o.membership.base.id == noRelay && o.isPrimaryResponsive() && o.isPrimaryCurrent()
+}
+
+// isSuffixWhole reports whether the primary's suffix from start has every live record, and need not wait for a recruit.
+func (o *owner) isSuffixWhole(start store.Position) bool {
+	return o.placement.isSuffixAlone && start <= o.requestedTrim
+}
+
+// reviewLoneSuffix notes whether the primary has a suffix and nobody receives the whole log, and
+// reopens the primary's stream once the suffix is whole.
+func (o *owner) reviewLoneSuffix(now clock.Instant, c census) {
+	p := &o.placement
+	receivesWholeLog := func(r *remote) bool { return r.stream.id != 0 && r.id != o.membership.primary }
+	if o.membership.base.id == noRelay || slices.ContainsFunc(slices.Concat(c.caughtUp, c.catchingUp), receivesWholeLog) {
+		p.suffixAloneAt, p.isSuffixAlone = 0, false
+		return
+	}
+	if p.suffixAloneAt == 0 {
+		p.suffixAloneAt = now.Add(2 * replacementDelay)
+	}
+	p.isSuffixAlone = o.pollTimer(now, p.suffixAloneAt)
+	if primary := o.findRemoteByID(o.membership.primary); o.isPrimaryResponsive() && o.isPrimaryCurrent() &&
+		primary.stream.isSuffix() && o.isSuffixWhole(primary.stream.suffixStart) {
+		primary.resetSession()
+		o.requestReview()
+	}
+}
+
+// GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
+func (l *Log) GetDueTrim() store.Position {
+	if !l.placement.isSuffixAlone {
+		return 0
+	}
+	if primary := (*owner)(l).findRemoteByID(l.membership.primary); primary != nil {
+		return primary.stream.suffixStart
+	}
+	return 0
 }
 
 // endSuffixes has every suffix replaced by a whole copy once the primary has one, unless there are enough of those.

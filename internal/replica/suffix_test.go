@@ -106,6 +106,28 @@ func TestTrimWaitsForTheWholeCopy(t *testing.T) {
 	}
 }
 
+func TestSuffixOnTheOnlyPeerBecomesWhole(t *testing.T) {
+	c, owner := startLargeLog(t)
+	owner.writeInterval = 0
+	applyToNodes((*node).stop, owner.listMembers())
+	owner.appendRecord(true)
+	owner.commitOnASuffix()
+	primary := owner.listMembers()[0]
+	applyToNodes((*node).stop, slices.DeleteFunc(c.listAliveNodes(), func(n *node) bool { return n == owner || n == primary }))
+	c.waitUntil("a trim is due", time.Minute, func() bool { return owner.getLog().GetDueTrim() > 0 })
+	owner.trimRecords(1)
+	if c.RunFor(5 * time.Second); !owner.hasBase() {
+		t.Fatal("the base was dropped although it has live records that the primary lacks")
+	}
+	owner.commitRecords(2)
+	owner.trimRecords(len(owner.committed) - 2)
+	c.waitUntil("the log is trimmed", 5*time.Second, func() bool { return !owner.hasBase() && owner.replicator.Status().LogBytes < 100<<10 })
+	owner.commitRecords(1)
+	owner.data.Erase()
+	owner.start()
+	owner.expectRecoveryWithoutLoss(len(owner.committed))
+}
+
 func TestInterruptedCopyResumes(t *testing.T) {
 	c, owner := startLargeLog(t)
 	owner.writeInterval = 0

@@ -29,10 +29,10 @@ type Options struct {
 	Syncs     *counter.Counter // counts durable writes of records
 	// MinSegmentBytes and MaxSegmentBytes bound the size of a segment, which follows the write rate.
 	MinSegmentBytes, MaxSegmentBytes int64
-	// HasRoom is false while the records exceed MaxBytes or the disk has less than MinFreeBytes.
+	// HasRoom is false while the records exceed MaxBytes, the disk has less than MinFreeBytes, or no segment can be created.
 	MaxBytes, MinFreeBytes int64
-	// CanAllocate, if set, may refuse a segment of size bytes, with the effect of a full disk.
-	CanAllocate func(now clock.Instant, size int64) bool
+	// GetSegmentLimit, if set, bounds the next segment. A result below MinSegmentBytes has the effect of a full disk.
+	GetSegmentLimit func(now clock.Instant) int64
 	// MinRecentBytes of synced records stay in memory for Read; more at a high write rate. Zero keeps none.
 	MinRecentBytes int64
 }
@@ -115,14 +115,14 @@ func (l *Log) ScheduleSync(deadline clock.Instant) {
 }
 
 // Trim discards the records before the one at position before, which must not exceed Synced.
-// It is durable only once it frees a segment: a reopened log may start at an earlier argument.
+// It is durable only once it frees a segment or MinSegmentBytes: a reopened log may start at an earlier argument.
 func (l *Log) Trim(before Position) {
 	l.start = max(l.start, before)
 	count := 0
 	for count < len(l.segments) && l.segments[count].getEnd() <= l.start {
 		count++
 	}
-	if count > 0 {
+	if count > 0 || int64(l.start-l.manifest.savedStart) >= l.options.MinSegmentBytes {
 		l.discardSegments(0, count)
 	}
 }
@@ -155,7 +155,7 @@ func (l *Log) Reset(start Position) {
 	l.tail, l.cache = newTail(start), window{}
 	l.writer.resetPositions(start)
 	l.manifest.truncation = noTruncation
-	l.allocator.isEnabled, l.allocator.isLow = false, false
+	l.allocator.isEnabled, l.allocator.isLow, l.allocator.hasFailed = false, false, false
 }
 
 // Advance starts the disk operations that are due.

@@ -238,6 +238,37 @@ func TestFullDiskKeepsAReserveAndRecovers(t *testing.T) {
 	}
 }
 
+func TestLogHasNoRoomWhileNoSegmentCanBeCreated(t *testing.T) {
+	f := newFixture(t, 1)
+	f.appendAndSync(1, 100)
+	for f.disk.IsOutOfInodes = true; f.HasRoom(); {
+		f.appendAndSync(1, 100)
+	}
+	if f.network.RunUntil(time.Minute, f.HasRoom) {
+		t.Fatal("HasRoom is true although no file can be created")
+	}
+	f.disk.IsOutOfInodes = false
+	if !f.network.RunUntil(2*time.Second, f.HasRoom) {
+		t.Fatal("HasRoom is false although files can be created again")
+	}
+}
+
+func TestTrimWithinASegmentSurvivesARestart(t *testing.T) {
+	f := newFixture(t, 1)
+	f.options.MinSegmentBytes = 64 << 10
+	f.reopen()
+	f.appendAndSync(1, 100)
+	f.options.MinSegmentBytes = 8 << 10
+	f.reopen()
+	f.appendAndSync(20, 1000)
+	start := f.records[15].position
+	f.Trim(start)
+	f.waitUntilSynced()
+	if f.reopen(); f.Start() != start {
+		t.Fatalf("Start is %d, expected %d", f.Start(), start)
+	}
+}
+
 func TestWriteThatFindsTheDiskFullIsRepeated(t *testing.T) {
 	f := newFixture(t, 1)
 	f.appendAndSync(1, 100)

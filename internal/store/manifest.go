@@ -24,6 +24,7 @@ type manifestState struct {
 	metadata []byte
 	// truncation is where the log ends while stale bytes follow it, and otherwise noTruncation.
 	truncation, savedTruncation Position
+	savedStart                  Position // of the last manifest that was read or written
 	discarded                   []*segment
 
 	isDirty   bool
@@ -62,7 +63,7 @@ func (l *Log) advanceMaintenance(now clock.Instant) {
 func (l *Log) saveManifest() {
 	m := &l.manifest
 	saved := manifest{l.start, m.truncation, l.allocator.nextNumber, slices.Clone(l.segments), m.metadata}
-	m.isDirty, m.isSaving, m.isBusy = false, true, true
+	m.isDirty, m.isSaving, m.isBusy, m.savedStart = false, true, true, l.start
 	m.register.Write(saved.encode(), func(now clock.Instant, err error) {
 		m.isSaving, m.isBusy = false, false
 		if !l.checkResult(now, err, &m.isBlocked) {

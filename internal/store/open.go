@@ -97,6 +97,7 @@ func (l *Log) load(encoded []byte, visit func(Position, []byte)) error {
 	}
 	l.health, l.start, l.segments, l.allocator.nextNumber = Intact, saved.start, saved.segments, saved.nextNumber
 	l.manifest.metadata, l.manifest.truncation, l.manifest.savedTruncation = saved.metadata, saved.truncation, saved.truncation
+	l.manifest.savedStart = saved.start
 	if err := l.openSegments(); err != nil {
 		return err
 	}

@@ -46,7 +46,9 @@ type allocator struct {
 	backlogEnd  Position      // see ExpectBacklog
 	checkAt     clock.Instant // of the free space, by the next write
 	isEnabled   bool          // a record was appended since Open or Reset
-	isBlocked   bool          // by a full disk
+	freeBytes   int64         // as last measured
+	isBlocked   bool          // by a full disk, until the next retry
+	hasFailed   bool          // the last attempt, although the disk may show free bytes: it can lack inodes or quota
 	isLow       bool
 }
 
@@ -60,6 +62,25 @@ func (l *Log) AllocatedBytes() int64 {
 		return 0
 	}
 	return int64(l.getAllocatedEnd() - l.segments[0].start)
+}
+
+// GetFreeBytes returns the disk's free space, as measured after the last write or while HasRoom is false.
+func (l *Log) GetFreeBytes() int64 { return l.allocator.freeBytes }
+
+// GetRoom returns how many more bytes can be written if new segments may take freeBytes of the disk.
+func (l *Log) GetRoom(freeBytes int64) int64 {
+	if l.allocator.hasFailed {
+		freeBytes = 0
+	}
+	return int64(l.getAllocatedEnd()) - int64(l.end) + max(0, freeBytes-l.options.MinSegmentBytes)
+}
+
+// IsAllocating reports whether the log is about to get another segment.
+func (l *Log) IsAllocating() bool { return l.lacksReserve() && !l.allocator.hasFailed }
+
+// FreesSegment reports whether Trim(before) would free any disk space.
+func (l *Log) FreesSegment(before Position) bool {
+	return len(l.segments) > 0 && l.segments[0].getEnd() <= before
 }
 
 func (l *Log) getAllocatedEnd() Position {
@@ -90,17 +111,24 @@ func (l *Log) discardSegments(from, to int) {
 	l.requestAdvance()
 }
 
+func (l *Log) lacksReserve() bool {
+	return l.allocator.isEnabled && l.getAllocatedEnd() < l.end+Position(l.allocator.segmentSize/2)
+}
+
 func (l *Log) needsSegment() bool {
-	a := &l.allocator
-	return a.isEnabled && !a.isBlocked && !l.manifest.isBusy && l.getAllocatedEnd() < l.end+Position(a.segmentSize/2)
+	return !l.allocator.isBlocked && !l.manifest.isBusy && l.lacksReserve()
 }
 
 func (l *Log) allocateSegment(now clock.Instant) {
 	a := &l.allocator
 	size := l.chooseSegmentSize(now)
-	if l.options.CanAllocate != nil && !l.options.CanAllocate(now, size) {
-		l.checkResult(now, disk.ErrFull, &a.isBlocked)
-		return
+	if l.options.GetSegmentLimit != nil {
+		limit := l.options.GetSegmentLimit(now)
+		if limit < l.options.MinSegmentBytes {
+			a.hasFailed = !l.checkResult(now, disk.ErrFull, &a.isBlocked)
+			return
+		}
+		size = min(size, disk.AlignUp(limit))
 	}
 	a.segmentSize, a.allocatedAt = size, now
 	if l.end <= a.backlogEnd {
@@ -111,7 +139,7 @@ func (l *Log) allocateSegment(now clock.Instant) {
 	l.manifest.isBusy = true
 	l.options.Directory.Create(l.formatSegmentName(created.number), created.size, func(now clock.Instant, file disk.File, err error) {
 		l.manifest.isBusy = false
-		if l.checkResult(now, err, &a.isBlocked) {
+		if a.hasFailed = !l.checkResult(now, err, &a.isBlocked); !a.hasFailed {
 			created.start, created.file, created.creationID = l.getAllocatedEnd(), file, file.Info().CreationID
 			l.segments = append(l.segments, created)
 			l.manifest.isDirty = true
@@ -121,7 +149,7 @@ func (l *Log) allocateSegment(now clock.Instant) {
 }
 
 // chooseSegmentSize follows the write rate and the log's size, and takes at most an eighth of the
-// free space.
+// free space beyond MinFreeBytes.
 func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
 	size := l.allocator.segmentSize
 	if l.allocator.allocatedAt != 0 {
@@ -130,18 +158,33 @@ func (l *Log) chooseSegmentSize(now clock.Instant) int64 {
 	}
 	size = min(max(size, int64(max(l.end, l.allocator.backlogEnd)-l.start)/8), l.options.MaxSegmentBytes)
 	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
-		size = min(size, freeBytes/8)
+		size = min(size, (freeBytes-l.options.MinFreeBytes)/8)
 	}
 	return disk.AlignUp(max(size, l.options.MinSegmentBytes))
 }
 
 // checkFreeSpace updates isLow. If the free space is unknown, only a failed allocation sets it.
 func (l *Log) checkFreeSpace(now clock.Instant) {
-	l.allocator.isLow, l.allocator.checkAt = false, now.Add(spaceCheckInterval)
-	freeBytes, err := l.options.Directory.FreeBytes()
-	if err == nil && l.allocator.isEnabled && freeBytes < max(l.options.MinFreeBytes, l.options.MinSegmentBytes) {
+	a := &l.allocator
+	a.isLow, a.hasFailed, a.checkAt, a.freeBytes = false, a.hasFailed && l.lacksReserve(), now.Add(spaceCheckInterval), int64(MaxPosition)
+	if freeBytes, err := l.options.Directory.FreeBytes(); err == nil {
+		a.freeBytes = min(freeBytes, a.freeBytes)
+	}
+	if a.hasFailed || a.isEnabled && a.freeBytes < l.getLowSpaceThreshold() {
 		l.reportLowSpace(now)
 	}
+}
+
+// getLowSpaceThreshold leaves a log that has a reserve enough to copy the records of any one segment, because
+// no smaller trim frees space.
+func (l *Log) getLowSpaceThreshold() int64 {
+	threshold := max(l.options.MinFreeBytes, l.options.MinSegmentBytes)
+	if l.options.MinFreeBytes > 0 {
+		for _, s := range l.segments {
+			threshold = max(threshold, (int64(min(s.getEnd(), l.end))-int64(max(s.start, l.start)))/2*3)
+		}
+	}
+	return threshold
 }
 
 func (l *Log) reportLowSpace(now clock.Instant) {

@@ -63,6 +63,9 @@ type Chunk struct {
 // IsEvicted reports whether the chunk's entries are only in the log.
 func (c *Chunk) IsEvicted() bool { return c.entries == nil }
 
+// Len returns the number of entries.
+func (c *Chunk) Len() int { return len(c.links) }
+
 // accountList is the list of one account's entries, from the newest to the oldest.
 type accountList struct{ newest, count uint32 }
 

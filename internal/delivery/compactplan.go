@@ -1,0 +1,86 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// planBucketCount is the number of marks among which a log that is short of room chooses.
+const planBucketCount = 4096
+
+// planPass sets mark and pendingBytes. It returns false if the log has room for no pass.
+func (c *compactor) planPass(start, end, span store.Position) bool {
+	c.marks = slices.DeleteFunc(c.marks, func(mark store.Position) bool { return mark <= start })
+	c.mark = end
+	for index, mark := range c.marks {
+		if index == 0 || mark <= start+span {
+			c.mark = mark
+		}
+	}
+	// The record of a sent message is copied twice: as an event, and as the message.
+	c.pendingBytes = min(c.estimateLiveBytes(), 2*int64(c.mark-start)+c.estimateIndexBytes())
+	if c.log.GetCopyRoom(c.mark) > 2*c.pendingBytes+compactionStepCost {
+		return true
+	}
+	c.mark, c.pendingBytes = c.findAffordableMark(start, end, min(int64(span), c.log.GetCopyRoom(end)/2))
+	return c.mark > start
+}
+
+// findAffordableMark returns the highest mark whose copies the log has room for, and their size. It returns
+// start if there is none. It looks no further once a mark has targetBytes of copies.
+func (c *compactor) findAffordableMark(start, end store.Position, targetBytes int64) (mark store.Position, copyBytes int64) {
+	type bucket struct {
+		first     store.Position // the lowest that an item depends on
+		byteCount int64
+	}
+	buckets, width := make([]bucket, planBucketCount+1), (end-start)/planBucketCount+1
+	c.visitLiveItems(func(position store.Position, byteCount int64) {
+		if position = max(position, start); position < end {
+			target := &buckets[(position-start)/width]
+			if target.byteCount == 0 || position < target.first {
+				target.first = position
+			}
+			target.byteCount += byteCount
+		}
+	})
+	buckets[planBucketCount] = bucket{end, 1}
+
+	totalBytes := int64(settingSize) // of the record that ends a pass
+	c.shards.emitEntries(func(entry *record.Record) { totalBytes += settingSize + int64(len(entry.ShardMembership)) })
+	mark = start
+	for _, next := range buckets {
+		if next.byteCount > 0 && (mark == start || copyBytes < targetBytes) && totalBytes <= c.log.GetCopyRoom(next.first) {
+			mark, copyBytes = next.first, totalBytes
+		}
+		totalBytes += next.byteCount
+	}
+	return mark, copyBytes
+}
+
+// visitLiveItems calls visit for all that a pass could copy, with the first position that it depends on.
+func (c *compactor) visitLiveItems(visit func(position store.Position, byteCount int64)) {
+	for _, owner := range c.accounts.all {
+		if owner.state == nil {
+			continue
+		}
+		for _, entry := range owner.state.mailbox.Entries() {
+			visit(entry.Position, recordOverhead+int64(entry.Size))
+		}
+		visit(owner.state.settingsPosition, estimateSettingsBytes(owner))
+	}
+	for slot := dedup.Slot(1); slot < c.inbox.pairs.SlotLimit(); slot++ {
+		if pair := c.inbox.pairs.At(slot); pair.Slot != 0 {
+			visit(pair.Position, pairSize+int64(len(pair.Accepted))*acceptedSize)
+		}
+	}
+	for retained := c.outbox.byAge.oldest; retained != nil; retained = retained.newer {
+		visit(retained.position, recordOverhead+int64(retained.size))
+	}
+	for number, endNumber := c.outbox.history.GetChunkRange(); number < endNumber; number++ {
+		chunk := c.outbox.history.FindChunk(number)
+		visit(chunk.Position, recordOverhead+int64(chunk.Len())*historyEntrySize)
+	}
+}

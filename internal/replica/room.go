@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// The log is one queue: a record that the disk or the primary cannot take stops every later commit, and so
+// the trim that would make space for it. Each kind of record therefore leaves room for the more important ones:
+// new messages for the copies of a compaction, and those for notices and acknowledgements.
+
+// getReserveBytes returns the room that is kept for notices and acknowledgements. It is half of what a
+// log keeps allocated.
+func (e *environment) getReserveBytes() int64 { return e.Limits.MinSegmentBytes / 4 }
+
+func (o *owner) handleRoom(peer link.Peer, id requestID, room roomFrame) {
+	if r := o.findRemote(peer); r != nil && id != 0 && r.stream.id == id {
+		r.stream.room = room
+		o.requestReview()
+	} else {
+		o.counters.rejectedStale.Increment()
+	}
+}
+
+// getRoom returns how many more bytes could be committed, if keptBytes of the local disk stay free.
+func (o *owner) getRoom(keptBytes int64) int64 {
+	roomEnd := int64(o.log.End()) + o.log.GetRoom(o.log.GetFreeBytes()) - keptBytes
+	if primary := o.findRemoteByID(o.membership.primary); primary != nil && primary.stream.room.end != 0 {
+		roomEnd = min(roomEnd, int64(primary.stream.room.end))
+	}
+	return roomEnd - int64((*Log)(o).End())
+}
+
+// subtractReserve returns the part of roomBytes that is not kept for notices and acknowledgements.
+func (o *owner) subtractReserve(roomBytes int64) int64 {
+	return roomBytes - max(roomBytes/4, o.getReserveBytes())
+}
+
+// hasSpace reports whether the disk and the replicas can take new messages.
+func (o *owner) hasSpace() bool {
+	return o.log.HasRoom() && !o.areReplicasFull && o.subtractReserve(o.getRoom(0)) > o.copyBytes+o.copyBytes/8
+}
+
+// GetCopyRoom returns how many bytes may be appended in order to trim the records that precede before.
+// Only a trim that frees a segment may use min_free_bytes, and only one of half of the log may use part of the reserve.
+func (l *Log) GetCopyRoom(before store.Position) int64 {
+	o, keptBytes := (*owner)(l), l.Limits.MinFreeBytes
+	if l.log.FreesSegment(before) {
+		keptBytes = 0
+	}
+	roomBytes := o.getRoom(keptBytes)
+	if before < l.Start()+(l.End()-l.Start())/2 {
+		return o.subtractReserve(roomBytes)
+	}
+	return max(o.subtractReserve(roomBytes), roomBytes/4)
+}
+
+// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
+func (l *Log) ReserveCopyRoom(byteCount int64) { l.copyBytes = byteCount }
+
+// IsAllocating reports whether copies must wait for a segment. Only its creation proves that the disk has space.
+func (l *Log) IsAllocating() bool { return l.log.IsAllocating() }
