@@ -128,24 +128,28 @@ func (c *claimChecker) startRequest(pending *pendingClaim) {
 	c.sendRequest(pending)
 }
 
-// sendRequest sends and counts a request only if the peer has received the last.
 func (c *claimChecker) sendRequest(pending *pendingClaim) {
+	c.transmitRequest(pending)
+	c.startRequestTimer(pending)
+	c.enforceDeadline(pending)
+}
+
+// transmitRequest sends and counts a request only if the peer has received the last.
+func (c *claimChecker) transmitRequest(pending *pendingClaim) {
 	peer := pending.peer
 	isResponsive := !pending.isSuspended && peer.silentSince == 0 && !c.isUnacknowledged(pending)
 	if isResponsive && c.announcer.transmitFrame(peer, claimRequest{pending.ring.epoch.Tag, pending.account, pending.requestCount > 0}) {
 		pending.requestCount++
 	}
-	c.startRequestTimer(pending)
-	c.enforceDeadline(pending)
 }
 
-// suspendRequests follows a change of whether peer holds the epoch of ring. Each return counts as a
-// request, or a peer could evade all of them.
+// suspendRequests follows a change of whether peer holds the epoch of ring. Each return repeats the
+// request at once, or a peer could evade all of them.
 func (c *claimChecker) suspendRequests(peer *peerState, ring *epochRing, isSuspended bool) {
 	for _, pending := range peer.pendingClaims {
 		if pending.ring == ring {
 			pending.isSuspended = isSuspended
-			pending.requestCount += countTrue(!isSuspended)
+			c.transmitRequest(pending)
 		}
 	}
 }

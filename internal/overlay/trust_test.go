@@ -160,21 +160,28 @@ func TestDisowningAnEpochDoesNotEndAClaimRequest(t *testing.T) {
 	}
 }
 
+// A restarted relay may load the epoch of the request only after its first hello.
 func TestRelayThatKeepsCrashingIsNotBanned(t *testing.T) {
 	t.Parallel()
-	peer := newFaultyPeer(t)
-	peer.advertiseAccount(peer.unhosted)
-	peer.Kill()
-	peer.subject.overlay.claims.requestClaim(peer.view.makeClaimKey(peer.subject.overlay.peers.findPeer(peer.subject.FindPeer(peer.Relay)), peer.unhosted))
-	for range 2 * banRequestCount {
-		peer.Restart()
-		peer.Transport.Send(peer.Now(), peer.ConnectTo(peer.subject.Relay), encodeFrame(nil, helloFrame{epochs: []heldEpoch{peer.view.describeEpoch()}}))
-		peer.mesh.RunFor(peer.mesh.Conditions.Latency / 2)
+	for _, loadsEpochLate := range []bool{false, true} {
+		peer := newFaultyPeer(t)
+		peer.advertiseAccount(peer.unhosted)
 		peer.Kill()
-		peer.mesh.RunFor(time.Second)
-	}
-	if count := peer.subject.overlay.counters.bans.Value; count > 0 {
-		t.Errorf("the relay was banned %d times", count)
+		peer.subject.overlay.claims.requestClaim(peer.view.makeClaimKey(peer.subject.overlay.peers.findPeer(peer.subject.FindPeer(peer.Relay)), peer.unhosted))
+		for range 2 * banRequestCount {
+			peer.Restart()
+			subject := peer.ConnectTo(peer.subject.Relay)
+			if loadsEpochLate {
+				peer.Transport.Send(peer.Now(), subject, encodeFrame(nil, helloFrame{}))
+			}
+			peer.Transport.Send(peer.Now(), subject, encodeFrame(nil, helloFrame{epochs: []heldEpoch{peer.view.describeEpoch()}}))
+			peer.mesh.RunFor(peer.mesh.Conditions.Latency / 2)
+			peer.Kill()
+			peer.mesh.RunFor(time.Second)
+		}
+		if count := peer.subject.overlay.counters.bans.Value; count > 0 {
+			t.Errorf("loadsEpochLate=%t: the relay was banned %d times", loadsEpochLate, count)
+		}
 	}
 }
 
