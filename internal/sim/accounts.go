@@ -21,7 +21,7 @@ type Move struct {
 }
 
 // Replacement creates an account again, as after the loss of its key. The last of Plan.Epochs lists the
-// new key, which only NewHome holds. The account's client must be idle around Offset, when it changes relays.
+// new key, which only NewHome holds. The account must have no traffic around Offset, when it gets a new client.
 type Replacement struct {
 	Offset  time.Duration
 	Account workload.Account
@@ -56,12 +56,17 @@ func (w *world) scheduleAccountChanges() {
 		w.network.After(move.Offset, func() { w.clients[move.Account].exportAccount(move) })
 	}
 	for _, replacement := range w.plan.Replacements {
-		w.network.After(replacement.Offset, func() {
-			c := w.clients[replacement.Account]
-			c.cursor = ""
-			c.changeRelay(w.relays[replacement.NewHome])
-		})
+		w.network.After(replacement.Offset, func() { w.replaceClient(replacement) })
 	}
+}
+
+// replaceClient starts a client on the new home. The former one keeps reading its mailbox, where the
+// notices for its pending sends are due, but cannot retry them with the replaced key.
+func (w *world) replaceClient(replacement Replacement) {
+	w.clients[replacement.Account].retryable = nil
+	w.clients[replacement.Account].profile.RetriesFailed = false
+	home := w.relays[replacement.NewHome]
+	home.scheduleInput(0, w.startClient(replacement.Account, home).openSession)
 }
 
 // transfer is the content of an export file.

@@ -40,7 +40,7 @@ type autoRetrySend struct {
 type messageState struct {
 	id                  message.ID
 	number              history.Number
-	sender              workload.Account
+	retrier             *client
 	savedAt, receivedAt time.Duration
 	receiveCount        int
 	outcome             message.Outcome // in the sender's latest notice
@@ -101,9 +101,9 @@ func (c *checker) getMessage(id message.ID) *messageState {
 	return c.messages[id]
 }
 
-func (c *checker) recordRetry(failure *message.Event) {
+func (c *checker) recordRetry(retrier *client, failure *message.Event) {
 	m := c.getMessage(failure.ID)
-	m.isRetried, m.isPendingInHistory = true, failure.Outcome == message.OutcomeUnknown && m.isRecipientHosted
+	m.retrier, m.isRetried, m.isPendingInHistory = retrier, true, failure.Outcome == message.OutcomeUnknown && m.isRecipientHosted
 	c.retried = append(c.retried, m)
 }
 
@@ -159,7 +159,7 @@ func (w *world) recordEvent(offset time.Duration, account workload.Account, even
 	case message.EventFailed, message.EventSettled:
 		recipient := w.plan.Workload.FindAccount(event.Peer)
 		m.isRecipientHosted = m.isRecipientHosted || recipient != workload.NoAccount && w.clients[recipient] != nil
-		m.sender, m.outcome, m.isOverdue = account, event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
+		m.outcome, m.isOverdue = event.Outcome, m.isOverdue || !event.RetryUntil.IsZero()
 	}
 	if m.isRetrySubmitted && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
 		m.hasRetryNotice = true
@@ -186,7 +186,7 @@ func (w *world) countPendingMessages() int {
 
 // hasRetryEnded reports whether the status of a retried message is final and matches its notices.
 func (w *world) hasRetryEnded(m *messageState) bool {
-	c := w.clients[m.sender]
+	c := m.retrier
 	if len(c.retries) > 0 || !c.connection.isOpen || c.connection.isReadScheduled {
 		return false
 	}

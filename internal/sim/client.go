@@ -50,12 +50,17 @@ type send struct {
 
 func (w *world) addClient(account workload.Account) {
 	if home := w.plan.Workload.Homes[account]; home != workload.NoRelay && w.clients[account] == nil {
-		c := &client{relay: w.relays[home], account: account, profile: getProfile(w.plan.Clients, int(account))}
-		if c.profile.RetriesFailed {
-			c.retryable = map[message.ID]bool{}
-		}
-		w.clients[account], c.relay.clients = c, append(c.relay.clients, c)
+		w.startClient(account, w.relays[home])
 	}
+}
+
+func (w *world) startClient(account workload.Account, home *relay) *client {
+	c := &client{relay: home, account: account, profile: getProfile(w.plan.Clients, int(account))}
+	if c.profile.RetriesFailed {
+		c.retryable = map[message.ID]bool{}
+	}
+	w.clients[account], home.clients = c, append(home.clients, c)
+	return c
 }
 
 // scheduleInput runs action after delay, in the process of the relay that is then the account's home.
@@ -217,7 +222,7 @@ func (c *client) handleEvent(event *message.Event) {
 	}
 	if event.Type == message.EventFailed && !isOverdue && c.retryable[event.ID] {
 		c.retryable[event.ID], c.retries = false, append(c.retries, event.ID)
-		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(event) })
+		c.relay.RunShared(func() { c.relay.world.checker.recordRetry(c, event) })
 		c.scheduleRetry(event.ID)
 	}
 	if !c.connection.isAcknowledgeScheduled {
