@@ -1,9 +1,7 @@
-# Dead recipient refuses other conversations
+# One dead recipient caused refusals in its sender's other conversations
 
-One dead recipient causes refusals in its sender's other conversations.
-
-- **Found by** an independent test.
-- **Symptom.** Messages to one dead recipient make the sender's other conversations get 429. Trigger: a sender that acknowledges all events writes to a stopped relay's account until it is refused. CONTROL=1 leaves that relay running. replica.max_log_bytes is 200 MB, and message_timeout 20 s. Expected: "A hot, dead or full recipient causes no refusal in other conversations", while they wait and after they fail. Got: the sender's message to a running relay is refused at both times.
-- **Cause**, from reading. `delivery/outcome.go:12`, `storage.go:40`
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/dead-recipient-refuses-other-conversations`, an expected failure.
+- **Found by** an independent test of delivery.
+- **Symptom.** After a sender's messages for a stopped relay had filled its share, its send to a running relay got 429, also once they had failed.
+- **Cause.** Pending and failed messages for all recipients counted towards one share.
+- **Fix.** A sender whose share is full has a second one, of which each recipient gets a small part. A limit for each recipient within the one share was rejected: a share shrinks when other accounts fill theirs, so the backlog would exceed it later. Dropping failed messages would break retries. One account can now hold three quarters of the shared storage instead of half. A send to each of thousands of dead recipients still fills both shares, because no relay can tell a dead recipient before it has tried.
+- **Test.** `scenarios/dead-recipient-refuses-other-conversations`, which fails at 748df51. `TestDeadRecipientsRefuseNoOtherConversation` adds three senders, 20 recipients and a restart.

@@ -1,9 +1,7 @@
-# Outcome events overrun storage
+# Failure notices filled the storage of other accounts
 
-Senders to dead recipients make their relay's other accounts get 429.
-
-- **Found by** an independent test.
-- **Symptom.** A dead recipient must cause no refusal for the other accounts of its senders' relay. Trigger: three accounts send small messages to accounts of a stopped relay until their shares are full, and acknowledge nothing. The messages fail, and the relay returns, which adds failed and settled events that no limit checks. Expected: an account that holds nothing can still send and receive (docs/accounts.md, "Shares of the storage"). Got: every account of that relay gets 429, and messages for them fail with mailbox_full. CONTROL=1 leaves the recipients' relay running. replica.max_log_bytes is LOG_BYTES and message_timeout is TIMEOUT seconds.
-- **Cause**, from reading. `delivery/outcome.go:12`, `storage.go:40`
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/outcome-events-overrun-storage`, an expected failure.
+- **Found by** an independent test of delivery.
+- **Symptom.** Three accounts filled their shares with small messages for a stopped relay. After those had failed and been settled, every account of their relay got 429.
+- **Cause.** Each message later caused two events that no limit can refuse, which doubled its charge. Once the total passed the limit, every account's allowance was 0, its reserve included.
+- **Fix.** A message is charged for those events from the start, and a total above the limit takes no account's reserve. Submissions that wait for the log now count too. A share holds about half as many small pending messages: `TestOverdueMessagesLeaveRoomForOthers` expected 1,500 to 2,100 of 400 bytes, and now expects 700 to 950 and the same third of the shared bytes.
+- **Test.** `scenarios/outcome-events-overrun-storage`, which fails at 748df51, and `TestOutcomesAddNothingToWhatASenderIsCharged`.

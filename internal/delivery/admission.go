@@ -10,23 +10,35 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-// admitMessage returns why the relay cannot take one more message from sender to recipient, or nil.
-func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, hasAutoRetry bool) error {
+// admitMessage returns an error if the relay cannot take one more message from sender to recipient.
+func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error) {
 	if refusal := s.checkAdmission(now); refusal != nil {
 		s.counters.refusedNotReady.Increment()
-		return refusal
+		return false, refusal
 	}
 	if err := s.checkRestriction(now, sender); err != nil {
-		return err
+		return false, err
 	}
-	if err := s.checkStorage(now, sender, hasAutoRetry); err != nil {
-		return err
+	if isInSecondShare, err = s.checkStorage(now, sender, recipient, hasAutoRetry); err != nil {
+		return false, err
 	}
 	if err := s.checkQueues(now, sender, recipient); err != nil {
-		return err
+		return false, err
 	}
 	sender.state.chargeSendBudget(now)
-	return nil
+	return isInSecondShare, nil
+}
+
+// findPairState returns the recipient's destination and conversation, of which either may be nil, and
+// whether the recipient does not take the sender's messages at present.
+func (s *scheduler) findPairState(sender *account, recipient identity.AccountID) (target *destination, c *conversation, isStalled bool) {
+	if target = s.destinations.Get(recipient); target == nil {
+		return nil, nil, false
+	}
+	if c = s.findConversation(sender, target); c == nil {
+		return target, nil, !target.isOpen()
+	}
+	return target, c, c.isStalled()
 }
 
 // queueRefusals has the counter's name and the error for each admission.Cause.
@@ -55,10 +67,10 @@ func (s *submitter) checkQueues(now clock.Instant, sender *account, recipient id
 		NeedsAgreement: func() bool { return s.needsAgreement(sender, recipient) },
 		Congestion:     s.scheduler.getCongestion(now), CommitWait: s.measureCommitWait(now),
 	}
-	if target := s.scheduler.destinations.Get(recipient); target != nil {
-		request.Destination, request.IsStalled = &target.pending, !target.isOpen()
-		if c := s.scheduler.findConversation(sender, target); c != nil {
-			request.Pair, request.IsStalled = &c.pending, c.isStalled()
+	if target, c, isStalled := s.scheduler.findPairState(sender, recipient); target != nil {
+		request.Destination, request.IsStalled = &target.pending, isStalled
+		if c != nil {
+			request.Pair = &c.pending
 		}
 	}
 	controller := s.scheduler.admission

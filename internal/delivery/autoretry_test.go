@@ -129,7 +129,9 @@ func TestOverdueMessagesLeaveRoomForOthers(t *testing.T) {
 		sender.readNewEvents()
 		sender.acknowledge()
 	}
-	expectBetween(t, "saved messages", savedCount, 1500, 2100) // a third of the shared 6 MiB
+	// A third of the shared 6 MiB. Each message is also charged for the two events that may still follow.
+	expectBetween(t, "saved messages", savedCount, 700, 950)
+	expectBetween(t, "stored bytes", sender.home.engine.GetStoredBytes(sender.account.ID), 1_700_000, 2_300_000)
 	sender.deliverEach(w.users[2], "plain")
 	w.users[2].expectBodies("plain")
 }

@@ -44,9 +44,11 @@ type outgoing struct {
 	class               admission.Class // while it is pending
 	outcome             record.Outcome
 	reason              record.Reason
+	dueEventCount       uint8 // of its outcome, that are charged in advance
 
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
 	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
+	isInSecondShare bool // see secondShares
 	isLoaded        bool // the loader has been asked for its record
 	isRetained      bool // it is in outbox.messages
 	isPastRetention bool // it is kept only for its last cancel requests
@@ -97,6 +99,7 @@ type outbox struct {
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
 
 	spareMessages freeList[outgoing]
+	secondShares  secondShares
 
 	failedCount, unsettledCount, overdueCount int
 	recordBytes                               int64
@@ -149,6 +152,7 @@ func (o *outbox) retainMessage(added *outgoing) {
 	o.messages.Put(key, added)
 	added.isRetained = true
 	o.byAge.pushNewest(added)
+	added.dueEventCount = added.countDueEvents()
 	o.chargeMessage(added, 1)
 	if !added.isPending() {
 		o.failedCount++
@@ -204,12 +208,6 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 		}
 	}
 	o.history.ExpireChunk(now)
-}
-
-// chargeMessage adds a pending or failed message to the quotas if sign is 1, and removes it if sign is -1.
-func (o *outbox) chargeMessage(retained *outgoing, sign int) {
-	o.recordBytes += int64(sign) * int64(retained.size)
-	o.ledger.Charge(retained.sender.id, &retained.sender.state.usage, quota.ClassRetained, int64(sign)*retained.getCharge())
 }
 
 // listOwnMessages returns the pending and failed messages of sender, in order of sequence.

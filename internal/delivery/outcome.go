@@ -33,6 +33,7 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 		o.history.Add(now, resolved.summarize(), position)
 		o.forgetMessage(resolved)
 	}
+	o.releaseDueEvents(resolved)
 }
 
 // completeMessage records the delivery of the pending message at index.
@@ -96,6 +97,7 @@ func (o *outbox) reportFailure(now clock.Instant, c *conversation, failed *outgo
 func (o *outbox) trackFailure(now clock.Instant, failed *outgoing) {
 	failed.expiresAt = now.Add(o.limits.Retention.Duration)
 	o.failures.PushBack(failed)
+	o.releaseDueEvents(failed)
 	if failed.outcome != record.OutcomeUnknown || failed.reason.IsFinal() {
 		return
 	}

@@ -32,8 +32,9 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if err == nil && failed.SavedAt.Epoch > s.epochs.active.Number {
 		err = message.RefuseTemporarily(message.CodeNotReady, "the message is from epoch %d, which is not active again since the restart", failed.SavedAt.Epoch)
 	}
+	isInSecondShare := false
 	if err == nil {
-		err = s.admitMessage(now, sender, failed.recipient, failed.HasAutoRetry)
+		isInSecondShare, err = s.admitMessage(now, sender, failed.recipient, failed.HasAutoRetry)
 	}
 	if err == nil && sender.state.sending.submissions.mustWait(now, s.log) {
 		s.counters.refusedLogQueue.Increment()
@@ -56,7 +57,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if mayHaveArrived && failed.reason != record.ReasonLost { // the floor has passed the origin of a lost one
 		event.Origin = failed.Origin
 	}
-	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew)
+	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
 	retried.mayHaveArrived = mayHaveArrived
 	return retried.summarize(), nil
 }

@@ -35,26 +35,29 @@ func (s *storage) getAllowance() int64 {
 	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: s.accounts.hostedCount})
 }
 
-// checkStorage returns why owner cannot store one more message, or nil. Messages with auto-retry can stay
-// for days, so they leave half of the account's share to its others.
-func (s *storage) checkStorage(now clock.Instant, owner *account, hasAutoRetry bool) error {
-	usage := &owner.state.usage
-	eventBytes := usage[quota.ClassOwn]
-	excessCount := max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryShare())
-	otherBytes := usage[quota.ClassRetained] + int64(excessCount)*historyEntrySize
+// checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
+// can stay for days, so they leave half of a share to the account's others.
+func (s *storage) checkStorage(now clock.Instant, owner *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error) {
+	eventBytes, allowance := owner.state.usage[quota.ClassOwn], s.getAllowance()
+	historyBytes := int64(max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryShare())) * historyEntrySize
+	fitsShare := func(messageBytes int64) bool {
+		return eventBytes < s.limits.MailboxBytes && eventBytes+historyBytes+messageBytes < allowance && (!hasAutoRetry || 2*messageBytes < allowance)
+	}
+	retainedBytes := owner.state.usage[quota.ClassRetained] + owner.state.sending.submissions.estimateQueuedCharge()
 	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !s.log.HasRoom() || excessCount > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
+	case !s.log.HasRoom() || historyBytes > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
-	case hasAutoRetry && 2*usage[quota.ClassRetained] >= s.getAllowance():
-	case eventBytes < s.limits.MailboxBytes && eventBytes+otherBytes < s.getAllowance():
-		return nil
-	case eventBytes >= min(otherBytes, s.limits.MailboxBytes):
+	case fitsShare(retainedBytes):
+		return false, nil
+	case fitsShare(s.outbox.measureSecondShare(owner, recipient)):
+		return true, nil
+	case eventBytes >= min(retainedBytes+historyBytes, s.limits.MailboxBytes, allowance):
 		refusal, cause = errOwnEvents, s.counters.refusedMailbox
 	}
 	cause.Increment()
 	s.reclaimSpace(now)
-	return refusal
+	return false, refusal
 }
 
 // reclaimSpace follows a refusal. No timer would, because nothing is appended to a full log.

@@ -158,3 +158,55 @@ func TestCompactionCopiesNoMoreThanTheLogHasRoomFor(t *testing.T) {
 	home.restart()
 	dormant.expectBodies(expected...)
 }
+
+// floodDeadRecipients has sender write to accounts of relay 2, which is down, until each refuses.
+func floodDeadRecipients(sender *user, recipientCount, bodySize int) {
+	w, content := sender.world, message.Content{Body: []byte(strings.Repeat("x", bodySize))}
+	for isAdmitted := true; isAdmitted; w.runFor(time.Millisecond) {
+		isAdmitted = false
+		for number := range recipientCount {
+			isAdmitted = sender.submit(&message.Submission{To: w.users[2+3*number].handle, Content: content}).err == nil || isAdmitted
+		}
+	}
+}
+
+func TestDeadRecipientsRefuseNoOtherConversation(t *testing.T) {
+	for _, flood := range []struct{ recipientCount, bodySize int }{{1, 16000}, {1, 2}, {20, 16000}, {20, 2}} {
+		t.Run(fmt.Sprint(flood), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 3, 60, nil)
+			home, senders, bystander, peer := w.relays[0], []*user{w.users[3], w.users[6], w.users[9]}, w.users[0], w.users[1]
+			home.log.capacity = 32 << 20
+			w.relays[2].crash()
+			for _, sender := range senders {
+				floodDeadRecipients(sender, flood.recipientCount, flood.bodySize)
+			}
+			for step, wait := range []func(){func() {}, func() { w.runFor(5 * time.Minute) }, home.restart, w.relays[2].start} {
+				wait()
+				w.runFor(30 * time.Second)
+				bystander.deliverEach(peer, fmt.Sprint("outbound", step))
+				peer.deliverEach(bystander, fmt.Sprint("inbound", step))
+				for _, sender := range senders {
+					sender.readNewEvents()
+					sender.acknowledge()
+					sender.deliverEach(peer, fmt.Sprint("live", step))
+				}
+			}
+		})
+	}
+}
+
+func TestOutcomesAddNothingToWhatASenderIsCharged(t *testing.T) {
+	w := newWorld(t, 1, 3, 6, nil)
+	home, sender := w.relays[0], w.users[0]
+	w.dropReplies = true
+	sender.sendNumbered(w.users[2], "unknown", 100)
+	admittedBytes := home.engine.GetStoredBytes(sender.account.ID)
+	w.runFor(5 * time.Minute)
+	expectBetween(t, "bytes after the failures", home.engine.GetStoredBytes(sender.account.ID), admittedBytes/2, admittedBytes)
+	w.dropReplies = false
+	w.runFor(5 * time.Minute)
+	sender.readNewEvents()
+	sender.acknowledge()
+	expectEqual(t, "bytes after the settlements and an acknowledgement", home.engine.GetStoredBytes(sender.account.ID), 0)
+}

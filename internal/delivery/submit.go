@@ -30,7 +30,7 @@ type submitter struct {
 	outbox         *outbox
 	keyring        *sealing.Keyring
 	checkAdmission func(now clock.Instant) *message.Refusal
-	checkStorage   func(now clock.Instant, owner *account, hasAutoRetry bool) error
+	checkStorage   func(now clock.Instant, owner *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error)
 	submissions    submissionQueue
 }
 
@@ -54,7 +54,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		return
 	}
 	own := &added.sender.state.sending.submissions
-	switch err := s.admitMessage(now, added.sender, added.recipient, added.hasAutoRetry); {
+	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.log):
@@ -94,7 +94,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
-	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival)
+	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
 	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {
 		s.confirmSaved(now, saved.summarize(), done)
@@ -184,7 +184,7 @@ func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (i
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
 // has set the event's Roles, ID, Peer and Content, and for a retry what it keeps of the Descriptor.
-func (s *submitter) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, arrival arrivalKind) *outgoing {
+func (s *submitter) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, arrival arrivalKind, isInSecondShare bool) *outgoing {
 	conversation := s.scheduler.openConversation(sender, event.Peer)
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
 	savedAt := s.wall(now).UnixMicro()
@@ -196,7 +196,7 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	event.SavedAt = cmp.Or(event.SavedAt, protocol.Timestamp{Epoch: event.Epoch, UnixMicro: savedAt})
 	saved := s.outbox.createMessage(sender, event, s.events.appendEvent(now, sender, event, 0, nil))
 	sender.state.sending.submissions.recordAppend(saved.position, s.log.Committed(), int(saved.size))
-	saved.expiresAt = now.Add(s.limits.getLifetime())
+	saved.expiresAt, saved.isInSecondShare = now.Add(s.limits.getLifetime()), isInSecondShare
 	s.scheduler.enqueueMessage(now, conversation, saved, arrival)
 	s.outbox.retainMessage(saved)
 	s.counters.saved.Increment()

@@ -43,6 +43,7 @@ type submissionQueue struct {
 type senderSubmissions struct {
 	first, last *queuedSubmission
 	queuedBytes int64
+	queuedCount int
 	// appendedBytes were appended from position appendedFrom on.
 	appendedFrom  store.Position
 	appendedBytes int
@@ -57,6 +58,7 @@ type submission struct {
 	id                           message.ID
 	content                      []byte
 	mayHaveArrived, hasAutoRetry bool
+	isInSecondShare              bool
 	arrival                      arrivalKind
 }
 
@@ -103,6 +105,7 @@ func (q *submissionQueue) push(s *senderSubmissions, added *queuedSubmission) {
 	}
 	s.last = added
 	s.queuedBytes += computeCharge(len(added.content))
+	s.queuedCount++
 	q.byteCount += computeCharge(len(added.content))
 	q.unanswered.PushBack(added)
 	if q.byKey == nil {
@@ -123,6 +126,7 @@ func (q *submissionQueue) pop(now clock.Instant) (removed submission, done func(
 		s.last = nil
 	}
 	s.queuedBytes -= computeCharge(len(first.content))
+	s.queuedCount--
 	q.byteCount -= computeCharge(len(first.content))
 	delete(q.byKey, first.key)
 	removed, done = first.submission, first.done

@@ -22,7 +22,7 @@ type Class uint8
 const (
 	ClassReceived Class = iota // unacknowledged messages from other accounts
 	ClassOwn                   // unacknowledged events about the account's own messages
-	ClassRetained              // its pending and failed messages, and its block list
+	ClassRetained              // its pending and failed messages with the events that they will cause, and its block list
 	classCount
 )
 
@@ -64,12 +64,10 @@ type Limit struct {
 }
 
 // GetAllowance returns how much an account may hold of received messages, and separately of all else.
+// The total can exceed a limit that has shrunk, which takes no account's reserve.
 func (l *Ledger) GetAllowance(limit Limit) int64 {
-	used, reserve := l.total.Sum(), limit.Bytes/4
-	if used >= limit.Bytes {
-		return 0
-	}
-	return max(limit.Bytes-reserve-used, reserve/2/int64(max(1, limit.AccountCount)), 1)
+	reserve := limit.Bytes / 4
+	return max(limit.Bytes-reserve-l.total.Sum(), reserve/2/int64(max(1, limit.AccountCount)), min(1, limit.Bytes), 0)
 }
 
 // Holder is an account and its usage.
