@@ -25,11 +25,11 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	output = appendID(output, `","id":`, event.ID)
 	output = appendOptionalString(output, `,"account":`, account)
 	if event.Type == message.EventMessage {
-		output = appendOptionalString(output, `,"from":`, event.Peer)
+		output = appendOptionalString(output, `,"from":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"from_id":`, event.PeerID)
 		output = strconv.AppendInt(append(output, `,"hops":`...), int64(event.Hops), 10)
 	} else {
-		output = appendOptionalString(output, `,"to":`, event.Peer)
+		output = appendOptionalString(output, `,"to":`, event.PeerID.SelectName(event.Peer))
 		output = appendAccountID(output, `,"to_id":`, event.PeerID)
 	}
 	if event.Type == message.EventMessage || event.Type == message.EventSent {

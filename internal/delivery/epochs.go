@@ -110,7 +110,7 @@ func (s *epochSet) resolveName(name string) (id identity.AccountID, found bool) 
 func (s *epochSet) getName(id identity.AccountID) string {
 	if s.active != nil {
 		if index, found := s.active.Snapshot.FindID(id); found {
-			return s.active.Snapshot.Handle(index)
+			return s.active.Snapshot.GetName(index)
 		}
 	}
 	return id.String()

@@ -175,15 +175,18 @@ func (s *Snapshot) FindHandle(handle string) (Index, bool) {
 	return s.findExactHandle(norm.NFC.String(handle))
 }
 
-// FindName returns the index of the account that has name as its hexadecimal ID, or else as its handle.
-// The ID comes first, so that nobody can capture it by choosing it as a handle.
+// FindName returns the index of the account that has name as its hexadecimal ID or its handle. A name with
+// the form of an ID is never a handle, so that nobody can capture the ID of a listed or an unlisted account.
 func (s *Snapshot) FindName(name string) (Index, bool) {
 	if id, isID := identity.ParseAccountID(name); isID {
-		if account, found := s.FindID(id); found {
-			return account, true
-		}
+		return s.FindID(id)
 	}
 	return s.FindHandle(name)
+}
+
+// GetName returns the handle of account, or its ID if FindName would take that handle for an ID.
+func (s *Snapshot) GetName(account Index) string {
+	return s.ID(account).SelectName(s.Handle(account))
 }
 
 func (s *Snapshot) findExactHandle(handle string) (Index, bool) {

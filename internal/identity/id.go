@@ -36,6 +36,14 @@ func ParseAccountID(text string) (id AccountID, isID bool) {
 	return id, true
 }
 
+// SelectName returns handle, unless that has the form of an ID. Only id then names its account.
+func (id AccountID) SelectName(handle string) string {
+	if _, isID := ParseAccountID(handle); isID {
+		return id.String()
+	}
+	return handle
+}
+
 // RelayID names a relay. It is the relay's public key.
 type RelayID PublicKey
 

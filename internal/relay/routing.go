@@ -34,7 +34,7 @@ func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 func describeAddress(held *epoch.Epoch, account graph.Index) client.Address {
 	address := held.Addresses.Address(account)
 	return client.Address{
-		Account: held.Snapshot.Handle(account), Epoch: held.Number,
+		Account: held.Snapshot.GetName(account), Epoch: held.Number,
 		Radius: address.Radius.Float64(), Angle: address.Angle.Float64(),
 	}
 }
@@ -157,7 +157,7 @@ func (s *shard) findHandleAt(epochNumber uint64, address geometry.Address) strin
 	if !found {
 		return ""
 	}
-	return active.Snapshot.Handle(active.Addresses.AccountAtRank(rank))
+	return active.Snapshot.GetName(active.Addresses.AccountAtRank(rank))
 }
 
 func convertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
