@@ -43,6 +43,12 @@ func (s *accountState) getDevice(hash message.TokenHash) record.Device {
 	return record.Device{Hash: hash}
 }
 
+// HasPushSubscription reports whether the token of wakeUp is valid and still has its subscription.
+func (s *settings) HasPushSubscription(wakeUp message.WakeUp) bool {
+	owner, err := s.sessions.checkSession(wakeUp.Session)
+	return err == nil && owner.state.getDevice(wakeUp.Token).Push == wakeUp.Push
+}
+
 func (s *accountState) setDevice(stored record.Device) {
 	if found := s.findDevice(stored.Hash); found != nil {
 		found.Device = stored

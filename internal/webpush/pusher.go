@@ -45,6 +45,7 @@ const (
 	outcomeRefused     outcome = "refused"
 	outcomeNotAllowed  outcome = "address_not_allowed"
 	outcomeUnavailable outcome = "unavailable"
+	outcomeWithdrawn   outcome = "subscription_withdrawn" // no request was made
 )
 
 // job is the latest wake-up of one device.
@@ -60,6 +61,7 @@ type Pusher struct {
 	key        serverKey
 	client     *http.Client
 	running    context.Context
+	isCurrent  func(message.WakeUp) bool
 	handleGone func(message.WakeUp)
 
 	mutex         sync.Mutex
@@ -70,9 +72,9 @@ type Pusher struct {
 	outcomeCounts map[outcome]uint64
 }
 
-// New returns a Pusher that works until ctx ends. Its key is derived from secret. It calls
-// handleGone for a subscription that its push service has ended.
-func New(ctx context.Context, settings Settings, secret []byte, handleGone func(message.WakeUp)) (*Pusher, error) {
+// New returns a Pusher that works until ctx ends. Its key is derived from secret. Before each request it asks
+// isCurrent whether the device still has the subscription. It calls handleGone for one that its push service has ended.
+func New(ctx context.Context, settings Settings, secret []byte, isCurrent func(message.WakeUp) bool, handleGone func(message.WakeUp)) (*Pusher, error) {
 	key, err := deriveServerKey(secret)
 	transport := &http.Transport{
 		ForceAttemptHTTP2: true, DisableCompression: true, TLSHandshakeTimeout: requestTimeout,
@@ -83,7 +85,7 @@ func New(ctx context.Context, settings Settings, secret []byte, handleGone func(
 	transport.DialContext = newDialer(settings, transport.CloseIdleConnections).openConnection
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Pusher{
-		settings: settings, key: key, running: ctx, handleGone: handleGone,
+		settings: settings, key: key, running: ctx, isCurrent: isCurrent, handleGone: handleGone,
 		client: &http.Client{Transport: transport, CheckRedirect: stopRedirect, Timeout: requestTimeout},
 		jobs:   map[identity.AccountID][]job{}, retryTimers: map[message.Session]*time.Timer{}, outcomeCounts: map[outcome]uint64{},
 	}, err
@@ -127,7 +129,10 @@ func (p *Pusher) addJobLocked(added job) {
 
 func (p *Pusher) runWorker() {
 	for next, found := p.takeJob(); found; next, found = p.takeJob() {
-		result := p.postWakeUp(&next.Push)
+		result := outcomeWithdrawn
+		if p.isCurrent(next.WakeUp) {
+			result = p.postWakeUp(&next.Push)
+		}
 		if result == outcomeGone {
 			p.handleGone(next.WakeUp)
 		}

@@ -133,7 +133,7 @@ func TestPusherRetriesDropsAndIsolatesSlowEndpoints(t *testing.T) {
 		service, gone := &fakeService{requestCounts: map[string]int{}}, make(chan string, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		pusher := must(New(ctx, Settings{}, []byte("secret"), func(ended message.WakeUp) { gone <- ended.Push.Endpoint }))
+		pusher := must(New(ctx, Settings{}, []byte("secret"), func(message.WakeUp) bool { return true }, func(ended message.WakeUp) { gone <- ended.Push.Endpoint }))
 		pusher.client.Transport = service
 		wake := func(account, device int, path string) {
 			pusher.Wake(message.WakeUp{Session: message.Session{Account: identity.AccountID{byte(account)}, Token: message.TokenHash{byte(device)}}, Push: newSubscription(path)})
