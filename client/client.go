@@ -98,7 +98,8 @@ func (c *Client) CheckHealth(ctx context.Context) error {
 	return err
 }
 
-// CheckReady returns nil if the relay accepts sends.
+// CheckReady returns nil if the relay serves its accounts and can receive. It does not predict a send:
+// a ready relay with a full queue or disk refuses it, and one that is late for an epoch still takes it.
 func (c *Client) CheckReady(ctx context.Context) error {
 	_, err := callJSON[struct{}](ctx, c, request{method: http.MethodGet, path: "/readyz"}, nil)
 	return err

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +18,8 @@ const (
 
 type trackedMessage struct {
 	pair
-	deadline time.Time // on the local clock
+	deadline      time.Time // on the local clock
+	relayDeadline time.Time // as in Saved
 }
 
 // deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID.
@@ -27,53 +27,70 @@ type deadlineTracker struct {
 	mutex   sync.Mutex
 	pending map[string]trackedMessage
 	// An outcome can arrive before the send's own result does. These two generations hold the
-	// latest outcomes.
-	recentOutcomes, olderOutcomes map[string]bool
+	// latest outcomes, each with the Deadline of its event.
+	recentOutcomes, olderOutcomes map[string]time.Time
 }
 
 func newDeadlineTracker() *deadlineTracker {
-	return &deadlineTracker{pending: map[string]trackedMessage{}, recentOutcomes: map[string]bool{}}
+	return &deadlineTracker{pending: map[string]trackedMessage{}, recentOutcomes: map[string]time.Time{}}
+}
+
+// precedesSend reports whether an outcome with outcomeDeadline is about a send before the one with
+// sendDeadline. A delivered event has no deadline, and holds for every send.
+func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
+	return !outcomeDeadline.IsZero() && outcomeDeadline.Before(sendDeadline)
 }
 
 // trackMessage tells the sender's Followers about a saved message.
-func (c *Client) trackMessage(from, to string, saved Saved) {
-	tracked := trackedMessage{pair{from, to}, time.Now().Add(time.Until(saved.Deadline) - time.Duration(c.clockOffset.Load()))}
-	c.updateTrackers(from, func(t *deadlineTracker) {
-		if !t.recentOutcomes[saved.ID] && !t.olderOutcomes[saved.ID] {
-			t.pending[saved.ID] = tracked
+func (c *Client) trackMessage(sender Credential, to string, saved Saved) {
+	deadline := time.Now().Add(time.Until(saved.Deadline) - time.Duration(c.clockOffset.Load()))
+	c.updateTrackers(sender, func(t *deadlineTracker, account string) {
+		outcomeDeadline, hasOutcome := t.recentOutcomes[saved.ID]
+		if !hasOutcome {
+			outcomeDeadline, hasOutcome = t.olderOutcomes[saved.ID]
+		}
+		if !hasOutcome || precedesSend(outcomeDeadline, saved.Deadline) {
+			t.pending[saved.ID] = trackedMessage{pair{account, to}, deadline, saved.Deadline}
 		}
 	})
 }
 
 // forgetOutcome prepares for the retry of a failed message, which will have a second outcome.
-func (c *Client) forgetOutcome(from, id string) {
-	c.updateTrackers(from, func(t *deadlineTracker) {
+func (c *Client) forgetOutcome(sender Credential, id string) {
+	c.updateTrackers(sender, func(t *deadlineTracker, _ string) {
 		delete(t.recentOutcomes, id)
 		delete(t.olderOutcomes, id)
 	})
 }
 
-func (c *Client) updateTrackers(account string, update func(*deadlineTracker)) {
+// updateTrackers passes update the name under which each Follower follows sender.
+func (c *Client) updateTrackers(sender Credential, update func(t *deadlineTracker, account string)) {
 	for key := range c.followers.Range {
-		follower := key.(*Follower)
-		if _, isFollowed := follower.tokens[account]; isFollowed {
+		follower, account := key.(*Follower), sender.Account
+		if _, isFollowed := follower.tokens[account]; !isFollowed {
+			account = follower.accountsByToken[sender.Token]
+		}
+		if account != "" {
 			follower.deadlines.mutex.Lock()
-			update(follower.deadlines)
+			update(follower.deadlines, account)
 			follower.deadlines.mutex.Unlock()
 		}
 	}
 }
 
-// resolveMessage records that a message has an outcome, and reports whether it was pending.
-func (t *deadlineTracker) resolveMessage(id string) bool {
+// resolveMessage records that a message has an outcome with outcomeDeadline, and reports whether that ends its wait.
+func (t *deadlineTracker) resolveMessage(id string, outcomeDeadline time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, wasPending := t.pending[id]
+	tracked, wasPending := t.pending[id]
+	if wasPending && precedesSend(outcomeDeadline, tracked.relayDeadline) {
+		return false
+	}
 	delete(t.pending, id)
 	if len(t.recentOutcomes) >= maxRecentOutcomes {
-		t.recentOutcomes, t.olderOutcomes = map[string]bool{}, t.recentOutcomes
+		t.recentOutcomes, t.olderOutcomes = map[string]time.Time{}, t.recentOutcomes
 	}
-	t.recentOutcomes[strings.Clone(id)] = true
+	t.recentOutcomes[strings.Clone(id)] = outcomeDeadline
 	return wasPending
 }
 
@@ -85,6 +102,7 @@ func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 		if now.After(tracked.deadline) {
 			notices = append(notices, Event{
 				Type: EventFailed, Account: tracked.from, ID: id, To: tracked.to, Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown,
+				Deadline: tracked.relayDeadline,
 			})
 		}
 	}
@@ -96,14 +114,15 @@ func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 func (f *Follower) reportOverdue() {
 	isReachable := true
 	for _, notice := range f.deadlines.listOverdue(time.Now()) {
+		hasOutcome := false
 		if isReachable {
 			ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
-			_, err := f.opener.client.Account(notice.Account, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
+			_, err := f.opener.client.Account(f.getCurrentName(notice.Account), f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
 			cancel()
-			refusal, _ := errors.AsType[*Error](err)
-			isReachable = err == nil || refusal != nil && refusal.Code == CodeNotFound
+			hasOutcome = err == nil || hasCode(err, CodeNotFound)
+			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others
 		}
-		if f.deadlines.resolveMessage(notice.ID) && !isReachable && offerValue(f.running, nil, f.events, notice) != nil {
+		if f.deadlines.resolveMessage(notice.ID, notice.Deadline) && !hasOutcome && offerValue(f.running, nil, f.events, notice) != nil {
 			return
 		}
 	}

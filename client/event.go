@@ -10,7 +10,7 @@ const (
 	EventMessage   EventType = "message"   // another account's message arrived
 	EventSent      EventType = "sent"      // the account's own message was saved
 	EventDelivered EventType = "delivered" // it reached the recipient's mailbox
-	EventFailed    EventType = "failed"    // the relay stopped retrying it
+	EventFailed    EventType = "failed"    // it missed its deadline or was refused; with RetryUntil the relay goes on trying
 	EventSettled   EventType = "settled"   // an unknown delivery became known, or is final
 	EventDataLoss  EventType = "data_loss" // the relay started without its newest data
 )
@@ -45,7 +45,7 @@ type Event struct {
 	Hops        int       `json:"hops,omitzero"`         // message
 	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
-	Deadline    time.Time `json:"deadline,omitzero"`     // failed, settled: that of the send or retry that it is about
+	Deadline    time.Time `json:"deadline,omitzero"`     // failed, settled: Saved.Deadline of the send or retry that it is about
 	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error
 }

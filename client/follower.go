@@ -36,7 +36,8 @@ type FollowOptions struct {
 }
 
 // Follower returns the events of any number of accounts of one relay, each once and in order,
-// across broken connections and relay restarts. It is safe for concurrent use.
+// across broken connections and relay restarts. A renamed account keeps the name that it was given under, unless
+// it has no cursor yet at a reconnection. Another followed account replaces an opener that has left. It is safe for concurrent use.
 type Follower struct {
 	opener       *Account
 	types        []EventType
@@ -49,6 +50,12 @@ type Follower struct {
 	stop         context.CancelCauseFunc
 	background   sync.WaitGroup
 
+	accountsByToken map[string]string // the inverse of tokens
+	currentOpener   atomic.Pointer[Account]
+	hasConnected    atomic.Bool
+	renamedIDs      sync.Map // by account
+	endedAccounts   sync.Map // its keys are those whose subscription has failed
+
 	mutex          sync.Mutex
 	processed      map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
 	processedCount int               // of events since the last flush
@@ -59,8 +66,9 @@ type Follower struct {
 func (a *Account) Follow(options FollowOptions) *Follower {
 	f := &Follower{
 		opener: a, types: slices.Clone(options.Types), onRetry: options.OnRetry, events: make(chan Event, eventBufferSize),
-		tokens: map[string]string{}, processed: map[string]string{}, flushDue: make(chan struct{}, 1),
+		tokens: map[string]string{}, accountsByToken: map[string]string{}, processed: map[string]string{}, flushDue: make(chan struct{}, 1),
 	}
+	f.currentOpener.Store(a)
 	if len(options.Accounts) == 0 {
 		options.Accounts = []AccountCursor{{Account: a.credential.Account}}
 	}
@@ -88,6 +96,8 @@ func (f *Follower) groupAccounts(accounts []AccountCursor) (groups []map[string]
 			continue
 		}
 		f.tokens[position.Account] = cmp.Or(position.Token, f.opener.credential.Token)
+		f.accountsByToken[f.tokens[position.Account]] = position.Account
+		position.Token = f.tokens[position.Account] // the opener can change
 		if groupSize >= maxBatchBodySize {
 			groups, groupSize = append(groups, map[string]*AccountCursor{}), 0
 		}
@@ -148,7 +158,7 @@ func (f *Follower) Close() error {
 	f.opener.client.followers.Delete(f)
 	f.stop(ErrClosed)
 	f.background.Wait()
-	return f.flushAcknowledgements(context.Background())
+	return f.flushAcknowledgements()
 }
 
 // streamEvents reconnects until an error is permanent, which stops the Follower, or no account of
@@ -183,17 +193,29 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 		types = append(slices.Clone(types), EventDelivered)
 	}
 	var body []byte
-	for _, position := range positions {
-		body = appendLine(body, &StreamCommand{OperationSubscribe, *position})
+	renamedAccounts := map[string]string{} // by ID
+	for account, position := range positions {
+		command := StreamCommand{OperationSubscribe, *position}
+		if command.Account = f.getCurrentName(account); command.Account != account {
+			renamedAccounts[command.Account] = account
+		}
+		body = appendLine(body, &command)
 	}
-	connection, err := f.opener.client.openBatch(f.running, f.opener.newEventStreamRequest(types), body)
+	var connection *duplex
+	err := f.callAsOpener(f.running, func(opener *Account) (err error) {
+		connection, err = opener.client.openBatch(f.running, opener.newEventStreamRequest(types), body)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	stream := EventStream{connection}
 	defer stream.Close()
 	for event := (Event{}); err == nil && len(positions) > 0; {
-		if err = stream.Receive(&event); err == nil {
+		if err = stream.Receive(&event); isCredentialRefusal(err) {
+			return io.EOF // the opener's token is revoked, so the next connection needs another
+		} else if err == nil {
+			event.Account = cmp.Or(renamedAccounts[event.Account], event.Account)
 			err = f.handleEvent(event, positions)
 		}
 	}
@@ -202,10 +224,11 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 
 func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor) error {
 	if event.Error != nil {
-		if event.Error.IsTemporary() {
-			return event.Error
+		if err := f.findReconnectionCause(event, positions[event.Account]); err != nil {
+			return err
 		}
 		delete(positions, event.Account)
+		f.endedAccounts.Store(strings.Clone(event.Account), nil)
 		if f.accountCount.Add(-1) == 0 {
 			return event.Error
 		}
@@ -213,7 +236,7 @@ func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor)
 		position.Cursor = strings.Clone(event.Cursor)
 	}
 	if f.deadlines != nil && (event.Type == EventDelivered || event.Type == EventFailed) {
-		f.deadlines.resolveMessage(event.ID)
+		f.deadlines.resolveMessage(event.ID, event.Deadline)
 	}
 	if event.Type == EventDelivered && !f.acceptsType(EventDelivered) {
 		event = Event{Type: EventCheckpoint, Account: event.Account, Cursor: event.Cursor}
@@ -232,11 +255,19 @@ func (f *Follower) runMaintenance() {
 				f.reportOverdue()
 			}
 		}
-		_ = f.flushAcknowledgements(f.running) // what may succeed later stays in f.processed
+		// What may succeed later stays in f.processed. A failure of one account also ends its subscription.
+		if _, err := f.sendAcknowledgements(f.running); isPermanent(err) && f.onRetry != nil {
+			f.onRetry(err)
+		}
 	}
 }
 
-func (f *Follower) flushAcknowledgements(ctx context.Context) (err error) {
+func (f *Follower) flushAcknowledgements() error {
+	entryError, requestError := f.sendAcknowledgements(context.Background())
+	return cmp.Or(requestError, entryError)
+}
+
+func (f *Follower) sendAcknowledgements(ctx context.Context) (entryError, requestError error) {
 	f.mutex.Lock()
 	f.processedCount = 0
 	cursors := make([]AccountCursor, 0, len(f.processed))
@@ -246,22 +277,43 @@ func (f *Follower) flushAcknowledgements(ctx context.Context) (err error) {
 	f.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	for batch := range slices.Chunk(cursors, maxAcknowledgements) {
-		failures, requestError := f.opener.AcknowledgeBatch(ctx, batch)
-		if requestError != nil {
-			return requestError
+	for len(cursors) > 0 {
+		batch := cursors[:min(len(cursors), maxAcknowledgements)]
+		cursors = cursors[len(batch):]
+		failures, err := f.postAcknowledgements(ctx, batch)
+		if err != nil {
+			return entryError, err
 		}
 		for _, failure := range failures {
 			if failure.Error == nil || failure.Index < 0 || failure.Index >= len(batch) {
-				return errors.New("the relay's response to an acknowledgement is malformed")
+				return entryError, errors.New("the relay's response to an acknowledgement is malformed")
 			}
-			if err = cmp.Or[error](err, failure.Error); failure.Error.IsTemporary() {
-				batch[failure.Index].Cursor = ""
+			entry, err := &batch[failure.Index], error(failure.Error)
+			if mayBeRenamed(failure.Error) {
+				err = f.recordRename(ctx, entry.Account, err)
+			}
+			if err == nil {
+				cursors = append(cursors, *entry)
+			}
+			if entryError = cmp.Or(entryError, err); !isPermanent(err) {
+				entry.Cursor = ""
 			}
 		}
 		f.forgetAcknowledged(batch)
 	}
-	return err
+	return entryError, nil
+}
+
+func (f *Follower) postAcknowledgements(ctx context.Context, batch []AccountCursor) (failures []AcknowledgementFailure, err error) {
+	batch = slices.Clone(batch)
+	for index := range batch {
+		batch[index].Account = f.getCurrentName(batch[index].Account)
+	}
+	err = f.callAsOpener(ctx, func(opener *Account) (err error) {
+		failures, err = opener.AcknowledgeBatch(ctx, batch)
+		return err
+	})
+	return failures, err
 }
 
 func (f *Follower) forgetAcknowledged(cursors []AccountCursor) {

@@ -82,7 +82,8 @@ const (
 	StateFailed    State = "failed"
 )
 
-// Delivery says whether a failed message reached its recipient's mailbox.
+// Delivery says whether a failed message reached its recipient's mailbox. DeliveryNo is about one send:
+// the message can still arrive through Account.RetryMessage, whose Saved.Deadline is later than the event's.
 type Delivery string
 
 // The values of Delivery.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// DefaultSendTimeout is also the upper limit of Options.SendTimeout: a relay remembers an
-	// idempotency key for at least 270 s, so a retry never becomes a second message.
+	// DefaultSendTimeout is also the upper limit of Options.SendTimeout: a relay remembers an idempotency
+	// key for longer (delivery.retention, by default an hour), so a retry never becomes a second message.
 	DefaultSendTimeout = 4 * time.Minute
 
 	attemptTimeout = 15 * time.Second // more than the relay's commit timeout

@@ -11,7 +11,8 @@ const maxPendingMessages = 4096
 
 // Sender pipelines the messages of any number of accounts over one connection. It reconnects and
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
-// their Enqueue calls, and a pair that the relay refuses for a while does not delay other pairs.
+// their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
+// refuses for a while does not delay other pairs. Mixing handles and IDs costs a request for each ID.
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
@@ -24,6 +25,7 @@ type Sender struct {
 // PendingMessage is a message that a Sender has accepted.
 type PendingMessage struct {
 	request    SendRequest
+	key        pair // the normalized names of request
 	expiresAt  time.Time
 	queue      *pairQueue
 	saved      Saved
@@ -39,7 +41,7 @@ func (a *Account) NewSender() *Sender {
 		opener: a, window: make(chan struct{}, maxPendingMessages),
 		enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop,
 	}
-	go (&sendLoop{Sender: sender, queues: map[pair]*pairQueue{}}).run(ctx)
+	go (&sendLoop{Sender: sender, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}).run(ctx)
 	return sender
 }
 
@@ -50,7 +52,7 @@ func (s *Sender) Enqueue(ctx context.Context, request SendRequest) (*PendingMess
 		return nil, err
 	}
 	request.From = cmp.Or(request.From, s.opener.credential.Account)
-	pending := &PendingMessage{request: request, done: make(chan struct{})}
+	pending := &PendingMessage{request: request, key: pair{normalizeName(request.From), normalizeName(request.To)}, done: make(chan struct{})}
 	pending.failure = prepareMessage(&pending.request.Message)
 	if err := offerValue(ctx, s.stopped, s.window, struct{}{}); err != nil {
 		return nil, err

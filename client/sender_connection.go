@@ -46,7 +46,7 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 func (l *sendLoop) startBatch(ctx context.Context) {
 	var body []byte
 	now := time.Now()
-	for _, queue := range l.queues {
+	for queue := range l.queues {
 		if now.Before(queue.retryAt) {
 			continue
 		}
@@ -105,7 +105,7 @@ func (l *sendLoop) disconnect(cause error) {
 			pending.failure.Delivery = DeliveryUnknown
 		}
 	}
-	for _, queue := range l.queues {
+	for queue := range l.queues {
 		queue.unansweredCount, queue.isSuspended = 0, true
 	}
 }

@@ -22,7 +22,7 @@ type pair struct{ from, to string }
 // from its start, and only when it has no unanswered line, so that nothing can overtake a retry.
 // Without a WebSocket every queue is suspended.
 type pairQueue struct {
-	key             pair
+	keys            []pair // its entries in queuesByName
 	messages        deque.Deque[*PendingMessage]
 	unansweredCount int
 	isSuspended     bool
@@ -33,7 +33,8 @@ type pairQueue struct {
 // sendLoop is the state of a Sender's goroutine.
 type sendLoop struct {
 	*Sender
-	queues map[pair]*pairQueue
+	queueIndex
+	queues map[*pairQueue]bool
 
 	connection      *duplex // nil while disconnected
 	usesBatches     bool
@@ -49,17 +50,22 @@ func (l *sendLoop) run(ctx context.Context) {
 	var sweepDue <-chan time.Time
 	for {
 		l.connect(ctx)
-		if sweepDue == nil && len(l.queues) > 0 {
+		if sweepDue == nil && len(l.queues)+l.unassigned.Len() > 0 {
 			sweepDue = time.After(sweepInterval)
 		}
 		select {
 		case pending := <-l.enqueued:
-			l.addMessage(pending)
+			pending.expiresAt = time.Now().Add(l.opener.client.sendTimeout)
+			l.unassigned.PushBack(pending)
+			l.assignMessages(ctx, lookupResult{})
+		case result := <-l.lookups:
+			l.handleLookup(ctx, result)
 		case received := <-l.results:
 			l.handleResult(received)
 		case <-sweepDue:
 			sweepDue = nil
 			l.sweepQueues(time.Now())
+			l.assignMessages(ctx, lookupResult{})
 		case <-ctx.Done():
 			l.disconnect(ErrClosed)
 			l.sweepQueues(time.Now().Add(l.opener.client.sendTimeout))
@@ -68,14 +74,10 @@ func (l *sendLoop) run(ctx context.Context) {
 	}
 }
 
-func (l *sendLoop) addMessage(pending *PendingMessage) {
-	key := pair{pending.request.From, pending.request.To}
-	if l.queues[key] == nil {
-		l.queues[key] = &pairQueue{key: key, isSuspended: !l.hasSocket()}
-	}
-	pending.queue, pending.expiresAt = l.queues[key], time.Now().Add(l.opener.client.sendTimeout)
-	pending.queue.messages.PushBack(pending)
-	if !pending.queue.isSuspended {
+func (l *sendLoop) addMessage(queue *pairQueue, pending *PendingMessage) {
+	pending.queue = queue
+	queue.messages.PushBack(pending)
+	if !queue.isSuspended {
 		l.writeLine(pending)
 	}
 }
@@ -110,7 +112,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
-		l.opener.client.trackMessage(queue.key.from, queue.key.to, pending.saved)
+		l.opener.client.trackMessage(Credential{pending.request.From, cmp.Or(pending.request.Token, l.opener.credential.Token)}, pending.request.To, pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordAttempt(refusal)
@@ -132,14 +134,19 @@ func (l *sendLoop) trimQueue(queue *pairQueue) {
 		queue.messages.PopFront()
 	}
 	if queue.messages.Len() == 0 && queue.unansweredCount == 0 {
-		delete(l.queues, queue.key)
+		l.removeQueue(queue)
 	}
 }
 
 // sweepQueues fails the expired messages and resends the queues whose retry delay has passed.
 func (l *sendLoop) sweepQueues(now time.Time) {
 	isRejected := isPermanent(l.connectionError)
-	for _, queue := range l.queues {
+	for l.unassigned.Len() > 0 && !now.Before(l.unassigned.Front().expiresAt) {
+		expired := l.unassigned.PopFront()
+		expired.failure.Cause = cmp.Or(l.connectionError, l.lookupError, context.DeadlineExceeded)
+		l.completeMessage(expired)
+	}
+	for queue := range l.queues {
 		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || !now.Before(queue.messages.Front().expiresAt)); l.trimQueue(queue) {
 			l.failMessage(queue.messages.Front())
 		}

@@ -127,12 +127,26 @@ func describeEvent(event client.Event) string {
 		return "sent to " + event.To + details
 	case client.EventDelivered:
 		return fmt.Sprintf("delivered to %s  id %s", event.To, event.ID)
-	case client.EventFailed:
-		return fmt.Sprintf("failed to %s  id %s  reason %s  delivery %s", event.To, event.ID, event.Reason, event.Delivery)
-	case client.EventSettled:
-		return fmt.Sprintf("settled to %s  id %s  delivery %s", event.To, event.ID, event.Delivery)
+	case client.EventFailed, client.EventSettled:
+		return describeOutcome(event)
 	case client.EventDataLoss:
 		return "data loss: the relay started without its newest data; recent messages may be missing"
 	}
 	return string(event.Type)
+}
+
+// describeOutcome includes the deadline, which tells the outcome of a send from that of its retry.
+func describeOutcome(event client.Event) string {
+	text := fmt.Sprintf("%s to %s  id %s", event.Type, event.To, event.ID)
+	if event.Reason != "" {
+		text += "  reason " + event.Reason
+	}
+	text += "  delivery " + string(event.Delivery)
+	if !event.Deadline.IsZero() {
+		text += "  deadline " + event.Deadline.Local().Format(time.DateTime)
+	}
+	if !event.RetryUntil.IsZero() {
+		text += "  the relay goes on trying until " + event.RetryUntil.Local().Format(time.DateTime)
+	}
+	return text
 }

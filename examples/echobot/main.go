@@ -50,7 +50,7 @@ func handleEvent(ctx context.Context, account *client.Account, event client.Even
 		return nil
 	}
 	_, err := account.Send(ctx, client.Message{
-		To: event.From, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
+		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
 		ReplyTo: event.ID, IdempotencyKey: "echo-" + event.ID,
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {

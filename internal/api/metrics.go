@@ -55,7 +55,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if status.Ready {
 		ready = 1
 	}
-	sendGauge("ready", "1 if the relay accepts sends.", ready)
+	sendGauge("ready", "1 if the relay serves its accounts and can receive.", ready)
 	sendGauge("problems", "Conditions that need the operator's attention.", float64(len(status.Problems)))
 	sendGauge("epoch", "Number of the active epoch.", float64(status.Epoch))
 	sendGauge("held_epochs", "Epochs in which the relay can route.", float64(len(status.HeldEpochs)))

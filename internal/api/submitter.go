@@ -238,7 +238,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 	if isTemporary(result.err) {
-		suspended.suspend(hashPair(resolvePairMember(service, line.request.From), resolvePairMember(service, line.request.To)))
+		suspended.suspendPair(service, &line.request.SendRequest)
 	}
 }
 

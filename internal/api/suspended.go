@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/text/unicode/norm"
+
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -27,15 +29,23 @@ type pairMember struct {
 	name string
 }
 
-func resolvePairMember(service message.Service, name string) pairMember {
-	if id, found := service.ResolveAccountName(name); found {
-		return pairMember{id: id}
+// listPairMembers returns the members under which the account with that name can be suspended. The first is the one
+// to suspend it under. The handle counts too, because an earlier line may have preceded the epoch that lists it.
+func listPairMembers(service message.Service, name string) [3]pairMember {
+	typed := pairMember{name: norm.NFC.String(name)}
+	if id, shownName, found := service.ResolveAccountName(name); found {
+		return [...]pairMember{{id: id}, {name: shownName}, typed}
 	}
-	return pairMember{name: name}
+	return [...]pairMember{typed, typed, typed}
 }
 
 func hashPair(from, to pairMember) uint64 {
 	return maphash.Comparable(pairSeed, [2]pairMember{from, to})
+}
+
+// hashSpelling identifies the names of request as the client wrote them.
+func hashSpelling(request *client.SendRequest) uint64 {
+	return maphash.Comparable(pairSeed, [2]string{request.From, request.To})
 }
 
 // suspendedPairs holds the hashes of a stream's pairs whose latest line got a temporary refusal.
@@ -43,56 +53,58 @@ func hashPair(from, to pairMember) uint64 {
 type suspendedPairs struct {
 	accountCount *atomic.Int64 // of all streams of the account; while it is 0, the shards share no mutex
 
-	mutex  sync.Mutex
-	hashes map[uint64]struct{}
+	mutex     sync.Mutex
+	spellings map[uint64]uint64 // of the first refused line, by the hash of its pair or of that spelling
 }
 
 // admitLine applies request.Resume, and returns false if the request's pair is still suspended.
-// It also checks the unresolved names, under which a pair is suspended while no epoch lists them.
+// A client may take two spellings for two pairs, so Resume under one leaves the refused line's spelling suspended.
 func (s *suspendedPairs) admitLine(service message.Service, request *client.SendRequest) bool {
 	if s.accountCount.Load() == 0 {
 		return true
 	}
-	recipients := [...]pairMember{resolvePairMember(service, request.To), {name: request.To}}
-	for _, from := range [...]pairMember{resolvePairMember(service, request.From), {name: request.From}} {
+	spelling := hashSpelling(request)
+	hashes := append(make([]uint64, 0, 10), spelling)
+	recipients := listPairMembers(service, request.To)
+	for _, from := range listPairMembers(service, request.From) {
 		for _, to := range recipients {
-			if hash := hashPair(from, to); request.Resume {
-				s.resume(hash)
-			} else if s.contains(hash) {
-				return false
-			}
+			hashes = append(hashes, hashPair(from, to))
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, hash := range hashes {
+		refusedSpelling, isSuspended := s.spellings[hash]
+		if !isSuspended {
+			continue
+		} else if !request.Resume {
+			return false
+		}
+		delete(s.spellings, hash)
+		s.accountCount.Add(-1)
+		if refusedSpelling != spelling {
+			s.addLocked(refusedSpelling, refusedSpelling)
 		}
 	}
 	return true
 }
 
-func (s *suspendedPairs) contains(hash uint64) bool {
+func (s *suspendedPairs) suspendPair(service message.Service, request *client.SendRequest) {
+	hash := hashPair(listPairMembers(service, request.From)[0], listPairMembers(service, request.To)[0])
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, found := s.hashes[hash]
-	return found
+	s.addLocked(hash, hashSpelling(request))
 }
 
-func (s *suspendedPairs) suspend(hash uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.hashes == nil {
-		s.hashes = map[uint64]struct{}{}
+func (s *suspendedPairs) addLocked(hash, spelling uint64) {
+	if s.spellings == nil {
+		s.spellings = map[uint64]uint64{}
 	}
-	if _, found := s.hashes[hash]; !found {
-		s.hashes[hash] = struct{}{}
+	if _, found := s.spellings[hash]; !found {
+		s.spellings[hash] = spelling
 		s.accountCount.Add(1)
 	}
 }
 
-func (s *suspendedPairs) resume(hash uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, found := s.hashes[hash]; found {
-		delete(s.hashes, hash)
-		s.accountCount.Add(-1)
-	}
-}
-
 // release follows the last use.
-func (s *suspendedPairs) release() { s.accountCount.Add(-int64(len(s.hashes))) }
+func (s *suspendedPairs) release() { s.accountCount.Add(-int64(len(s.spellings))) }

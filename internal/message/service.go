@@ -28,8 +28,9 @@ type Service interface {
 
 	// Authenticate checks that token opens the account with that handle.
 	Authenticate(handle string, token TokenHash) (Session, error)
-	// ResolveAccountName returns the ID for name, which is a handle of the active epoch or a hexadecimal ID.
-	ResolveAccountName(name string) (id identity.AccountID, found bool)
+	// ResolveAccountName returns the ID for name, which is a handle of the active epoch or a hexadecimal ID,
+	// and the name that events have for that account.
+	ResolveAccountName(name string) (id identity.AccountID, shownName string, found bool)
 
 	// Submit saves and sends a message. Submissions of one pair are delivered in call order.
 	Submit(now clock.Instant, session Session, submission *Submission, done func(Saved, error))

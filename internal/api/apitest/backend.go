@@ -181,8 +181,17 @@ func (s service) Authenticate(handle string, token message.TokenHash) (message.S
 	return message.Session{Account: identity.DeriveAccountID(handle), Token: token}, nil
 }
 
-func (service) ResolveAccountName(name string) (identity.AccountID, bool) {
-	return identity.DeriveAccountID(name), true
+func (s service) IdentifyToken(token message.TokenHash) (message.Session, string, error) {
+	for _, owner := range s.backend.accounts {
+		if session, err := s.Authenticate(owner.handle, token); err == nil {
+			return session, owner.handle, nil
+		}
+	}
+	return message.Session{}, "", errUnauthorized
+}
+
+func (service) ResolveAccountName(name string) (identity.AccountID, string, bool) {
+	return identity.DeriveAccountID(name), name, true
 }
 
 func (s service) Submit(_ clock.Instant, session message.Session, submission *message.Submission, done func(message.Saved, error)) {

@@ -30,9 +30,7 @@ func TestConsoleKeepsTheOrderAfterALongOutage(t *testing.T) {
 	page.waitForText(".outgoing:has(.failed)", "first")
 	c.restartRelay(c.findHome("alice").Index)
 	page.waitForText("#readiness", "relay ready")
-	bob, err := c.findHome("bob").Client.Identify(t.Context(), c.findHome("bob").Accounts["bob"])
-	apitest.RequireNoError(t, err)
-	page.submitForm("#open-conversation", bob.ID)
+	page.submitForm("#open-conversation", c.getAccountID("bob"))
 	page.waitForExpression(`document.querySelector("#open-conversation input").value === ""`)
 	page.submitForm("#composer", "third")
 	page.submitForm("#open-conversation", "carol")
@@ -62,6 +60,28 @@ func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {
 	c.restartRelay(c.findHome("alice").Index)
 	page.waitForExpression(messageCountExpression + ` === 2 && document.querySelectorAll(".delivered").length === 2`)
 	c.expectBodies("bob", "once", "once")
+}
+
+func TestConsoleDoesNotTakeAnotherClientsMessageForItsFailedOne(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	c.killRelay(c.findHome("alice").Index)
+	page.typeKeys("pay\n")
+	page.waitForText("#alert", "cannot be reached")
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".failed", "may have been sent")
+	page.evaluateExpression(`{
+		const originalFetch = fetch;
+		window.fetch = (url, options) => originalFetch(url, options).then((response) => (window.hasChecked ||= url.includes("/messages"), response));
+	}`)
+	c.restartRelay(c.findHome("alice").Index)
+	c.runCommand("send --wait --from alice --to bob pay")
+	page.waitForExpression(`window.hasChecked`)
+	c.runCommand("send --wait --from alice --to bob later")
+	page.waitForText(".outgoing:has(.delivered)", "later")
+	page.expectValue(`document.querySelectorAll(".failed").length`, 1.0)
+	c.expectBodies("bob", "pay", "later")
 }
 
 func TestConsoleSendsOnceARateLimitIsLifted(t *testing.T) {

@@ -6,6 +6,7 @@ import { StoredValue } from "./storage.js";
 const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
+const unassignedAccountID = "0".repeat(32); // a send to it is always refused
 
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
@@ -69,15 +70,15 @@ export class Outbox {
     return this.#listEqualMessages(entry).find(({ id }) => !entry.earlierIDs?.includes(id));
   }
 
-  // Repeats the expired entries that have an echo. While the relay has the status of that, it also has its
-  // idempotency key, so the repetition adds no copy.
+  // Completes the expired entries that the relay has saved. An echo is no proof, because another client can send
+  // the same text. A conflict is: the relay has the entry's idempotency key, so its repetition adds no copy.
   async resumeEchoedEntries() {
     for (const entry of this.entries.filter(({ state }) => state === "unsent")) {
       const echo = this.findEcho(entry);
       if (!echo || this.#checkedEchoes.get(entry) === echo) continue;
       this.#checkedEchoes.set(entry, echo);
-      const error = await this.#account.getResource(`/messages/${echo.id}`).then(() => null, (cause) => cause);
-      if (!error && this.entries.includes(entry)) this.retryEntry(entry);
+      const error = await this.#account.postRequest("/messages", { ...entry.message, to: unassignedAccountID }).then(() => null, (cause) => cause);
+      if (error?.code === "conflict" && this.entries.includes(entry)) this.retryEntry(entry);
       else if (error && isTemporary(error)) this.#checkedEchoes.delete(entry);
     }
   }
