@@ -27,6 +27,9 @@ type RelayStatus struct {
 	UnacknowledgedEvents int    `json:"unacknowledged_events"` // in all mailboxes
 	LogBytes             uint64 `json:"log_bytes"`
 
+	// ResidualAccounts have messages in the log although they are not hosted: their keys are missing, or their new home has yet to take the messages.
+	ResidualAccounts int `json:"residual_accounts,omitzero"`
+
 	LargestAccounts []StorageUse `json:"largest_accounts,omitzero"` // largest first
 
 	Counters map[string]uint64 `json:"counters"` // keyed by "name" or "name.cause"

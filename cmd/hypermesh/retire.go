@@ -19,6 +19,7 @@ import (
 const (
 	importPollInterval = time.Second
 	maxListedAccounts  = 100
+	residualTimeout    = 10 * time.Second
 )
 
 type retireOptions struct {
@@ -54,7 +55,11 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 	flags.DurationVar(&options.importTimeout, "timeout", 10*time.Minute, "how long to wait for the imports")
 	command.MarkFlagsRequiredTogether("to", "out")
 	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (retirement, error) {
-		return retireRelay(ctx, admin, options, command.ErrOrStderr())
+		result, err := retireRelay(ctx, admin, options, command.ErrOrStderr())
+		if err == nil {
+			err = waitForResidualAccounts(ctx, admin)
+		}
+		return result, err
 	}, func(output io.Writer, result retirement) {
 		if result.MovedAccounts > 0 {
 			fmt.Fprintf(output, "Accounts moved: %d. The export files hold private keys: delete every copy once it is imported.\n", result.MovedAccounts)
@@ -133,6 +138,19 @@ func discardImportedAccounts(ctx context.Context, admin *client.Admin, timeout t
 			}
 		}
 		time.Sleep(importPollInterval)
+	}
+}
+
+// waitForResidualAccounts returns nil once the log has no message of an account that the list of accounts lacks.
+func waitForResidualAccounts(ctx context.Context, admin *client.Admin) error {
+	for deadline := time.Now().Add(residualTimeout); ; time.Sleep(importPollInterval) {
+		status, err := admin.GetStatus(ctx)
+		if err != nil || status.ResidualAccounts == 0 {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the log still has messages of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
+		}
 	}
 }
 

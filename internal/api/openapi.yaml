@@ -1054,6 +1054,7 @@ components:
         overdue_messages: {type: integer, format: int64, description: "Failed, and retried automatically."}
         unsettled_messages: {type: integer, format: int64}
         unacknowledged_events: {type: integer, format: int64}
+        residual_accounts: {type: integer, format: int64, description: "Not hosted, but with messages in the log."}
         held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}
         log_bytes: {type: integer, format: int64}
         largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}

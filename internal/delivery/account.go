@@ -47,12 +47,11 @@ type accountState struct {
 	settings   *accountSettings     // may be nil
 	departures []record.Departure
 	moveState  record.MoveState
-	gaps       dedup.Gaps // of earlier homes; see also dedup.Table.Gaps
+	stranded   *strandedState // may be nil
+	gaps       dedup.Gaps     // of earlier homes; see also dedup.Table.Gaps
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position
-
-	lateFreed map[protocol.Incarnation]uint64 // the highest counter that a late log tail shows as freed
 
 	sending           senderState
 	usage             quota.Usage

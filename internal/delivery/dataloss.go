@@ -20,8 +20,10 @@ type lossHandler struct {
 	outbox    *outbox
 	scheduler *scheduler
 	receiver  *receiver
+	hosting   *hosting
+	mover     *mover
 
-	latePhases map[identity.AccountID]record.Phase // the last of each account in the late tails
+	summaries map[identity.AccountID]*lateSummary
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -32,16 +34,31 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 		return
 	}
 	for _, owner := range l.accounts.all {
-		if owner.isServed() {
-			l.markSurvivors(now, owner)
-			event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
-			l.events.appendEvent(now, owner, &event, 0, nil)
+		if owner.isServed() || owner.lacksKeys() || owner.home.HasDestination() {
+			l.notifyAccount(now, owner)
 		}
 	}
 	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
 	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1})
 	l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
 	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
+}
+
+// notifyAccount gives owner the data_loss event of the latest loss, unless it has that.
+func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
+	notified := owner.getState().moveState
+	if notified.NotifiedGeneration >= l.log.DataLossGeneration() {
+		return
+	}
+	l.markSurvivors(now, owner)
+	notified.NotifiedGeneration, notified.Loss = l.log.DataLossGeneration(), record.Loss{Stamp: l.appendLossEvent(now, owner)}
+	l.hosting.setMoveState(now, owner, notified)
+}
+
+func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protocol.Sequence {
+	event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
+	l.events.appendEvent(now, owner, &event, 0, nil)
+	return event.Stamp
 }
 
 // markSurvivors keeps a late tail from adding the messages that are still in the mailbox: the tail
@@ -59,32 +76,25 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 }
 
 // PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
-// acknowledgement follows it. An acknowledgement counts only within its incarnation: an earlier
-// one may belong to the tail of another loss, which the client never saw.
+// acknowledgement, and its account's move or deletion, follow it.
 func (l *lossHandler) PreviewLateRecord(data []byte) {
 	var late record.Record
-	if late.Decode(data) != nil {
-		return // HandleLateRecord reports the error
+	if late.Decode(data) != nil || late.Account == (identity.AccountID{}) {
+		return // HandleLateRecord reports an error
 	}
-	if late.Kind == record.KindHome {
-		if l.latePhases == nil {
-			l.latePhases = map[identity.AccountID]record.Phase{}
-		}
-		l.latePhases[late.Account] = late.Home.Phase
+	l.getSummary(late.Account).addRecord(&late)
+}
+
+func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {
+	if l.summaries[id] == nil {
+		l.summaries[id] = newLateSummary()
 	}
-	if late.Freed.IsZero() {
-		return
-	}
-	state := l.accounts.getOrCreate(late.Account).getState()
-	if state.lateFreed == nil {
-		state.lateFreed = map[protocol.Incarnation]uint64{}
-	}
-	state.lateFreed[late.Freed.Incarnation] = max(state.lateFreed[late.Freed.Incarnation], late.Freed.Counter)
+	return l.summaries[id]
 }
 
 // HandleLateRecord takes the next record of a lost log tail that has turned up after a data loss.
-// An unacknowledged message is added to the end of the mailbox. A sent one fails as unknown
-// and is then settled. A token's revocation takes effect, and lost keys and shards return. Repeating records is harmless.
+// An unacknowledged message is added to the end of the mailbox, wherever that is now. A sent one fails as unknown
+// and is then settled. See applySummary for the rest of an account. Lost shards return. Repeating records is harmless.
 func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	var late record.Record
 	if err := cmp.Or(e.Recover(now), late.Decode(data)); err != nil {
@@ -92,50 +102,81 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 		return
 	}
 	e.reportDataLoss(now)
-	switch token := late.Token; {
-	case late.Kind == record.KindEvent:
-		e.absorbEvent(now, e.accounts.getOrCreate(late.Account), &late.Event)
-	case late.Kind == record.KindHome && late.Credentials != nil && late.Home.Phase == record.PhaseActive && e.latePhases[late.Account] == record.PhaseActive:
-		e.absorbCredentials(now, &late)
+	switch {
 	case late.Kind == record.KindShard && len(e.compactor.shards[late.ShardIndex]) == 0:
 		e.RegisterShard(now, late.ShardIndex, late.ShardMembership)
-	case late.Kind == record.KindToken && (token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}):
-		e.RevokeToken(now, late.Account, token.Hash, func(error) {}) // fails only if it is not valid anyway
+	case late.Account != identity.AccountID{}:
+		e.handleAccountRecord(now, e.accounts.getOrCreate(late.Account), &late)
 	}
 }
 
-// absorbCredentials merges a late record of KindHome as it would a newer backup of the keys directory.
-func (h *hosting) absorbCredentials(now clock.Instant, late *record.Record) {
-	owner, isChanged := h.accounts.getOrCreate(late.Account), false
-	for _, key := range late.Credentials.Keys {
-		listed := identity.Account{ID: late.Account, Key: key, Lineage: late.Home.Lineage, MoveCounter: late.Home.MoveCounter}
-		isChanged = h.accounts.mergeListing(owner, listing{listed, late.Credentials.InitialTokens}) || isChanged
-	}
-	if isChanged {
-		h.logCredentials(now, owner)
-		h.outdated = append(h.outdated, owner.id)
-	}
-}
-
-func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event) {
-	state, stamp := owner.getState(), event.Stamp
-	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
+func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, late *record.Record) {
+	summary, event := l.getSummary(owner.id), &late.Event
+	l.applySummary(now, owner, summary)
+	isAcknowledged := event.Type == record.TypeMessage && summary.freed.covers(event.Stamp)
 	switch {
+	case late.Kind == record.KindStranded && len(late.Stranded.Record) > 0:
+		if stranded := new(record.Record); stranded.Decode(late.Stranded.Record) == nil {
+			l.hosting.stranded.strandRecord(now, owner, stranded)
+		}
+	case late.Kind == record.KindForwardingKey:
+		l.mover.replayer.applySetting(owner, late, l.events.appendSetting(now, owner, late, true))
+	case late.Kind != record.KindEvent || !isAbsorbable(event) || summary.hasLeftLog(event.Stamp):
+	case owner.home.Phase == record.PhaseActive:
+		l.notifyAccount(now, owner)
+		l.absorbEvent(now, owner, event, absorption{isAcknowledged: isAcknowledged, trustsPair: !summary.hasRestoredAccount})
+		if owner.lacksKeys() && !slices.Contains(l.hosting.keyless, owner) {
+			l.hosting.keyless = append(l.hosting.keyless, owner)
+		}
+	case owner.isElsewhere() && !isAcknowledged && !l.wasExportedInTail(owner, summary):
+		l.hosting.stranded.strandRecord(now, owner, late)
+	}
+}
+
+// isAbsorbable reports whether event is a received message, a pending send or a receipt.
+func isAbsorbable(event *record.Event) bool {
+	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
+	return isPendingSend || event.Type == record.TypeMessage || event.Type == record.TypeDelivered
+}
+
+// absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
+func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
+	switch event := &late.Event; {
+	case late.Kind == record.KindToken && owner.acceptsToken(late.Token.Hash):
+		l.revokeLateToken(now, owner, late.Token.Hash)
+	case late.Kind != record.KindEvent:
+	case event.Type == record.TypeDataLoss && event.Stamp != owner.getState().moveState.Loss.Stamp && owner.state.markAbsorbed(event.Stamp):
+		l.appendLossEvent(now, owner)
+		l.appendAbsorbed(now, owner, event.Stamp)
+	case isAbsorbable(event):
+		l.absorbEvent(now, owner, event, absorption{trustsPair: isFromOtherLog})
+	}
+}
+
+// absorption says how to take a late received message.
+type absorption struct {
+	isAcknowledged bool
+	trustsPair     bool // false if this log's pair may remember the message from a mailbox that was purged
+}
+
+func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
+	switch state, stamp := owner.getState(), event.Stamp; {
 	case event.Type == record.TypeDelivered:
 		if failed := l.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
 			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
 		}
-	case event.Type != record.TypeMessage && !isPendingSend:
-	case owner.home.Phase != record.PhaseActive:
-		l.logger.Error("a late log tail holds a message of an account that has moved away", "account", owner.id, "message", event.ID)
 	case !state.holdsEvent(stamp) && state.markAbsorbed(stamp):
-		if isPendingSend {
+		if event.Type == record.TypeSent {
 			l.absorbSent(now, owner, event)
 		} else {
-			l.absorbReceived(now, owner, event)
+			l.absorbReceived(now, owner, event, how)
 		}
-		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
+		l.appendAbsorbed(now, owner, stamp)
 	}
+}
+
+func (l *lossHandler) appendAbsorbed(now clock.Instant, owner *account, stamp protocol.Sequence) {
+	l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{stamp}}, true)
 }
 
 func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
@@ -152,11 +193,11 @@ func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
 	return !found
 }
 
-func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event) {
+func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
 	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
 	switch {
-	case pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
-	case event.Stamp.Counter <= recipient.state.lateFreed[event.Stamp.Incarnation]:
+	case how.trustsPair && pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
+	case how.isAcknowledged:
 		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp

@@ -21,8 +21,9 @@
 //
 // The storage side builds on it, in the same way:
 //
-//	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go
-//	mover        exports and imports accounts                       export.go, import.go
+//	forwarder    sends stranded records to an account's next home   forwarder.go, stranded.go
+//	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go, late_summary.go, late_accounts.go
+//	mover        exports, imports and supersedes accounts           export.go, import.go, supersession.go
 //	replayer     rebuilds state from records                        recover.go, deadline.go
 //	hosting      adds and deletes accounts                          hosting.go
 //	eventReader  serves reads and acknowledgements                  events.go

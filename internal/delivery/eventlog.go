@@ -104,5 +104,5 @@ func (l *eventLog) allocateSequence(owner *account) protocol.Sequence {
 
 // revealStoredEvents makes the events of earlier incarnations visible.
 func (l *eventLog) revealStoredEvents(owner *account) {
-	owner.state.mailbox.Visible.Events = protocol.Sequence{Incarnation: l.getIncarnation(owner)}
+	owner.state.mailbox.Visible.Events.RaiseTo(protocol.Sequence{Incarnation: l.getIncarnation(owner)})
 }

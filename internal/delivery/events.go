@@ -76,7 +76,13 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	incarnationStart := protocol.Sequence{Incarnation: r.events.getIncarnation(owner)}
 	limit := mailbox.Cursor{Events: incarnationStart, Notices: incarnationStart}
 	limit.RaiseTo(owner.state.mailbox.Visible)
-	if limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices) {
+	isAhead := limit.Events.Less(cursor.Events) || limit.Notices.Less(cursor.Notices)
+	// A cursor under a move counter that was lost would pass the data_loss event, and what follows it.
+	if loss, incarnation := owner.state.moveState.Loss, cursor.Events.Incarnation; !loss.Stamp.IsZero() &&
+		incarnation.GetMoveCounter() > loss.Stamp.Incarnation.GetMoveCounter() && (isAhead || incarnation < loss.ResumedAt) {
+		return mailbox.Cursor{Events: protocol.Sequence{Incarnation: loss.Stamp.Incarnation, Counter: loss.Stamp.Counter - 1}}, nil
+	}
+	if isAhead {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
 	}
 	return cursor, nil

@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -22,6 +23,8 @@ const (
 	sectionShift = 56
 	// exportItemLimit bounds the work for one piece.
 	exportItemLimit = 4096
+	// lostMoveCount is assumed to exceed the number of one account's moves in lost records.
+	lostMoveCount = 1000
 )
 
 // mover implements message.Mover. The state of a move is in its account.
@@ -57,6 +60,9 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	progress := &moveProgress{historyChunks: m.outbox.history.ListChunks(owner.index), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})
+	if loss := owner.state.moveState.Loss; loss != (record.Loss{}) {
+		encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: loss}})
+	}
 	emitOwnerSettings(owner, !move.IsLocal, encode)
 	emitClientSettings(owner, listExportedTokens(owner), encode)
 	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
@@ -76,11 +82,14 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move message.Move) (*account, error) {
 	owner := m.accounts.byID.Get(id)
 	switch {
+	case m.hosting.IsSuperseded(id):
+		return nil, message.Refuse(message.CodeConflict, "this relay has only an outdated copy of account %s; discard it, or rotate its key to serve it here", id)
 	case owner == nil || owner.home.Phase != record.PhaseExported:
 		if _, err := m.sessions.findServedAccount(id); err != nil {
 			return nil, err
 		}
 		m.hosting.submitter.flushSubmissions(now, owner)
+		m.skipLostMoveCounters(now, owner)
 	case owner.home.Destination == move.Destination:
 		return owner, nil
 	case move.Redirect:
@@ -90,9 +99,20 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.home.Destination)
 	}
 	owner.home.Destination = move.Destination
+	m.hosting.markChanged(now, owner)
 	m.hosting.setPhase(now, owner, record.PhaseExported)
 	owner.notifyWatchers()
 	return owner, nil
+}
+
+// skipLostMoveCounters keeps the first export after a data loss from repeating a move counter of the lost records.
+func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) {
+	skipped := owner.getState().moveState
+	if stamp := skipped.Loss.Stamp; !stamp.IsZero() && stamp.Incarnation.GetMoveCounter() == owner.home.MoveCounter {
+		owner.home.MoveCounter += lostMoveCount
+		skipped.Loss.ResumedAt = protocol.NewIncarnation(owner.home.MoveCounter+1, 0)
+		m.hosting.setMoveState(now, owner, skipped)
+	}
 }
 
 func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase) {
@@ -213,5 +233,16 @@ func (m *mover) DiscardExport(now clock.Instant, id identity.AccountID, done fun
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
-	m.hosting.DeleteAccount(now, id, done)
+	if err := m.strandIfSuperseded(now, id); err != nil {
+		done(err)
+		return
+	}
+	m.hosting.removeAccount(now, id, done)
+}
+
+func (m *mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) error {
+	if !m.hosting.IsSuperseded(id) {
+		return nil
+	}
+	return m.hosting.strandExclusiveRecords(now, m.accounts.byID.Get(id))
 }

@@ -54,11 +54,12 @@ func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subjec
 }
 
 // isForged reports whether a recipient has rejected a message because of a watermark that the sender has never
-// issued. A former home has then used an earlier key. An account with only one key may be such a home itself.
+// issued. A former home has then used an earlier key, or lost records had a higher move counter. An account with only one
+// key and no such loss may be a former home itself.
 func (d *dispatcher) isForged(sender *account, verdict protocol.Verdict, watermark protocol.Sequence) bool {
 	isRejected := verdict == protocol.VerdictBarred || verdict == protocol.VerdictForgotten || verdict == protocol.VerdictLost
 	latest := protocol.Sequence{Incarnation: d.events.getIncarnation(sender), Counter: sender.state.counter}
-	return isRejected && len(sender.keys) > 1 && latest.Less(watermark)
+	return isRejected && (len(sender.keys) > 1 || !sender.state.moveState.Loss.Stamp.IsZero()) && latest.Less(watermark)
 }
 
 // disownWatermark makes the next attempts of c ask the recipient to rewind the pair.

@@ -36,9 +36,11 @@ type hosting struct {
 	outbox    *outbox
 	settings  *settings
 	submitter *submitter
+	stranded  *strandedQueue
 
-	outdated []identity.AccountID // see TakeOutdatedAccounts
-	keyless  []*account           // as of Recover; see lacksKeys
+	outdated   []identity.AccountID // see TakeOutdatedAccounts
+	keyless    []*account           // as of Recover; see lacksKeys
+	superseded []*account           // see ListSupersededAccounts
 }
 
 // AddAccount hosts an account that tokens open, as the keys directory lists it. For an account that is
@@ -52,6 +54,7 @@ func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens [
 	owner := h.accounts.getOrCreate(added.ID)
 	h.abortReplacedImport(now, owner, added)
 	if h.accounts.mergeListing(owner, listing{added, tokens}) {
+		h.markChanged(now, owner)
 		h.logCredentials(now, owner)
 	}
 }
@@ -88,6 +91,9 @@ func (h *hosting) applyListings(now clock.Instant) {
 		}
 		if owner.lacksKeys() {
 			h.keyless = append(h.keyless, owner)
+		}
+		if owner.home.Phase == record.PhaseSuperseded {
+			h.superseded = append(h.superseded, owner)
 		}
 	}
 }
@@ -230,14 +236,22 @@ func (h *hosting) ListExports() map[identity.AccountID]identity.RelayTag {
 	return destinations
 }
 
-// DeleteAccount implements message.Mover.
+// DeleteAccount implements message.Mover. It also deletes the account's stranded records.
 func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done func(error)) {
+	if owner := h.accounts.byID.Get(id); h.isRecovered() && owner.countStranded() > 0 {
+		h.stranded.releaseStranded(now, owner, owner.state.stranded.nextIndex)
+	}
+	h.removeAccount(now, id, done)
+}
+
+func (h *hosting) removeAccount(now clock.Instant, id identity.AccountID, done func(error)) {
 	switch owner := h.accounts.byID.Get(id); {
 	case !h.isRecovered():
 		done(errRecovering)
 	case owner == nil:
 		done(message.Refuse(message.CodeNotFound, "account %s is not hosted on this relay", id))
 	default:
+		h.markChanged(now, owner)
 		h.discardAccount(now, owner)
 		h.events.awaitCommit(now, completion{done: done})
 	}
@@ -246,6 +260,9 @@ func (h *hosting) DeleteAccount(now clock.Instant, id identity.AccountID, done f
 // discardAccount durably deletes an account's keys and data, and ends its sessions.
 func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	destination := owner.findDestination()
+	if destination != 0 {
+		h.stranded.keepForwardingKeys(now, owner, owner.keys)
+	}
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}

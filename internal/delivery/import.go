@@ -21,6 +21,10 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	if err := owner.checkImport(export); err != nil {
 		return err
 	}
+	if err := m.strandIfSuperseded(now, id); err != nil {
+		return err
+	}
+	m.hosting.markChanged(now, owner)
 	// An interrupted import must stay repeatable, so it is purged without a change of phase.
 	if owner.home.Phase == record.PhaseImporting {
 		m.hosting.deleteAccountData(now, owner)
@@ -91,6 +95,10 @@ func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.
 		freed := imported.Freed
 		*imported = *newHomeRecord(owner)
 		imported.Freed = freed
+	case imported.Kind == record.KindMoveState:
+		loss := imported.MoveState.Loss
+		imported.MoveState = owner.state.moveState
+		imported.MoveState.Loss = loss
 	case imported.Kind == record.KindGaps:
 		imported.Account, imported.NotifiedGeneration = owner.id, 0
 	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:
@@ -123,6 +131,7 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 func (m *mover) activateAccount(now clock.Instant, owner *account, done func(error)) {
 	m.hosting.setPhase(now, owner, record.PhaseActive)
 	m.events.revealStoredEvents(owner)
+	m.events.wakeUps.noteStoredEvents(now, owner)
 	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
 	m.replayer.resumeMessages(now, m.outbox.listOwnMessages(owner))
 	m.events.awaitCommit(now, completion{done: done})
@@ -143,11 +152,18 @@ func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func
 		done(message.Refuse(message.CodeConflict, "account %s has not been exported from this relay", id))
 		return
 	}
+	m.hosting.markChanged(now, owner)
+	owner.home.MoveCounter++
+	m.resumeAccount(now, owner, done)
+}
+
+// resumeAccount activates an account with the data that this log holds of it.
+func (m *mover) resumeAccount(now clock.Instant, owner *account, done func(error)) {
+	m.hosting.suspendMessages(owner)    // a late tail may have added some while it had no keys
 	for range m.outbox.failures.Len() { // activateAccount queues the account's failures again
 		if failed := m.outbox.failures.PopFront(); failed.sender != owner {
 			m.outbox.failures.PushBack(failed)
 		}
 	}
-	owner.home.MoveCounter++
 	m.activateAccount(now, owner, done)
 }

@@ -12,6 +12,7 @@ type intake struct {
 	receiver   *receiver
 	dispatcher *dispatcher
 	prefetcher *prefetcher
+	forwarder  *forwarder
 
 	requests []forward.Arrival
 	replies  []queuedReply
@@ -35,6 +36,9 @@ func (i *intake) HandleRequest(now clock.Instant, arrival forward.Arrival) {
 
 // HandleReply implements forward.Handler.
 func (i *intake) HandleReply(now clock.Instant, token uint64, payload []byte) {
+	if i.forwarder.handleReply(now, token, payload) {
+		return
+	}
 	i.replies = append(i.replies, queuedReply{token, i.copyPayload(payload)})
 	i.handleIfFull(now)
 }

@@ -69,10 +69,11 @@ func emitOwnerSettings(owner *account, leavesRelay bool, emit emitRecord) {
 	}
 }
 
-// measureOwnerSettings estimates the size of what emitOwnerSettings emits.
+// measureOwnerSettings estimates the size of what emitOwnerSettings and emitStranded emit.
 func measureOwnerSettings(state *accountState) (size int64) {
+	size = measureStranded(state.stranded)
 	if state.settings == nil {
-		return 0
+		return size
 	}
 	for _, described := range state.settings.devices {
 		size += 2*settingSize + int64(len(described.Name)+len(described.Push.Endpoint))
@@ -178,7 +179,7 @@ func (a *account) findDestination() identity.RelayTag {
 	switch {
 	case a == nil || a.state == nil:
 		return 0
-	case a.home.Phase == record.PhaseExported:
+	case a.home.HasDestination():
 		return a.home.Destination
 	case a.home.Phase == record.PhaseDiscarded:
 		return a.state.getPolicy().MovedTo

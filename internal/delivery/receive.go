@@ -19,13 +19,14 @@ const longQueueBytes = 1 << 20
 // receiver opens requests, and decides on their messages.
 type receiver struct {
 	*environment
-	accounts *accountTable
-	events   *eventLog
-	inbox    *inbox
-	storage  *storage
-	replier  *replier
-	sealer   *sealing.Sealer
-	keyring  *sealing.Keyring
+	accounts        *accountTable
+	events          *eventLog
+	inbox           *inbox
+	storage         *storage
+	replier         *replier
+	sealer          *sealing.Sealer
+	keyring         *sealing.Keyring
+	receiveTransfer func(now clock.Instant, from *source, transfer *protocol.Transfer)
 
 	early         earlyBuffer
 	unopenedBytes int64
@@ -123,6 +124,8 @@ func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.S
 		r.counters.malformed.Increment()
 	case request.Kind == protocol.KindKeyQuery:
 		r.answerKeyQuery(now, from, &request.KeyQuery)
+	case request.Kind == protocol.KindTransfer:
+		r.receiveTransfer(now, from, &request.Transfer)
 	case request.Kind == protocol.KindCancel:
 		r.receiveCancels(now, from, request.Cancels)
 	default:

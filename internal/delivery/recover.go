@@ -153,6 +153,10 @@ func (r *replayer) applySetting(owner *account, setting *record.Record, position
 		state.gaps.Merge(setting.Gaps)
 	case record.KindMoveState:
 		state.moveState = setting.MoveState
+	case record.KindStranded:
+		r.hosting.stranded.applyStranded(owner, setting.Stranded)
+	case record.KindForwardingKey:
+		state.getStranded().addKey(setting.ForwardingKey)
 	case record.KindAbsorbed:
 		for _, stamp := range setting.Absorbed {
 			state.markAbsorbed(stamp)

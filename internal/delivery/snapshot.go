@@ -29,6 +29,7 @@ func emitSettings(owner *account, emit emitRecord) {
 	if moveState := owner.state.moveState; moveState != (record.MoveState{}) {
 		emit(&record.Record{Kind: record.KindMoveState, Account: owner.id, MoveState: moveState})
 	}
+	emitStranded(owner, emit)
 	emitOwnerSettings(owner, false, emit)
 	emitClientSettings(owner, owner.state.tokens, emit)
 }

@@ -3,6 +3,7 @@ package delivery
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // buildStorageSide connects the parts that receive and store messages, and that manage accounts. Each
@@ -20,7 +21,8 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.sessions = &sessions{environment: shared, accounts: accounts, isOnOtherShard: dependencies.IsOnOtherShard}
 	e.settings = &settings{environment: shared, accounts: accounts, events: events, inbox: inbox, sessions: e.sessions, storage: e.storage}
 	e.eventReader = &eventReader{environment: shared, events: events, sessions: e.sessions, settings: e.settings}
-	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter}
+	stranded := &strandedQueue{environment: shared, events: events}
+	e.hosting = &hosting{environment: shared, accounts: accounts, events: events, outbox: outbox, settings: e.settings, submitter: e.submitter, stranded: stranded}
 	e.replayer = &replayer{
 		environment: shared, accounts: accounts, inbox: inbox, outbox: outbox, scheduler: e.scheduler,
 		compactor: e.compactor, settings: e.settings, hosting: e.hosting, stored: historyReader{environment: shared, accounts: accounts},
@@ -31,7 +33,13 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	}
 	e.lossHandler = &lossHandler{
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
+		hosting: e.hosting, mover: e.mover, summaries: map[identity.AccountID]*lateSummary{},
 	}
+	e.forwarder = &forwarder{
+		environment: shared, accounts: accounts, queue: stranded, losses: e.lossHandler, replier: e.replier,
+		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
+	}
+	e.receiver.receiveTransfer = e.forwarder.receiveTransfer
 
 	// The sending side calls back into two of them.
 	e.submitter.checkStorage = e.checkStorage

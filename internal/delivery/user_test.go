@@ -163,7 +163,7 @@ func (u *user) expectBodies(expected ...string) {
 func (u *user) exportPieces() (moveCounter uint32, pieces [][]byte) {
 	w, engine := u.world, u.home.engine
 	w.check(w.await(func(done func(error)) {
-		engine.BeginExport(w.now, u.account.ID, message.Move{}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
+		engine.BeginExport(w.now, u.account.ID, message.Move{Destination: 1}, func(export message.Export, err error) { moveCounter = export.MoveCounter; done(err) })
 	}))
 	for offset := uint64(0); ; {
 		engine.FindExportLoad(u.account.ID, offset)()

@@ -63,3 +63,21 @@ func (n *Node) reportOutdatedAccounts(now clock.Instant, outdated []identity.Acc
 		n.handleOutdatedAccounts(outdated)
 	}
 }
+
+// handleLaterHomes passes on the claims for which the overlay has withdrawn an account. If one does not supersede
+// the account, the overlay claims it again, except under a key that has lost to the log's move counter too.
+func (n *Node) handleLaterHomes(now clock.Instant) {
+	if !n.recovered {
+		return
+	}
+	for _, later := range n.laterHomes {
+		n.Delivery.HandleLaterHome(now, later)
+		hosting := n.Delivery.GetHosting(later.Account)
+		for _, key := range hosting.Keys {
+			if !n.Delivery.IsRetired(later.Account) && (key.Public() != later.Key || hosting.MoveCounter >= later.MoveCounter) {
+				n.Overlay.AddAccount(now, identity.Account{ID: later.Account, Key: key, Lineage: hosting.Lineage, MoveCounter: hosting.MoveCounter})
+			}
+		}
+	}
+	n.laterHomes = nil
+}

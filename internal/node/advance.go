@@ -47,6 +47,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 func (n *Node) Advance(now clock.Instant) {
 	n.DetectResume(now)
 	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
+	n.handleLaterHomes(now)
 	for range maxRounds {
 		n.reportLogProgress(now)
 		if !advanceDue(now, n.Forwarder, n.Delivery, n.Replicator) {
@@ -59,7 +60,7 @@ func (n *Node) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (n *Node) Deadline() clock.Instant {
-	if n.hasLogProgress() {
+	if n.hasLogProgress() || n.recovered && len(n.laterHomes) > 0 {
 		return 0
 	}
 	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),

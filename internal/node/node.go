@@ -88,6 +88,7 @@ type Node struct {
 	siblings               siblings
 	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
+	laterHomes             []delivery.LaterHome // see handleLaterHomes
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
 	isReplayed             bool
@@ -173,7 +174,8 @@ func (n *Node) buildMesh(config Config) {
 		GetQueueDelay:     n.Transport.GetQueueDelay,
 		IsConnectAnswered: n.Transport.IsConnectAnswered,
 		GetActivationTime: func(now clock.Instant, held *epoch.Epoch) clock.Instant { return n.Epochs.GetActivationTime(now, held) },
-		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, moveCounter uint32) {
+		HandleAccountMoved: func(_ clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32) {
+			n.laterHomes = append(n.laterHomes, delivery.LaterHome{Account: account, Key: key, Relay: home.Tag(), MoveCounter: moveCounter})
 			logger.Warn("another relay proved that it hosts an account", "account", account, "move_counter", moveCounter)
 		},
 	})

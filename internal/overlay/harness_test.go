@@ -132,7 +132,9 @@ func (r *testRelay) boot(host *simnet.Relay) {
 		GetActivationTime: func(now clock.Instant, _ *epoch.Epoch) clock.Instant { return now.Add(r.mesh.leadTime) },
 		GetQueueDelay:     r.getQueueDelay,
 		Random:            host.Random, Counters: host.Counters, Logger: slog.New(slog.DiscardHandler),
-		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ uint32) { r.movedAway = append(r.movedAway, id) },
+		HandleAccountMoved: func(_ clock.Instant, id identity.AccountID, _ identity.PublicKey, _ identity.RelayID, _ uint32) {
+			r.movedAway = append(r.movedAway, id)
+		},
 	})
 	r.forwarder.SetTopology(r.overlay)
 	r.forwarder.Register(forward.ServiceLookup, r.overlay)

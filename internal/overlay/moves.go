@@ -16,7 +16,7 @@ type claimArbiter struct {
 	*services
 	views *viewSet
 	// surrenderAccount removes a hosted account that has a newer home.
-	surrenderAccount func(id identity.AccountID, moveCounter uint32)
+	surrenderAccount func(accountKey, homeProof)
 
 	moves flatmap.Generations[accountKey, homeProof] // the highest move counters seen, except 0
 }
@@ -172,6 +172,6 @@ func (a *claimArbiter) acceptMove(key accountKey, proof homeProof) bool {
 	}
 	a.counters.accountsMoved.Increment()
 	a.logger.Warn("account moved to another relay", "account", key.id, "relay", proof.home, "move_counter", proof.claim.MoveCounter)
-	a.surrenderAccount(key.id, proof.claim.MoveCounter)
+	a.surrenderAccount(key, proof)
 	return true
 }

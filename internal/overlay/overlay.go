@@ -55,9 +55,9 @@ type Config struct {
 	GetQueueDelay func(clock.Instant) time.Duration
 	// IsConnectAnswered reports whether the relay at an endpoint has answered a handshake that is still running.
 	IsConnectAnswered func(netip.AddrPort) bool
-	// HandleAccountMoved reports that another relay proved a higher move counter for a hosted
+	// HandleAccountMoved reports that another relay proved, with key, a higher move counter for a hosted
 	// account. The Overlay has removed the account.
-	HandleAccountMoved func(now clock.Instant, account identity.AccountID, moveCounter uint32)
+	HandleAccountMoved func(now clock.Instant, account identity.AccountID, key identity.PublicKey, home identity.RelayID, moveCounter uint32)
 	// ReportHosting reports that a hosted account has entered or left the route table of an epoch,
 	// other than by the epoch's removal.
 	ReportHosting func(held *epoch.Epoch, account graph.Index, isHosted bool)

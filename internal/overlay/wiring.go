@@ -52,7 +52,7 @@ func (c *Config) setDefaultCallbacks(env *environment) {
 		c.IsConnectAnswered = func(netip.AddrPort) bool { return false }
 	}
 	if c.HandleAccountMoved == nil {
-		c.HandleAccountMoved = func(clock.Instant, identity.AccountID, uint32) {}
+		c.HandleAccountMoved = func(clock.Instant, identity.AccountID, identity.PublicKey, identity.RelayID, uint32) {}
 	}
 	if c.ReportHosting == nil {
 		c.ReportHosting = func(*epoch.Epoch, graph.Index, bool) {}
@@ -99,8 +99,8 @@ func (o *Overlay) connectCallbacks(config Config) {
 		o.views.handleLivenessChange(peer)
 		o.tasks.resumeTasks(o.links.Info(peer.handle).Relay)
 	}
-	o.arbiter.surrenderAccount = func(id identity.AccountID, moveCounter uint32) {
-		o.RemoveAccount(o.now, id)
-		config.HandleAccountMoved(o.now, id, moveCounter)
+	o.arbiter.surrenderAccount = func(key accountKey, proof homeProof) {
+		o.RemoveAccount(o.now, key.id)
+		config.HandleAccountMoved(o.now, key.id, key.key, proof.home, proof.claim.MoveCounter)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -92,6 +94,47 @@ func (r *Relay) findDepartureShard(id identity.AccountID, lineage identity.Linea
 	return found
 }
 
+// supersedeOutdatedCopies stops each shard from serving an account that a later state on another shard has taken
+// over, as after a loss of its log. It would confirm its neighbours' messages into a mailbox that nobody reads.
+func (r *Relay) supersedeOutdatedCopies(id identity.AccountID) {
+	copies := r.listAccountCopies(id)
+	for _, outdated := range copies {
+		for _, other := range copies {
+			var isLater bool
+			other.shard.query(func(n *node.Node) {
+				isLater = n.Delivery.HasAccountLeft(id, outdated.Lineage, outdated.MoveCounter) ||
+					other.Lineage == outdated.Lineage && n.Delivery.MayHaveImported(id, message.Export{Lineage: outdated.Lineage, MoveCounter: outdated.MoveCounter + 1})
+			})
+			if !isLater || other.shard == outdated.shard || outdated.IsRetired || len(outdated.Keys) == 0 {
+				continue
+			}
+			n := outdated.shard.node
+			outdated.shard.run(func(now clock.Instant) {
+				if other.IsRetired {
+					n.Delivery.SupersedeAccount(now, id, other.Destination)
+				} else {
+					n.Delivery.SupersedeAccount(now, id, other.shard.relayID.Tag())
+				}
+				n.WithdrawIfRetired(now, id)
+			})
+		}
+	}
+}
+
+// discardSupersededCopies hands the messages of superseded copies to the shard that serves the account, if one does.
+func (r *Relay) discardSupersededCopies(id identity.AccountID) {
+	copies := r.listAccountCopies(id)
+	for _, outdated := range copies[1:] {
+		if newest := copies[0]; !newest.IsRetired && len(newest.Keys) > 0 && outdated.rank == rankSuperseded {
+			outdated.shard.run(func(now clock.Instant) {
+				if engine := outdated.shard.node.Delivery; engine.IsSuperseded(id) {
+					engine.DiscardExport(now, id, func(error) {}) // the next start repeats it
+				}
+			})
+		}
+	}
+}
+
 // describeConflict takes a result of listAccountCopies, and returns "" unless the logs contradict each other.
 func (r *Relay) describeConflict(id identity.AccountID, copies []accountCopy) string {
 	newest := copies[0]
@@ -107,10 +150,6 @@ func (r *Relay) describeConflict(id identity.AccountID, copies []accountCopy) st
 			return fmt.Sprintf("Account %s exists on shards %d and %d, and only the first copy is served. Both are kept; "+
 				`"account delete" removes the first, and the other is then served.`, id, newest.shard.index, other.shard.index)
 		}
-	}
-	if later := r.findDepartureShard(id, newest.Lineage, newest.MoveCounter); later != nil {
-		return fmt.Sprintf("Shard %d serves an outdated import of account %s, which has since left shard %d. "+
-			`Read its events, and then run "account delete".`, newest.shard.index, id, later.index)
 	}
 	return ""
 }

@@ -49,6 +49,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
 		Seeds: exportfile.ListSeeds(record.Keys), Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination,
+		IsCancellation: move.Destination == a.relay.primary.relayID.Tag(),
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
@@ -134,7 +135,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	home.waitUntil(ctx, func(n *node.Node) bool { return n.Clock.IsSettled() || !n.IsRecovered() })
 	var isCancellation bool
 	home.query(func(n *node.Node) {
-		isCancellation = n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
+		isCancellation = header.IsCancellation && n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
 	})
 	if isCancellation {
 		return a.cancelMove(ctx, home, header, export)
@@ -248,7 +249,7 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	}
 	probed, wasRetired := a.relay.getShard(record).getHosting(record.ID)
 	if !force && wasRetired {
-		if refusal := a.findNewHome(ctx, a.describeAccount(record)); refusal != nil {
+		if refusal := a.confirmNewHome(ctx, record); refusal != nil {
 			return refusal
 		}
 	}
@@ -284,12 +285,27 @@ func (a *administration) DeleteAccount(ctx context.Context, account string) erro
 				"suspend it and repeat this once they have an outcome, discard it if it has moved, or use force to drop them", account, pendingCount))
 			return
 		}
+		if strandedCount := engine.CountStrandedRecords(id); strandedCount > 0 {
+			done(message.Refuse(message.CodeConflict, "account %.80q has %d records that its present home has not taken yet; use force to drop them", account, strandedCount))
+			return
+		}
 		engine.DeleteAccount(now, id, done)
 	})
 }
 
 func (a *administration) ForceDeleteAccount(ctx context.Context, account string) error {
-	return a.deleteAccount(ctx, account, (*delivery.Engine).DeleteAccount)
+	err := a.deleteAccount(ctx, account, (*delivery.Engine).DeleteAccount)
+	if id, isID := identity.ParseAccountID(account); isID && message.HasCode(err, message.CodeNotFound) {
+		for _, s := range a.relay.listShards() { // it may have left, except for stranded records
+			var hasStranded bool
+			if s.query(func(n *node.Node) { hasStranded = n.Delivery.IsRetired(id) && n.Delivery.CountStrandedRecords(id) > 0 }); hasStranded {
+				return api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
+					s.node.Delivery.DeleteAccount(now, id, done)
+				})
+			}
+		}
+	}
+	return err
 }
 
 // removal deletes an account from an Engine, or refuses to.
@@ -318,6 +334,24 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 	return a.deleteRecord(record.ID)
 }
 
+// confirmNewHome returns nil once a home with a higher move counter has answered under the account's key, which an
+// outdated home cannot. If the active epoch lists a key that this relay lacks, any home will do: none that it knows of has that key.
+func (a *administration) confirmNewHome(ctx context.Context, record accountstore.Record) *message.Refusal {
+	probing, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
+	defer cancel()
+	for home := a.relay.getShard(record); probing.Err() == nil; clock.Sleep(probing, conditionPollInterval) {
+		var hasAnswered, canProbe bool
+		home.run(func(now clock.Instant) { hasAnswered, canProbe = home.node.Delivery.ProbeNewHome(now, record.ID) })
+		switch {
+		case !canProbe:
+			return a.findNewHome(ctx, a.describeAccount(record))
+		case hasAnswered:
+			return nil
+		}
+	}
+	return refuseOnlyCopy(a.describeAccount(record).Account)
+}
+
 // findNewHome returns nil if another relay answers for an account, and otherwise says why none does.
 func (a *administration) findNewHome(ctx context.Context, account client.HostedAccount) *message.Refusal {
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
@@ -335,6 +369,10 @@ func (a *administration) findNewHome(ctx context.Context, account client.HostedA
 	if trace.Reached {
 		return nil
 	}
+	return refuseOnlyCopy(handle)
+}
+
+func refuseOnlyCopy(handle string) *message.Refusal {
 	return message.RefuseTemporarily(message.CodeConflict, "no other relay answers for account %.80q yet, so this may be the only copy of its data; "+
 		"check that its export is imported and that the new home is ready, which is found within seconds (force discards it regardless)", handle)
 }

@@ -65,6 +65,8 @@ func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isR
 func (a *administration) reconcileAccount(id identity.AccountID) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
+	a.relay.supersedeOutdatedCopies(id)
+	a.relay.discardSupersededCopies(id)
 	copies := a.relay.listAccountCopies(id)
 	if problem := a.relay.describeConflict(id, copies); problem != "" {
 		a.conflicts.Store(id, problem)

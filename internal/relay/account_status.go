@@ -26,7 +26,17 @@ func (s *shard) addAccounts(status *client.RelayStatus) (problems []string) {
 		return cmp.Compare(b.ReceivedBytes+b.OtherBytes, a.ReceivedBytes+a.OtherBytes)
 	})
 	status.LargestAccounts = status.LargestAccounts[:min(len(status.LargestAccounts), largestAccountCount)]
-	if keyless := s.node.Delivery.ListKeylessAccounts(); len(keyless) > 0 {
+	keyless, stranded := s.node.Delivery.ListKeylessAccounts(), s.node.Delivery.ListStrandedAccounts()
+	status.ResidualAccounts += len(keyless) + len(stranded)
+	if superseded := s.node.Delivery.ListSupersededAccounts(); len(superseded) > 0 {
+		problems = append(problems, fmt.Sprintf("%d accounts, such as %s, are not served, because another relay proved a later move, or lost records show their deletion. "+
+			`"account discard" sends the messages that arrived here to the new home, "account delete" drops them, and "account rotate-key" serves the account here again.`, len(superseded), superseded[0]))
+	}
+	if len(stranded) > 0 {
+		problems = append(problems, fmt.Sprintf("The log has messages of %d accounts that have left, such as %s, and sends them once the new home is ready and has the same key. "+
+			`"account delete ID --force" drops them.`, len(stranded), stranded[0]))
+	}
+	if len(keyless) > 0 {
 		problems = append(problems, fmt.Sprintf("The log has data of %d accounts whose keys are missing, such as %s. "+
 			`Restore a newer backup of the keys directory, repeat their "account import", or give them new keys with "account create".`, len(keyless), keyless[0]))
 	}

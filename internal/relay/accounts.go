@@ -198,7 +198,9 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	record, _, err := a.findTokens(account) // fails unless this relay is the account's home
-	if err != nil {
+	var isSuperseded bool
+	a.relay.getShard(record).query(func(n *node.Node) { isSuperseded = n.Delivery.IsSuperseded(record.ID) })
+	if err != nil && !isSuperseded {
 		return client.Enrolment{}, err
 	}
 	if len(record.Keys) >= maxKeysPerAccount {
@@ -212,6 +214,11 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 		return client.Enrolment{}, err
 	}
 	a.hostAccount(record)
+	home := a.relay.getShard(record)
+	home.run(func(now clock.Instant) {
+		home.node.Delivery.ReclaimAccount(now, record.ID)
+		home.node.AnnounceAccount(now, record.ID)
+	})
 	return a.describeEnrolment(record, ""), nil
 }
 

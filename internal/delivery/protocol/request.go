@@ -21,6 +21,7 @@ const (
 	KindCancel
 	KindKeyQuery
 	kindRewindingMessage // the encoding of KindMessage if Message.Forgery is set
+	KindTransfer
 )
 
 // Message is one attempt to deliver a message.
@@ -72,16 +73,41 @@ func (q *KeyQuery) Append(buffer []byte) []byte {
 	return append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
 }
 
+// Transfer carries log records from an account's former home to one with a higher move counter. Without records, it
+// only asks whether there is such a home.
+type Transfer struct {
+	ID                message.ID // echoed in the answer
+	FormerMoveCounter uint32
+	Records           [][]byte
+}
+
+// Append appends a request that carries t.
+func (t *Transfer) Append(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(append(buffer, byte(KindTransfer)), t.ID[:]...), t.FormerMoveCounter)
+	for _, encoded := range t.Records {
+		buffer = wire.AppendBytes(buffer, encoded)
+	}
+	return buffer
+}
+
+func (t *Transfer) read(reader *wire.Reader) {
+	reader.Fill(t.ID[:])
+	for t.FormerMoveCounter, t.Records = reader.Uint32(), nil; reader.Len() > 0; {
+		t.Records = append(t.Records, reader.Bytes())
+	}
+}
+
 // Request is a decoded request. Only the field of its Kind is meaningful.
 type Request struct {
 	Kind     Kind
 	KeyQuery KeyQuery
+	Transfer Transfer
 	Message  Message
 	Cancels  []Descriptor
 }
 
 // Decode decodes and validates a request that arrived in the epoch numbered epochNumber.
-// Message.Content aliases data.
+// Message.Content and Transfer.Records alias data.
 func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
 	r.Kind, r.Cancels, r.Message.Forgery = Kind(reader.Uint8()), r.Cancels[:0], nil
@@ -94,6 +120,8 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		if r.Message.Sequence.Counter == 0 {
 			reader.Fail()
 		}
+	case KindTransfer:
+		r.Transfer.read(&reader)
 	case KindKeyQuery:
 		reader.Fill(r.KeyQuery.ID[:])
 		r.KeyQuery.Sequence = ReadSequence(&reader)

@@ -23,7 +23,8 @@ const (
 	PhaseActive Phase = iota
 	PhaseImporting
 	PhaseExported
-	PhaseDiscarded // its keys and data are deleted, after an export or instead of one
+	PhaseDiscarded  // its keys and data are deleted, after an export or instead of one
+	PhaseSuperseded // a later state exists elsewhere, and this one is kept until the operator decides
 	phaseLimit
 )
 
@@ -32,8 +33,11 @@ type Home struct {
 	Lineage     identity.Lineage
 	MoveCounter uint32
 	Phase       Phase
-	Destination identity.RelayTag // of the export; stored in PhaseExported only
+	Destination identity.RelayTag // stored only if HasDestination
 }
+
+// HasDestination reports whether the account's data is here, and Destination names the relay that takes over.
+func (h Home) HasDestination() bool { return h.Phase == PhaseExported || h.Phase == PhaseSuperseded }
 
 // Departure is the last move counter that an earlier lineage of an account had on this relay.
 type Departure struct {
@@ -51,7 +55,7 @@ type Credentials struct {
 
 func (r *Record) appendHome(buffer []byte) []byte {
 	buffer = r.Freed.Append(append(binary.LittleEndian.AppendUint32(buffer, r.Home.MoveCounter), byte(r.Home.Phase)))
-	if r.Home.Phase == PhaseExported {
+	if r.Home.HasDestination() {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Home.Destination))
 	}
 	if r.Credentials == nil {
@@ -74,7 +78,7 @@ func (r *Record) appendHome(buffer []byte) []byte {
 func (r *Record) readHome(reader *wire.Reader) {
 	r.Home, r.Credentials = Home{MoveCounter: reader.Uint32(), Phase: readEnum(reader, phaseLimit)}, nil
 	r.Freed = protocol.ReadSequence(reader)
-	if r.Home.Phase == PhaseExported {
+	if r.Home.HasDestination() {
 		r.Home.Destination = identity.RelayTag(reader.Uint64())
 	}
 	if reader.Len() == 0 {

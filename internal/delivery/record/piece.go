@@ -62,7 +62,7 @@ func DecodePiece(data []byte) (piece Piece, records []Record, err error) {
 		if err := decoded.Decode(reader.Bytes()); err != nil {
 			return piece, nil, err
 		}
-		if !decoded.isExportOf(piece.Account) {
+		if !decoded.IsExportOf(piece.Account) {
 			return piece, nil, fmt.Errorf("record of kind %d is not valid in an export of account %s", decoded.Kind, piece.Account)
 		}
 		records = append(records, decoded)
@@ -70,7 +70,8 @@ func DecodePiece(data []byte) (piece Piece, records []Record, err error) {
 	return piece, records, reader.Err()
 }
 
-func (r *Record) isExportOf(account identity.AccountID) bool {
+// IsExportOf reports whether another home of account may supply r.
+func (r *Record) IsExportOf(account identity.AccountID) bool {
 	switch {
 	case r.Kind == KindGaps: // version 1 names no account, so the importer sets it
 		return true
@@ -82,5 +83,5 @@ func (r *Record) isExportOf(account identity.AccountID) bool {
 		_, err := protocol.DecodeContent(r.Event.Content)
 		return err == nil && r.Account == account
 	}
-	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindMoveState}, r.Kind) && r.Account == account
+	return !slices.Contains([]Kind{KindPurge, KindTick, KindShard, KindStranded, KindForwardingKey}, r.Kind) && r.Account == account
 }

@@ -34,23 +34,25 @@ type Kind uint8
 
 // The kinds of record.
 const (
-	KindEvent       Kind = iota // Event
-	KindPair                    // Peer, Pair: a change to what the account remembers about sender Peer
-	KindHistory                 // History: delivered messages of any accounts
-	KindGaps                    // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
-	KindToken                   // Token, Freed
-	KindBlock                   // Peer, Blocked
-	KindHome                    // Home, Freed, Credentials
-	KindPurge                   // deletes the account's events, outgoing messages, tokens and settings
-	KindAbsorbed                // Absorbed
-	KindTick                    // a minute of uptime has passed since the previous one
-	KindAgedPair                // as KindPair, and PairAge
-	KindDevice                  // Device
-	KindPolicy                  // Policy
-	KindRewoundPair             // Peer, Pair: the watermark and floor that replace forged ones
-	KindAgedHistory             // as KindHistory, and HistoryAge
-	KindShard                   // ShardIndex, ShardMembership: an entry of the shard registry
-	KindMoveState               // MoveState
+	KindEvent         Kind = iota // Event
+	KindPair                      // Peer, Pair: a change to what the account remembers about sender Peer
+	KindHistory                   // History: delivered messages of any accounts
+	KindGaps                      // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
+	KindToken                     // Token, Freed
+	KindBlock                     // Peer, Blocked
+	KindHome                      // Home, Freed, Credentials
+	KindPurge                     // deletes the account's events, outgoing messages, tokens and settings
+	KindAbsorbed                  // Absorbed
+	KindTick                      // a minute of uptime has passed since the previous one
+	KindAgedPair                  // as KindPair, and PairAge
+	KindDevice                    // Device
+	KindPolicy                    // Policy
+	KindRewoundPair               // Peer, Pair: the watermark and floor that replace forged ones
+	KindAgedHistory               // as KindHistory, and HistoryAge
+	KindShard                     // ShardIndex, ShardMembership: an entry of the shard registry
+	KindMoveState                 // MoveState
+	KindStranded                  // Stranded
+	KindForwardingKey             // ForwardingKey
 	kindLimit
 )
 
@@ -100,6 +102,8 @@ type Record struct {
 	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
 	MoveState          MoveState
+	Stranded           Stranded
+	ForwardingKey      ForwardingKey
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
@@ -151,6 +155,10 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
 		buffer = r.MoveState.append(buffer)
+	case KindStranded:
+		buffer = append(binary.AppendUvarint(buffer, r.Stranded.Index), r.Stranded.Record...)
+	case KindForwardingKey:
+		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
@@ -208,6 +216,11 @@ func (r *Record) Decode(data []byte) error {
 		r.readHome(&reader)
 	case KindMoveState:
 		r.MoveState = readMoveState(&reader)
+	case KindStranded:
+		r.Stranded = readStranded(&reader)
+	case KindForwardingKey:
+		reader.Fill(r.ForwardingKey.PublicKey[:])
+		reader.Fill(r.ForwardingKey.PairKey[:])
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:

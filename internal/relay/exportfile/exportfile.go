@@ -27,6 +27,8 @@ type Header struct {
 	Lineage     identity.Lineage    `json:"lineage,omitzero"`
 	MoveCounter uint32              `json:"move_counter"` // at the new home
 	Destination identity.RelayTag   `json:"destination"`  // no other relay imports the file
+	// IsCancellation marks an export that Destination wrote itself. Another home can use the same move counter.
+	IsCancellation bool `json:"cancellation,omitzero"`
 }
 
 // GetExport returns the export that h describes.

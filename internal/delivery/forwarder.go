@@ -1,0 +1,206 @@
+package delivery
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+const (
+	maxTransferBytes    = 24 << 10 // of the records in one request; above the size of any one
+	maxTransfersPerStep = 16
+	transferStepPause   = 20 * time.Millisecond
+	minTransferInterval = 500 * time.Millisecond // doubles with each attempt
+	maxTransferInterval = 16 * time.Second
+)
+
+// forwarder sends stranded records to their account's present home, as requests of the account to itself, and
+// takes those of its former homes. Each account has one request in flight, and repeating one is harmless.
+type forwarder struct {
+	*environment
+	accounts *accountTable
+	queue    *strandedQueue
+	losses   *lossHandler
+	replier  *replier
+	network  forward.Sender
+	sealer   *sealing.Sealer
+
+	byToken map[uint64]*account // of the requests in flight
+}
+
+// strandedTransfer is the volatile state of an account's requests.
+type strandedTransfer struct {
+	id           message.ID // of the request in flight, or zero
+	endIndex     uint64     // follows its records
+	home         record.Home
+	attemptCount int
+	retryAt      clock.Instant
+	// confirmed is the state here when a later home last answered.
+	confirmed record.Home
+}
+
+func (t *strandedTransfer) getToken() uint64 { return binary.LittleEndian.Uint64(t.id[:]) }
+
+func (f *forwarder) getDeadline() clock.Instant {
+	if len(f.queue.accounts) == 0 || !f.isRecovered() {
+		return clock.Never
+	}
+	return f.queue.dueAt
+}
+
+func (f *forwarder) forwardRecords(now clock.Instant) {
+	if f.getDeadline() > now {
+		return
+	}
+	queue, transferCount := f.queue, 0
+	queue.dueAt = clock.Never
+	queue.accounts = slices.DeleteFunc(queue.accounts, func(owner *account) bool {
+		state := owner.state.stranded
+		state.isListed = len(state.records) > 0
+		if state.isListed && state.transfer.retryAt <= now && transferCount < maxTransfersPerStep {
+			f.transferRecords(now, owner)
+			transferCount++
+		}
+		queue.dueAt = min(queue.dueAt, max(state.transfer.retryAt, now.Add(transferStepPause)))
+		return !state.isListed
+	})
+}
+
+// listNextRecords returns the records of one request, and the index that follows them.
+func (s *strandedState) listNextRecords() (records [][]byte, endIndex uint64) {
+	byteCount := 0
+	for _, stored := range s.records {
+		if byteCount += len(stored.content) + binary.MaxVarintLen16; byteCount > maxTransferBytes && len(records) > 0 {
+			break
+		}
+		records, endIndex = append(records, []byte(stored.content)), stored.index+1
+	}
+	return records, endIndex
+}
+
+func (f *forwarder) transferRecords(now clock.Instant, owner *account) {
+	state := owner.state.stranded
+	records, endIndex := state.listNextRecords()
+	if owner.isServed() && f.log.HasRoom() { // the account has returned
+		for _, encoded := range records {
+			var late record.Record
+			if late.Decode(encoded) == nil {
+				f.losses.absorbStranded(now, owner, &late, false)
+			}
+		}
+		f.queue.releaseStranded(now, owner, endIndex)
+		return
+	}
+	f.sendTransfer(now, owner, records, endIndex)
+}
+
+// findForwardingKey returns the key and binding of the account's requests to itself in held, or a zero key.
+func findForwardingKey(owner *account, held *epoch.Epoch) (key sealing.Key, binding sealing.Binding) {
+	if held == nil {
+		return key, binding
+	}
+	index, found := held.Snapshot.FindID(owner.id)
+	if !found {
+		return key, binding
+	}
+	listed := held.Snapshot.PublicKey(index)
+	if private := owner.findKey(listed); private != nil {
+		key = deriveForwardingKey(private)
+	}
+	for _, kept := range owner.state.stranded.keys {
+		if kept.PublicKey == listed {
+			key = kept.PairKey
+		}
+	}
+	return key, sealing.Binding{Epoch: held.Tag, Sender: index, Recipient: index}
+}
+
+// sendTransfer makes one attempt, if the active epoch lists a key that can seal it.
+func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]byte, endIndex uint64) {
+	transfer := &owner.state.stranded.transfer
+	if transfer.id.IsZero() || transfer.endIndex != endIndex || transfer.home != owner.home {
+		delete(f.byToken, transfer.getToken())
+		binary.LittleEndian.PutUint64(transfer.id[:], f.random.Uint64())
+		binary.LittleEndian.PutUint64(transfer.id[8:], f.random.Uint64())
+		transfer.endIndex, transfer.home, transfer.attemptCount, f.byToken[transfer.getToken()] = endIndex, owner.home, 0, owner
+	}
+	transfer.retryAt = now.Add(min(minTransferInterval<<min(transfer.attemptCount, 8), maxTransferInterval))
+	transfer.attemptCount++
+	key, binding := findForwardingKey(owner, f.epochs.active)
+	if key.IsZero() {
+		return
+	}
+	request := protocol.Transfer{ID: transfer.id, FormerMoveCounter: owner.home.MoveCounter, Records: records}
+	f.network.Send(now, forward.Request{
+		Service: forward.ServiceDelivery, Epoch: f.epochs.active, Target: binding.Recipient, Token: transfer.getToken(),
+		VaryPath: transfer.attemptCount > 1, Variation: uint16(transfer.attemptCount), Payload: f.sealer.SealRequest(key, binding, request.Append(nil)),
+	})
+}
+
+// handleReply reports whether token is that of a transfer.
+func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte) (isTransfer bool) {
+	if len(f.byToken) == 0 || f.byToken[token] == nil {
+		return false
+	}
+	owner := f.byToken[token]
+	tag, sealed, err := sealing.ParseReply(payload)
+	if err != nil { // such as a busy reply
+		return true
+	}
+	key, binding := findForwardingKey(owner, f.epochs.findByTag(tag))
+	plaintext, err := f.sealer.OpenReply(key, binding, sealed)
+	transfer, reply := &owner.state.stranded.transfer, &f.buffers.reply
+	if key.IsZero() || err != nil || reply.Decode(plaintext) != nil {
+		f.counters.unauthentic.Increment()
+	} else if slices.Contains(reply.Answers, protocol.Answer{ID: transfer.id, Verdict: protocol.VerdictDelivered}) {
+		delete(f.byToken, token)
+		f.queue.releaseStranded(now, owner, transfer.endIndex)
+		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.home}, 0
+	}
+	return true
+}
+
+// receiveTransfer answers only a former home of the recipient, and only once the records are committed.
+func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *protocol.Transfer) {
+	owner, records := from.recipient, make([]record.Record, len(transfer.Records))
+	for index, encoded := range transfer.Records {
+		if late := &records[index]; late.Decode(encoded) != nil || !late.IsExportOf(owner.id) {
+			f.counters.malformed.Increment()
+			return
+		}
+	}
+	if from.sender != owner.id || owner.home.MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasRoom() {
+		return
+	}
+	for index := range records {
+		f.losses.absorbStranded(now, owner, &records[index], true)
+	}
+	f.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: transfer.ID, Verdict: protocol.VerdictDelivered})
+}
+
+// ProbeNewHome reports whether a home with a higher move counter has answered for a retired account, and otherwise
+// asks again. canProbe is false if the active epoch lists none of the account's keys.
+func (f *forwarder) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
+	owner := f.accounts.byID.Get(id)
+	if !f.isRecovered() || owner == nil || owner.home.Phase < record.PhaseExported {
+		return false, false
+	}
+	state := owner.getState().getStranded()
+	if key, _ := findForwardingKey(owner, f.epochs.active); key.IsZero() {
+		return false, false
+	}
+	if state.transfer.confirmed != owner.home {
+		records, endIndex := state.listNextRecords()
+		f.sendTransfer(now, owner, records, endIndex)
+	}
+	return state.transfer.confirmed == owner.home, true
+}

@@ -1,0 +1,170 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// A late tail is later than the backup that the relay started from, and earlier than every command since the loss.
+// So it decides an account's home unless such a command has.
+
+// applySummary applies what the tails say about an account's home, keys and tokens. It precedes the account's
+// late events, and can be repeated.
+func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *lateSummary) {
+	if late.isApplied {
+		return
+	}
+	late.isApplied = true
+	home, keyCount := owner.home, len(owner.keys)
+	isLatest := late.hasHome && !l.hosting.hasChangedSinceLoss(owner) && owner.precedes(&late.home)
+	switch phase := late.home.Phase; {
+	case !late.hasHome || phase == record.PhaseImporting:
+	case isLatest && phase == record.PhaseDiscarded:
+		l.repeatDiscard(now, owner, late)
+	case isLatest && (!owner.isServed() || owner.home.Lineage != late.home.Lineage):
+		l.restoreAccount(now, owner, late)
+	case owner.isServed() && phase != record.PhaseDiscarded && !owner.hasLeft(late.home.Lineage, late.home.MoveCounter):
+		l.mergeAccount(now, owner, late, isLatest)
+	}
+	if len(owner.keys) == 0 && owner.findDestination() != 0 {
+		l.hosting.stranded.keepForwardingKeys(now, owner, late.keys)
+	}
+	for _, hash := range late.revoked {
+		l.revokeLateToken(now, owner, hash)
+		if owner.isElsewhere() && !l.wasExportedInTail(owner, late) {
+			l.hosting.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenRevoked}})
+		}
+	}
+	if owner.home != home || len(owner.keys) != keyCount {
+		l.hosting.outdated = append(l.hosting.outdated, owner.id)
+	}
+}
+
+// precedes reports whether late is a later state than the account's. Of two unrelated lineages, the one here is the later.
+func (a *account) precedes(late *lateHome) bool {
+	switch {
+	case late.Lineage == a.home.Lineage && late.Phase == record.PhaseExported && a.home.Phase == record.PhaseExported:
+		return late.MoveCounter > a.home.MoveCounter
+	case late.Lineage == a.home.Lineage:
+		order := compareHomes(late.Home, a.home)
+		return order > 0 || order == 0 && len(late.Keys) > len(a.keys)
+	case a.hasLeft(late.Lineage, late.MoveCounter):
+		return false
+	}
+	return len(a.keys) == 0 && a.home.Phase == record.PhaseActive || late.hasReplaced(a.home.Lineage)
+}
+
+// isElsewhere reports whether the account has a home, or is about to, that is not this log.
+func (a *account) isElsewhere() bool {
+	return a.home.Phase != record.PhaseActive && (a.home.Phase != record.PhaseDiscarded || a.findDestination() != 0)
+}
+
+// wasExportedInTail reports whether the account's present home has its late records, through an export that followed them.
+func (l *lossHandler) wasExportedInTail(owner *account, late *lateSummary) bool {
+	isMoved := late.hasHome && late.movedTo != 0 && late.home.Phase != record.PhaseSuperseded
+	return isMoved && (late.home.Phase == record.PhaseDiscarded || owner.home.Phase == record.PhaseSuperseded)
+}
+
+// repeatDiscard ends an account that the backup has revived. Messages that it has confirmed since are not deleted with it.
+func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lateSummary) {
+	l.mover.SupersedeAccount(now, owner.id, late.movedTo)
+	if owner.home.Phase == record.PhaseSuperseded {
+		exclusive, err := l.hosting.listExclusiveRecords(owner)
+		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || l.hosting.strandExclusiveRecords(now, owner) != nil {
+			return
+		}
+	}
+	owner.adoptLineage(&late.home)
+	owner.home.Phase, owner.home.Destination = record.PhaseExported, late.movedTo // for discardAccount
+	l.hosting.discardAccount(now, owner)
+}
+
+// restoreAccount serves an account that was created, imported or taken back in the tail. One that the tail ends
+// with an export of is served too, since this may be its only copy, until a later home supersedes it.
+func (l *lossHandler) restoreAccount(now clock.Instant, owner *account, late *lateSummary) {
+	if owner.home.Lineage != late.home.Lineage && len(owner.keys) > 0 {
+		l.mover.SupersedeAccount(now, owner.id, 0)
+		if l.hosting.strandExclusiveRecords(now, owner) != nil {
+			return
+		}
+		l.hosting.discardAccount(now, owner)
+	}
+	if owner.home.Phase == record.PhaseDiscarded {
+		l.hosting.deleteAccountData(now, owner) // its destination
+	}
+	late.hasRestoredAccount = len(owner.keys) == 0
+	owner.adoptLineage(&late.home)
+	l.restoreSettings(now, owner, late)
+	l.accounts.setKeys(owner, mergeKeys(owner.keys, late.home.Keys))
+	l.mover.resumeAccount(now, owner, func(error) {}) // last, so that a crash leaves this to be repeated
+	if late.hasRestoredAccount {                      // any earlier data_loss event was purged
+		owner.state.moveState.NotifiedGeneration = 0
+	}
+	l.notifyAccount(now, owner)
+}
+
+func (a *account) adoptLineage(late *lateHome) {
+	if late.Lineage != a.home.Lineage {
+		a.beginLineage(late.Lineage, late.MoveCounter)
+	}
+	a.home.MoveCounter = max(a.home.MoveCounter, late.MoveCounter)
+}
+
+// mergeAccount adds the tail's keys and move counter to a served account.
+func (l *lossHandler) mergeAccount(now clock.Instant, owner *account, late *lateSummary, isLatest bool) {
+	keys := mergeKeys(late.home.Keys, owner.keys)
+	if isLatest {
+		keys = mergeKeys(owner.keys, late.home.Keys)
+	}
+	isRaised := late.home.Lineage == owner.home.Lineage && late.home.MoveCounter > owner.home.MoveCounter
+	if len(keys) == len(owner.keys) && !isRaised {
+		return
+	}
+	if isLatest && late.hasDiscard { // it was imported again, with every token that was valid then
+		l.restoreSettings(now, owner, late)
+	}
+	l.accounts.setKeys(owner, keys)
+	if isRaised {
+		l.notifyAccount(now, owner)
+		owner.home.MoveCounter = late.home.MoveCounter
+		raised := owner.state.moveState
+		raised.Loss.ResumedAt = l.events.getIncarnation(owner)
+		l.hosting.setMoveState(now, owner, raised)
+	}
+	l.hosting.setPhase(now, owner, record.PhaseActive)
+}
+
+// mergeKeys returns the keys of earlier that later lacks, followed by later.
+func mergeKeys(earlier, later []*identity.PrivateKey) []*identity.PrivateKey {
+	return append(slices.DeleteFunc(slices.Clone(earlier), func(key *identity.PrivateKey) bool {
+		return slices.ContainsFunc(later, func(other *identity.PrivateKey) bool { return other.Public() == key.Public() })
+	}), later...)
+}
+
+// restoreSettings applies the tail's tokens, devices, block list and policy. After a discard in the tail, no other token is valid.
+func (l *lossHandler) restoreSettings(now clock.Instant, owner *account, late *lateSummary) {
+	if late.hasDiscard {
+		for _, token := range slices.Collect(owner.getValidTokens) {
+			l.revokeLateToken(now, owner, token.Hash)
+		}
+	}
+	l.accounts.addInitialTokens(owner, late.home.InitialTokens)
+	for _, setting := range late.settings {
+		if setting.Kind != record.KindToken || !slices.Contains(late.revoked, setting.Token.Hash) {
+			setting.Freed = owner.getState().mailbox.Freed
+			l.mover.replayer.applySetting(owner, &setting, l.events.appendSetting(now, owner, &setting, true))
+		}
+	}
+}
+
+// revokeLateToken also bars a token that only a later backup of the keys directory lists.
+func (l *lossHandler) revokeLateToken(now clock.Instant, owner *account, hash message.TokenHash) {
+	if owner.acceptsToken(hash) || len(owner.keys) == 0 && owner.home.Phase == record.PhaseActive {
+		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, true)
+		owner.notifyWatchers()
+	}
+}

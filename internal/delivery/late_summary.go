@@ -1,0 +1,147 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// lateSummary is what the late tails say about one account. Several replicas can supply the same tail, in
+// different lengths, so a record's content ranks it and not its order of arrival.
+type lateSummary struct {
+	home      lateHome                   // the latest; see hasHome
+	keys      []*identity.PrivateKey     // of the latest home that had any
+	movedTo   identity.RelayTag          // of the latest export
+	settings  []record.Record            // the latest of each token, device, blocked sender and policy since the last discard
+	revoked   []message.TokenHash        // in any lineage
+	bySubject map[settingSubject]int     // indexes of settings
+	freed     stampLimits                // acknowledged by every token
+	written   stampLimits                // of any event
+	discarded stampLimits                // deleted, or moved away, with their account
+	imported  map[protocol.Sequence]bool // stamps that an import has brought back since
+
+	hasHome, hasDiscard bool
+	isApplied           bool // see applySummary
+	hasRestoredAccount  bool // so the account has received nothing since the tail
+}
+
+// stampLimits holds the highest counter of each incarnation. An earlier incarnation may belong to the tail of another loss.
+type stampLimits map[protocol.Incarnation]uint64
+
+func (l stampLimits) raiseTo(stamp protocol.Sequence) {
+	l[stamp.Incarnation] = max(l[stamp.Incarnation], stamp.Counter)
+}
+
+func (l stampLimits) covers(stamp protocol.Sequence) bool {
+	return stamp.Counter <= l[stamp.Incarnation]
+}
+
+type settingSubject struct {
+	kind  record.Kind
+	token message.TokenHash
+	peer  identity.AccountID
+}
+
+// lateHome is a record of KindHome.
+type lateHome struct {
+	record.Home
+	record.Credentials
+}
+
+func (h *lateHome) hasReplaced(lineage identity.Lineage) bool {
+	return slices.ContainsFunc(h.Departures, func(departure record.Departure) bool { return departure.Lineage == lineage })
+}
+
+// phaseOrder is the order of the phases under one move counter.
+var phaseOrder = []record.Phase{record.PhaseImporting, record.PhaseActive, record.PhaseExported, record.PhaseSuperseded, record.PhaseDiscarded}
+
+// compareHomes orders two homes of one lineage.
+func compareHomes(a, b record.Home) int {
+	return cmp.Or(cmp.Compare(a.MoveCounter, b.MoveCounter), cmp.Compare(slices.Index(phaseOrder, a.Phase), slices.Index(phaseOrder, b.Phase)))
+}
+
+func newLateSummary() *lateSummary {
+	return &lateSummary{
+		bySubject: map[settingSubject]int{}, imported: map[protocol.Sequence]bool{},
+		freed: stampLimits{}, written: stampLimits{}, discarded: stampLimits{},
+	}
+}
+
+// addRecord takes ownership of late, except of its byte slices.
+func (s *lateSummary) addRecord(late *record.Record) {
+	s.freed.raiseTo(late.Freed)
+	switch late.Kind {
+	case record.KindHome:
+		s.addHome(late)
+	case record.KindEvent:
+		s.written.raiseTo(late.Event.Stamp)
+		if s.hasHome && s.home.Phase == record.PhaseImporting {
+			s.imported[late.Event.Stamp] = true
+		}
+	case record.KindToken:
+		if isRevocation(late.Token) && !slices.Contains(s.revoked, late.Token.Hash) {
+			s.revoked, s.isApplied = append(s.revoked, late.Token.Hash), false
+		}
+		s.addSetting(settingSubject{kind: late.Kind, token: late.Token.Hash}, late)
+	case record.KindDevice:
+		s.addSetting(settingSubject{kind: late.Kind, token: late.Device.Hash}, late)
+	case record.KindBlock:
+		s.addSetting(settingSubject{kind: late.Kind, peer: late.Peer}, late)
+	case record.KindPolicy:
+		if s.movedTo = cmp.Or(late.Policy.MovedTo, s.movedTo); late.Policy.MovedTo == 0 {
+			s.addSetting(settingSubject{kind: late.Kind}, late)
+		}
+	}
+}
+
+func isRevocation(token record.Token) bool {
+	return token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}
+}
+
+func (s *lateSummary) addSetting(subject settingSubject, late *record.Record) {
+	index, found := s.bySubject[subject]
+	if !found {
+		index, s.settings = len(s.settings), append(s.settings, record.Record{})
+	}
+	s.settings[index], s.bySubject[subject] = *late, index
+}
+
+func (s *lateSummary) addHome(late *record.Record) {
+	if late.Credentials == nil { // the account is as the keys directory lists it
+		return
+	}
+	added := lateHome{late.Home, *late.Credentials}
+	isLater := !s.home.hasReplaced(added.Lineage)
+	if added.Lineage == s.home.Lineage {
+		isLater = cmp.Or(compareHomes(added.Home, s.home.Home), cmp.Compare(len(added.Keys), len(s.home.Keys))) > 0
+	}
+	if s.hasHome && !isLater {
+		return
+	}
+	s.home, s.hasHome, s.isApplied = added, true, false
+	if len(added.Keys) > 0 {
+		s.keys = added.Keys
+	}
+	if added.Phase != record.PhaseDiscarded {
+		s.movedTo = added.Destination
+		return
+	}
+	s.hasDiscard, s.settings = true, nil
+	clear(s.bySubject)
+	clear(s.imported)
+	for incarnation, counter := range s.written {
+		s.discarded[incarnation] = counter
+	}
+}
+
+// hasLeftLog reports whether the event at stamp was deleted or moved away in the tail, or is part of an unfinished import.
+func (s *lateSummary) hasLeftLog(stamp protocol.Sequence) bool {
+	if s.imported[stamp] {
+		return s.home.Phase == record.PhaseImporting
+	}
+	return s.discarded.covers(stamp)
+}

@@ -1,0 +1,85 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
+)
+
+// An account is superseded when this log serves it although a later state exists, as after a forced redirect
+// or a data loss. It then keeps its data, because a former home that misuses a key can make the same claim.
+
+// LaterHome is a relay that has proved with Key that it hosts Account under MoveCounter.
+type LaterHome struct {
+	Account     identity.AccountID
+	Key         identity.PublicKey
+	Relay       identity.RelayTag
+	MoveCounter uint32
+}
+
+// HandleLaterHome stops serving an account whose move counter is lower than that of later. A key that has been
+// rotated here counts only while a data loss may hide a move. It must not be called before Recover.
+func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) {
+	owner := m.accounts.byID.Get(later.Account)
+	if !owner.isServed() || later.MoveCounter <= owner.home.MoveCounter || owner.findKey(later.Key) == nil {
+		return
+	}
+	mayHaveMoved := m.log.DataLossGeneration() > 0 && !m.hosting.hasChangedSinceLoss(owner)
+	if !mayHaveMoved && later.Key != owner.keys[len(owner.keys)-1].Public() {
+		return
+	}
+	m.SupersedeAccount(now, owner.id, later.Relay)
+	if mayHaveMoved {
+		_ = m.hosting.strandExclusiveRecords(now, owner) // after a read error, DiscardExport repeats it
+	}
+}
+
+// SupersedeAccount stops serving an account that has moved to destination, or was deleted if that is 0.
+func (m *mover) SupersedeAccount(now clock.Instant, id identity.AccountID, destination identity.RelayTag) {
+	owner := m.accounts.byID.Get(id)
+	if !owner.isServed() {
+		return
+	}
+	m.hosting.submitter.flushSubmissions(now, owner)
+	m.hosting.suspendMessages(owner)
+	owner.home.Destination = destination
+	m.hosting.setPhase(now, owner, record.PhaseSuperseded)
+	m.hosting.superseded = append(m.hosting.superseded, owner)
+	owner.notifyWatchers()
+}
+
+// ReclaimAccount serves a superseded account again. The caller has just added a key that no other home has.
+func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
+	if m.hosting.IsSuperseded(id) {
+		m.resumeAccount(now, m.accounts.byID.Get(id), func(error) {})
+	}
+}
+
+// IsSuperseded reports whether a later state of an account has stopped this log from serving it.
+func (h *hosting) IsSuperseded(id identity.AccountID) bool {
+	owner := h.accounts.byID.Get(id)
+	return h.isRecovered() && owner != nil && owner.home.Phase == record.PhaseSuperseded
+}
+
+// ListSupersededAccounts returns the accounts for which IsSuperseded is true.
+func (h *hosting) ListSupersededAccounts() (ids []identity.AccountID) {
+	h.superseded = slices.DeleteFunc(h.superseded, func(owner *account) bool { return !h.IsSuperseded(owner.id) })
+	for _, owner := range h.superseded {
+		ids = append(ids, owner.id)
+	}
+	return ids
+}
+
+// markChanged records that a command has changed the keys or the home of owner, which no late tail then undoes.
+func (h *hosting) markChanged(now clock.Instant, owner *account) {
+	changed := owner.getState().moveState
+	changed.ChangedGeneration = h.log.DataLossGeneration()
+	h.setMoveState(now, owner, changed)
+}
+
+func (h *hosting) hasChangedSinceLoss(owner *account) bool {
+	generation := owner.getState().moveState.ChangedGeneration
+	return generation > 0 && generation >= h.log.DataLossGeneration()
+}
