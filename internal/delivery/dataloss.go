@@ -103,8 +103,8 @@ func (e *Engine) HandleLateRecord(now clock.Instant, data []byte) {
 	}
 	e.reportDataLoss(now)
 	switch {
-	case late.Kind == record.KindShard && len(e.compactor.shards[late.ShardIndex]) == 0:
-		e.RegisterShard(now, late.ShardIndex, late.ShardMembership)
+	case late.Kind == record.KindShard:
+		e.absorbShardEntry(now, late.ShardIndex, late.ShardMembership)
 	case late.Account != identity.AccountID{}:
 		e.handleAccountRecord(now, e.accounts.getOrCreate(late.Account), &late)
 	}

@@ -72,6 +72,9 @@ func (a *administration) moveAccounts(ctx context.Context) (hasMore bool, err er
 	}
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
+	if slices.ContainsFunc(a.relay.listShards(), func(s *shard) bool { return !s.isRegistered.Load() }) {
+		return false, nil // no account may precede its shard's entry in the registry
+	}
 	if len(placement.listMoves()) == 0 && a.planMoves() == 0 {
 		a.isRebalancing.Store(false)
 		a.relay.logger.Info("finished moving accounts between shards")

@@ -8,6 +8,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -59,7 +60,13 @@ func (r *Relay) registerShard(ctx context.Context, index int, membership []byte)
 	})
 }
 
-// applyShardRegistry has every registered shard started, and leads those that are recovering to their replicas.
+// hasLostRegistry reports whether the registry may lack a shard that has run. The first shard must have recovered.
+func (r *Relay) hasLostRegistry() (hasLost bool) {
+	r.primary.query(func(n *node.Node) { hasLost = n.Replicator.Log().DataLossGeneration() > 0 })
+	return hasLost
+}
+
+// applyShardRegistry has every registered shard started, and leads it to its replicas.
 func (r *Relay) applyShardRegistry() {
 	var memberships map[uint8][]byte
 	r.primary.query(func(n *node.Node) {
@@ -68,20 +75,38 @@ func (r *Relay) applyShardRegistry() {
 		}
 	})
 	shards := r.listShards()
-	for index, membership := range memberships {
+	for key, membership := range memberships {
+		index, isLate := key&^delivery.LateShardFlag, key&delivery.LateShardFlag != 0
 		if int(index) >= api.MaxShards {
 			r.fail(fmt.Errorf("the log records shard %d, and this program supports %d shards", index, api.MaxShards))
 			return
 		}
 		r.placement.knownShards.Or(2<<index - 1)
-		if int(index) >= len(shards) {
-			continue
+		switch {
+		case int(index) >= len(shards):
+		case len(membership) > 0:
+			r.offerMembership(shards[index], membership, isLate)
+		case !isLate:
+			// It never held an account. The call fails if it needs no confirmation.
+			shards[index].run(func(now clock.Instant) { _ = shards[index].node.Replicator.ConfirmFirstStart(now) })
+			if !r.hasLostRegistry() { // account commands need not wait until it has a replica
+				r.placement.replayedShards.Or(1 << index)
+			}
 		}
-		shards[index].run(func(now clock.Instant) {
-			if replicator := shards[index].node.Replicator; len(membership) > 0 {
-				replicator.OfferMembership(now, membership)
-			} else {
-				_ = replicator.ConfirmFirstStart(now) // it never held an account; fails if it needs no confirmation
+	}
+}
+
+// offerMembership clears a late entry once s has no more use for it.
+func (r *Relay) offerMembership(s *shard, membership []byte, isLate bool) {
+	var isFinished bool
+	s.run(func(now clock.Instant) {
+		s.node.Replicator.OfferMembership(now, membership)
+		isFinished = isLate && s.node.Replicator.DialFormerReplicas(now, membership)
+	})
+	if key := uint8(s.index) | delivery.LateShardFlag; isFinished {
+		r.primary.run(func(now clock.Instant) {
+			if bytes.Equal(r.primary.node.Delivery.ListRegisteredShards()[key], membership) {
+				r.primary.node.Delivery.RegisterShard(now, key, nil)
 			}
 		})
 	}

@@ -160,7 +160,7 @@ func (r *Relay) waitForMaintenanceRequest(ctx context.Context, timeout <-chan ti
 // nothing is created before all logs are read, or before the shard registry has committed the new index.
 func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err error) {
 	shards := r.listShards()
-	isRecovered := r.placement.isSettled()
+	isRecovered := r.placement.isSettled() && shards[len(shards)-1].isRegistered.Load()
 	storedCount, err := countStoredShards(string(r.directory))
 	if err != nil {
 		return false, err
@@ -171,7 +171,10 @@ func (r *Relay) addMissingShards(ctx context.Context) (isFinished bool, err erro
 		if err := r.registerShard(ctx, len(shards), nil); err != nil {
 			return false, err
 		}
-		count, err = len(shards)+1, initializeShard(string(r.directory), len(shards))
+		count = len(shards) + 1
+		if !r.hasLostRegistry() { // otherwise it starts as after a restore, with a generation above any earlier one
+			err = initializeShard(string(r.directory), len(shards))
+		}
 	}
 	if err != nil || count <= len(shards) {
 		return err == nil && neededCount <= len(shards), err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // GetSealedMembership returns the durable membership, which is immutable, or nil until the log is ready.
@@ -21,6 +22,22 @@ func (r *Replicator) OfferMembership(now clock.Instant, sealed []byte) {
 	if offered, isAuthentic := r.owner.keyring.openMembership(sealed); isAuthentic {
 		r.owner.learnMembership(now, offered)
 	}
+}
+
+// DialFormerReplicas dials the replicas of an earlier result of GetSealedMembership, which may hold a late tail and
+// know only an earlier address of this relay. It reports whether there is no need to repeat that.
+func (r *Replicator) DialFormerReplicas(now clock.Instant, sealed []byte) (isFinished bool) {
+	if !r.Log().IsReady() {
+		return false
+	}
+	former, isAuthentic := r.owner.keyring.openMembership(sealed)
+	if _, isAncestor := r.owner.membership.lineage.findTerm(former.term); !isAuthentic || isAncestor || r.owner.isTermForgotten(former.term) {
+		return true
+	}
+	for _, replica := range former.members {
+		r.Links.Connect(now, replica.endpoint, replica.id)
+	}
+	return r.owner.membership.lossTerm != 0 && r.Links.FindByTag(former.primary.Tag()) != link.NoPeer
 }
 
 // IsFirstStart reports whether the relay has never committed a record, provably or by the operator's confirmation.
