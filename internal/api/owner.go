@@ -176,10 +176,16 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 	return writeResult(w, convertPreferences(stored), err)
 }
 
+// isExportedOwner reports whether the authentication of account failed with err only because it has been exported.
+func isExportedOwner(account caller, err error) bool {
+	refusal, isRefusal := errors.AsType[*message.Refusal](err)
+	return isRefusal && refusal.MovedTo != 0 && account.session != message.Session{}
+}
+
 // exportOwnAccount also accepts an account that is already exported, so that a broken download can be repeated.
 func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error {
 	account, err := h.authenticateAccount(r)
-	if refusal, isRefusal := errors.AsType[*message.Refusal](err); err != nil && (!isRefusal || refusal.MovedTo == 0 || account.session == message.Session{}) {
+	if err != nil && !isExportedOwner(account, err) {
 		return err
 	}
 	account.shard.shard.Query(func(service message.Service) { err = service.CheckUnrestricted(account.session) })

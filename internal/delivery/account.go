@@ -58,6 +58,7 @@ type accountState struct {
 	unopenedBytes     int64
 	needsNotification bool
 	move              *moveProgress
+	transit           *transit // nil unless the account is exported
 }
 
 const noPosition = store.Position(math.MaxUint64)

@@ -32,7 +32,7 @@ func (a *account) notifyWatchers() {
 
 // Watch implements message.Service.
 func (r *eventReader) Watch(session message.Session, watcher message.Watcher) error {
-	owner, err := r.sessions.checkSession(session)
+	owner, _, err := r.sessions.checkReader(session)
 	if err == nil {
 		owner.state.watchers = append(owner.state.watchers, watcher)
 	}
@@ -90,12 +90,14 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 
 // ReadEvents implements message.Service.
 func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, limit int, page *message.Page) (message.Cursor, error) {
-	owner, err := r.sessions.checkSession(session)
+	owner, refusal, err := r.sessions.checkReader(session)
 	if err != nil {
 		return "", err
 	}
 	cursor, err := r.parseCursor(owner, session.Token, after)
-	if err != nil {
+	if refusal != nil && (err != nil || !cursor.Events.Less(owner.state.transit.latestNotice)) {
+		return "", refusal
+	} else if err != nil {
 		return "", err
 	}
 	if cursor.Events.Less(owner.state.mailbox.Freed) {

@@ -38,6 +38,8 @@ type mover struct {
 	sessions  *sessions
 	hosting   *hosting
 	replayer  *replayer
+
+	trackExport func(clock.Instant, *account) // see transitNotifier
 }
 
 // moveProgress is the volatile state of an export or import.
@@ -73,6 +75,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		}
 	}
 	owner.state.move = progress
+	m.trackExport(now, owner)
 	export := message.Export{Lineage: owner.home.Lineage, MoveCounter: owner.home.MoveCounter + 1}
 	m.events.awaitCommit(now, completion{done: func(err error) { done(export, err) }})
 }
@@ -120,6 +123,9 @@ func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase
 	owner.hasLoggedCredentials = true
 	h.events.appendSetting(now, owner, newHomeRecord(owner), true)
 	owner.state.move = nil
+	if phase != record.PhaseExported {
+		owner.state.transit = nil
+	}
 }
 
 // suspendMessages stops the attempts of all of sender's messages, and returns them.

@@ -43,6 +43,9 @@ func (e *Engine) Recover(now clock.Instant) error {
 			e.events.revealStoredEvents(owner)
 			e.events.wakeUps.noteStoredEvents(now, owner)
 		}
+		if owner.home.Phase == record.PhaseExported {
+			e.transit.trackExport(now, owner)
+		}
 	}
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)

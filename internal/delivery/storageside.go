@@ -39,7 +39,8 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 		environment: shared, accounts: accounts, queue: stranded, losses: e.lossHandler, replier: e.replier,
 		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
 	}
-	e.receiver.receiveTransfer = e.forwarder.receiveTransfer
+	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder}
+	e.receiver.receiveTransfer, e.mover.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
 
 	// The sending side calls back into two of them.
 	e.submitter.checkStorage = e.checkStorage

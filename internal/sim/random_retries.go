@@ -38,8 +38,7 @@ func (g *generator) addAutoRetryFaults() {
 		g.addOutage(offset+g.drawDuration(duration), choose(g, workload.Kill, LosePower, workload.Wipe), workload.Restart, home)
 	default:
 		g.resetClocks()
-		// A notice that is due in transit follows the import, and must still be within 5 minutes.
-		move := Move{Offset: offset + 15*time.Second + g.drawDuration(duration), Transit: choose(g, 0, 20*time.Second), Account: sender, To: g.drawOtherRelay(home, down)}
+		move := Move{Offset: offset + 15*time.Second + g.drawDuration(duration), Transit: choose(g, 0, time.Minute), Account: sender, To: g.drawOtherRelay(home, down)}
 		g.plan.Relays[move.To].ClockSkew = choose(g, 0, g.drawSkew())
 		g.plan.Moves, g.quietAfter = append(g.plan.Moves, move), move.Offset+move.Transit+5*time.Second
 	}
