@@ -125,6 +125,7 @@ type Engine struct {
 
 	compactor *compactor
 	replier   *replier
+	transit   *transitNotifier
 
 	// These parts contribute exported methods.
 	*intake
@@ -138,6 +139,7 @@ type Engine struct {
 	*replayer
 	*mover
 	*lossHandler
+	*forwarder
 }
 
 // buffers is scratch space. No content is valid across calls of the Engine.
@@ -177,7 +179,7 @@ func New(dependencies Dependencies) *Engine {
 	e.buildSendingSide(dependencies)
 	e.buildStorageSide(dependencies)
 	e.prefetcher = &prefetcher{environment: shared, accounts: &e.accounts, scheduler: e.scheduler, outbox: e.outbox, keyring: e.keyring, pairs: e.inbox.pairs}
-	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher}
+	e.intake = &intake{receiver: e.receiver, dispatcher: e.dispatcher, prefetcher: e.prefetcher, forwarder: e.forwarder}
 	return e
 }
 
@@ -187,10 +189,12 @@ func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 func (e *Engine) Advance(now clock.Instant) {
 	e.handlePackets(now)
 	e.outbox.expireMessages(now)
+	e.transit.giveDueNotices(now)
 	e.replier.flushAnswers(now)
 	e.submitter.saveQueuedSubmissions(now)
 	e.dispatcher.serveConversations(now)
 	e.dispatcher.sendRequests(now)
+	e.forwardRecords(now)
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
@@ -205,7 +209,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.compactor.getDeadline())
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.forwarder.getDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.
