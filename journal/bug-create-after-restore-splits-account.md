@@ -8,6 +8,6 @@
 
 **Cost.** Creation is refused during a restore.
 
-**Open.** On a stopped relay with an old backup, creation can still make a second copy. It is reported, not merged.
+A stopped relay that has run refuses too. With `--force`, or on a backup from before its first start, creation can still make a second copy, which is reported.
 
 **Test.** `scenarios/create-after-restore-splits-account`, `TestAccountOnTwoShardsIsReportedAndServedFromTheListedCopy`.

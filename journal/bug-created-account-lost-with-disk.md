@@ -8,6 +8,8 @@
 
 **Cost.** Two round trips to the replica, one of them under the relay's account mutex. A relay that reaches no replica refuses.
 
-**Open.** A relay that is stopped or has never had a replica still confirms from one disk, because a network's first accounts are created that way.
+**A stopped relay** that has run now refuses without `--force`. That breaks a documented use, and one test passes the flag after it has seen the refusal. Starting the relay for the command was rejected: an old copy of its directory would fence the one that runs elsewhere.
 
-**Test.** `scenarios/created-account-lost-with-disk`.
+**Open.** A relay that has never had a replica still confirms from one disk. It has no second one, so only a refusal could help. That would stop every documented first start, where accounts precede the relay, to protect a key that no message has used yet; and the guide asks for the first backup only after that point.
+
+**Test.** `scenarios/created-account-lost-with-disk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.

@@ -4,7 +4,7 @@
 
 **Cause.** The import asked the first shard that knew the account.
 
-**Fix.** It goes to the shard with the newest state, and is refused if any shard has seen the account leave since. `status` reports an outdated copy that already exists; no test covers that report.
+**Fix.** It goes to the shard with the newest state, and is refused if any shard has seen the account leave since. An outdated copy that already exists is superseded, and `status` reports it; no test covers that case.
 
 **Cost.** A lookup on each shard.
 

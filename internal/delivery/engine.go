@@ -209,7 +209,7 @@ func (e *Engine) Deadline() clock.Instant {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))
-	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.forwarder.getDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
+	return min(e.scheduler.getDeadline(), e.submitter.getDeadline(), commitDeadline, e.events.wakeUps.getDeadline(), e.getTransferDeadline(), e.transit.getDeadline(), e.compactor.getDeadline())
 }
 
 // Status is an operator's view of an Engine.

@@ -50,7 +50,7 @@ type strandedTransfer struct {
 
 func (t *strandedTransfer) getToken() uint64 { return binary.LittleEndian.Uint64(t.id[:]) }
 
-func (f *forwarder) getDeadline() clock.Instant {
+func (f *forwarder) getTransferDeadline() clock.Instant {
 	if len(f.queue.accounts) == 0 || !f.isRecovered() {
 		return clock.Never
 	}
@@ -58,7 +58,7 @@ func (f *forwarder) getDeadline() clock.Instant {
 }
 
 func (f *forwarder) forwardRecords(now clock.Instant) {
-	if f.getDeadline() > now {
+	if f.getTransferDeadline() > now {
 		return
 	}
 	queue, transferCount := f.queue, 0

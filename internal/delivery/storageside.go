@@ -40,7 +40,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
 	}
 	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder}
-	e.receiver.receiveTransfer, e.mover.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
+	e.receiver.receiveTransfer, e.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
 
 	// The sending side calls back into two of them.
 	e.submitter.checkStorage = e.checkStorage
