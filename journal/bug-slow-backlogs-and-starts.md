@@ -1,9 +1,31 @@
-# Slow backlogs and starts
+# Slow backlogs, and relays that wait for departed peers
 
-A backlog can wait 224 s after its recipient is back, and starts wait for an operator when 30% of the relays have left.
+Three open outages. Each was shown on real processes with the default settings, and its control passed. None loses a message or
+gives a wrong answer, and the fault model of `docs/promises.md` or the flow control's probe intervals state each.
 
-- **Found by** an independent test.
-- **Symptom.** Known, without a script: a backlog waits up to 224 s after its recipient is back; 278 sends between live relays were refused or failed at full size; starts wait for an operator when 30% of relays have left; a relay with peers but no named one refuses sends.
-- **Cause**, from reading. journal/scale-runs.md, first-attempts.md, unattended-start.md
-- **Fix.** None; the bug is open.
-- **Test.** There is no expected-failure test.
+- **Found by** the runs at full size and the simulator, and confirmed by scripts.
+
+## A backlog waits after its recipient is back
+
+- **Symptom.** With 71 absent recipients, and both ring neighbours of one restarted, its message arrived 91 to 94 s after its relay had returned, in four runs. Without the restarts it took 2 s. At full size the last message took 224 s.
+- **Cause.** Watches live in the two neighbours' memory, so no hint comes. A relay with many absent destinations probes each only every 2 minutes.
+- **Fix.** None was tried. The message arrives or fails with a notice in time. Faster probes would exceed the bound of `TestAbsentDestinationsAreProbedSlowly`, which protects a network with a tenth of its relays offline. Watches that survive a restart would need transit relays to write to disk.
+- **Test.** `scenarios/backlog-waits-after-lost-hint`, an expected failure.
+
+## A start waits for relays that have left
+
+- **Symptom.** A relay lost power together with 3 of its 10 peers. Its start waited for them.
+- **Cause.** They left no statement. Any of them could have committed with an image of the relay's disk.
+- **Fix.** None is possible that keeps P7: [the start cannot tell the two histories apart](quorum-trade-off.md#argument). `accept-data-loss` ends the wait.
+- **Test.** `scenarios/start-waits-for-departed-relays`, an expected failure.
+
+## A relay with peers but no named one refuses sends
+
+- **Symptom.** Both peers of a relay died and three new ones joined. They copied its log, but sends got 503.
+- **Cause.** No named relay could record the new replicas, so a restore of the keys would not find them and would serve an old log.
+- **Fix.** None is possible, by the same argument: if any peer could confirm the change, every start would have to hear from the whole network. `accept-data-loss` ends the wait, and nothing is lost.
+- **Test.** `scenarios/relay-without-named-peers-refuses-sends`, an expected failure. `TestRunningOwnerNeedsAWriteQuorumIfAllThatItReachesHaveRebooted` shows that rebooted peers count only from five on, which the fault model had omitted.
+
+## Not reproduced
+
+278 sends between live relays were refused or failed in [a run at full size](scale-runs.md). One machine cannot repeat that run.
