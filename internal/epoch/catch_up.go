@@ -23,6 +23,30 @@ func (m *Manager) updateCaughtUp(now clock.Instant) {
 	})
 }
 
+// awaitsSurvey reports whether too few peers have answered since the start to judge an epoch from
+// before it. The first is often the bootstrap relay, which may be its only other holder.
+func (m *Manager) awaitsSurvey(now clock.Instant, r *record) bool {
+	return m.needsSurvey(r) && r.publishedAt <= m.startedAt && m.survey.answeredAt != 0 && 2*len(m.survey.answers) < surveySize &&
+		!m.isDue(now, m.survey.firstAnsweredAt.Add(reloadTimeout))
+}
+
+// reserveLastSlot returns the record to load in place of selected. Epochs that have not spread must
+// not take every slot before the adopted one is loaded.
+func (m *Manager) reserveLastSlot(selected *record) *record {
+	if m.active != nil || m.countLoaded() < m.config.Limits.MaxEpochs-1 {
+		return selected
+	}
+	for _, r := range slices.Backward(m.records) {
+		if r.supported && r.epoch == nil && r.failureCount < reloadFailureLimit && r.getAdoptionTime() != clock.Never {
+			if r.stage == stageSnapshot && !r.busy {
+				return r
+			}
+			return nil
+		}
+	}
+	return selected
+}
+
 // saveAdoption has the state saved again once the active epoch counts as adopted, which can be after its activation.
 func (m *Manager) saveAdoption(now clock.Instant) {
 	if r := m.active; r != nil && !r.isAdoptionSaved && m.isDue(now, r.adoptedHereAt) {

@@ -116,7 +116,7 @@ func (m *Manager) startLoad(now clock.Instant) {
 	if m.loading || m.countLoaded() >= m.config.Limits.MaxEpochs {
 		return
 	}
-	r := m.selectRecord(now, stageSnapshot)
+	r := m.reserveLastSlot(m.selectRecord(now, stageSnapshot))
 	if r == nil {
 		return
 	}

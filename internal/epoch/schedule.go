@@ -46,7 +46,7 @@ func (m *Manager) activateNewestDue(now clock.Instant) {
 		} else if index == 0 {
 			activatesAt = now // there is no earlier epoch to use meanwhile
 		}
-		if r.stage == stageHeld && m.isDue(now, activatesAt) && m.isRoutable(r) {
+		if r.stage == stageHeld && m.isDue(now, activatesAt) && m.isRoutable(r) && !m.awaitsSurvey(now, r) {
 			m.activateEpoch(now, r)
 			return
 		}
@@ -56,12 +56,17 @@ func (m *Manager) activateNewestDue(now clock.Instant) {
 // isRoutable reports whether messages pinned to r would find relays that hold it.
 func (m *Manager) isRoutable(r *record) bool {
 	switch {
-	case min(r.adoptedByPeersAt, r.adoptedHereAt) != clock.Never || m.active == nil && !m.hasEarlierChoice(r):
+	case !m.needsSurvey(r):
 		return true
 	case len(m.survey.answers) == 0:
 		return !r.wasLackedByPeers && (!m.config.ExpectsPeers || m.survey.answeredAt != 0)
 	}
 	return m.survey.isHeldByHalf(r.manifest.Number)
+}
+
+// needsSurvey reports whether r has not been adopted, and there is another epoch to use meanwhile.
+func (m *Manager) needsSurvey(r *record) bool {
+	return min(r.adoptedByPeersAt, r.adoptedHereAt) == clock.Never && (m.active != nil || m.hasEarlierChoice(r))
 }
 
 // hasEarlierChoice reports whether an epoch before r is held, or may yet be.

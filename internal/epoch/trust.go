@@ -39,6 +39,9 @@ func (c *trustChain) verifyManifest(manifest *SignedManifest) error {
 	if err := manifest.verifySignatures(); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
+	if generation < c.keyGeneration() && !manifest.Successors.IsZero() && manifest.Hash() != c.rotations[generation].Hash() {
+		return fmt.Errorf("%w: the same keys have handed over in epoch %d", ErrConflict, c.rotations[generation].Number)
+	}
 	return nil
 }
 

@@ -48,14 +48,15 @@ type dialTarget struct {
 }
 
 type dialState struct {
-	target       dialTarget
-	handshake    *handshake // nil until the responder's key is known
-	message      []byte     // nil until it has been computed
-	wasDeferred  bool
-	isComputing  bool // an agreementStep owns handshake
-	cookie       [cookieSize]byte
-	sentAt       []clock.Instant // indexed by the attempt number that a response echoes
-	timeoutCount int
+	target        dialTarget
+	handshake     *handshake // nil until the responder's key is known
+	message       []byte     // nil until it has been computed
+	wasDeferred   bool
+	isStreamTrial bool
+	isComputing   bool // an agreementStep owns handshake
+	cookie        [cookieSize]byte
+	sentAt        []clock.Instant // indexed by the attempt number that a response echoes
+	timeoutCount  int
 }
 
 func (d *dialer) find(relay identity.RelayID) *session {
@@ -215,7 +216,7 @@ func (t *Transport) sendOnDialPaths(now clock.Instant, s *session) {
 	if t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent {
 		t.sendOpening(now, s, path{endpoint: s.endpoint, isViaGateway: true})
 	}
-	if t.usesStreams() && !t.hasWorkingGateway() {
+	if t.usesStreams() && (!t.hasWorkingGateway() || t.isStreamTrial(now, s)) {
 		t.sendOpening(now, s, path{endpoint: s.endpoint, isStream: true})
 	}
 }
@@ -304,7 +305,12 @@ func (t *Transport) acceptResponse(now clock.Instant, s *session, from path, pay
 	}
 	s.readEndpoints(&fields)
 	s.pendingFlags = flagPing // confirms the session to the responder
+	hasBypassedGateway := s.dial.isStreamTrial && from.isStream
 	t.openLink(now, s, from, roundTrip)
+	if hasBypassedGateway && t.tunnel.candidate == nil && t.canBeGateway(s) {
+		t.askForTunnel(now, s)
+		t.scheduleTunnelCheck(now)
+	}
 }
 
 // isSuperseded reports whether both ends already share another session, after a false hint or a

@@ -100,9 +100,7 @@ func (s *session) hasFreshDirectPath(now clock.Instant) bool {
 // followPath takes the path of the peer's latest authenticated datagram.
 func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 	s.gatewayCounts.received = from.countGateways()
-	if from.isViaGateway {
-		t.tunnel.recordForwarding(now)
-	}
+	t.noteForwarding(now, from)
 	// A gateway reports the peer's source, which is the best guess until a direct path is known.
 	if from.endpoint != s.endpoint && (from.isDirect() || from.client == 0 && !s.hasFreshDirectPath(now)) {
 		isMoved := s.directAt != 0 && from.isDirect() && !from.isStream && from.endpoint.Addr() != s.endpoint.Addr()

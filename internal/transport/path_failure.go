@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -37,6 +38,30 @@ func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPo
 		t.workingFamilies, t.lostFamilies = t.workingFamilies|family, t.lostFamilies&^family
 		t.scheduleTunnelCheck(now)
 	}
+}
+
+// noteForwarding takes the path of an authenticated datagram. One from another client of the gateway proves nothing.
+func (t *Transport) noteForwarding(now clock.Instant, from path) {
+	if gateway := t.tunnel.gateway; from.isViaGateway && gateway != nil && from.endpoint != gateway.advertised {
+		t.tunnel.recordForwarding(now)
+	}
+}
+
+// A relay without UDP repeats a handshake over TCP from the timeout number streamTrialTimeoutCount on,
+// in case its gateway reaches only part of the network. minGatewayAge bounds the changes of gateway
+// for a relay that reaches both sides of a partition.
+const (
+	streamTrialTimeoutCount = 3
+	streamTrialInterval     = 5 * time.Second
+	minGatewayAge           = 30 * time.Second
+)
+
+// isStreamTrial reports whether the handshake of s bypasses a gateway that seems to work.
+func (t *Transport) isStreamTrial(now clock.Instant, s *session) bool {
+	if s.dial.timeoutCount == streamTrialTimeoutCount && now >= t.tunnel.nextTrialAt {
+		s.dial.isStreamTrial, t.tunnel.nextTrialAt = true, now.Add(streamTrialInterval)
+	}
+	return s.dial.isStreamTrial
 }
 
 // recordForwarding follows a new gateway, or an authenticated datagram that came through the gateway.

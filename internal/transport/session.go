@@ -185,9 +185,8 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	s.updateAdvertised()
 	if used.isDirect() {
 		t.recordDirectPath(now, s, used)
-	} else if used.isViaGateway {
-		t.tunnel.recordForwarding(now)
 	}
+	t.noteForwarding(now, used)
 	t.own.countVote(s, used)
 	if t.hasWorkingGateway() != t.needsTunnel() || t.makeAdvertisement() != t.own.advertisement {
 		t.scheduleTunnelCheck(now)

@@ -32,6 +32,7 @@ type tunnel struct {
 	candidate     *session // has been asked to replace it
 	requestedAt   clock.Instant
 	forwardedAt   clock.Instant // when a datagram last came through the gateway
+	nextTrialAt   clock.Instant // see isStreamTrial
 	isStalled     bool          // the gateway answers, but seems to forward nothing
 	checkAt       clock.Instant // when checkTunnel runs next
 	refreshBudget ratelimit.Bucket
@@ -67,6 +68,9 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 		if state.candidate == nil && (gateway == nil || state.isStalled || now.Sub(gateway.waitingSince) >= tunnelCheckInterval) {
 			t.requestTunnel(now)
 		}
+	}
+	if state.candidate != nil {
+		state.checkAt = min(state.checkAt, state.requestedAt.Add(grantTimeout))
 	}
 	t.updateAdvertisement(now)
 }
@@ -107,6 +111,10 @@ func (t *Transport) requestTunnel(now clock.Instant) {
 		}
 		return
 	}
+	t.askForTunnel(now, s)
+}
+
+func (t *Transport) askForTunnel(now clock.Instant, s *session) {
 	switch {
 	case t.usesStreams():
 		t.changeEndpoint(now, s, s.advertised)
@@ -141,7 +149,7 @@ func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
 		former.hasRefusedTunnel = t.tunnel.isStalled
 		t.releaseGateway(now, former)
 	}
-	t.tunnel.gateway, t.tunnel.candidate = s, nil
+	t.tunnel.gateway, t.tunnel.candidate, t.tunnel.nextTrialAt = s, nil, now.Add(minGatewayAge)
 	t.tunnel.recordForwarding(now)
 	t.abandonLostPaths()
 	t.counters.tunnelsOpened.Increment()
