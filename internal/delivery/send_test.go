@@ -120,18 +120,30 @@ func TestIdempotencyKeysSurviveCompactionAndRestart(t *testing.T) {
 }
 
 func TestMessageThatTheSenderForgotIsReceivedOnce(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	sender.home.log.isReplicaStalled = true
-	sender.send(recipient, "forgotten")
-	w.runFor(time.Second)
-	sender.home.restart()
-	sender.send(recipient, "raises the floor")
-	w.runFor(2 * time.Second)
-	sender.send(recipient, "forgotten")
-	sender.send(recipient, "successor")
-	w.runFor(2 * time.Second)
-	recipient.expectBodies("raises the floor", "forgotten", "successor")
-	expectEqual(t, "deliveries", sender.home.getCount("messages_delivered"), 3)
+	for name, c := range map[string]struct {
+		isCommitted bool // and then lost with the replica's copy, so that only the recipient knows its ID
+		expected    []string
+	}{
+		"uncommitted": {false, []string{"raises the floor", "forgotten", "successor"}},
+		"committed":   {true, []string{"forgotten", "raises the floor", "successor"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			survivingEnd := sender.home.log.committed
+			sender.home.log.isReplicaStalled = !c.isCommitted
+			sender.send(recipient, "forgotten")
+			w.runFor(time.Second)
+			sender.home.log.committed = survivingEnd
+			sender.home.restart()
+			sender.send(recipient, "raises the floor")
+			w.runFor(2 * time.Second)
+			sender.send(recipient, "forgotten")
+			sender.send(recipient, "successor")
+			w.runFor(2 * time.Second)
+			recipient.expectBodies(c.expected...)
+			expectEqual(t, "deliveries", sender.home.getCount("messages_delivered"), 3)
+		})
+	}
 }
 
 func TestLossInAPipelineIsRepairedWithinThreeRoundTrips(t *testing.T) {
