@@ -34,7 +34,7 @@ func (c *Controller) RecordAnswer(now clock.Instant, f *Flow, ticket *Ticket, an
 		d.window.shrink(scheduledBytes/4, initialWindowBytes)
 	case d.queue.isEmpty():
 		d.window.decay(urgentBytes+scheduledBytes, initialWindowBytes)
-	default:
+	case d.window.size < 2*c.window.size: // a size that the relay's window has never let through is no evidence
 		d.window.grow(urgentBytes+scheduledBytes, c.config.MaxWindowBytes)
 	}
 	c.adjustRelayWindow(now, urgentBytes, scheduledBytes)

@@ -109,6 +109,15 @@ func TestDestinationWindowShrinksWhileAnswersAreLate(t *testing.T) {
 	expectBetween(t, "requests with a queue", r.runRoundTrips(20, 400*time.Millisecond), 8, 8)
 }
 
+func TestDestinationWindowDoesNotGrowWhileTheRelayWindowLimitsIt(t *testing.T) {
+	r := newTestRelay()
+	r.openBacklog(new(Sender))
+	r.congestion = 2
+	r.runRoundTrips(1000, congestedInterval)
+	r.congestion = 0
+	expectBetween(t, "requests with a queue", r.runRoundTrips(12, 400*time.Millisecond), 8, 8)
+}
+
 func TestQueueReportsShrinkTheRelayWindow(t *testing.T) {
 	r := newTestRelay()
 	for range 50 {
