@@ -1,9 +1,6 @@
-# Full fault tests time out
+# Two fault tests timed out with -full
 
-Two fault tests time out with `-full`.
-
-- **Found by** an independent test.
-- **Symptom.** With `-full`, `TestHotRecipientDies` and `TestRelayIsNotReadyOutsideTheNetworksEpoch` time out (one run, on a busy machine). They may be outdated: the first awaits a counter that was split, and the second's delay equals the lead. The other 32 pass; `TestFullDisk` was not run.
-- **Cause**, from reading. Not known.
-- **Fix.** None; the bug is open.
-- **Test.** There is no expected-failure test.
+- **Found by** an independent run of the fault tests.
+- **Symptom.** `TestHotRecipientDies` and `TestRelayIsNotReadyOutsideTheNetworksEpoch` each waited 2 minutes for a state that never came.
+- **Cause.** Both tests were wrong, in their full form only. The first fills `pending_messages`, whose refusals had moved from the counter `destination_queue` to `waiting_messages`. The second delayed an epoch by 10 s, which is the full form's lead time, so the relay was never late.
+- **Fix.** The first waits for the same 20 refusals under the present name. The second delays the epoch by 9 s more than the lead time, as its quick form always did. No limit or assertion changed, and both pass.

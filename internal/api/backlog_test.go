@@ -40,12 +40,15 @@ func TestBacklogOfAStreamIsSavedInOrderByASlowShard(t *testing.T) {
 			}
 			request := fmt.Sprintf("POST /v1/streams/messages?account=alice%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 				query, apitest.DeriveToken("alice"), lines.Len(), &lines)
-			connection := startVirtualListener(t, backend)()
+			connection, startedAt := startVirtualListener(t, backend)(), time.Now()
 			go func() { _, _ = io.WriteString(connection, request) }()
 			results, err := io.ReadAll(connection)
 			apitest.RequireNoError(t, err)
 			if savedCount := bytes.Count(results, []byte(`"deadline"`)); savedCount != lineCount {
 				t.Errorf("query %q: %d of %d lines were saved", query, savedCount, lineCount)
+			}
+			if elapsed := time.Since(startedAt); elapsed > 100*time.Second {
+				t.Errorf("query %q: the stream took %v of virtual time, expected at most 100 s, which is 1,000 lines a step", query, elapsed)
 			}
 			for index, body := range backend.GetMailbox("bob").Bodies {
 				if body != strconv.Itoa(index) {

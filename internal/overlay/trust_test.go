@@ -212,7 +212,7 @@ func TestLateClaimRestoresTrust(t *testing.T) {
 func TestEveryRingEntryIsVerifiedWithoutTraffic(t *testing.T) {
 	t.Parallel()
 	m := newConvergedMesh(t, meshOptions{relayCount: 8, accountCount: 1200, chooseHome: makeZipfChooser(8, 0.3), limits: getSmallLimits()})
-	m.RunFor(4 * time.Hour)
+	m.RunFor(time.Hour)
 	for _, relay := range m.relays {
 		for entry := range relay.overlay.Table(m.active).All() {
 			if entry.Flags&route.Ring != 0 && !isVerified(entry) {

@@ -8,11 +8,10 @@ import (
 )
 
 const (
-	// Each hosted account adds one check per checkIntervalPerAccount. It has at most 14 ring entries, so a
-	// pass takes at most 4 hours, and 0.2% of a core for 25,000 accounts.
-	checkIntervalPerAccount = 1024 * time.Second
-	minVerifierAccountCount = 16 // a smaller relay has more ring entries for each account
-	verifierPassDelay       = 5 * time.Minute
+	// A pass and the delay before it take at most an hour. For 25,000 accounts that is up to 0.7% of a core.
+	verifierPassDuration  = 50 * time.Minute
+	minVerifierEntryCount = 16 // limits the wait for a batch while the ring still forms
+	verifierPassDelay     = 5 * time.Minute
 )
 
 // ringVerifier requests the claim of every unverified ring entry of the active view, in repeated passes.
@@ -25,7 +24,7 @@ type ringVerifier struct {
 }
 
 func (r *ringVerifier) advance(v *view) {
-	if !v.far.hasFinished || r.batchCount == 0 && !r.pollBatchStart() {
+	if !v.far.hasFinished || r.batchCount == 0 && !r.pollBatchStart(v) {
 		return
 	}
 	for entry := range walkFromCursor(&v.table.routes, r.cursor) {
@@ -43,11 +42,11 @@ func (r *ringVerifier) advance(v *view) {
 }
 
 // pollBatchStart reports whether it has started a batch. Batches are at least a second apart.
-func (r *ringVerifier) pollBatchStart() bool {
+func (r *ringVerifier) pollBatchStart(v *view) bool {
 	if !r.pollTimer(r.batchAt) {
 		return false
 	}
-	checkInterval := checkIntervalPerAccount / time.Duration(max(r.accounts.countAccounts(), minVerifierAccountCount))
+	checkInterval := verifierPassDuration / time.Duration(max(v.table.counts[entryNearest]+v.table.counts[entryFar], minVerifierEntryCount))
 	count := int(time.Second/checkInterval) + 1
 	r.batchAt = r.startTimer(time.Duration(count) * checkInterval)
 	if !r.isOverloaded() {

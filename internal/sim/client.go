@@ -28,6 +28,8 @@ type client struct {
 	sends     []*send             // without a definite reply, in trace order
 	retries   []message.ID        // failed messages whose retry is not confirmed yet
 	retryable map[message.ID]bool // known to be saved, and not retried yet
+	// noticeDueAt has, for each saved send of a slow reader, the end of history.NoticeDeadline, and Never after its notice.
+	noticeDueAt map[message.ID]clock.Instant
 
 	isMoving bool // from the export of its account to the import
 
@@ -56,6 +58,9 @@ func (w *world) addClient(account workload.Account) {
 
 func (w *world) startClient(account workload.Account, home *relay) *client {
 	c := &client{relay: home, account: account, profile: getProfile(w.plan.Clients, int(account))}
+	if c.profile.ReadDelay > 0 {
+		c.noticeDueAt = map[message.ID]clock.Instant{}
+	}
 	if c.profile.RetriesFailed {
 		c.retryable = map[message.ID]bool{}
 	}
@@ -156,6 +161,9 @@ func (c *client) handleReply(s *send, saved message.Saved, err error) {
 	switch {
 	case err == nil:
 		c.removeSend(s)
+		if c.noticeDueAt != nil && c.noticeDueAt[saved.ID] == 0 {
+			c.noticeDueAt[saved.ID] = c.relay.Now().Add(history.NoticeDeadline)
+		}
 		c.relay.recordObservation(func(offset time.Duration) { w.recordSaved(offset, s.number, saved) })
 	case c.profile.RepeatsUnconfirmed && (code == message.CodeUnavailable || s.attemptCount > 1 && code.IsTemporary()):
 		c.scheduleInput(repeatInterval, func(now clock.Instant) {
@@ -189,6 +197,9 @@ func (c *client) scheduleRead() {
 	if w := c.relay.world; w.plan.QuietAt > 0 { // the liveness checks time the relays, not the clients
 		delay = min(delay, max(w.plan.QuietAt-w.getOffset(c.relay.Now()), 0))
 	}
+	for _, dueAt := range c.noticeDueAt { // and so does the check of late notices
+		delay = min(delay, max(dueAt.Sub(c.relay.Now())-time.Second, 0))
+	}
 	c.scheduleInput(delay, c.readEvents)
 }
 
@@ -215,6 +226,9 @@ func (c *client) handleEvent(event *message.Event) {
 	c.relay.recordObservation(func(offset time.Duration) { c.relay.world.recordEvent(offset, c.account, event) })
 	if event.Type == message.EventSent && c.profile.RetriesFailed {
 		c.retryable[event.ID] = true
+	}
+	if c.noticeDueAt != nil && (event.Type == message.EventDelivered || event.Type == message.EventFailed) {
+		c.noticeDueAt[event.ID] = clock.Never
 	}
 	isOverdue := !event.RetryUntil.IsZero()
 	if isOverdue && c.profile.CancelsOverdue && event.ID[1]%4 == 0 {

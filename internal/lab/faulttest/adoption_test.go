@@ -67,7 +67,7 @@ func TestRelayIsNotReadyOutsideTheNetworksEpoch(t *testing.T) {
 	t.Parallel()
 	const late, booted = 4, 5
 	scenario{}.runScript(t, func(m *mesh) {
-		m.updateConditions(late, func(c *config.Conditions) { c.EpochDelay.Duration = 10 * time.Second })
+		m.updateConditions(late, func(c *config.Conditions) { c.EpochDelay.Duration = getEpochLead() + 9*time.Second })
 		m.injectFault(workload.Kill, booted)
 		m.replaceGraph()
 		m.publishEpoch(0, nil)

@@ -229,22 +229,28 @@ func (m *mesh) requireRejection(peer *testPeer, minCount uint64, counters ...str
 
 func TestMisbehavingPeerIsRejectedOrRoutedAround(t *testing.T) {
 	t.Parallel()
-	testMisbehavingPeer(t, []string{"shortcut.max_entries=0"})
+	testMisbehavingPeer(t, []string{"shortcut.max_entries=0"}, len(misbehaviours))
 }
 
 // The shortcut table is scaled down like the route tables. At its default size it would hold every
 // account of this network, and no message would pass through the peer.
 func TestMisbehavingPeerIsRejectedOrRoutedAroundWithShortcuts(t *testing.T) {
 	t.Parallel()
-	if result := testMisbehavingPeer(t, []string{"shortcut.max_entries=128"}); result.Counters["forward_shortcuts"] == 0 {
+	if result := testMisbehavingPeer(t, []string{"shortcut.max_entries=128"}, len(misbehaviours)); result.Counters["forward_shortcuts"] == 0 {
 		t.Error("no message took a shortcut")
 	}
 }
 
-func testMisbehavingPeer(t *testing.T, limits []string) *bench.Result {
+func TestMisbehavingPeerIsRejectedOrRoutedAroundWithDefaultLimits(t *testing.T) {
+	t.Parallel()
+	const joiningCount = 5 // the first misbehaviours, which need no message to pass through the peer
+	testMisbehavingPeer(t, nil, joiningCount)
+}
+
+func testMisbehavingPeer(t *testing.T, limits []string, misbehaviourCount int) *bench.Result {
 	t.Helper()
 	result := scenario{hostedShare: 0.9, limits: limits, phases: []workload.Phase{{Rate: 300, Duration: maxTraceDuration}}}.runScript(t, func(m *mesh) {
-		for index, misbehaviour := range misbehaviours {
+		for index, misbehaviour := range misbehaviours[:misbehaviourCount] {
 			t.Log(misbehaviour.name)
 			peer := m.newTestPeer(uint32(index))
 			misbehaviour.applyTo(peer)

@@ -95,7 +95,7 @@ func TestHotRecipientDies(t *testing.T) {
 		m.requireUnaffected(func(observed *observedMessage) bool { return observed.recipient != hot })
 		baseline := m.SumCounters()
 		m.injectFault(workload.Kill, hotRelay)
-		m.waitForCounter(baseline, "delivery_sends_refused.destination_queue", 20)
+		m.waitForCounter(baseline, "delivery_sends_refused."+selectByForm("destination_queue", "waiting_messages"), 20)
 		m.requireUnaffected(selectWithin(m.listRelaysExcept(hotRelay)))
 		m.restartRelays(hotRelay)
 		m.requireBacklogDelivery(15 * time.Second)

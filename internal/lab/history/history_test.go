@@ -186,6 +186,13 @@ func TestCheckerCountsEachViolation(t *testing.T) {
 		"late notice after an early outage": {
 			func(s *script) { s.RecordRelayDown(time.Minute, 0); s.RecordRelayUp(2*time.Minute, 0); failLate(s) }, Violations{LateNotices: 1},
 		},
+		"late notice after an outage that ended 10 s before": {
+			func(s *script) {
+				s.RecordRelayDown(time.Minute, 0)
+				s.RecordRelayUp(NoticeDeadline-10*time.Second, 0)
+				failLate(s)
+			}, Violations{LateNotices: 1},
+		},
 		"sender's relay down at the deadline": {func(s *script) { s.RecordRelayDown(time.Minute, 0); failLate(s) }, Violations{}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -11,9 +11,9 @@ const (
 	// NoticeDeadline is the time within which a saved message is delivered or reported as failed.
 	NoticeDeadline = 5 * time.Minute
 
-	// noticeWindow is the end of NoticeDeadline during which a relay issues failure notices. If it
-	// is down then, its client takes the passed deadline as the notice.
-	noticeWindow = 30 * time.Second
+	// noticeWindow is the time that a relay and its client get to reconnect and pass a notice. Only a relay
+	// that is down this close to the end of NoticeDeadline is excused: the passed deadline is then the notice.
+	noticeWindow = 5 * time.Second
 
 	// eligibilityHorizon limits which faults excuse a slow message. A message counts toward latency
 	// unless one of its home relays was down or cut off from the other between its scheduled send
