@@ -1,9 +1,9 @@
-# Clock step delays notice
+# A clock step across a restart moved the deadline
 
-The notice is late if the clock is set back across a restart and too few peers answer.
-
-- **Found by** an independent test.
-- **Symptom.** A calendar clock that is set back across a restart delays the failure notice. Trigger: three relays, of which the recipient's is down; 150 s after a send, the sender's relay restarts with its clock 100 s behind. CONTROL=1 restarts it with the same clock. Expected: a failed event between 135 s and 300 s after the 202. Got: it comes about 100 s later. Takes 7 minutes.
-- **Cause**, from reading. `delivery/deadline.go:18`
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/clock-step-delays-notice`, an expected failure.
+- **Found by** an independent test of clients' records, and again by [the simulator](bug-failing-simulator-seeds.md) and [the model test](bug-failing-delivery-seed.md).
+- **Symptom.** A relay restarted with its clock 100 s behind, and only one peer answered. The notice came after 365 s. A step forward, or peers whose majority had changed between the two runs, failed pending messages at once.
+- **Cause.** A stored deadline was on the calendar clock alone, corrected by the peers' consensus if there was one.
+- **Fix.** The record of a send also has its expiry on the machine's monotonic clock, with a hash of the boot ID. A start on the same boot uses that, whatever the calendar and the peers say. An import writes it too.
+- **Cost.** About 9 bytes in the record of each send. Earlier programs cannot read such a record.
+- **Still open: a reboot.** No clock of the machine then spans the outage. Without two peers that have the right time, a short outage with a right clock looks exactly like a longer one with a clock that was set back. Only failing every pending message at once is always in time, and that would drop the messages of each small network at each reboot. So the calendar clock decides.
+- **Test.** `scenarios/clock-step-delays-notice`, which fails at 748df51, and `TestDeadlineSurvivesAnyClockUntilAReboot`. `scenarios/clock-step-across-reboot-delays-notice` is an expected failure. Half of the simulator's clock steps now end in a power loss, so that they still test the conversion through the peers.

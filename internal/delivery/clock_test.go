@@ -32,6 +32,36 @@ func TestDeadlineSurvivesAnyClockWithAKnownOffset(t *testing.T) {
 	}
 }
 
+// No peer tells the relay that its clock has stepped.
+func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
+	for _, skew := range []time.Duration{-50 * 365 * 24 * time.Hour, -90 * time.Second, -30 * time.Second, 90 * time.Second, time.Hour} {
+		for _, isMoved := range []bool{false, true} {
+			t.Run(fmt.Sprint(skew, isMoved), func(t *testing.T) {
+				w, sender, recipient := newPair(t, nil)
+				for index, relay := range w.relays {
+					relay.setBootID(uint32(index + 1))
+				}
+				recipient.home.crash()
+				saved := sender.send(recipient, "a")
+				w.runFor(time.Second)
+				if isMoved {
+					sender.moveTo(w.relays[2])
+				}
+				w.runFor(time.Second)
+				sender.home.crash()
+				w.runFor(58 * time.Second)
+				sender.home.clockSkew = skew
+				sender.home.start()
+				expectBetween(t, "time to the deadline", sender.getStatus(saved.ID).Deadline.Sub(sender.home.readClock(w.now)), 208*time.Second, 210*time.Second)
+				w.runFor(200 * time.Second)
+				expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
+				w.runFor(10 * time.Second)
+				expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+			})
+		}
+	}
+}
+
 func TestMoveToASlowerClockWithAnUnknownOffsetDoesNotDelayTheNotice(t *testing.T) {
 	for _, c := range []struct{ oldStep, newSkew time.Duration }{{0, -90 * time.Second}, {0, -24 * time.Hour}, {-time.Hour, -time.Hour}, {time.Hour, time.Hour}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

@@ -7,15 +7,25 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// A pending message expires on the monotonic clock. Its record has the deadline on the calendar clock,
-// and that clock's offset from the peers'. This file converts between them at a restart and a move.
+// A pending message expires on the monotonic clock. Its record has that time, which holds until the machine
+// reboots. For a reboot and a move it also has the deadline on the calendar clock, and that clock's offset
+// from the peers'. This file converts between them.
+
+// SetBoot lets deadlines outlast a restart, whatever the calendar clock does. It must precede ReplayRecords.
+func (e *Engine) SetBoot(boot clock.Boot) { e.outbox.boot = boot }
 
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
 func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > r.outbox.failedCount }
 
-// restoreExpiry sets the expiry of a stored message. If the calendar clock is now before the time of
-// saving, the age of the message is unknown, and only failing it at once certainly meets the deadline.
+// restoreExpiry sets the expiry of a stored message. If it is from another boot, and the calendar clock is now before
+// the time of saving, the age of the message is unknown, and only failing it at once certainly meets the deadline.
 func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
+	// A longer remaining time means that message_timeout was lowered, or that a container's clock began anew.
+	if stored.expiresAt != 0 && !stored.isOverdue && stored.expiresAt.Sub(now) <= e.limits.MessageTimeout.Duration {
+		stored.deadline, stored.clockOffset = e.restateDeadline(now, stored)
+		stored.expiresAt = min(max(stored.expiresAt, now), now.Add(e.limits.getLifetime()))
+		return
+	}
 	offset := e.measureClockOffset(now)
 	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(stored.clockOffset).Microseconds(), offset
 	if stored.isOverdue {
@@ -30,7 +40,7 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
 }
 
-// restateDeadline returns the deadline of an exported message on the calendar clock as it is now, which
+// restateDeadline returns the deadline of an exported or restored message on the calendar clock as it is now, which
 // may have stepped since the message was saved.
 func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (deadline int64, offset clock.Offset) {
 	const tolerance = time.Second
@@ -45,9 +55,9 @@ func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (de
 }
 
 // adoptDeadline converts the deadline of an imported message from a clock that read writtenAt during the export.
-func (e *environment) adoptDeadline(now clock.Instant, imported *record.Event, writtenAt int64) {
-	offset, wall := e.measureClockOffset(now), e.wall(now)
-	remaining := e.limits.MessageTimeout.Duration // at the export, which pieces of version 1 do not date
+func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, writtenAt int64) {
+	offset, wall := m.measureClockOffset(now), m.wall(now)
+	remaining := m.limits.MessageTimeout.Duration // at the export, which pieces of version 1 do not date
 	if writtenAt != 0 {
 		remaining = min(remaining, time.UnixMicro(imported.Deadline).Sub(time.UnixMicro(writtenAt)))
 	}
@@ -56,9 +66,12 @@ func (e *environment) adoptDeadline(now clock.Instant, imported *record.Event, w
 	if offset.IsKnown() && imported.ClockOffset.IsKnown() {
 		remaining = min(remaining, corrected)
 	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
-		remaining = min(remaining, e.chooseRemainingTime(uncorrected, corrected))
+		remaining = min(remaining, m.chooseRemainingTime(uncorrected, corrected))
 	}
 	imported.Deadline, imported.ClockOffset = wall.Add(remaining).UnixMicro(), offset
+	if imported.BootExpiry = (clock.BootTime{}); remaining > m.limits.getNoticeMargin() {
+		imported.BootExpiry = m.outbox.boot.ConvertToBootTime(now.Add(remaining - m.limits.getNoticeMargin()))
+	}
 }
 
 // chooseRemainingTime decides between two readings of an unconfirmed clock. The earlier deadline keeps the notice

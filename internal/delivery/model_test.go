@@ -41,9 +41,9 @@ type trackedMessage struct {
 	isReordered bool
 	// Every message, reordered or not, must arrive in the turn of one of the sends that its relay took.
 	turns      []int
-	takenAt    clock.Instant // of the latest of those sends
-	takenSkew  time.Duration
-	firstEvent int // index of the sender's first event after it
+	takenAt    clock.Instant   // of the latest of those sends
+	takenSkews []time.Duration // of all, since a crash can lose the later ones
+	firstEvent int             // index of the sender's first event after it
 
 	isRetrying, isReceived, hasOutcome bool
 	outcome                            message.Outcome // the latest that the sender saw
@@ -76,6 +76,13 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// With 2956, 3619 and 4530 a notice once came late. See journal/bug-failing-delivery-seed.md.
+func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{2956, firstAutoRetrySeed + 2956/2, 3619, 4530, firstAutoRetrySeed + 4530/2} {
+		runModel(t, seed)
+	}
+}
+
 func TestSameSeedGivesSameLog(t *testing.T) {
 	first, second := runModel(t, 7), runModel(t, 7)
 	for index, relay := range first.relays {
@@ -95,6 +102,8 @@ func runModel(t *testing.T, seed uint64) *model {
 			limits.WindowBytes, limits.EarlyBytes, limits.MailboxBytes = 4<<10, 4<<10, 400<<10
 		}
 	})
+	m.relays[0].setBootID(1)
+	m.relays[1].setBootID(2) // the third reboots at every start
 	m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
 	m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2
 	for step := range 1200 {
@@ -187,7 +196,7 @@ func (m *model) sendRequest(tracked *trackedMessage) {
 	if home.engine.Status().PendingMessages > pendingCount {
 		m.turnCount++
 		tracked.turns, tracked.hasOutcome = append(tracked.turns, m.turnCount), false
-		tracked.takenAt, tracked.takenSkew, tracked.firstEvent = m.now, home.clockSkew, len(tracked.from.events)
+		tracked.takenAt, tracked.takenSkews, tracked.firstEvent = m.now, append(tracked.takenSkews, home.clockSkew), len(tracked.from.events)
 	}
 }
 
@@ -314,11 +323,12 @@ func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
 }
 
 // computeDeadline returns when the latest send of a message must have an outcome. A relay that was
-// down then gets the notice margin from its start. After a move, or a restart with a stepped clock,
+// down then gets the notice margin from its start. After a move, or a reboot with a stepped clock,
 // the message's age is unknown, and the whole timeout counts from that event.
 func (t *trackedMessage) computeDeadline() clock.Instant {
 	home, allowance := t.from.home, modelTimeout/10
-	if home.startSkew != t.takenSkew || t.from.movedAt >= t.takenAt {
+	hasStepped := slices.ContainsFunc(t.takenSkews, func(skew time.Duration) bool { return skew != home.startSkew })
+	if hasStepped && home.bootID == 0 || t.from.movedAt >= t.takenAt {
 		allowance = modelTimeout
 	}
 	return max(max(t.takenAt, t.from.movedAt).Add(modelTimeout), home.startedAt.Add(allowance))

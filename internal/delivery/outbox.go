@@ -70,6 +70,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
 		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
+		expiresAt: o.boot.ConvertToInstant(event.BootExpiry),
 	}
 	return created
 }
@@ -89,6 +90,7 @@ func (m *outgoing) summarize() history.Entry {
 // outbox indexes the messages of all hosted senders, and records their outcomes.
 type outbox struct {
 	*environment
+	boot      clock.Boot
 	events    *eventLog
 	scheduler *scheduler
 	ledger    *quota.Ledger

@@ -59,6 +59,7 @@ type testRelay struct {
 	log          fakeLog
 	counters     *counter.Set
 	clockSkew    time.Duration
+	bootID       uint32 // 0 makes every start a reboot
 	startedAt    clock.Instant
 	startSkew    time.Duration
 	offloadDelay time.Duration
@@ -269,6 +270,7 @@ func (r *testRelay) startWithoutRecovery() {
 			r.schedule(r.offloadDelay, func() { work(); done(w.now) })
 		},
 	})
+	r.setBootID(r.bootID)
 	for _, u := range w.users {
 		if u.home == r {
 			r.engine.AddAccount(w.now, u.account, []message.TokenHash{message.HashToken(message.UnrestrictedTokenPrefix + u.handle)})
@@ -278,6 +280,11 @@ func (r *testRelay) startWithoutRecovery() {
 		r.engine.AddEpoch(w.now, held)
 	}
 	r.engine.ActivateEpoch(w.now, w.epochs[len(w.epochs)-1])
+}
+
+func (r *testRelay) setBootID(bootID uint32) {
+	r.bootID = bootID
+	r.engine.SetBoot(clock.Boot{ID: bootID})
 }
 
 func (r *testRelay) start() {

@@ -16,6 +16,13 @@ func ReadSuspendedTime() time.Duration {
 	return time.Duration(total.Nano() - running.Nano())
 }
 
+// ReadUptime returns the time since the machine booted, including any suspend.
+func ReadUptime() time.Duration {
+	var total unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &total)
+	return time.Duration(total.Nano())
+}
+
 // ReadSeed returns random bytes from the kernel.
 func ReadSeed() (seed [32]byte) {
 	_, _ = rand.Read(seed[:]) // documented never to fail

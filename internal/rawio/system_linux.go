@@ -15,6 +15,13 @@ func ReadSuspendedTime() time.Duration {
 	return time.Duration(total.Nano() - running.Nano())
 }
 
+// ReadUptime returns the time since the machine booted, including any suspend.
+func ReadUptime() time.Duration {
+	var total unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &total)
+	return time.Duration(total.Nano())
+}
+
 // ReadSeed returns random bytes from the kernel, which reseeds when a VM snapshot is restored.
 func ReadSeed() (seed [32]byte) {
 	size, _, _ := unix.RawSyscall(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&seed)), uintptr(len(seed)), unix.GRND_NONBLOCK)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/rawio"
 )
 
 // startInstant leaves room for state machines to treat the zero Instant as long past.
@@ -43,6 +44,12 @@ func (c *systemClock) readClocks() (clock.Instant, time.Time) {
 func (c *systemClock) readClock() clock.Instant {
 	now, _ := c.readClocks()
 	return now
+}
+
+// describeBoot takes the disk.Directory.BootID of the machine.
+func (c *systemClock) describeBoot(bootID uint64) clock.Boot {
+	uptime := rawio.ReadUptime()
+	return clock.Boot{ID: uint32(bootID), StartedAt: c.readClock().Add(-uptime)}
 }
 
 // convertToInstant takes the time since the start on Go's monotonic clock and on the wall clock.

@@ -23,6 +23,9 @@ const (
 	roleLimit
 )
 
+// flagBootExpiry shares the byte of the Roles, and announces an Event.BootExpiry.
+const flagBootExpiry = 0x80
+
 // Type is the stored form of a message.EventType.
 type Type uint8
 
@@ -112,13 +115,18 @@ type Event struct {
 	Hops        uint32            // TypeMessage
 	Deadline    int64             // other types: Unix microseconds
 	ClockOffset clock.Offset      // TypeSent: of the clock that Deadline refers to
+	BootExpiry  clock.BootTime    // TypeSent: when a pending message fails; an import replaces it
 	Attempts    uint32            // other types
 	Content     []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
 
 // Append appends the record of an event of account.
 func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
-	buffer = append(appendHeader(buffer, KindEvent, account), byte(e.Roles), byte(e.Type), byte(e.Outcome), byte(e.Reason))
+	flags := byte(e.Roles)
+	if e.BootExpiry.BootID != 0 {
+		flags |= flagBootExpiry
+	}
+	buffer = append(appendHeader(buffer, KindEvent, account), flags, byte(e.Type), byte(e.Outcome), byte(e.Reason))
 	buffer = append(e.Descriptor.Append(e.Stamp.Append(buffer)), e.Peer[:]...)
 	buffer = binary.AppendUvarint(wire.AppendBytes(buffer, e.PeerHandle), e.Epoch)
 	if e.Type == TypeMessage {
@@ -128,6 +136,9 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	}
 	if e.Type == TypeSent {
 		buffer = binary.AppendUvarint(buffer, uint64(e.ClockOffset))
+	}
+	if flags&flagBootExpiry != 0 {
+		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint32(buffer, e.BootExpiry.BootID), e.BootExpiry.Milliseconds)
 	}
 	if e.Roles&RoleLate != 0 {
 		buffer = e.LostStamp.Append(buffer)
@@ -139,8 +150,12 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == TypeSent }
 
 func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
+	flags := reader.Uint8()
+	if Roles(flags&^flagBootExpiry) >= roleLimit {
+		reader.Fail()
+	}
 	*e = Event{
-		Roles: readEnum(reader, roleLimit), Type: readEnum(reader, typeLimit),
+		Roles: Roles(flags &^ flagBootExpiry), Type: readEnum(reader, typeLimit),
 		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
 		Stamp: protocol.ReadSequence(reader),
 	}
@@ -158,6 +173,9 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	}
 	if e.Type == TypeSent && foundVersion > 1 {
 		e.ClockOffset = clock.Offset(reader.Uvarint())
+	}
+	if flags&flagBootExpiry != 0 {
+		e.BootExpiry = clock.BootTime{BootID: reader.Uint32(), Milliseconds: reader.Uvarint()}
 	}
 	if e.Roles&RoleLate != 0 {
 		e.LostStamp = protocol.ReadSequence(reader)
