@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"cmp"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -17,29 +19,48 @@ func (h *hosting) MayHaveImported(id identity.AccountID, export message.Export) 
 	if owner.home.Phase == record.PhaseImporting {
 		servedCounter--
 	}
-	return servedCounter >= export.MoveCounter || owner.hasLeft(export.Lineage, export.MoveCounter)
+	// An account that has lost its keys can continue under another lineage, without a departure.
+	mayBeSameLineage := owner.home.Lineage == export.Lineage || owner.home.Phase == record.PhaseActive
+	return mayBeSameLineage && servedCounter >= export.MoveCounter || owner.hasLeft(export.Lineage, export.MoveCounter)
 }
 
-// HasRenounced reports whether RenounceExport has been called for export, or for a later one of its lineage.
-func (h *hosting) HasRenounced(id identity.AccountID, export message.Export) bool {
+// HasRenounced reports whether RenounceExport has barred the file of export that followed requestCount requests.
+func (h *hosting) HasRenounced(id identity.AccountID, export message.Export, requestCount uint32) bool {
 	owner := h.accounts.byID.Get(id)
 	if owner == nil || owner.state == nil {
 		return false
 	}
 	renounced := owner.state.moveState.Renounced
-	return renounced.MoveCounter > 0 && renounced.Lineage == export.Lineage && renounced.MoveCounter >= export.MoveCounter
+	return renounced.Lineage == export.Lineage && cmp.Or(cmp.Compare(renounced.MoveCounter, export.MoveCounter), cmp.Compare(renounced.RequestCount, requestCount)) > 0
 }
 
-// RenounceExport records that the relay will never import export, and calls done once that is committed.
-// It must not be called before Recover.
-func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, done func(error)) {
-	if !h.HasRenounced(id, export) {
+// RenounceExport records that the relay will never import a file of export that precedes request number requestCount,
+// which is positive. It calls done once that is committed, and must not be called before Recover.
+func (h *hosting) RenounceExport(now clock.Instant, id identity.AccountID, export message.Export, requestCount uint32, done func(error)) {
+	if !h.HasRenounced(id, export, requestCount-1) {
 		owner := h.accounts.getOrCreate(id)
 		changed := owner.getState().moveState
-		changed.Renounced = record.Departure(export)
+		changed.Renounced = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: requestCount}
 		h.setMoveState(now, owner, changed)
 	}
 	h.events.awaitCommit(now, completion{done: done})
+}
+
+// CountRenunciationRequests returns the number of calls of RecordRenunciationRequest for an account's export.
+func (h *hosting) CountRenunciationRequests(id identity.AccountID, export message.Export) uint32 {
+	if requested := h.accounts.byID.Get(id).getState().moveState.Requested; requested.Lineage == export.Lineage && requested.MoveCounter == export.MoveCounter {
+		return requested.RequestCount
+	}
+	return 0
+}
+
+// RecordRenunciationRequest numbers a request for the renunciation of an export from this log, and calls done once that is committed.
+func (h *hosting) RecordRenunciationRequest(now clock.Instant, id identity.AccountID, export message.Export, done func(requestCount uint32, err error)) {
+	owner := h.accounts.byID.Get(id)
+	changed := owner.getState().moveState
+	changed.Requested = record.Renunciation{Lineage: export.Lineage, MoveCounter: export.MoveCounter, RequestCount: h.CountRenunciationRequests(id, export) + 1}
+	h.setMoveState(now, owner, changed)
+	h.events.awaitCommit(now, completion{done: func(err error) { done(changed.Requested.RequestCount, err) }})
 }
 
 func (h *hosting) setMoveState(now clock.Instant, owner *account, changed record.MoveState) {

@@ -46,10 +46,12 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 		return err
 	}
 	home := a.relay.getShard(record)
+	var renunciationCount uint32
+	home.query(func(n *node.Node) { renunciationCount = n.Delivery.CountRenunciationRequests(record.ID, export) })
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
 		Seeds: exportfile.ListSeeds(record.Keys), Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination,
-		IsCancellation: move.Destination == a.relay.primary.relayID.Tag(),
+		RenunciationCount: renunciationCount, IsCancellation: move.Destination == a.relay.primary.relayID.Tag(),
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
@@ -127,7 +129,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
-	if err := a.relay.checkNotRenounced(header.ID, header.GetExport()); err != nil {
+	if err := a.relay.checkNotRenounced(header); err != nil {
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)

@@ -11,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 	"mosaiccommons.example/hypermesh/internal/relay/renunciation"
 )
 
@@ -19,15 +20,24 @@ const renunciationTimeout = 10 * time.Second
 
 func (r *Relay) newRenunciationService() *renunciation.Service {
 	return renunciation.New(renunciation.Config{
-		SendFrame: r.sendFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExport, Go: r.background.Go,
+		SendFrame: r.sendFrame, BroadcastFrame: r.broadcastFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExport, Go: r.background.Go,
 	})
 }
 
 // sendFrame uses every shard that has a link to relay, since any of those links may be dead.
-func (r *Relay) sendFrame(relay identity.RelayTag, frame []byte) {
+func (r *Relay) sendFrame(relay identity.RelayTag, frame []byte) (isSent bool) {
 	r.postToAll(func(now clock.Instant, n *node.Node) {
 		if peer := n.Transport.FindByTag(relay); peer != link.NoPeer {
-			n.Transport.Send(now, peer, frame)
+			isSent = n.Transport.Send(now, peer, frame) || isSent
+		}
+	})
+	return isSent
+}
+
+func (r *Relay) broadcastFrame(frame []byte) {
+	r.postToAll(func(now clock.Instant, n *node.Node) {
+		for peer := range n.ExternalLinks().Peers() {
+			n.Transport.SendUnreliable(now, peer, frame)
 		}
 	})
 }
@@ -73,7 +83,7 @@ func (a *administration) renounceExport(subject renunciation.Subject) renunciati
 		return renunciation.AnswerImported
 	}
 	err := api.AwaitCommit(r.running, r.primary, func(now clock.Instant, _ message.Service, done func(error)) {
-		r.primary.node.Delivery.RenounceExport(now, subject.Account, subject.Export, done)
+		r.primary.node.Delivery.RenounceExport(now, subject.Account, subject.Export, subject.RequestCount, done)
 	})
 	if err != nil {
 		return renunciation.AnswerNone
@@ -82,10 +92,10 @@ func (a *administration) renounceExport(subject renunciation.Subject) renunciati
 }
 
 // checkNotRenounced refuses the import of an export that its old home may have replaced. The caller holds changeMutex.
-func (r *Relay) checkNotRenounced(id identity.AccountID, export message.Export) (err error) {
+func (r *Relay) checkNotRenounced(header exportfile.Header) (err error) {
 	r.primary.query(func(n *node.Node) {
-		if n.Delivery.HasRenounced(id, export) {
-			err = message.Refuse(message.CodeConflict, "the old home of account %s has redirected the export with move counter %d; import its latest export", id, export.MoveCounter)
+		if n.Delivery.HasRenounced(header.ID, header.GetExport(), header.RenunciationCount) {
+			err = message.Refuse(message.CodeConflict, "the old home of account %s has redirected this export, or tried to; export the account there again", header.ID)
 		}
 	})
 	return err
@@ -99,6 +109,13 @@ func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject ren
 	hosting, _ := home.getHosting(subject.Account)
 	listedKey, answer := r.findListedKey(subject.Account), renunciation.AnswerNone
 	if index := slices.IndexFunc(hosting.Keys, func(key *identity.PrivateKey) bool { return key.Public() == listedKey }); index >= 0 {
+		var err error
+		subject.RequestCount, err = api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(uint32, error)) {
+			home.node.Delivery.RecordRenunciationRequest(now, subject.Account, subject.Export, done)
+		})
+		if err != nil {
+			return err
+		}
 		answer = r.renunciations.RequestRenunciation(ctx, subject, hosting.Keys[index])
 	}
 	switch answer {
@@ -108,7 +125,8 @@ func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject ren
 		return message.Refuse(message.CodeConflict, "relay %s has imported the earlier export of account %s; export the account from its present home", subject.Destination, subject.Account)
 	default:
 		return message.Refuse(message.CodeConflict, "relay %s has not confirmed that it never imported the earlier export of account %s, so it may hold messages that this relay lacks; "+
-			"repeat this once it is ready, or import the file there and export the account from there. If that ID was wrong, or that relay never got the file or is gone for good, add force",
+			"it is down, or no peer of this relay has a link to it. Repeat this, or finish the move with a new export and then move the account on from there. "+
+			"If that ID was wrong, or that relay never got the file or is gone for good, add force",
 			subject.Destination, subject.Account)
 	}
 }

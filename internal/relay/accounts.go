@@ -157,9 +157,13 @@ func (a *administration) describeEnrolment(record accountstore.Record, token str
 }
 
 func (a *administration) CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {
+	untrimmed := norm.NFC.String(account.Account)
 	account, err := normalizeNewAccount(account)
 	if err != nil {
 		return client.Enrolment{}, err
+	}
+	if _, isListed := a.findListedID(untrimmed, (*graph.Snapshot).FindHandle); isListed { // its white space belongs to it
+		account.Account = untrimmed
 	}
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()

@@ -75,7 +75,7 @@ func (r *Relay) startShards(accounts [][]node.Account) error {
 	for offset, s := range added {
 		openers.Go(func() {
 			if failures[offset] = r.openShard(s, accounts[offset], endpoints); failures[offset] == nil {
-				s.node.Transport.Register(link.ProtocolRenunciation, r.renunciations.NewHandler(s.relayID, s.node.Transport))
+				s.node.Transport.Register(link.ProtocolRenunciation, r.renunciations.NewHandler(s.relayID, s.node.ExternalLinks(), s.node.Overlay.IsEndpointAllowed))
 			}
 		})
 	}

@@ -11,13 +11,32 @@ import (
 
 // MoveState decides between conflicting homes and histories of an account. It outlasts KindPurge.
 type MoveState struct {
-	// Renounced is the latest export that this relay has promised not to import. Its MoveCounter is 0 if there is none.
-	Renounced Departure
+	// Renounced is the latest promise of this relay not to import an export, and Requested the latest that it has asked for.
+	Renounced, Requested Renunciation
 	// NotifiedGeneration is the latest data loss of this log for which the account has a data_loss event.
 	NotifiedGeneration uint64
 	// ChangedGeneration is the latest data loss of this log after which a command has changed the account's keys or home.
 	ChangedGeneration uint64
 	Loss              Loss // the only field that an export has
+}
+
+// Renunciation bars the files of one export that were written before its old home had made RequestCount requests
+// for it. A later file is valid, because that home may not have got the answer. It is zero if there is none.
+type Renunciation struct {
+	Lineage      identity.Lineage
+	MoveCounter  uint32
+	RequestCount uint32
+}
+
+func (r Renunciation) append(buffer []byte) []byte {
+	for _, field := range [...]uint32{uint32(r.Lineage), r.MoveCounter, r.RequestCount} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, field)
+	}
+	return buffer
+}
+
+func readRenunciation(reader *wire.Reader) Renunciation {
+	return Renunciation{identity.Lineage(reader.Uint32()), reader.Uint32(), reader.Uint32()}
 }
 
 // Loss describes the latest loss of an account's records, at any home. It is zero if there was none.
@@ -28,14 +47,14 @@ type Loss struct {
 }
 
 func (s *MoveState) append(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(s.Renounced.Lineage)), s.Renounced.MoveCounter)
+	buffer = s.Requested.append(s.Renounced.append(buffer))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	return binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt))
 }
 
 func readMoveState(reader *wire.Reader) MoveState {
 	return MoveState{
-		Departure{identity.Lineage(reader.Uint32()), reader.Uint32()}, reader.Uvarint(), reader.Uvarint(),
+		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(),
 		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint())},
 	}
 }

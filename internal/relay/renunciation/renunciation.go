@@ -1,15 +1,20 @@
 // Package renunciation lets an account's old home ask the destination of an export to promise that it
 // has not imported the export, and never will. Only then can another export replace it without a loss.
 //
-//	request = link.ProtocolRenunciation, 0, account ID (16), lineage (4), move counter (4), signature (64)
-//	answer  = link.ProtocolRenunciation, Answer, account ID (16), lineage (4), move counter (4)
+//	subject  = account ID (16), lineage (4), move counter (4), request count (4)
+//	request  = link.ProtocolRenunciation, 0, subject, signature (64)
+//	answer   = link.ProtocolRenunciation, Answer, subject
+//	locate   = link.ProtocolRenunciation, 3, relay tag (8)
+//	location = link.ProtocolRenunciation, 4, relay ID (32), endpoint
 //
+// An old home without a link to the destination sends locate to all of its peers, and dials a location.
 // The account's key signs the request for one destination. The link authenticates the answer.
 package renunciation
 
 import (
 	"context"
 	"encoding/binary"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,16 +40,29 @@ const (
 	answerLimit
 )
 
+// These frames have a kind in place of an Answer.
+const (
+	kindLocate = byte(answerLimit) + iota
+	kindLocation
+)
+
+// locateInterval is the number of repetitions of a request that share one locate frame for each peer.
+const locateInterval = 5
+
 // Subject names one export.
 type Subject struct {
 	Account identity.AccountID
 	message.Export
-	Destination identity.RelayTag
+	Destination  identity.RelayTag
+	RequestCount uint32 // see record.Renunciation
 }
 
 func (s Subject) encodeFrame(answer Answer) []byte {
 	frame := append([]byte{byte(link.ProtocolRenunciation), byte(answer)}, s.Account[:]...)
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(frame, uint32(s.Lineage)), s.MoveCounter)
+	for _, field := range [...]uint32{uint32(s.Lineage), s.MoveCounter, s.RequestCount} {
+		frame = binary.LittleEndian.AppendUint32(frame, field)
+	}
+	return frame
 }
 
 func (s Subject) encodeStatement() []byte {
@@ -52,10 +70,12 @@ func (s Subject) encodeStatement() []byte {
 	return append(statement, s.encodeFrame(AnswerNone)...)
 }
 
-// Config connects a Service to its relay. The caller of either function holds no mutex.
+// Config connects a Service to its relay. The caller of any function holds no mutex.
 type Config struct {
-	// SendFrame sends frame on any link to relay, and does nothing without one.
-	SendFrame func(relay identity.RelayTag, frame []byte)
+	// SendFrame sends frame on any link to relay, and reports whether there was one.
+	SendFrame func(relay identity.RelayTag, frame []byte) bool
+	// BroadcastFrame sends frame unreliably to every peer.
+	BroadcastFrame func(frame []byte)
 	// FindKey returns the key that the active epoch lists for an account, or zero.
 	FindKey func(identity.AccountID) identity.PublicKey
 	// Renounce returns AnswerNone if it can give no other answer at present.
@@ -81,8 +101,10 @@ func (s *Service) RequestRenunciation(ctx context.Context, subject Subject, key 
 	s.waiters.Store(subject, answers)
 	defer s.waiters.Delete(subject)
 	signature := key.Sign(subject.encodeStatement())
-	for {
-		s.config.SendFrame(subject.Destination, append(subject.encodeFrame(AnswerNone), signature[:]...))
+	for attemptCount := 0; ; attemptCount++ {
+		if !s.config.SendFrame(subject.Destination, append(subject.encodeFrame(AnswerNone), signature[:]...)) && attemptCount%locateInterval == 0 {
+			s.config.BroadcastFrame(binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolRenunciation), kindLocate}, uint64(subject.Destination)))
+		}
 		select {
 		case answer := <-answers:
 			return answer
@@ -104,29 +126,58 @@ func (s *Service) answerRequest(requester identity.RelayTag, subject Subject, si
 }
 
 // NewHandler returns the handler of link.ProtocolRenunciation for the shard self, whose links are links.
-func (s *Service) NewHandler(self identity.RelayID, links link.Links) link.Handler {
-	return handler{s, self.Tag(), links}
+func (s *Service) NewHandler(self identity.RelayID, links link.Links, isEndpointAllowed func(netip.AddrPort) bool) link.Handler {
+	return handler{s, self.Tag(), links, isEndpointAllowed}
 }
 
 type handler struct {
 	service *Service
 	self    identity.RelayTag
 	links   link.Links
+
+	isEndpointAllowed func(netip.AddrPort) bool
 }
 
-func (h handler) HandleFrame(_ clock.Instant, peer link.Peer, frame []byte) {
+func (h handler) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	reader := wire.NewReader(frame[1:])
-	answer, sender := Answer(reader.Uint8()), h.links.Info(peer).Relay.Tag()
+	switch kind := reader.Uint8(); kind {
+	case kindLocate:
+		if located := h.links.FindByTag(identity.RelayTag(reader.Uint64())); reader.Finish() == nil && located != link.NoPeer {
+			info := h.links.Info(located)
+			h.links.SendUnreliable(now, peer, wire.AppendEndpoint(append([]byte{byte(link.ProtocolRenunciation), kindLocation}, info.Relay[:]...), info.Advertised))
+		}
+	case kindLocation:
+		var relay identity.RelayID
+		reader.Fill(relay[:])
+		if endpoint := reader.Endpoint(); reader.Finish() == nil && h.service.isAwaiting(relay.Tag()) && h.isEndpointAllowed(endpoint) {
+			h.links.Connect(now, endpoint, relay)
+		}
+	default:
+		h.handleSubject(h.links.Info(peer).Relay.Tag(), Answer(kind), &reader)
+	}
+}
+
+func (s *Service) isAwaiting(destination identity.RelayTag) bool {
+	for key := range s.waiters.Range {
+		if subject, _ := key.(Subject); subject.Destination == destination {
+			return true
+		}
+	}
+	return false
+}
+
+// handleSubject takes a request or an answer.
+func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *wire.Reader) {
 	subject := Subject{Destination: sender}
 	reader.Fill(subject.Account[:])
-	subject.Lineage, subject.MoveCounter = identity.Lineage(reader.Uint32()), reader.Uint32()
+	subject.Lineage, subject.MoveCounter, subject.RequestCount = identity.Lineage(reader.Uint32()), reader.Uint32(), reader.Uint32()
 	var signature identity.Signature
 	if answer == AnswerNone {
 		subject.Destination = h.self
 		reader.Fill(signature[:])
 	}
 	switch waiter, _ := h.service.waiters.Load(subject); {
-	case reader.Finish() != nil || answer >= answerLimit || subject.MoveCounter == 0:
+	case reader.Finish() != nil || answer >= answerLimit || subject.MoveCounter == 0 || subject.RequestCount == 0:
 	case answer != AnswerNone:
 		answers, _ := waiter.(chan Answer)
 		select {
