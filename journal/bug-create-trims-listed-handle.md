@@ -1,0 +1,7 @@
+# `account create` trimmed a listed handle
+
+- **Found by** an independent test of the account fixes.
+- **Symptom.** Creating `"user1 "` made a key for the ID of `user1`.
+- **Cause.** The command trimmed every handle, although a quoted one now keeps its white space in `graph import`.
+- **Fix.** A handle that the active epoch lists as written is kept. Any other is still trimmed, and the output shows the result.
+- **Test.** `scenarios/create-trims-listed-handle`.

@@ -1,0 +1,7 @@
+# An earlier lineage counted as an import
+
+- **Found by** an independent test of the redirect's fix.
+- **Symptom.** A relay that had hosted a deleted account of the same ID said that it had imported an export, which blocked the redirect.
+- **Cause.** It compared the move counters of two lineages.
+- **Fix.** Another lineage counts only while it is active there, because an account that lost its keys can continue under one.
+- **Test.** `scenarios/earlier-lineage-counts-as-import`.
