@@ -11,11 +11,10 @@ const (
 	messageCountExpression = `document.querySelectorAll(".message").length`
 	// advanceClockExpression passes the outbox's timeout of 4 minutes.
 	advanceClockExpression = `{ const getTime = Date.now; Date.now = () => getTime() + 5 * 60 * 1000; }`
-	// dropResponsesExpression discards the response to each send while dropsResponses is true.
+	// dropResponsesExpression discards the response to each request whose URL contains droppedPath.
 	dropResponsesExpression = `{
 		const originalFetch = fetch;
-		window.dropsResponses = true;
-		window.fetch = (url, options) => originalFetch(url, options).then((response) => (url.endsWith("/messages") && dropsResponses ? Promise.reject(new TypeError()) : response));
+		window.fetch = (url, options) => originalFetch(url, options).then((response) => (url.includes(droppedPath) ? Promise.reject(new TypeError()) : response));
 	}`
 )
 
@@ -46,20 +45,39 @@ func TestConsoleShowsAMessageOnceAfterALostResponse(t *testing.T) {
 	c := startCluster(t, 3)
 	page := c.openConsole()
 	page.submitForm("#open-conversation", "bob")
-	page.evaluateExpression(dropResponsesExpression)
+	page.evaluateExpression(`window.droppedPath = "/messages"; %s`, dropResponsesExpression)
 	page.typeKeys("once\n")
 	page.waitForText(".outgoing:has(.delivered)", "once")
-	page.waitForText("#alert", "not confirmed yet")
-	page.waitForExpression(messageCountExpression + " === 1")
-	page.expectValue(countsNoFailureExpression, true)
+	page.expectValue(messageCountExpression+" === 1 && "+countsNoFailureExpression, true)
 
-	c.killRelay(c.findHome("alice").Index)
-	page.typeKeys("once\n")
-	page.evaluateExpression(advanceClockExpression + "dropsResponses = false")
-	page.waitForText(".failed", "may have been sent")
-	c.restartRelay(c.findHome("alice").Index)
-	page.waitForExpression(messageCountExpression + ` === 2 && document.querySelectorAll(".delivered").length === 2`)
+	// No request of the console succeeds after the outage, as if the relay had forgotten the key.
+	page.evaluateExpression(`droppedPath = "/accounts/"`)
+	page.typeKeys("once\nnext\n")
 	c.expectBodies("bob", "once", "once")
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".failed", "may have been sent")
+	page.evaluateExpression(`droppedPath = "/messages"`)
+	page.waitForExpression(messageCountExpression + ` === 3 && document.querySelectorAll(".delivered").length === 3`)
+	c.expectBodies("bob", "once", "once", "next")
+}
+
+func TestConsoleHoldsLaterMessagesBehindOneThatWasSavedAndFailed(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", true))
+	page.evaluateExpression(`window.droppedPath = "/accounts/"; %s`, dropResponsesExpression)
+	page.waitForText("#readiness", "reconnecting")
+	page.typeKeys("first\nsecond\n")
+	waitForEvents(t, c.openAccount("alice"), client.EventFailed, 1)
+	apitest.RequireNoError(t, c.openAccount("bob").SetBlocked(t.Context(), "alice", false))
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText(".failed", "may have been sent")
+	page.evaluateExpression(`droppedPath = "none"`)
+	page.waitForText(".outgoing:has(.failed)", "Reason: blocked")
+	page.waitForText(".outgoing .pending", "waiting for an earlier message")
+	page.clickButton(".outgoing", "Retry")
+	c.expectBodies("bob", "first", "second")
 }
 
 func TestConsoleDoesNotTakeAnotherClientsMessageForItsFailedOne(t *testing.T) {
@@ -71,13 +89,9 @@ func TestConsoleDoesNotTakeAnotherClientsMessageForItsFailedOne(t *testing.T) {
 	page.waitForText("#alert", "cannot be reached")
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText(".failed", "may have been sent")
-	page.evaluateExpression(`{
-		const originalFetch = fetch;
-		window.fetch = (url, options) => originalFetch(url, options).then((response) => (window.hasChecked ||= url.includes("/messages"), response));
-	}`)
 	c.restartRelay(c.findHome("alice").Index)
 	c.runCommand("send --wait --from alice --to bob pay")
-	page.waitForExpression(`window.hasChecked`)
+	page.waitForText(".outgoing:has(.delivered)", "pay")
 	c.runCommand("send --wait --from alice --to bob later")
 	page.waitForText(".outgoing:has(.delivered)", "later")
 	page.expectValue(`document.querySelectorAll(".failed").length`, 1.0)

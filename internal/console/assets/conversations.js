@@ -47,7 +47,7 @@ export class Conversations {
   constructor(account, traceRoute) {
     this.account = account;
     this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
-    this.#outbox = new Outbox(account, this.#mailbox, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry, saved) => this.#addSaved(entry, saved) });
+    this.#outbox = new Outbox(account, this.#mailbox, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry) => this.#addSaved(entry) });
     this.#composer = new Composer(account?.handle, (message) => {
       this.#outbox.addMessage(message);
       this.#thread.showNewest();
@@ -63,7 +63,7 @@ export class Conversations {
   }
 
   get hasUnsentMessages() {
-    return this.#outbox.entries.length > 0;
+    return this.#outbox.entries.some(({ state }) => state !== "saved");
   }
 
   get hasDrafts() {
@@ -73,6 +73,7 @@ export class Conversations {
   handleEvent(event) {
     const message = this.#mailbox.addEvent(event);
     if (message?.type === "data_loss") showAlert(dataLossText);
+    else if (event.type === "sent") this.#outbox.handleSentEvent(event);
     else if (message && event.type !== message.type) this.#outcomes.applyEvent(message, event);
     if (!this.#composer.peer && message?.peer && isDisplayable(message)) this.#composer.selectPeer(message.peer);
     this.#scheduleRender();
@@ -80,7 +81,6 @@ export class Conversations {
 
   handleEvents(events) {
     for (const event of events) this.handleEvent(event);
-    this.#outbox.resumeEchoedEntries();
   }
 
   // Asks for the outcomes that were among the skipped events.
@@ -90,9 +90,8 @@ export class Conversations {
     for (const message of this.#mailbox.messages.filter(({ type }) => type === "sent")) this.#outcomes.requestStatus(message);
   }
 
-  #addSaved(entry, { id, deadline }) {
-    const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id, sent_at: Date.now() });
-    message.deadline ??= deadline;
+  #addSaved(entry) {
+    const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id: entry.id, sent_at: Date.now() });
     if (entry.mayBeSent) this.#outcomes.requestStatus(message); // its events may have been acknowledged
   }
 
@@ -106,6 +105,7 @@ export class Conversations {
     const { state, reason, retryUntil } = message.outcome;
     if (state === "failed" && !isQuiet) showAlert(`Your message to ${message.peer} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
     else if (state !== "checking") withdrawAlert(message);
+    this.#outbox.releaseSavedEntries();
     this.#scheduleRender();
   }
 
@@ -138,8 +138,7 @@ export class Conversations {
   // A cursor acknowledges every earlier event, so this stops before the first one that must stay.
   async #acknowledgeEvents() {
     this.#markDisplayedAsShown();
-    const echoes = new Set(this.#outbox.entries.map((entry) => this.#outbox.findEcho(entry)));
-    const isClearable = (message) => isShown(message) && isFinished(message) && !echoes.has(message);
+    const isClearable = (message) => isShown(message) && isFinished(message);
     const { cursor, blocker } = this.#mailbox.findAcknowledgeable(isClearable);
     if (cursor) {
       if (!confirm("The relay will delete the messages that you have been shown. Continue?")) return;
@@ -166,7 +165,7 @@ export class Conversations {
     const messagesByPeer = Map.groupBy(this.#mailbox.messages.filter(isDisplayable), (message) => message.peer);
     const dataLosses = messagesByPeer.get(undefined) ?? [], messages = messagesByPeer.get(peer) ?? [];
     messagesByPeer.delete(undefined);
-    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter((entry) => entry.state === "unsent" || !this.#outbox.findEcho(entry)), (entry) => entry.message.to);
+    const entriesByPeer = Map.groupBy(this.#outbox.entries.filter(({ state }) => state !== "saved"), (entry) => entry.message.to);
     const displayed = messages.filter((message, index) => index >= messages.length - this.#shownLimit || hasFailed(message) || !isFinished(message));
     this.#displayedOutcomes = new Map([...dataLosses, ...displayed].map((message) => [message, message.outcome]));
     const newestFirst = this.#mailbox.messages.map((message) => message.peer).reverse().filter((other) => messagesByPeer.has(other));
@@ -229,10 +228,12 @@ export class Conversations {
         this.#outbox.withdrawEntry(entry);
         this.#composer.restoreText(entry.message.body);
       }),
+      "Send now": () => runAction(() => this.#outbox.skipPredecessor(entry)),
     }));
     if (entry.state === "unsent") return bubble.update({ className: "failed", status: entry.mayBeSent ? "failed, may have been sent" : "failed, not sent", reason: entry.error, labels: ["Retry", "Edit"] });
     if (entry.error) return bubble.update({ className: "pending", status: "retrying", reason: entry.error, labels: entry.mayBeSent ? ["Retry"] : ["Retry", "Edit"] });
-    if (this.#outbox.findPredecessor(entry)?.error) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: ["Edit"] });
+    const predecessor = this.#outbox.findPredecessor(entry), isSkippable = predecessor?.state === "saved";
+    if (predecessor?.error || isSkippable) return bubble.update({ className: "pending", status: "waiting for an earlier message", labels: isSkippable ? ["Edit", "Send now"] : ["Edit"] });
     return bubble.update({ className: "pending", status: "sending", labels: [] });
   }
 }

@@ -6,12 +6,13 @@ import { StoredValue } from "./storage.js";
 const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
 const retryDelayMillis = 1000;
 const maxRetryDelayMillis = 10000; // the cause of a refusal can end before its retry_after_ms
-const unassignedAccountID = "0".repeat(32); // a send to it is always refused
 
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // An entry has the request in message, and the state "sending" or "unsent". Only a recipient's first entry
 // is posted, so the later ones also wait for an unsent one, until the user retries or edits it.
+// An entry that turns out to be saved after it has expired may have failed at the relay too. It stays,
+// with the state "saved" and an id, until the later ones cannot overtake it.
 export class Outbox {
   entries;
   #account;
@@ -22,9 +23,8 @@ export class Outbox {
   #activeRecipients = new Set();
   #postedEntries = new Set(); // those with a request in flight
   #interruptDelays = new Map(); // by recipient
-  #checkedEchoes = new WeakMap(); // by entry
 
-  // handleChange gets an entry if its error has changed. handleSaved gets an entry and the relay's response.
+  // handleChange gets an entry if its error has changed. handleSaved gets an entry that has an id.
   constructor(account, mailbox, { handleChange, handleSaved }) {
     this.#account = account;
     this.#mailbox = mailbox;
@@ -34,12 +34,14 @@ export class Outbox {
     this.entries = this.#stored.load() ?? [];
     for (const entry of this.entries) {
       entry.mayBeSent ||= entry.state === "sending" && Boolean(entry.expiresAt); // the reload interrupted it
-      queueMicrotask(() => this.#postEntries(entry.message.to));
+      queueMicrotask(() => (entry.state === "saved" ? handleSaved(entry) : this.#postEntries(entry.message.to)));
     }
   }
 
+  // A sent event lacks the idempotency key, so content_type repeats it.
   addMessage(message) {
-    this.entries.push({ message: { ...message, idempotency_key: generateKey() }, state: "sending" });
+    const key = generateKey();
+    this.entries.push({ message: { ...message, idempotency_key: key, content_type: `text/plain; id=${key}` }, state: "sending" });
     this.#saveEntries();
     this.#postEntries(message.to);
   }
@@ -54,8 +56,12 @@ export class Outbox {
   withdrawEntry(entry) {
     if (this.#postedEntries.has(entry) || !this.entries.includes(entry)) throw new Error("The message is being sent, so it cannot be edited now.");
     this.#removeEntry(entry);
-    this.#interruptDelays.get(entry.message.to)?.();
-    this.#postEntries(entry.message.to);
+  }
+
+  // Lets entry overtake the saved one that it waits for.
+  skipPredecessor(entry) {
+    const predecessor = this.findPredecessor(entry);
+    if (predecessor?.state === "saved") this.#removeEntry(predecessor);
   }
 
   // Returns the first entry of the same recipient, unless that is entry.
@@ -64,27 +70,28 @@ export class Outbox {
     return first === entry ? undefined : first;
   }
 
-  // Returns the sent message that is probably entry. Only the response tells its ID, so this compares the content.
-  findEcho(entry) {
-    if (!entry.mayBeSent && !this.#postedEntries.has(entry)) return undefined;
-    return this.#listEqualMessages(entry).find(({ id }) => !entry.earlierIDs?.includes(id));
+  // A sent event confirms an entry whose response is late or lost.
+  handleSentEvent({ id, content_type }) {
+    const entry = content_type && this.entries.find(({ message }) => message.content_type === content_type);
+    if (entry) this.#confirmEntry(entry, id);
   }
 
-  // Completes the expired entries that the relay has saved. An echo is no proof, because another client can send
-  // the same text. A conflict is: the relay has the entry's idempotency key, so its repetition adds no copy.
-  async resumeEchoedEntries() {
-    for (const entry of this.entries.filter(({ state }) => state === "unsent")) {
-      const echo = this.findEcho(entry);
-      if (!echo || this.#checkedEchoes.get(entry) === echo) continue;
-      this.#checkedEchoes.set(entry, echo);
-      const error = await this.#account.postRequest("/messages", { ...entry.message, to: unassignedAccountID }).then(() => null, (cause) => cause);
-      if (error?.code === "conflict" && this.entries.includes(entry)) this.retryEntry(entry);
-      else if (error && isTemporary(error)) this.#checkedEchoes.delete(entry);
+  // Must be called when an outcome has changed.
+  releaseSavedEntries() {
+    for (const entry of this.entries.filter(({ state }) => state === "saved")) {
+      const { state, retryUntil } = this.#mailbox.findMessage("sent", entry.id)?.outcome ?? {};
+      if (state === "delivered" || retryUntil) this.#removeEntry(entry);
     }
   }
 
-  #listEqualMessages({ message }) {
-    return this.#mailbox.messages.filter(({ type, peer, content }) => type === "sent" && peer === message.to && content?.body === message.body && content.reply_to === message.reply_to);
+  #confirmEntry(entry, id) {
+    if (entry.id) return;
+    Object.assign(entry, { state: "saved", id, error: "" });
+    this.#handleSaved(entry);
+    const hasSuccessor = this.entries.some((other) => other !== entry && other.message.to === entry.message.to);
+    if (!entry.hasExpired || !hasSuccessor) return this.#removeEntry(entry);
+    this.#saveEntries(entry);
+    this.releaseSavedEntries();
   }
 
   #findFirst(recipient) {
@@ -95,6 +102,8 @@ export class Outbox {
     this.entries = this.entries.filter((other) => other !== entry);
     entry.error = "";
     this.#saveEntries(entry);
+    this.#interruptDelays.get(entry.message.to)?.();
+    this.#postEntries(entry.message.to);
   }
 
   #saveEntries(changedEntry) {
@@ -117,19 +126,15 @@ export class Outbox {
   async #postEntry(entry) {
     entry.expiresAt ??= Date.now() + retryTimeoutMillis;
     if (Date.now() > entry.expiresAt) {
-      entry.state = "unsent";
+      Object.assign(entry, { state: "unsent", hasExpired: true });
       entry.error ||= "The relay did not confirm it.";
       return this.#saveEntries(entry);
     }
-    if (!entry.mayBeSent) entry.earlierIDs = this.#listEqualMessages(entry).map(({ id }) => id);
     this.#postedEntries.add(entry);
     this.#saveEntries();
     const [saved, error] = await this.#account.postRequest("/messages", entry.message).then((result) => [result], (cause) => [null, cause]);
     this.#postedEntries.delete(entry);
-    if (saved) {
-      this.#handleSaved(entry, saved);
-      return this.#removeEntry(entry);
-    }
+    if (saved || entry.id) return this.#confirmEntry(entry, saved?.id);
     const isNewError = entry.error !== error.message || !isTemporary(error);
     entry.error = error.message;
     entry.mayBeSent ||= !(error.status < 500) && error.code !== "not_ready";
