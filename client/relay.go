@@ -8,7 +8,7 @@ type RelayStatus struct {
 	Reached       string  `json:"reached"`  // "directly", or through which tunnel and why
 	UptimeSeconds float64 `json:"uptime_seconds"`
 
-	Ready    bool     `json:"ready"`    // whether the relay accepts sends
+	Ready    bool     `json:"ready"`    // see Client.CheckReady
 	Problems []string `json:"problems"` // one sentence for each condition that needs attention
 
 	Epoch      uint64      `json:"epoch"`  // number of the active epoch

@@ -1,9 +1,9 @@
-# Event stream refused without lease
+# A relay without a lease refused the reads that would have shown a notice
 
-A cut-off relay refuses event streams, so no notice arrives on them.
-
-- **Found by** an independent test.
-- **Symptom.** POST /v1/streams/events gives no failure notice on a relay that is up, was paused once, and reaches no replica. Trigger: a send gets 202. Its relay is cut off from its peers and paused for 5 s, as a laptop that sleeps and wakes offline. An application server then opens its event stream, and repeats that until 300 s after the 202. Settings are the defaults. Expected: the stream opens and shows `failed` within 5 minutes, as GET .../events does. Got: 503 on every attempt. CONTROL=1 leaves out the pause. MESSAGE_TIMEOUT=20 shortens the run from 5 minutes to 1.
-- **Cause**, from reading. internal/api/handler.go:118 wraps every route in `requireLease`, which returns before `attemptRenewal` (handler.go:61). The exemption at internal/api/lease.go:60 lists only GET events and the WebSocket.
-- **Fix.** None; the bug is open.
-- **Test.** `scenarios/event-stream-refused-without-lease`, an expected failure.
+- **Found by** an independent test of clients' records.
+- **Symptom.** After a pause of 5 s, a cut-off relay answered 503 to `POST /v1/streams/events` and to ticket requests, and to polls whose notice lay behind 8,192 events. No notice arrived within 5 minutes.
+- **Cause.** A pause may be a restore with memory, so it ends the lease. The exemption for notices named two routes, and searched a bounded number of events.
+- **Fix.** One rule covers all reads: without a lease, an account's events are served only if the read would return a `failed` event. The mailbox answers that from its index. Tickets and streams show nothing by themselves, so they are granted. Each subscription is held, and each refusal of one deferred, until a renewal succeeds or it has such an event. Fewer readers see an old state than before: a filter without `failed`, a send-only WebSocket, and a new subscription on an open stream are no longer served.
+- **Cost and limits.** A read waits at most 5 s for a renewal. From reading, the earlier 10 s of a relay that cannot commit equalled the Go client's timeout for opening a stream. A restored relay thus has 5 s to learn of the restore before it serves a read with a notice. The status of a message still needs the lease.
+- **Rejected.** Exempting the stream as a whole, which would show the old state of all its accounts.
+- **Test.** `scenarios/event-stream-refused-without-lease` and `scenarios/every-read-shows-notice-without-lease`, which fail at 748df51.

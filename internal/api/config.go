@@ -26,7 +26,7 @@ type Backend interface {
 	FindShards(handles []string, shardIndexes []int)
 	// GetPlacementVersion returns a number that changes whenever a result of FindShards does. It takes no shard's mutex.
 	GetPlacementVersion() uint64
-	// CheckReady returns nil if the relay accepts sends, and otherwise the reason.
+	// CheckReady returns nil if the relay serves its accounts and can receive, and otherwise the reason.
 	CheckReady() error
 	// GetStatus returns the relay's status. It is also the source of /metrics.
 	GetStatus() client.RelayStatus

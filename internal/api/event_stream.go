@@ -83,6 +83,9 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 	for len(s.parts) <= index {
 		part := &eventStreamPart{pump: pump{stream: s.response}, applying: &s.applying}
 		part.attachFeed(s.handler.backend.GetShard(len(s.parts)), s.filter)
+		if leases := s.handler.leases; leases != nil {
+			part.events.gate = &leaseGate{leases: leases, shardIndex: len(s.parts), events: part.events, streaming: s.response.ctx}
+		}
 		s.parts = append(s.parts, part)
 	}
 	return s.parts[index]
@@ -283,7 +286,7 @@ func (f *feed) hasFailureBacklogLocked() bool {
 }
 
 // applyCommandLocked returns false if the command needs a subscription that this feed lacks, or is a
-// subscription for which the shard is not ready.
+// subscription for which the shard is not ready, or which it would refuse without a lease.
 func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, command *streamCommand) (isMatched bool) {
 	existing := f.subscriptions[command.Account]
 	switch {
@@ -296,7 +299,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		switch {
 		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
-		case message.HasCode(err, message.CodeNotReady):
+		case message.HasCode(err, message.CodeNotReady) || f.gate.requestRenewalLocked() != 0:
 			return false
 		default:
 			f.enqueueFailureLocked(command.Account, err)

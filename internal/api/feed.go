@@ -64,6 +64,8 @@ type subscription struct {
 	failure  error // ends the subscription when the feed reports it
 	isQueued bool
 	isEnded  bool
+	// awaitedRenewal is not 0 while the feed's leaseGate holds the subscription.
+	awaitedRenewal uint64
 	// omittedCount counts the events filtered out since the client last got a cursor.
 	// Only the goroutine that encodes events accesses it.
 	omittedCount int
@@ -106,7 +108,8 @@ var (
 type feed struct {
 	shard  Shard
 	filter typeFilter
-	notify func() // called under the shard's mutex when the queue is not empty
+	notify func()     // called under the shard's mutex when the queue is not empty
+	gate   *leaseGate // nil if the subscriptions need none
 
 	// Guarded by the shard's mutex, as are the subscriptions.
 	subscriptions map[string]*subscription   // by handle
@@ -139,7 +142,7 @@ func (f *feed) subscribe(account caller, after message.Cursor) {
 func (f *feed) subscribeLocked(service message.Service, handle string, session message.Session, after message.Cursor) {
 	f.endLocked(service, f.subscriptions[handle])
 	added := &subscription{owner: f, handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
-	added.failure = service.Watch(session, added)
+	added.failure, added.awaitedRenewal = service.Watch(session, added), f.gate.requestRenewalLocked()
 	f.subscriptions[added.handle] = added
 	f.enqueueLocked(added)
 }
@@ -219,7 +222,7 @@ func (f *feed) fillBatchLocked(service message.Service) {
 		}
 		source := f.queue.PopFront()
 		source.isQueued = false
-		if !source.isEnded {
+		if !source.isEnded && !f.gate.isHeldLocked(service, source) {
 			f.readRunLocked(service, source)
 		}
 	}

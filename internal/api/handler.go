@@ -18,6 +18,7 @@ import (
 type Handler struct {
 	config     Config
 	backend    Backend
+	leases     Leases // nil if backend has none
 	shards     [MaxShards]atomic.Pointer[shardQueue]
 	adminToken message.TokenHash
 	mux        *http.ServeMux
@@ -98,6 +99,7 @@ func NewHandler(config Config) (*Handler, error) {
 		config: config, backend: config.Backend, adminToken: message.HashToken(config.AdminToken),
 		mux: http.NewServeMux(), refusals: newRefusalCounts(), tickets: tickets,
 	}
+	h.leases, _ = config.Backend.(Leases)
 	h.running, h.stopStreams = context.WithCancelCause(context.Background())
 	draining, stopDraining := context.WithCancel(context.Background())
 	h.pumps.handoff, h.pumps.closing = make(chan *pump), h.running.Done()

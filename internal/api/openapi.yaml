@@ -693,7 +693,7 @@ paths:
     get:
       operationId: checkReady
       tags: [monitoring]
-      summary: Check that the relay accepts sends
+      summary: Check that the relay serves its accounts and can receive
       security: []
       responses:
         '200':

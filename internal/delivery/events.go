@@ -51,8 +51,10 @@ func newMailboxEntry(event *record.Event, position store.Position, size int, pai
 	switch event.Type {
 	case record.TypeSent:
 		entry.Class = mailbox.ClassSent
-	case record.TypeDelivered, record.TypeFailed:
-		entry.Class = mailbox.ClassNotice
+	case record.TypeDelivered:
+		entry.Class = mailbox.ClassDelivered
+	case record.TypeFailed:
+		entry.Class = mailbox.ClassFailed
 	case record.TypeDataLoss:
 		entry.Class = mailbox.ClassDataLoss
 	}
@@ -124,6 +126,16 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 		after = r.formatCursor(owner, cursor)
 	}
 	return after, nil
+}
+
+// HasFailureAfter implements message.Service.
+func (r *eventReader) HasFailureAfter(session message.Session, after message.Cursor) bool {
+	owner, _, err := r.sessions.checkReader(session)
+	if err != nil {
+		return false
+	}
+	cursor, err := r.parseCursor(owner, session.Token, after)
+	return err == nil && !cursor.Events.Less(owner.state.mailbox.Freed) && owner.state.mailbox.HasFailureAfter(cursor)
 }
 
 func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {

@@ -45,6 +45,8 @@ type Service interface {
 	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
 	// to continue from. It appends fewer than limit only if no more events are visible, or it sets page.Load.
 	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)
+	// HasFailureAfter reports whether ReadEvents would reach an EventFailed from after. It reads no event.
+	HasFailureAfter(session Session, after Cursor) bool
 	// Watch notifies watcher whenever the account has new visible events or the session ends.
 	Watch(session Session, watcher Watcher) error
 	// Unwatch undoes Watch, if that succeeded. The session may have ended.

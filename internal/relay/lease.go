@@ -15,8 +15,6 @@ import (
 // leaseMargin is how late a step may be before the lease ends.
 const leaseMargin = 2 * time.Second
 
-var errUnconfirmed = message.RefuseTemporarily(message.CodeNotReady, "no replica has confirmed that the relay's state is the latest")
-
 // lease is the time for which a shard takes its state to be the latest. A process cannot tell a pause from a
 // restore of its VM, so a pause ends the lease. The commit of a record appended after the pause renews it.
 type lease struct {
@@ -70,7 +68,7 @@ func (r *Relay) RenewLease(shardIndex int) error {
 		})
 	}
 	if l.renewalError != nil {
-		return errUnconfirmed
+		return api.ErrUnconfirmed
 	}
 	return nil
 }

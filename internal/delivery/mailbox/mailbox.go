@@ -32,13 +32,18 @@ type Class uint8
 const (
 	ClassPlain Class = iota
 	ClassSent
-	ClassNotice // a delivered or failed event, which may be shown before it is committed
+	ClassDelivered
+	ClassFailed
 	ClassDataLoss
 )
 
+// isNotice reports whether an event may be shown before it is committed.
+func (c Class) isNotice() bool { return c == ClassDelivered || c == ClassFailed }
+
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
 type Mailbox struct {
-	entries []Entry
+	entries       []Entry
+	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
 
 	// Freed is the stamp of the newest event that was deleted.
 	Freed protocol.Sequence
@@ -57,7 +62,12 @@ func (m *Mailbox) PrefetchEnd() {
 }
 
 // Add appends entry. Unless its stamp is the highest, the caller must then call Sort.
-func (m *Mailbox) Add(entry Entry) { m.entries = append(m.entries, entry) }
+func (m *Mailbox) Add(entry Entry) {
+	m.entries = append(m.entries, entry)
+	if entry.Class == ClassFailed {
+		m.latestFailure.RaiseTo(entry.Stamp)
+	}
+}
 
 // Sort restores the order after a log replay, in which compacted events appear late or twice.
 // It keeps the newest copy of each event, and drops the events up to Freed.
@@ -79,6 +89,23 @@ func (m *Mailbox) GetEntriesAfter(stamp protocol.Sequence) []Entry {
 	}
 	suffix := m.entries[max(0, len(m.entries)-length):]
 	return suffix[sort.Search(len(suffix), func(index int) bool { return stamp.Less(suffix[index].Stamp) }):]
+}
+
+// HasFailureAfter reports whether there is a visible event of ClassFailed that cursor has not seen.
+func (m *Mailbox) HasFailureAfter(cursor Cursor) bool {
+	seen, visible := cursor.Events, m.Visible.Events
+	seen.RaiseTo(cursor.Notices)
+	visible.RaiseTo(m.Visible.Notices)
+	if m.latestFailure.Less(visible) {
+		visible = m.latestFailure
+	}
+	unseen := m.GetEntriesAfter(seen)
+	for _, entry := range slices.Backward(unseen[:max(0, len(unseen)-len(m.GetEntriesAfter(visible)))]) {
+		if entry.Class == ClassFailed {
+			return true
+		}
+	}
+	return false
 }
 
 // FreeThrough deletes the events up to stamp, and calls release for each.
@@ -123,7 +150,7 @@ func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
 				cursor.BeforeLoss = cursor.Events
 			}
 			cursor.Events = entry.Stamp
-			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.Class == ClassNotice && !cursor.Notices.Less(entry.Stamp)}) {
+			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.Class.isNotice() && !cursor.Notices.Less(entry.Stamp)}) {
 				return
 			}
 		}
@@ -138,7 +165,7 @@ func (m *Mailbox) yieldProvisional(cursor Cursor, yield func(Item) bool) {
 			return
 		}
 		cursor.Notices = entry.Stamp
-		if entry.Class == ClassNotice && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
+		if entry.Class.isNotice() && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
 			return
 		}
 	}
