@@ -28,10 +28,14 @@ const (
 	fullLogPassInterval  = time.Second
 	compactionErrorPause = 10 * time.Second
 
+	// The fingerprints of dedup.Released take at most this part of the log's capacity.
+	releasedCapacityDivisor = 32
+
 	// Estimates of sizes in the log, in bytes.
 	recordOverhead   = 40
 	pairSize         = recordOverhead + 56
 	acceptedSize     = 22
+	fingerprintSize  = 8
 	historyEntrySize = 44
 	settingSize      = recordOverhead + 64
 )
@@ -91,7 +95,7 @@ func (c *compactor) estimateLiveBytes() int64 {
 // estimateIndexBytes returns the size in the log of the live data that is no message or event.
 func (c *compactor) estimateIndexBytes() int64 {
 	pairs := c.inbox.pairs
-	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize +
+	return int64(pairs.Len())*pairSize + int64(pairs.AcceptedCount())*acceptedSize + int64(pairs.ReleasedCount())*fingerprintSize +
 		int64(c.outbox.history.Len())*historyEntrySize + c.settingsBytes
 }
 
@@ -130,6 +134,7 @@ func (c *compactor) advanceCompaction(now clock.Instant) {
 // checkCompaction ends a pass whose copies are committed, and starts one if the log has reached its
 // target size. When the log is nearly full, a smaller gain is worth a pass.
 func (c *compactor) checkCompaction(now clock.Instant) {
+	c.inbox.pairs.SetMaxReleasedCount(int(min(int64(c.limits.MaxHistoryMessages), c.log.GetCapacity()/releasedCapacityDivisor/fingerprintSize)))
 	if c.phase == phaseCommit && c.log.Committed() >= c.end {
 		c.log.Trim(now, c.mark)
 		c.phase, c.trimmed = phaseIdle, c.mark
@@ -236,7 +241,9 @@ func (c *compactor) compactNextItem(now clock.Instant, emit emitRecord) error {
 		if pair := c.inbox.pairs.At(dedup.Slot(c.index + 1)); pair.Slot != 0 && pair.Position < c.mark {
 			pair.Position = c.log.End()
 			c.snapshots.emitPair(pair, func(copied *record.Record) {
-				copied.Kind, copied.PairAge = record.KindAgedPair, c.inbox.pairs.MeasureAge(now, pair)
+				if copied.Kind == record.KindPair {
+					copied.Kind, copied.PairAge = record.KindAgedPair, c.inbox.pairs.MeasureAge(now, pair)
+				}
 				emit(copied)
 			})
 		}

@@ -68,7 +68,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 	emitOwnerSettings(owner, !move.IsLocal, encode)
 	emitClientSettings(owner, listExportedTokens(owner), encode)
 	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
-		if pair := m.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted {
+		if pair := m.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
 			m.snapshots.emitPair(pair, encode)
 		} else {
 			progress.pairs = append(progress.pairs, slot)

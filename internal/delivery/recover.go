@@ -122,6 +122,9 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		if applied.Kind == record.KindAgedPair {
 			r.inbox.pairs.RestoreAge(now, pair, applied.PairAge)
 		}
+	case record.KindReleased:
+		pair := r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position)
+		r.inbox.pairs.RestoreReleased(now, pair, applied.Released.Offset, applied.Released.Released)
 	case record.KindRewoundPair:
 		r.inbox.pairs.Rewind(r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position), &applied.Pair)
 	case record.KindEvent:

@@ -1,9 +1,11 @@
 package delivery_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -52,4 +54,47 @@ func TestRepetitionThatAddsAutoRetryIsRefusedUntilDelivery(t *testing.T) {
 	repeated := sender.sendWithAutoRetry(recipient, "a")
 	w.runFor(time.Second)
 	expectEqual(t, "ID of the repetition", repeated.ID, saved.ID)
+}
+
+func TestKeyRepeatedByASenderThatWasCreatedAgainAddsNoCopy(t *testing.T) {
+	const batchCount, batchSize = 10, 500
+	changeRecipient := func(recipient *user, step int) {
+		recipient.acknowledge()
+		recipient.home.restart()
+		if step%4 == 0 {
+			recipient.moveTo(recipient.world.relays[1+recipient.home.index%2])
+		}
+	}
+	for _, compactionSlack := range []int64{256, 1 << 30} {
+		t.Run(strconv.FormatInt(compactionSlack, 10), func(t *testing.T) {
+			w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })
+			for batch := range batchCount {
+				bodies := sender.sendNumbered(recipient, strconv.Itoa(batch)+"-", batchSize)
+				w.runFor(3 * time.Minute)
+				recipient.expectBodies(bodies...)
+				changeRecipient(recipient, batch)
+			}
+			sender.deleteAccount()
+			sender.createAgain(w.relays[2])
+			for batch := range batchCount {
+				sender.sendNumbered(recipient, strconv.Itoa(batch)+"-", batchSize)
+				last := sender.send(recipient, "new"+strconv.Itoa(batch))
+				w.runFor(2 * time.Minute)
+				recipient.expectBodies("new" + strconv.Itoa(batch))
+				expectEqual(t, "state", sender.getStatus(last.ID).State, message.StateDelivered)
+				changeRecipient(recipient, batch)
+			}
+			expectEqual(t, "failed messages", sender.home.engine.Status().FailedMessages, 0)
+		})
+	}
+}
+
+func TestKeyOfAFormerLineageExpires(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.deliverEach(recipient, "a", "b")
+	sender.createAgain(w.relays[2])
+	sender.deliverEach(recipient, "c")
+	w.runFor(3 * time.Hour)
+	sender.deliverEach(recipient, "a")
+	recipient.expectBodies("a", "b", "c", "a")
 }

@@ -66,6 +66,12 @@ func (s *snapshotter) emitPair(pair *dedup.Pair, emit emitRecord) {
 		part.Pair.Accepted, remaining = remaining[:count], remaining[count:]
 		emit(part)
 	}
+	released := pair.GetReleased()
+	part.Kind, part.Released = record.KindReleased, record.Released{Released: released}
+	for part.Released.Fingerprints = range slices.Chunk(released.Fingerprints, record.MaxFingerprints) {
+		emit(part)
+		part.Released.Offset += record.MaxFingerprints
+	}
 }
 
 func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {

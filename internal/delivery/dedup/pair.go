@@ -50,6 +50,8 @@ type Pair struct {
 	Position       store.Position // State can be rebuilt from the log records from here on
 	UnreadBytes    int64          // the pair's use of the mailbox; a pair with any is never dropped
 
+	released *releasedList // may be nil
+
 	previous, next Slot // the recipient's other pairs
 	usedAt         clock.Instant
 	// The IDs from before incarnation expire one retention after incarnatedAt.
@@ -110,11 +112,12 @@ func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
 }
 
-// releaseAccepted forgets the messages from start up to, but excluding, limit.
-func (p *Pair) releaseAccepted(start, limit protocol.Sequence) {
+// releaseAccepted keeps only the fingerprints of the messages from start up to, but excluding, limit.
+func (t *Table) releaseAccepted(uptime clock.Instant, p *Pair, start, limit protocol.Sequence) {
 	const maxMoved = 8
 	first, _ := p.searchAccepted(start)
 	end, _ := p.searchAccepted(limit)
+	t.addReleased(uptime, p, p.Accepted[first:end])
 	switch remaining := len(p.Accepted) - end; {
 	case first > 0 || remaining > 0 && cap(p.Accepted) <= maxMoved:
 		p.Accepted = slices.Delete(p.Accepted, first, end)

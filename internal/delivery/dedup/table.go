@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Table struct {
 	freeSlots     []Slot
 	sweepSlot     Slot
 	acceptedCount int
+
+	releasedCount, maxReleasedCount int
 }
 
 // NewTable returns an empty table that keeps the IDs of a sender's earlier incarnation for retention.
@@ -38,6 +41,8 @@ func NewTable(retention time.Duration) *Table {
 	return &Table{
 		retention: retention,
 		slotLimit: 1,
+
+		maxReleasedCount: math.MaxInt,
 	}
 }
 
@@ -77,6 +82,7 @@ func (t *Table) FindPair(now clock.Instant, key Key) *Pair {
 	}
 	pair := t.At(slot)
 	pair.usedAt = now.Add(t.addedAge)
+	t.expireReleased(pair.usedAt, pair)
 	return pair
 }
 
@@ -151,7 +157,7 @@ func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
 // has already merged a lineage that replaces the pair's. horizon includes the table's.
 func (p *Pair) Classify(descriptor *protocol.Descriptor, horizon protocol.Timestamp) protocol.Verdict {
 	switch {
-	case p.hasAccepted(descriptor):
+	case p.hasAccepted(descriptor) || p.hasAcceptedFromFormerLineage(descriptor):
 		return protocol.VerdictDelivered
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
@@ -169,6 +175,9 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	now = now.Add(t.addedAge)
 	t.acceptedCount -= len(pair.Accepted)
 	if change.Lineage != pair.Lineage {
+		if t.addReleased(now, pair, pair.Accepted); pair.released != nil {
+			pair.released.FormerCount = len(pair.released.Fingerprints)
+		}
 		pair.State = State{Lineage: change.Lineage, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0]}
 		pair.incarnation = 0
 	}
@@ -178,9 +187,9 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	pair.Newest.RaiseTo(change.Newest)
 	if pair.Floor.Less(change.Floor) {
 		pair.Floor = change.Floor
-		pair.releaseAccepted(protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)
+		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)
 		if pair.hasExpiringIDs() && now.Sub(pair.incarnatedAt) >= t.retention {
-			pair.releaseAccepted(protocol.Sequence{}, protocol.Sequence{Incarnation: min(pair.incarnation, pair.Floor.Incarnation)})
+			t.releaseAccepted(now, pair, protocol.Sequence{}, protocol.Sequence{Incarnation: min(pair.incarnation, pair.Floor.Incarnation)})
 		}
 	}
 	// A sender that restarts often must not postpone an expiry.
@@ -219,6 +228,7 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 			t.sweepSlot = 1
 		}
 		pair := t.At(t.sweepSlot)
+		t.expireReleased(idleSince.Add(t.addedAge), pair)
 		if pair.usedAt >= idleSince.Add(t.addedAge) || pair.Slot == 0 || pair.UnreadBytes > 0 || !pair.Newest.Less(cutoff) {
 			continue
 		}
@@ -230,6 +240,7 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 		}
 		t.Gaps.Horizon.RaiseTo(pair.Newest)
 		t.acceptedCount -= len(pair.Accepted)
+		t.releasedCount -= len(pair.GetReleased().Fingerprints)
 		t.freeSlots = append(t.freeSlots, pair.Slot)
 		t.slots.Delete(pair.Key)
 		t.unlinkPair(pair)

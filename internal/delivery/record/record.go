@@ -53,6 +53,7 @@ const (
 	KindMoveState                 // MoveState
 	KindStranded                  // Stranded
 	KindForwardingKey             // ForwardingKey
+	KindReleased                  // Peer, Released
 	kindLimit
 )
 
@@ -104,6 +105,7 @@ type Record struct {
 	MoveState          MoveState
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
+	Released           Released
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
@@ -159,6 +161,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = append(binary.AppendUvarint(buffer, r.Stranded.Index), r.Stranded.Record...)
 	case KindForwardingKey:
 		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
+	case KindReleased:
+		buffer = r.Released.append(append(buffer, r.Peer[:]...))
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
@@ -221,6 +225,9 @@ func (r *Record) Decode(data []byte) error {
 	case KindForwardingKey:
 		reader.Fill(r.ForwardingKey.PublicKey[:])
 		reader.Fill(r.ForwardingKey.PairKey[:])
+	case KindReleased:
+		reader.Fill(r.Peer[:])
+		r.Released = readReleased(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:

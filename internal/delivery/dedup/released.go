@@ -1,0 +1,103 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// maxReleasedPerPair covers all messages that a pair can have pending, whose sends may be unanswered.
+const maxReleasedPerPair = 1 << 16
+
+// Fingerprint abbreviates a message ID. It depends on the idempotency key, the recipient and the content.
+type Fingerprint uint64
+
+func computeFingerprint(id message.ID) Fingerprint {
+	return Fingerprint(binary.LittleEndian.Uint64(id[protocol.StableIDSize-8:]))
+}
+
+// Released lists the messages that have recently left State.Accepted, oldest first. Their sender remembers
+// their idempotency keys, unless it is created again: its client may then repeat them under a new lineage.
+type Released struct {
+	Fingerprints []Fingerprint
+	FormerCount  int // of the first Fingerprints, which are from earlier lineages
+}
+
+// releasedList keeps a fingerprint for one to two retentions.
+type releasedList struct {
+	Released
+	expiringCount int // of the first Fingerprints, which precede rotatedAt
+	rotatedAt     clock.Instant
+}
+
+// GetReleased returns the released messages of p.
+func (p *Pair) GetReleased() Released {
+	if p.released == nil {
+		return Released{}
+	}
+	return p.released.Released
+}
+
+// ReleasedCount returns the number of fingerprints of all pairs.
+func (t *Table) ReleasedCount() int { return t.releasedCount }
+
+// SetMaxReleasedCount sets the ReleasedCount from which a new fingerprint replaces its pair's oldest.
+func (t *Table) SetMaxReleasedCount(count int) { t.maxReleasedCount = count }
+
+// RestoreReleased replaces the fingerprints of pair from offset on with those of part.
+func (t *Table) RestoreReleased(now clock.Instant, pair *Pair, offset int, part Released) {
+	kept := pair.GetReleased().Fingerprints
+	t.releasedCount -= len(kept)
+	kept = append(kept[:min(offset, len(kept))], part.Fingerprints...)
+	t.releasedCount += len(kept)
+	pair.released = &releasedList{Released: Released{kept, min(part.FormerCount, len(kept))}, rotatedAt: now.Add(t.addedAge)}
+}
+
+func (p *Pair) hasAcceptedFromFormerLineage(descriptor *protocol.Descriptor) bool {
+	if p.released == nil || descriptor.Lineage != p.Lineage {
+		return false
+	}
+	return slices.Contains(p.released.Fingerprints[:p.released.FormerCount], computeFingerprint(descriptor.ID))
+}
+
+// addReleased takes an uptime, which includes addedAge.
+func (t *Table) addReleased(uptime clock.Instant, pair *Pair, released []Accepted) {
+	if len(released) == 0 {
+		return
+	}
+	t.expireReleased(uptime, pair)
+	if pair.released == nil {
+		pair.released = &releasedList{rotatedAt: uptime}
+	}
+	list := pair.released
+	for _, accepted := range released {
+		list.Fingerprints = append(list.Fingerprints, computeFingerprint(accepted.ID))
+	}
+	t.releasedCount += len(released)
+	excessCount := min(t.releasedCount-t.maxReleasedCount, len(released))
+	t.dropReleased(list, max(0, excessCount, len(list.Fingerprints)-maxReleasedPerPair))
+}
+
+func (t *Table) expireReleased(uptime clock.Instant, pair *Pair) {
+	list := pair.released
+	if list == nil || uptime.Sub(list.rotatedAt) < t.retention {
+		return
+	}
+	if uptime.Sub(list.rotatedAt) >= 2*t.retention || list.expiringCount == len(list.Fingerprints) {
+		t.releasedCount -= len(list.Fingerprints)
+		pair.released = nil
+		return
+	}
+	t.dropReleased(list, list.expiringCount)
+	list.Fingerprints = slices.Clone(list.Fingerprints)
+	list.expiringCount, list.rotatedAt = len(list.Fingerprints), list.rotatedAt.Add(t.retention)
+}
+
+func (t *Table) dropReleased(list *releasedList, count int) {
+	list.Fingerprints = list.Fingerprints[count:]
+	list.FormerCount, list.expiringCount = max(0, list.FormerCount-count), max(0, list.expiringCount-count)
+	t.releasedCount -= count
+}
