@@ -61,7 +61,10 @@ func (o *owner) announceMembership(now clock.Instant) {
 		case w.sentVersion == o.membership.version && (kind == w.sentKind || kind == kindAnnounceLazily):
 		case !isUrgent && !o.pollTimer(now, w.sendAt):
 		case o.sendToWitness(now, w, o.buildConfigureFrame().appendTo(beginFrame(o.frame, kind, 0))):
-			w.sentVersion, w.sentKind, w.sendAt = o.membership.version, kind, now.Add(witnessSyncDelay).RoundUp(time.Second)
+			w.sentVersion, w.sentKind = o.membership.version, kind
+			if len(o.membership.listDistinctRelays()) > readQuorum { // otherwise w cannot fence this relay until the next version
+				w.sendAt = now.Add(witnessSyncDelay).RoundUp(time.Second)
+			}
 		}
 	}
 }

@@ -50,6 +50,26 @@ func TestStartAfterAPowerLossDoesNotWaitForRelaysThatLeftDuringIt(t *testing.T) 
 	}
 }
 
+// A witness that knows fewer than six other named relays leaves no statement.
+func TestFirstWitnessesLeaveAStatementAfterAnEarlyPowerLoss(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 500 * time.Millisecond {
+		c := startCluster(t, 4)
+		owner := c.nodes[0]
+		getWitnesses := func() []member { return owner.replicator.owner.membership.witnesses }
+		c.waitUntil("there is a witness", 10*time.Second, func() bool { return len(getWitnesses()) > 0 })
+		first := c.findNode(getWitnesses()[0].id)
+		c.RunFor(delay)
+		c.addNodes(10)
+		c.waitUntil("there are enough witnesses", 10*time.Second, func() bool { return len(getWitnesses()) >= readQuorum })
+		c.RunFor(100 * time.Millisecond)
+		owner.losePower()
+		c.RunFor(outageDuration)
+		first.stop()
+		owner.start()
+		owner.expectRecoveryWithin(5 * time.Second)
+	}
+}
+
 func TestStatementsNeedSixAnswers(t *testing.T) {
 	c, owner, witnesses := startClusterWithWitnesses(t, 14)
 	owner.losePower()
