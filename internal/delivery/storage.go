@@ -50,7 +50,7 @@ func (s *storage) checkStorage(now clock.Instant, owner *account, recipient iden
 		refusal = errStorageFull
 	case fitsShare(retainedBytes):
 		return false, nil
-	case fitsShare(s.outbox.measureSecondShare(owner, recipient)):
+	case fitsShare(s.outbox.measureSecondShare(owner, recipient, allowance)):
 		return true, nil
 	case eventBytes >= min(retainedBytes+historyBytes, s.limits.MailboxBytes, allowance):
 		refusal, cause = errOwnEvents, s.counters.refusedMailbox

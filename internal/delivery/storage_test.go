@@ -175,7 +175,11 @@ func TestDeadRecipientsRefuseNoOtherConversation(t *testing.T) {
 		t.Run(fmt.Sprint(flood), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1, 3, 60, nil)
-			home, senders, bystander, peer := w.relays[0], []*user{w.users[3], w.users[6], w.users[9]}, w.users[0], w.users[1]
+			home, bystander, peer := w.relays[0], w.users[0], w.users[1]
+			var senders []*user
+			for number := 3; number < 30; number += 3 { // each shrinks the allowance of the earlier ones
+				senders = append(senders, w.users[number])
+			}
 			home.log.capacity = 32 << 20
 			w.relays[2].crash()
 			for _, sender := range senders {

@@ -1,0 +1,7 @@
+# A dead recipient filled its sender's second share once others had shrunk it
+
+- **Found by** an independent test of the fix for [dead recipients](bug-dead-recipient-refuses-other-conversations.md).
+- **Symptom.** Nine accounts of one relay wrote to one dead account. The first three then got 429 for a live one.
+- **Cause.** The dead pair's small part of the second share was counted in bytes, and each later sender halved the allowance that it was compared with.
+- **Fix.** A charge also counts as a fraction of the allowance at its admission, and a send is judged by the smaller of the two measures.
+- **Test.** `scenarios/dead-recipient-fills-second-share`, which fails without the fix. `TestDeadRecipientsRefuseNoOtherConversation` now has nine senders.
