@@ -110,7 +110,7 @@ func (a *account) isCreatedAfter(subject *protocol.Descriptor) bool {
 
 func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
 	verdict := r.classifyMessage(now, pair, &attempt.Descriptor)
-	isBlocked := r.refusesSender(from.recipient, from.sender)
+	isBlocked := r.refusesSender(from)
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
@@ -137,7 +137,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		r.counters.blocked.Increment()
 		r.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: attempt.Sequence, Floor: attempt.Floor})
 		return protocol.VerdictBlocked
-	case r.exceedsStrangerQuota(from.recipient, pair):
+	case r.exceedsStrangerQuota(from, pair):
 		r.counters.strangerQuota.Increment()
 		return protocol.VerdictFull
 	case r.storage.isMailboxFull(from.recipient, pair):

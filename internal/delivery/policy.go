@@ -148,12 +148,17 @@ func (s *accountState) chargeSendBudget(now clock.Instant) {
 	}
 }
 
-// isStranger reports whether the active epoch shows that recipient does not follow sender.
-func (e *environment) isStranger(recipient *account, sender identity.AccountID) bool {
+// isStranger reports whether the recipient does not follow the sender in the active epoch, or in the
+// request's if that is later: a relay that returns or activates late receives before it has caught up.
+func (e *environment) isStranger(from *source) bool {
+	recipient, sender := from.recipient, from.sender
 	if e.epochs.active == nil || sender == recipient.id {
 		return false
 	}
 	snapshot := e.epochs.active.Snapshot
+	if from.epochNumber > e.epochs.active.Number {
+		snapshot = cmp.Or(e.epochs.findByNumber(from.epochNumber), e.epochs.active).Snapshot
+	}
 	senderIndex, hasSender := snapshot.FindID(sender)
 	recipientIndex, hasRecipient := snapshot.FindID(recipient.id)
 	if !hasSender || !hasRecipient {
@@ -163,15 +168,15 @@ func (e *environment) isStranger(recipient *account, sender identity.AccountID) 
 	return !isFollowed
 }
 
-// refusesSender reports whether recipient blocks sender, or refuses it as a stranger.
-func (e *environment) refusesSender(recipient *account, sender identity.AccountID) bool {
-	return recipient.state.isBlocked(sender) || recipient.state.getPolicy().RefusesStrangers && e.isStranger(recipient, sender)
+// refusesSender reports whether the recipient blocks the sender, or refuses it as a stranger.
+func (e *environment) refusesSender(from *source) bool {
+	return from.recipient.state.isBlocked(from.sender) || from.recipient.state.getPolicy().RefusesStrangers && e.isStranger(from)
 }
 
 // exceedsStrangerQuota reads the follow graph only for a pair that has reached the quota.
-func (e *environment) exceedsStrangerQuota(recipient *account, pair *dedup.Pair) bool {
-	quota := cmp.Or(int64(recipient.state.getPolicy().StrangerQuota), int64(e.limits.StrangerMessages))
-	return int64(pair.UnreadCount) >= quota && e.isStranger(recipient, pair.Sender)
+func (e *environment) exceedsStrangerQuota(from *source, pair *dedup.Pair) bool {
+	quota := cmp.Or(int64(from.recipient.state.getPolicy().StrangerQuota), int64(e.limits.StrangerMessages))
+	return int64(pair.UnreadCount) >= quota && e.isStranger(from)
 }
 
 // findDestination returns the relay that the account has moved to, or 0.

@@ -63,13 +63,18 @@ func (m *Manager) Advance(now clock.Instant) {
 	if m.scheduleAt <= now {
 		m.runSchedule(now)
 	}
+	m.SaveChangedState(now)
+	if m.gossip.nextRoundAt <= now {
+		m.runGossipRound(now)
+	}
+}
+
+// SaveChangedState calls Config.SaveState if there is anything new.
+func (m *Manager) SaveChangedState(now clock.Instant) {
 	if m.stateChanged && m.config.SaveState != nil {
 		m.config.SaveState(m.encodeState(now))
 	}
 	m.stateChanged = false
-	if m.gossip.nextRoundAt <= now {
-		m.runGossipRound(now)
-	}
 }
 
 // Active returns the epoch to which new messages are pinned, or nil.

@@ -59,6 +59,12 @@ func (c *Carrier) SendDatagram(endpoint netip.AddrPort, datagram []byte, mayDial
 	}
 }
 
+// IsAccepted implements transport.StreamOutput.
+func (c *Carrier) IsAccepted(endpoint netip.AddrPort) bool {
+	s := c.slots.findSlot(endpoint)
+	return s != nil && s.isInbound
+}
+
 // Serve carries datagrams on an accepted connection until it ends.
 func (c *Carrier) Serve(connection net.Conn) {
 	defer connection.Close()

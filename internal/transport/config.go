@@ -33,6 +33,8 @@ type StreamOutput interface {
 	// SendDatagram copies datagram to the connection with endpoint. It opens one if there is none and
 	// mayDial is set, and drops datagram if it would have to wait.
 	SendDatagram(endpoint netip.AddrPort, datagram []byte, mayDial bool)
+	// IsAccepted reports whether the connection with endpoint was opened by the other end. Its port is then not a relay's.
+	IsAccepted(endpoint netip.AddrPort) bool
 }
 
 // Config holds a Transport's identity and dependencies.

@@ -226,6 +226,10 @@ func (t *Transport) sendOpening(now clock.Instant, s *session, to path) {
 		t.sendInitiation(now, s, to)
 		return
 	}
+	t.sendHello(s, to)
+}
+
+func (t *Transport) sendHello(s *session, to path) {
 	hello := binary.LittleEndian.AppendUint64(t.beginDatagram(kindHello, s.localIndex), t.noise.networkTag)
 	t.commitDatagram(to, padWithZeros(append(hello, wireVersion), helloSize))
 }
@@ -245,6 +249,10 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 // handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
 func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
+	if s != nil && s == t.tunnel.gateway && from == (path{endpoint: s.advertised}) { // see testLostFamily
+		t.recordWorkingFamily(now, from.endpoint)
+		return
+	}
 	if s == nil || s.state != stateDialing {
 		t.counters.rejectedUnknownSession.Increment()
 		return

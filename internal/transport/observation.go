@@ -49,6 +49,10 @@ func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
 	}
 }
 
+func (a *ownAddress) isObserved(address netip.Addr) bool {
+	return address == a.observed4.endpoint.Addr() || address == a.observed6.endpoint.Addr()
+}
+
 // reportObservation tells the peer that its datagrams now come from another address. Its links
 // follow such a change without a handshake, so it would not learn of it otherwise.
 func (t *Transport) reportObservation(now clock.Instant, s *session) {
@@ -80,7 +84,7 @@ func (t *Transport) recountVotes(now clock.Instant) {
 				leader = observed
 			}
 		}
-		if count := counts[leader.Addr()]; 2*count > total && leader.Addr() != vote.endpoint.Addr() {
+		if count := counts[leader.Addr()]; 2*count > total && count >= min(2, len(t.byTag)) && leader.Addr() != vote.endpoint.Addr() {
 			vote.endpoint, vote.lead = leader, min(count, maxEndpointLead)
 		}
 	}

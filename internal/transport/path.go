@@ -65,7 +65,7 @@ func (t *Transport) canSendTo(endpoint netip.AddrPort) bool {
 func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	direct, hasGateway := path{endpoint: s.endpoint, isStream: s.isStream}, t.tunnel.gateway != nil
 	switch {
-	case s.isStream && !s.isInbound && s.endpoint == s.advertised && t.canSendTo(s.endpoint): // UDP has begun to work
+	case s.isStream && !s.isStreamAccepted && (t.canSendTo(s.endpoint) || t.mayRegainUDP(s)):
 		return path{endpoint: s.endpoint}
 	case s.isSibling || s.role != roleNone:
 		return direct
@@ -116,6 +116,7 @@ func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 
 func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
 	s.directAt, s.isStream, s.indirectCount, s.directTrialCount = now, from.isStream, 0, 0
+	s.isStreamAccepted = from.isStream && t.streams.IsAccepted(from.endpoint)
 	if !from.isStream && from.endpoint != link.SiblingEndpoint {
 		t.recordWorkingFamily(now, from.endpoint)
 	}

@@ -40,6 +40,24 @@ func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPo
 	}
 }
 
+// testLostFamily sends the gateway a hello in a lost family, which no link uses any more. Its answer restores the family.
+func (t *Transport) testLostFamily(now clock.Instant) {
+	state := &t.tunnel
+	if state.gateway == nil || t.lostFamilies&getFamily(state.gateway.advertised) == 0 {
+		return
+	}
+	if now >= state.nextHelloAt {
+		t.sendHello(state.gateway, path{endpoint: state.gateway.advertised})
+		state.nextHelloAt = now.Add(retryInterval)
+	}
+	state.checkAt = min(state.checkAt, state.nextHelloAt)
+}
+
+// mayRegainUDP reports whether this probe of a link over TCP is to try UDP, which worked before an outage.
+func (t *Transport) mayRegainUDP(s *session) bool {
+	return t.lostFamilies&getFamily(s.endpoint) != 0 && s.probeCount >= minProbeCount && s.probeCount%2 == 1
+}
+
 // noteForwarding takes the path of an authenticated datagram. One from another client of the gateway proves nothing.
 func (t *Transport) noteForwarding(now clock.Instant, from path) {
 	if gateway := t.tunnel.gateway; from.isViaGateway && gateway != nil && from.endpoint != gateway.advertised {

@@ -47,6 +47,7 @@ type session struct {
 	probeCount         uint8       // timeouts since the last acknowledgement
 	isSibling          bool
 	isStream           bool // the direct path is over TCP
+	isStreamAccepted   bool // and the peer has opened that connection, so endpoint has no UDP port
 	hasRefusedTunnel   bool
 	isInbound          bool
 	isSilent           bool
@@ -188,6 +189,10 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	}
 	t.noteForwarding(now, used)
 	t.own.countVote(s, used)
+	if observed := s.observed.unpack(); !s.isInbound && !s.isSibling && used.isDirect() && !used.isStream && !t.own.isObserved(observed.Addr()) {
+		t.own.hasNewObservation = true // the vote's lead could outlast all handshakes of a small network
+		t.scheduleTunnelCheck(now)
+	}
 	if t.hasWorkingGateway() != t.needsTunnel() || t.makeAdvertisement() != t.own.advertisement {
 		t.scheduleTunnelCheck(now)
 	}

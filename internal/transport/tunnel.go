@@ -33,6 +33,7 @@ type tunnel struct {
 	requestedAt   clock.Instant
 	forwardedAt   clock.Instant // when a datagram last came through the gateway
 	nextTrialAt   clock.Instant // see isStreamTrial
+	nextHelloAt   clock.Instant // see testLostFamily
 	isStalled     bool          // the gateway answers, but seems to forward nothing
 	checkAt       clock.Instant // when checkTunnel runs next
 	refreshBudget ratelimit.Bucket
@@ -69,6 +70,7 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 			t.requestTunnel(now)
 		}
 	}
+	t.testLostFamily(now)
 	if state.candidate != nil {
 		state.checkAt = min(state.checkAt, state.requestedAt.Add(grantTimeout))
 	}
@@ -118,7 +120,7 @@ func (t *Transport) askForTunnel(now clock.Instant, s *session) {
 	switch {
 	case t.usesStreams():
 		t.changeEndpoint(now, s, s.advertised)
-		s.isStream = true
+		s.isStream, s.isStreamAccepted = true, t.streams.IsAccepted(s.endpoint)
 	case !t.canSendTo(s.endpoint):
 		t.changeEndpoint(now, s, s.getAlternative())
 	}
@@ -152,6 +154,7 @@ func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
 	t.tunnel.gateway, t.tunnel.candidate, t.tunnel.nextTrialAt = s, nil, now.Add(minGatewayAge)
 	t.tunnel.recordForwarding(now)
 	t.abandonLostPaths()
+	t.testLostFamily(now)
 	t.counters.tunnelsOpened.Increment()
 	t.updateAdvertisement(now)
 }

@@ -83,7 +83,14 @@ func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader
 		return translateError(err)
 	}
 	defer base.Close()
-	return b.submitManifest(manifest, b.manager.Publish)
+	err = b.submitManifest(manifest, func(now clock.Instant, manifest *epoch.SignedManifest) error {
+		defer b.manager.SaveChangedState(now)
+		return b.manager.Publish(now, manifest)
+	})
+	if err == nil {
+		b.flushState() // no other relay may have the manifest yet
+	}
+	return err
 }
 
 func (b backend) submitManifest(manifest *epoch.SignedManifest, submit func(clock.Instant, *epoch.SignedManifest) error) error {

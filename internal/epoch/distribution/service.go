@@ -63,10 +63,11 @@ type Service struct {
 	startMutex sync.Mutex // orders starting a goroutine before Close waits for it
 	goroutines sync.WaitGroup
 
-	downloadTimeout time.Duration     // belongs to the one outstanding fetch
-	deltaMutex      sync.Mutex        // anonymous requests may keep at most one worker busy
-	unsavedState    chan pendingState // holds the latest state only
-	checkMutex      sync.Mutex        // held during a reachability check, which alone reads nonces
+	downloadTimeout time.Duration      // belongs to the one outstanding fetch
+	deltaMutex      sync.Mutex         // anonymous requests may keep at most one worker busy
+	unsavedState    chan pendingState  // holds the latest state only
+	flushRequests   chan chan struct{} // each is closed once the latest state is written
+	checkMutex      sync.Mutex         // held during a reachability check, which alone reads nonces
 	nonces          chan bulk.Nonce
 
 	// The driver's mutex guards the remaining fields.
@@ -88,6 +89,7 @@ func Open(config Config) (*Service, error) {
 		cache:           cache.Cache{Directory: config.CacheDirectory, WorkerCommand: config.WorkerCommand, EmbedWorkers: config.Limits.EmbedWorkers},
 		downloadTimeout: minDownloadTimeout,
 		unsavedState:    make(chan pendingState, 1),
+		flushRequests:   make(chan chan struct{}),
 		nonces:          make(chan bulk.Nonce, 8),
 		entries:         map[*epoch.Epoch]*cache.Entry{},
 		downloads:       config.Counters.Register("bulk_snapshots_downloaded"),

@@ -52,6 +52,19 @@ func (s *Service) SaveState(state []byte) {
 func (s *Service) writeStates() {
 	var unsaved pendingState
 	var due <-chan time.Time // nil unless there is an unsaved state
+	writeLatest := func() {
+		select {
+		case unsaved = <-s.unsavedState:
+		default:
+			if due == nil {
+				return
+			}
+		}
+		due = nil
+		if !s.writeState(unsaved.content) {
+			due = time.After(saveRetryDelay)
+		}
+	}
 	for s.ctx.Err() == nil {
 		select {
 		case unsaved = <-s.unsavedState:
@@ -59,17 +72,23 @@ func (s *Service) writeStates() {
 				due = time.After(unsaved.delay)
 			}
 		case <-due:
-			due = nil
-			if !s.writeState(unsaved.content) {
-				due = time.After(saveRetryDelay)
-			}
+			writeLatest()
+		case done := <-s.flushRequests:
+			writeLatest()
+			close(done)
 		case <-s.ctx.Done():
 		}
 	}
-	if len(s.unsavedState) > 0 {
-		s.writeState((<-s.unsavedState).content)
-	} else if due != nil {
-		s.writeState(unsaved.content)
+	writeLatest()
+}
+
+// flushState returns once the latest state has been written, or that has failed.
+func (s *Service) flushState() {
+	done := make(chan struct{})
+	select {
+	case s.flushRequests <- done:
+		<-done
+	case <-s.ctx.Done():
 	}
 }
 

@@ -115,6 +115,10 @@ func (h *Host) Streams() transport.StreamOutput { return hostStreams{h} }
 
 type hostStreams struct{ host *Host }
 
+func (hostStreams) IsAccepted(endpoint netip.AddrPort) bool {
+	return endpoint.Port() == streamSourcePort
+}
+
 func (s hostStreams) SendDatagram(to netip.AddrPort, datagram []byte, _ bool) {
 	h, from, payload := s.host, s.host.Endpoint, slices.Clone(datagram)
 	target := h.network.findHostByAddress(to)
