@@ -22,7 +22,9 @@ const (
 
 // handleTunnelRequest makes the peer a client, or refers it to another relay that it can dial.
 func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
-	canServe := t.instance.Index == 0 && !t.needsTunnel() && t.clientCount < t.limits.MaxTunnels
+	// If all its peers use TCP, a relay hears no UDP although it works. That they have dialled it says more.
+	isDialled := t.usesStreams() && s.isStreamAccepted && t.tunnel.gateway == nil && !t.own.verdict.IsUnreachable
+	canServe := t.instance.Index == 0 && (!t.needsTunnel() || isDialled) && t.clientCount < t.limits.MaxTunnels
 	switch {
 	case s.role == roleClient:
 	case s.role == roleNone && canServe && s.hasFreshDirectPath(now):

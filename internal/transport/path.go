@@ -65,6 +65,8 @@ func (t *Transport) canSendTo(endpoint netip.AddrPort) bool {
 func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	direct, hasGateway := path{endpoint: s.endpoint, isStream: s.isStream}, t.tunnel.gateway != nil
 	switch {
+	case t.mayRegainUDP(s) && s.probeCount%4 == 1 && s.endpoint.Addr().Is4() && s.getAlternative().IsValid():
+		return path{endpoint: s.getAlternative()} // IPv6 may be all that is left
 	case s.isStream && !s.isStreamAccepted && (t.canSendTo(s.endpoint) || t.mayRegainUDP(s)):
 		return path{endpoint: s.endpoint}
 	case s.isSibling || s.role != roleNone:

@@ -40,20 +40,25 @@ func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPo
 	}
 }
 
-// testLostFamily sends the gateway a hello in a lost family, which no link uses any more. Its answer restores the family.
+// testLostFamily sends a peer a hello in a lost family, which no link may use any more. Its answer restores the family.
 func (t *Transport) testLostFamily(now clock.Instant) {
 	state := &t.tunnel
-	if state.gateway == nil || t.lostFamilies&getFamily(state.gateway.advertised) == 0 {
+	if t.lostFamilies == 0 || !t.needsTunnel() {
 		return
 	}
 	if now >= state.nextHelloAt {
-		t.sendHello(state.gateway, path{endpoint: state.gateway.advertised})
 		state.nextHelloAt = now.Add(retryInterval)
+		for s := range t.listLinksFromRandom() {
+			if !s.isSilent && !s.isSibling && !s.isStreamAccepted && t.lostFamilies&getFamily(s.advertised) != 0 {
+				t.sendHello(s, path{endpoint: s.advertised})
+				break
+			}
+		}
 	}
 	state.checkAt = min(state.checkAt, state.nextHelloAt)
 }
 
-// mayRegainUDP reports whether this probe of a link over TCP is to try UDP, which worked before an outage.
+// mayRegainUDP reports whether this probe is to try UDP, which worked before an outage.
 func (t *Transport) mayRegainUDP(s *session) bool {
 	return t.lostFamilies&getFamily(s.endpoint) != 0 && s.probeCount >= minProbeCount && s.probeCount%2 == 1
 }
