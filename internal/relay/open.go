@@ -100,7 +100,7 @@ func (r *Relay) openDistribution() error {
 	}
 	r.distribution, err = distribution.Open(distribution.Config{
 		Network: r.network, Key: r.key, ShardKeys: r.shardKeys[1:], CacheDirectory: cacheDirectory, WorkerCommand: worker,
-		ServeDatagrams: r.primary.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink,
+		ServeDatagrams: r.primary.streams.Serve, LinkListener: r.linkListener, DialOverLink: r.dialOverLink, ListPeerSources: r.listPeerSources,
 		StatePath: filepath.Join(r.getDataDirectory(), manifestsFile),
 		Post:      r.primary.post, Limits: r.limits.Snapshots, Counters: &r.primary.counters, Logger: r.logger,
 	})

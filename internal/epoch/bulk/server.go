@@ -10,9 +10,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -72,12 +72,15 @@ type ServerConfig struct {
 	ServeDatagrams func(net.Conn)
 	// LinkListener, if set, has further connections, from clients that could not use TCP.
 	LinkListener net.Listener
+	// ListPeerSources, if set, returns link.GetSource of each linked peer. Their requests precede anonymous ones.
+	ListPeerSources func() map[netip.Prefix]bool
 }
 
 type server struct {
 	ServerConfig
 	uploadLimiter, dialBackLimiter *rate.Limiter
 	uploads                        *uploadTable
+	peers                          peerSources
 }
 
 // Serve answers requests on listener until ctx is cancelled, and closes listener.
@@ -88,6 +91,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		ServerConfig: config, uploads: newUploadTable(config.MaxUploads, config.UploadBytesPerSecond, config.Backend.ReserveUplink),
 		uploadLimiter: rate.NewLimiter(rate.Limit(config.UploadBytesPerSecond), chunkSize), dialBackLimiter: rate.NewLimiter(1, 8),
 	}
+	s.peers.list = config.ListPeerSources
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+probePath, s.newHandler(maxConnections, s.handleProbe))
 	routes.HandleFunc("GET "+snapshotsPath+"{hash}", s.newHandler(maxConnections, s.handleDownload))
@@ -103,7 +107,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	if config.LinkListener != nil {
 		go func() { _ = httpServer.Serve(tls.NewListener(config.LinkListener, tlsConfig)) }() // fails only when it is closed
 	}
-	if err := httpServer.Serve(tls.NewListener(netutil.LimitListener(listener, maxConnections), tlsConfig)); ctx.Err() == nil {
+	if err := httpServer.Serve(tls.NewListener(newLimitedListener(listener, maxConnections, s.peers.isPeer), tlsConfig)); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -163,7 +167,8 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	admitted := s.uploads.admitUpload(parseSource(request.RemoteAddr), cancel)
+	source := parseSource(request.RemoteAddr)
+	admitted := s.uploads.admitUpload(source, s.peers.isPeer(source), cancel)
 	if admitted == nil {
 		return errBusy
 	}

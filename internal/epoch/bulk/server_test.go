@@ -44,7 +44,7 @@ func startServer(t *testing.T, content []byte, bytesPerSecond int) (Client, file
 	if err := errors.Join(err, os.WriteFile(backend.path, content, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	config := ServerConfig{[]*identity.PrivateKey{identity.GeneratePrivateKey(), identity.GeneratePrivateKey()}, backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler), nil, nil}
+	config := ServerConfig{[]*identity.PrivateKey{identity.GeneratePrivateKey(), identity.GeneratePrivateKey()}, backend, 1, bytesPerSecond, slog.New(slog.DiscardHandler), nil, nil, nil}
 	go func(ctx context.Context) { _ = Serve(ctx, listener, config) }(t.Context())
 	return Client{Endpoint: listener.Addr().String(), Relay: identity.RelayID(config.Keys[1].Public())}, backend
 }

@@ -18,7 +18,8 @@ const (
 )
 
 // uploadTable admits uploads. A slow upload continues without a slot, so that slow clients can
-// finish but cannot keep others waiting. A source holds at most one slot.
+// finish but cannot keep others waiting. A source holds at most one slot, and an anonymous one loses it to a peer
+// in the same way.
 type uploadTable struct {
 	slotCount         int
 	minBytesPerSecond int
@@ -30,6 +31,7 @@ type uploadTable struct {
 
 type upload struct {
 	source      netip.Prefix
+	isPeer      bool
 	cancel      func()
 	sentBytes   int64
 	releaseSlot func() // nil once the upload is slow
@@ -56,8 +58,8 @@ func parseSource(remoteEndpoint string) netip.Prefix {
 }
 
 // admitUpload returns nil if no slot is free for source. If too many uploads are slow, it cancels
-// the one that has sent the least.
-func (t *uploadTable) admitUpload(source netip.Prefix, cancel func()) *upload {
+// the one that has sent the least, of the anonymous ones if there are any.
+func (t *uploadTable) admitUpload(source netip.Prefix, isPeer bool, cancel func()) *upload {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var slowUploads []*upload
@@ -68,11 +70,19 @@ func (t *uploadTable) admitUpload(source netip.Prefix, cancel func()) *upload {
 			return nil
 		}
 	}
-	admitted := &upload{source: source, cancel: cancel, releaseSlot: t.reserveSlot(t.slotCount)}
+	admitted := &upload{source: source, isPeer: isPeer, cancel: cancel, releaseSlot: t.reserveSlot(t.slotCount)}
 	if admitted.releaseSlot == nil {
-		return nil
+		index := slices.IndexFunc(t.uploads, func(current *upload) bool { return current.releaseSlot != nil && !current.isPeer })
+		if !isPeer || index < 0 {
+			return nil
+		}
+		admitted.releaseSlot, t.uploads[index].releaseSlot = t.uploads[index].releaseSlot, nil
+		slowUploads = append(slowUploads, t.uploads[index])
 	}
 	if len(slowUploads) > maxSlowUploads {
+		if anonymous := slices.DeleteFunc(slices.Clone(slowUploads), func(slow *upload) bool { return slow.isPeer }); len(anonymous) > 0 {
+			slowUploads = anonymous
+		}
 		evicted := slices.MinFunc(slowUploads, func(a, b *upload) int { return cmp.Compare(a.sentBytes, b.sentBytes) })
 		evicted.cancel()
 		t.removeUploadLocked(evicted)

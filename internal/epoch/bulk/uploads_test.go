@@ -29,19 +29,19 @@ func TestSlowUploadsReleaseTheirSlotsAndStayBounded(t *testing.T) {
 
 func checkSlowUploads(t *testing.T) {
 	table := newUploadTable(2, 16<<20, (&memoryUplink{}).reserveSlot)
-	fast := table.admitUpload(parseSource("127.0.0.1:1"), func() { t.Error("the fast upload was cancelled") })
-	if table.admitUpload(parseSource("[::ffff:127.0.0.1]:2"), nil) != nil {
+	fast := table.admitUpload(parseSource("127.0.0.1:1"), true, func() { t.Error("the fast upload was cancelled") })
+	if table.admitUpload(parseSource("[::ffff:127.0.0.1]:2"), true, nil) != nil {
 		t.Error("one source got two slots")
 	}
 	const slowCount = 3 * maxSlowUploads
 	var cancelled []int
 	for index := range slowCount {
-		slow := table.admitUpload(parseSource("127.0.0.2:1"), func() { cancelled = append(cancelled, index) })
+		slow := table.admitUpload(parseSource("127.0.0.2:1"), true, func() { cancelled = append(cancelled, index) })
 		if slow == nil {
 			t.Fatalf("%d slow uploads occupy the second slot", index)
 		}
 		table.recordProgress(slow, (slowCount-index)<<20) // socket buffers take the first megabytes at once
-		if table.admitUpload(parseSource("127.0.0.3:1"), nil) != nil {
+		if table.admitUpload(parseSource("127.0.0.3:1"), true, nil) != nil {
 			t.Fatal("a third upload got a slot")
 		}
 		for range 2 * slowUploadTimeout / time.Second {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -46,10 +47,11 @@ type Config struct {
 	ServeDatagrams func(net.Conn) // see bulk.ServerConfig
 	LinkListener   net.Listener   // likewise
 	// DialOverLink opens a connection to the LinkListener of a peer.
-	DialOverLink func(identity.RelayID) (net.Conn, error)
-	Limits       Limits
-	Counters     *counter.Set
-	Logger       *slog.Logger
+	DialOverLink    func(identity.RelayID) (net.Conn, error)
+	ListPeerSources func() map[netip.Prefix]bool // see bulk.ServerConfig
+	Limits          Limits
+	Counters        *counter.Set
+	Logger          *slog.Logger
 }
 
 // Service is the epoch.Loader of a real relay, and the backend of its bulk server.
@@ -114,7 +116,7 @@ func (s *Service) Serve(listener net.Listener, manager *epoch.Manager, links lin
 		s.publishInstalledManifest()
 		err := bulk.Serve(s.ctx, listener, bulk.ServerConfig{
 			Keys: append([]*identity.PrivateKey{s.config.Key}, s.config.ShardKeys...), Backend: backend{s}, Logger: s.config.Logger,
-			ServeDatagrams: s.config.ServeDatagrams, LinkListener: s.config.LinkListener,
+			ServeDatagrams: s.config.ServeDatagrams, LinkListener: s.config.LinkListener, ListPeerSources: s.config.ListPeerSources,
 			UploadBytesPerSecond: limits.UploadBytesPerSecond,
 			MaxUploads:           min(limits.MaxUploads, limits.UploadBytesPerSecond/bulk.MinBytesPerSecondPerUpload),
 		})
