@@ -28,6 +28,21 @@ func TestConsoleShowsARetriedMessageAsPendingAfterAReload(t *testing.T) {
 	page.expectValue(countsNoFailureExpression+` && document.querySelector("#alert").hidden`, true)
 }
 
+func TestConsoleKeepsAFailedMessageThatAnotherClientHasRetried(t *testing.T) {
+	c := startCluster(t, 4)
+	c.killRelay(c.findHome("bob").Index)
+	alice, page := c.openAccount("alice"), c.openConsole()
+	saved := runJSON[client.MessageStatus](c, "send --from alice --to bob retried")
+	c.runCommand("cancel --from alice", saved.ID)
+	page.waitForText(".failed", "failed")
+	_, err := alice.RetryMessage(t.Context(), saved.ID)
+	apitest.RequireNoError(t, err)
+	page.evaluateExpression(`window.confirm = () => true`)
+	page.clickElement("#acknowledge")
+	page.waitForText("#alert", "are kept")
+	waitForEvents(t, alice, client.EventSent, 1)
+}
+
 func TestConsoleIgnoresTheSettlementOfAnEarlierSend(t *testing.T) {
 	c := startCluster(t, 4)
 	alice, page, bobIndex := c.openAccount("alice"), c.openConsole(), c.findHome("bob").Index

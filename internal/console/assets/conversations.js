@@ -138,6 +138,8 @@ export class Conversations {
   // A cursor acknowledges every earlier event, so this stops before the first one that must stay.
   async #acknowledgeEvents() {
     this.#markDisplayedAsShown();
+    const failures = this.#mailbox.messages.filter((message) => hasFailed(message) && isShown(message));
+    if (failures.length > 0) await this.#outcomes.refreshOutcomes(failures); // another client may have retried them
     const isClearable = (message) => isShown(message) && isFinished(message);
     const { cursor, blocker } = this.#mailbox.findAcknowledgeable(isClearable);
     if (cursor) {

@@ -33,6 +33,15 @@ export class Outcomes {
     queueMicrotask(() => this.#checkStatuses()); // after the other events of the page
   }
 
+  // Returns once each of messages has its current outcome, and rejects if the relay cannot tell.
+  async refreshOutcomes(messages) {
+    for (const message of messages) {
+      const { outcome } = message;
+      const status = await this.#account.getResource(`/messages/${message.id}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+      if (status && status.state !== "failed" && message.outcome === outcome) this.#applyStatus(message, status);
+    }
+  }
+
   async retryMessage(message) {
     const { outcome } = message;
     message.isRetrying = true;
@@ -74,7 +83,8 @@ export class Outcomes {
       for (const unchecked of this.#mailbox.messages) this.#acceptFailure(unchecked); // a notice must not wait for the relay
       return sleep(retryDelayMillis);
     }
-    if (message.outcome !== outcome || message.needsStatus || message.isRetrying) return; // the response is outdated
+    message.needsStatus ||= message.outcome !== outcome || message.isRetrying;
+    if (message.needsStatus) return; // the response is outdated
     if (status) this.#applyStatus(message, status);
     else if (error.code === "not_found" && outcome.state === "pending") this.#applyStatus(message, clearedStatus);
     else this.#acceptFailure(message);
