@@ -117,7 +117,8 @@ func (f *Follower) reportOverdue() {
 		hasOutcome := false
 		if isReachable {
 			ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
-			_, err := f.opener.client.Account(f.getCurrentName(notice.Account), f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
+			name, _ := f.getCurrentName(notice.Account)
+			_, err := f.opener.client.Account(name, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
 			cancel()
 			hasOutcome = err == nil || hasCode(err, CodeNotFound)
 			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others

@@ -53,7 +53,7 @@ type Follower struct {
 	accountsByToken map[string]string // the inverse of tokens
 	currentOpener   atomic.Pointer[Account]
 	hasConnected    atomic.Bool
-	renamedIDs      sync.Map // by account
+	identifiedNames sync.Map // by account
 	endedAccounts   sync.Map // its keys are those whose subscription has failed
 
 	mutex          sync.Mutex
@@ -193,13 +193,13 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 		types = append(slices.Clone(types), EventDelivered)
 	}
 	var body []byte
-	renamedAccounts := map[string]string{} // by ID
+	accountsByFinalName := map[string]string{}
 	for account, position := range positions {
-		command := StreamCommand{OperationSubscribe, *position}
-		if command.Account = f.getCurrentName(account); command.Account != account {
-			renamedAccounts[command.Account] = account
+		name, isFinal := f.getCurrentName(account)
+		if isFinal {
+			accountsByFinalName[name] = account
 		}
-		body = appendLine(body, &command)
+		body = appendLine(body, &StreamCommand{OperationSubscribe, AccountCursor{name, position.Token, position.Cursor}})
 	}
 	var connection *duplex
 	err := f.callAsOpener(f.running, func(opener *Account) (err error) {
@@ -211,21 +211,30 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 	}
 	stream := EventStream{connection}
 	defer stream.Close()
+	var refusedAccounts []string // which may have been renamed
 	for event := (Event{}); err == nil && len(positions) > 0; {
-		if err = stream.Receive(&event); isCredentialRefusal(err) {
-			return io.EOF // the opener's token is revoked, so the next connection needs another
-		} else if err == nil {
-			event.Account = cmp.Or(renamedAccounts[event.Account], event.Account)
+		if err = stream.Receive(&event); err != nil {
+			// After a revocation the next connection needs another opener. The abort below can cut a line short.
+			if isCredentialRefusal(err) || len(refusedAccounts) > 0 {
+				err = io.EOF
+			}
+			break
+		}
+		account, isFinal := accountsByFinalName[event.Account]
+		event.Account = cmp.Or(account, event.Account)
+		if position := positions[event.Account]; isFinal || position == nil || position.Cursor == "" || !mayBeRenamed(event.Error) {
 			err = f.handleEvent(event, positions)
+		} else if refusedAccounts = append(refusedAccounts, position.Account); len(refusedAccounts) == 1 {
+			time.AfterFunc(renameCollectionTime, func() { connection.abort(io.EOF) })
 		}
 	}
-	return err
+	return cmp.Or(f.identifyAccounts(f.running, refusedAccounts), err)
 }
 
 func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor) error {
 	if event.Error != nil {
-		if err := f.findReconnectionCause(event, positions[event.Account]); err != nil {
-			return err
+		if event.Error.IsTemporary() {
+			return event.Error
 		}
 		delete(positions, event.Account)
 		f.endedAccounts.Store(strings.Clone(event.Account), nil)
@@ -280,40 +289,42 @@ func (f *Follower) sendAcknowledgements(ctx context.Context) (entryError, reques
 	for len(cursors) > 0 {
 		batch := cursors[:min(len(cursors), maxAcknowledgements)]
 		cursors = cursors[len(batch):]
-		failures, err := f.postAcknowledgements(ctx, batch)
+		failures, isFinal, err := f.postAcknowledgements(ctx, batch)
 		if err != nil {
 			return entryError, err
 		}
+		var refusedAccounts []string // which may have been renamed
 		for _, failure := range failures {
 			if failure.Error == nil || failure.Index < 0 || failure.Index >= len(batch) {
 				return entryError, errors.New("the relay's response to an acknowledgement is malformed")
 			}
-			entry, err := &batch[failure.Index], error(failure.Error)
-			if mayBeRenamed(failure.Error) {
-				err = f.recordRename(ctx, entry.Account, err)
-			}
-			if err == nil {
-				cursors = append(cursors, *entry)
-			}
-			if entryError = cmp.Or(entryError, err); !isPermanent(err) {
+			entry := &batch[failure.Index]
+			if mayBeRenamed(failure.Error) && !isFinal[failure.Index] {
+				refusedAccounts, cursors = append(refusedAccounts, entry.Account), append(cursors, *entry)
+				entry.Cursor = ""
+			} else if entryError = cmp.Or[error](entryError, failure.Error); failure.Error.IsTemporary() {
 				entry.Cursor = ""
 			}
 		}
 		f.forgetAcknowledged(batch)
+		if err := f.identifyAccounts(ctx, refusedAccounts); err != nil {
+			return entryError, err
+		}
 	}
 	return entryError, nil
 }
 
-func (f *Follower) postAcknowledgements(ctx context.Context, batch []AccountCursor) (failures []AcknowledgementFailure, err error) {
-	batch = slices.Clone(batch)
+// postAcknowledgements also returns the isFinal of getCurrentName for each entry.
+func (f *Follower) postAcknowledgements(ctx context.Context, batch []AccountCursor) (failures []AcknowledgementFailure, isFinal []bool, err error) {
+	batch, isFinal = slices.Clone(batch), make([]bool, len(batch))
 	for index := range batch {
-		batch[index].Account = f.getCurrentName(batch[index].Account)
+		batch[index].Account, isFinal[index] = f.getCurrentName(batch[index].Account)
 	}
 	err = f.callAsOpener(ctx, func(opener *Account) (err error) {
 		failures, err = opener.AcknowledgeBatch(ctx, batch)
 		return err
 	})
-	return failures, err
+	return failures, isFinal, err
 }
 
 func (f *Follower) forgetAcknowledged(cursors []AccountCursor) {

@@ -4,12 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A subscription outlives the rename of its account, and a stream outlives the move of its opener.
 // Later requests then need the account's ID, or another opener.
+
+// renameCollectionTime is how long a stream goes on after a refused subscription, so that one reconnection serves all.
+const renameCollectionTime = 500 * time.Millisecond
 
 // maxOpenerCandidates bounds the requests of one search for an opener, because a relay can lose all its accounts.
 const maxOpenerCandidates = 16
@@ -23,43 +28,35 @@ func isCredentialRefusal(err error) bool {
 	return hasCode(err, CodeUnauthorized) || hasCode(err, CodeForbidden)
 }
 
-func mayBeRenamed(refusal *Error) bool { return refusal.Code == CodeForbidden && refusal.MovedTo == "" }
-
-// findReconnectionCause returns nil if an error event ends only the subscription at position.
-// After io.EOF, the next connection uses the account's ID.
-func (f *Follower) findReconnectionCause(event Event, position *AccountCursor) error {
-	switch {
-	case position == nil || event.Error.IsTemporary():
-		return event.Error
-	case position.Cursor != "" && mayBeRenamed(event.Error):
-		if err := f.recordRename(f.running, position.Account, event.Error); !isPermanent(err) {
-			return cmp.Or(err, io.EOF)
-		}
-	}
-	return nil
+func mayBeRenamed(refusal *Error) bool {
+	return refusal != nil && refusal.Code == CodeForbidden && refusal.MovedTo == ""
 }
 
 // getCurrentName returns the ID of a followed account that was renamed, and otherwise account.
-func (f *Follower) getCurrentName(account string) string {
-	if id, isRenamed := f.renamedIDs.Load(account); isRenamed {
-		return id.(string)
+// isFinal reports that a refusal of that name does not call for identifyAccounts.
+func (f *Follower) getCurrentName(account string) (name string, isFinal bool) {
+	if stored, isIdentified := f.identifiedNames.Load(account); isIdentified {
+		return stored.(string), true
 	}
-	return account
+	return account, isAccountID(account)
 }
 
-// recordRename returns nil if account, which got refusal, has an ID to use instead. A cursor is valid
-// only for its own account, so with one, the token of another account reads and acknowledges nothing.
-func (f *Follower) recordRename(ctx context.Context, account string, refusal error) error {
-	if isAccountID(f.getCurrentName(account)) {
-		return refusal
+// identifyAccounts makes the names of accounts final, unless the relay cannot answer yet. A cursor is valid only
+// for its own account, so with one, the token of another account reads and acknowledges nothing.
+func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for _, account := range accounts {
+		group.Go(func() error {
+			identity, err := f.opener.client.Identify(ctx, f.tokens[account])
+			if err != nil && !isPermanent(err) {
+				return err
+			}
+			f.identifiedNames.LoadOrStore(account, cmp.Or(identity.ID, account))
+			return nil
+		})
 	}
-	identity, err := f.opener.client.Identify(ctx, f.tokens[account])
-	if err == nil && !isAccountID(identity.ID) {
-		return refusal
-	} else if err == nil {
-		f.renamedIDs.Store(account, identity.ID)
-	}
-	return err
+	return group.Wait()
 }
 
 // callAsOpener repeats request with another opener if the relay refuses one that it has accepted before.

@@ -64,6 +64,9 @@ func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
 	if owner.state.settings == nil {
 		return
 	}
+	for _, target := range owner.state.settings.devices { // a wake-up is not posted while its account is exported
+		target.wokenAt, target.wokenThrough = 0, protocol.Sequence{}
+	}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
 		if entry.Class == mailbox.ClassPlain {
 			q.noteEvent(now, owner, entry.Stamp)
