@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"net/netip"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,10 +36,17 @@ func (h *Handler) newMetricsHandler() handlerFunc {
 	}
 }
 
-// isLocalRequest excludes HTTP/1.0, in which nginx forwards by default, without either header.
+var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
+
+// isLocalRequest excludes every request with a trace of a proxy: one of proxyHeaders, a Host that is
+// not loopback, or HTTP/1.0, in which nginx forwards by default.
 func isLocalRequest(r *http.Request) bool {
 	source, err := netip.ParseAddrPort(r.RemoteAddr)
-	return err == nil && source.Addr().IsLoopback() && r.ProtoAtLeast(1, 1) && r.Header.Get("X-Forwarded-For") == "" && r.Header.Get("Forwarded") == ""
+	host := (&url.URL{Host: r.Host}).Hostname()
+	hostAddress, _ := netip.ParseAddr(host)
+	isLocalHost := hostAddress.IsLoopback() || hostAddress.IsUnspecified() || strings.EqualFold(host, "localhost")
+	return err == nil && source.Addr().IsLoopback() && isLocalHost && r.ProtoAtLeast(1, 1) &&
+		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
 }
 
 // statusCollector converts the relay's status at each scrape.

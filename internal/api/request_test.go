@@ -84,6 +84,8 @@ func TestStatusAndExplanation(t *testing.T) {
 		"profiler":               {"GET /debug/pprof/goroutine?debug=1", "", admin, 200, "goroutine profile"},
 		"local metrics":          {"GET /metrics", "", nil, 200, `hypermesh_link_datagrams_rejected_total{cause="replay"} 3`},
 		"proxied metrics":        {"GET /metrics", "", headers{"X-Forwarded-For": "192.0.2.1"}, 401, "admin token"},
+		"metrics by public name": {"GET /metrics", "", headers{"Host": "relay.example"}, 401, "admin token"},
+		"metrics with X-Real-IP": {"GET /metrics", "", headers{"X-Real-IP": "192.0.2.1"}, 401, "admin token"},
 		"unlisted host":          {"GET /healthz", "", headers{"Host": "other.example:80"}, 403, "allowed_hosts"},
 		"listed host":            {"GET /healthz", "", headers{"Host": "Relay.example:80"}, 200, "healthy"},
 		"unlisted origin":        {send, `{"to":"bob","body":"a"}`, headers{"Origin": "https://other.example"}, 403, "allowed_origins"},
