@@ -15,6 +15,11 @@ func (r *Relay) identifyMachine(data disk.Directory) replica.Machine {
 	if machine.MachineID == 0 {
 		machine.MachineID = rand.Uint64()
 	}
+	marks, err := openVolatileMarks()
+	if err != nil {
+		r.logger.Warn("cannot keep commit marks in memory, so every restart counts as a reboot", "error", err)
+	}
+	machine.VolatileMarks = marks
 	return machine
 }
 

@@ -75,6 +75,7 @@ func (r *Relay) applyShardRegistry() {
 		}
 	})
 	shards := r.listShards()
+	r.excludeFirstStarts(memberships)
 	for key, membership := range memberships {
 		index, isLate := key&^delivery.LateShardFlag, key&delivery.LateShardFlag != 0
 		if int(index) >= api.MaxShards {

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
 // connector is the backoff of the attempts to link to a relay.
@@ -36,10 +38,29 @@ func (o *owner) locateMember(now clock.Instant, m member, c *connector) {
 		o.Links.Connect(now, c.reportedEndpoint, m.id)
 		c.reportedEndpoint = netip.AddrPort{}
 	}
-	isNamed := func(_ link.Peer, info link.Info) bool { return o.membership.hasRelay(info.Relay) }
+	o.requestLocation(now, m.id, o.membership.hasRelay)
+}
+
+// requestLocation asks the named relays among the peers for the endpoint of relay, and a sample of the others.
+func (e *environment) requestLocation(now clock.Instant, relay identity.RelayID, isNamedRelay func(identity.RelayID) bool) {
+	isNamed := func(_ link.Peer, info link.Info) bool { return isNamedRelay(info.Relay) }
 	isUnnamed := func(peer link.Peer, info link.Info) bool { return !isNamed(peer, info) }
-	for _, peer := range append(o.samplePeers(locatePeerCount, isNamed), o.samplePeers(locatePeerCount, isUnnamed)...) {
-		o.sendFrame(now, peer, append(beginFrame(o.frame, kindLocate, 0), m.id[:]...))
+	for _, peer := range append(e.samplePeers(locatePeerCount, isNamed), e.samplePeers(locatePeerCount, isUnnamed)...) {
+		e.sendLocate(now, peer, relay)
+	}
+}
+
+func (e *environment) sendLocate(now clock.Instant, peer link.Peer, relay identity.RelayID) {
+	e.sendFrame(now, peer, append(beginFrame(e.frame, kindLocate, 0), relay[:]...))
+}
+
+// handleLocation passes the answer to a locate frame to both roles.
+func (r *Replicator) handleLocation(now clock.Instant, reader *wire.Reader) {
+	if located := readMember(reader); reader.Finish() == nil {
+		r.owner.handleLocation(located)
+		if r.opening == nil {
+			r.service.handleLocation(now, located)
+		}
 	}
 }
 

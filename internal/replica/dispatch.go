@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindLocation, kindRoom:
+	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom:
 		return true
 	default:
 		return false
@@ -50,10 +50,6 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindWitnessing:
 		if reader.Finish() == nil {
 			o.dismissIfUnnamed(now, peer)
-		}
-	case kindLocation:
-		if located := readMember(reader); reader.Finish() == nil {
-			o.handleLocation(located)
 		}
 	default:
 		reader.Fail()

@@ -30,20 +30,23 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 		}
 	}
 
-	state.synced = max(state.synced, o.commitMark.getPosition(saved.lineage.getLastTerm()))
+	keysMark := o.commitMark.getPosition(saved.lineage.getLastTerm())
+	volatileMark, isSameBoot := o.readVolatileMark(state.bootID)
+	areKeysRolledBack := volatileMark > max(state.synced, keysMark, 1)
+	state.synced = max(state.synced, keysMark, volatileMark)
 	// A register that lacks its own identity is trusted only beside a log that is provably the original.
 	dataProblem := o.findDataProblem(state, saved.lineage)
 	keysMatch := o.keysStamp.compareID(state.keysStamp, state.hasLegacyStamps)
-	isOriginal := keysMatch != stampReplaced &&
+	isOriginal := keysMatch != stampReplaced && !areKeysRolledBack &&
 		(state.registerID == 0 && dataProblem == "" || state.registerID != 0 && state.registerID == o.register.CreationID())
 	o.recovery = recovery{
 		areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm, branchStart: state.branchStart,
-		statements: map[identity.RelayID]statement{},
+		statements: map[identity.RelayID]statement{}, committedEnd: max(keysMark, volatileMark), knownLossTerm: saved.lossTerm,
 	}
-	if keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
+	if !isSameBoot || keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
 		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
 	}
-	o.recovery.hasRebooted = o.recovery.bootID == 0 || o.recovery.bootID != o.Data.BootID()
+	o.recovery.hasRebooted = o.recovery.bootID == 0
 	if o.log.history.getLastTerm() > saved.term {
 		o.recovery.areKeysCurrent = false
 	}

@@ -44,6 +44,7 @@ type ownerSession struct {
 
 	contactAt       clock.Instant
 	contactInterval time.Duration
+	ownerSearch
 }
 
 func (h *heldLog) loadMetadata() (err error) {

@@ -18,6 +18,8 @@ type Machine struct {
 	LocalAddresses []netip.Addr
 	// MachineID is equal in all containers of one kernel, whatever their addresses. Zero disables its use.
 	MachineID uint64
+	// VolatileMarks may be nil. A rollback of both directories without a reboot then looks like a crash.
+	VolatileMarks VolatileMarks
 }
 
 // newMember returns the peer as a membership names it.

@@ -45,3 +45,16 @@ func (r *Replicator) IsFirstStart() bool {
 	o := r.owner
 	return r.isOwnLogOpen() && o.membership.primary == noRelay && o.log.committed == 0 && !o.isHistoryUnknown()
 }
+
+// HasHistory reports whether the relay is known to have had a primary or a commit.
+func (r *Replicator) HasHistory() bool {
+	return r.isOwnLogOpen() && (r.owner.membership.primary != noRelay || r.owner.log.committed > 0)
+}
+
+// SetFirstStartExcluded says whether the caller has reason to believe that the relay has run before. ConfirmFirstStart
+// then fails, and only AcceptDataLoss starts an empty log. It has no effect while IsVerifying.
+func (r *Replicator) SetFirstStartExcluded(isExcluded bool) {
+	if r.isOwnLogOpen() {
+		r.owner.recovery.isFirstStartExcluded = isExcluded
+	}
+}

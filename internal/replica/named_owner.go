@@ -85,6 +85,16 @@ func (t *witnessTable) deriveToken(ownerID identity.RelayID) (derived token) {
 	}
 	material := binary.LittleEndian.AppendUint64(slices.Concat(salt[:], ownerID[:]), t.bootID)
 	blake3.DeriveKey("hypermesh replica v1 token", binary.LittleEndian.AppendUint64(material, uint64(t.dataStamp.id)), derived[:])
+	disk := t.deriveDiskID(ownerID)
+	copy(derived[:], disk[:])
+	return derived
+}
+
+// deriveDiskID survives a reboot and a change of the stamp's attributes, but no erasure or file copy.
+func (t *witnessTable) deriveDiskID(ownerID identity.RelayID) (derived diskID) {
+	if t.dataStamp.id != 0 {
+		blake3.DeriveKey("hypermesh replica v1 disk", binary.LittleEndian.AppendUint64(ownerID[:], uint64(t.dataStamp.id>>32)), derived[:])
+	}
 	return derived
 }
 

@@ -42,14 +42,24 @@ func (o *owner) isHistoryUnknown() bool {
 }
 
 // mayBeFirstStart reports whether the history is unknown, and the local log shows no commit either.
-func (o *owner) mayBeFirstStart() bool { return o.isHistoryUnknown() && o.log.committed == 0 }
+func (o *owner) mayBeFirstStart() bool {
+	return o.isHistoryUnknown() && o.log.committed == 0 && !o.recovery.isFirstStartExcluded
+}
 
 func (o *owner) isBlocked() bool {
 	if required := o.recovery.requiredEnd; required > 0 && o.findReachableEnd(o.recovery.lineage) >= required {
 		return false
 	}
 	return o.isMembershipMissing() || o.isHistoryUnknown() || o.hasRemote(o.isAwaited) ||
-		o.isBaseAwaited() || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited)
+		o.isBaseAwaited() || slices.ContainsFunc(o.witnesses, o.isWitnessAwaited) || o.lacksCommittedRecords() || o.listLostDisks() != nil
+}
+
+// lacksCommittedRecords reports whether every reachable copy ends before a position that is known to be committed.
+// The primary's disk was then rolled back too.
+func (o *owner) lacksCommittedRecords() bool {
+	r := &o.recovery
+	return r.dataProblem != "" && r.branchStart == 0 && o.membership.lossTerm == r.knownLossTerm &&
+		r.committedEnd > max(o.findReachableEnd(o.getLineage()), 1)
 }
 
 // needsParticularRelays reports whether only certain relays, or the operator, can end the current wait.

@@ -25,10 +25,15 @@ type recovery struct {
 	closedTerm  term   // of a run that shut down cleanly, until another has finished recovery
 	// branchStart is where the log may leave the one that another run has continued, or 0 (branch.go).
 	branchStart store.Position
+	// committedEnd is what the commit marks prove to have been committed. A data loss after knownLossTerm voids it.
+	committedEnd  store.Position
+	knownLossTerm term
+
 	highestTerm term                           // of any membership that discovery has seen, which need not be the one that it follows
 	statements  map[identity.RelayID]statement // by issuer
 
 	isLossAccepted, isFirstStartConfirmed bool // by the operator
+	isFirstStartExcluded                  bool // see Replicator.SetFirstStartExcluded
 
 	firstPeerAt clock.Instant // timeouts count from here; zero until a link exists
 	fencedAt    clock.Instant // when the members were first sent the new term
@@ -43,8 +48,9 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 	switch o.phase {
 	case phaseDiscovering:
 		o.appendStatementTails(now)
-		if o.acceptsReadQuorum() && o.countMissingVotes() <= 0 {
-			o.recovery.bootID, o.recovery.hasRebooted = o.Data.BootID(), false
+		if o.recovery.hasRebooted && o.acceptsReadQuorum() && o.countMissingVotes() <= 0 {
+			o.resetVolatileMark()
+			o.recovery.bootID, o.recovery.hasRebooted = o.getBootID(), false
 		}
 		if o.isDiscoveryComplete(now) {
 			o.beginTerm(now)
@@ -180,7 +186,8 @@ func (o *owner) beginRunning() {
 	if o.recovery.isLossAccepted {
 		next.confirmTokens()
 	}
-	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.Data.BootID()}
+	o.resetVolatileMark()
+	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.getBootID()}
 	o.saveMembership(next)
 }
 

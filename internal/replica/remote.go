@@ -227,7 +227,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		received.extent = extent{}
 	}
 	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
-		w.answer = witnessAnswer{true, received.isReliable(), held.term}
+		w.answer = witnessAnswer{true, received.isReliable(), held.term, o.peers[peer].token}
 		o.requestReview()
 	}
 	switch {

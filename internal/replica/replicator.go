@@ -149,6 +149,8 @@ func (r *Replicator) HandleFrame(now clock.Instant, peer link.Peer, frame []byte
 	reader.Uint8()
 	kind, id := frameKind(reader.Uint8()), requestID(reader.Uvarint())
 	switch {
+	case kind == kindLocation && r.isOwnLogOpen():
+		r.handleLocation(now, &reader)
 	case kind.isForOwner() && r.isOwnLogOpen():
 		r.owner.handleFrame(now, peer, kind, id, &reader)
 	case r.opening == nil:

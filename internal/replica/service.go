@@ -91,6 +91,7 @@ func (s *service) advance(now clock.Instant) {
 	for _, h := range s.held {
 		if now >= h.getDeadline() {
 			h.advance(now)
+			s.searchForOwner(now, h)
 			s.reportSpace(now, h)
 		}
 	}
@@ -104,6 +105,7 @@ func (s *service) handlePeerUp(now clock.Instant, peer link.Peer) {
 			h.peer = peer
 			h.queueReport(0)
 		}
+		s.continueSearch(now, h, peer)
 	}
 }
 

@@ -89,6 +89,9 @@ func (o *owner) handleStatement(signed signedStatement) {
 	}
 	s := statement{readVersion(&reader), readExtent(&reader), readBatch(&reader)}
 	_, isAncestor := o.membership.lineage.findTerm(s.version.term)
+	if reader.Err() == nil && o.phase == phaseDiscovering && o.membership.isBefore(s.version) {
+		o.recovery.areKeysCurrent = false
+	}
 	// Any other version shows a run or a membership of which the keys directory knows nothing.
 	if reader.Finish() == nil && !o.membership.isBefore(s.version) && (isAncestor || s.version.term == o.membership.term) {
 		o.recovery.statements[signed.issuer] = s

@@ -233,6 +233,12 @@ func (o *owner) describeAwaitedAnswers() string {
 			awaited = append(awaited, fmt.Sprintf("witness %v, which may know of later replicas", w.member))
 		}
 	}
+	if len(awaited) == 0 && o.lacksCommittedRecords() {
+		awaited = append(awaited, fmt.Sprintf("a replica with the records that were committed up to position %d", o.recovery.committedEnd))
+	}
+	if lost := o.listLostDisks(); len(awaited) == 0 && lost != nil {
+		awaited = append(awaited, fmt.Sprintf("the former data directories of %v, which may have known of later replicas", lost))
+	}
 	if missingCount := o.countMissingVotes(); o.acceptsReadQuorum() && missingCount > 0 && missingCount < len(awaited) {
 		awaited[0] = fmt.Sprintf("any %d of: %s", missingCount, awaited[0])
 	}

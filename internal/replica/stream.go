@@ -150,7 +150,7 @@ func (o *owner) advanceCommit(now clock.Instant) {
 	if end > o.committed {
 		o.throughput.addBytes(now, end-o.getRequiredEnd())
 		o.committed = end
-		o.commitMark.setPosition(o.header.term, end)
+		o.markCommitted(end)
 	}
 }
 

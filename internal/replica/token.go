@@ -10,6 +10,7 @@ import (
 
 // token is a secret that a relay gives an owner on every link. It issues a statement (statement.go)
 // only for a token that it will never give again. The zero token is unknown, and has no statement.
+// It starts with a diskID.
 type token [16]byte
 
 // namedToken is the token under which a membership lets a relay act.

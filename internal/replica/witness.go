@@ -26,6 +26,7 @@ type witness struct {
 type witnessAnswer struct {
 	isPresent, isReliable bool
 	storedTerm            term
+	token                 token
 }
 
 // witnessSet is the state of choosing witnesses.
@@ -164,16 +165,16 @@ func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
 }
 
 // samplePeers returns up to count random peers that are eligible and not silent.
-func (o *owner) samplePeers(count int, isEligible func(link.Peer, link.Info) bool) (sample []link.Peer) {
+func (e *environment) samplePeers(count int, isEligible func(link.Peer, link.Info) bool) (sample []link.Peer) {
 	eligibleCount := uint64(0)
-	for peer, info := range o.listPeers() {
+	for peer, info := range e.listPeers() {
 		if !isEligible(peer, info) {
 			continue
 		}
 		eligibleCount++
 		if len(sample) < count {
 			sample = append(sample, peer)
-		} else if index := o.Random.Uint64() % eligibleCount; index < uint64(count) {
+		} else if index := e.Random.Uint64() % eligibleCount; index < uint64(count) {
 			sample[index] = peer
 		}
 	}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// volatileBootMask distinguishes the boot ID that a run saves if it keeps a volatile mark.
+const volatileBootMask = 0x9e3779b97f4a7c15
+
+// VolatileMarks stores each relay's committed position in memory that outlasts the process, but not the boot.
+// It reveals a rollback that has left no trace in the directories, such as that of a file system snapshot.
+type VolatileMarks interface {
+	// GetPosition returns the last position that was set for relay, or 0.
+	GetPosition(relay identity.RelayID) store.Position
+	// SetPosition must not block. After a failure, GetPosition returns 0.
+	SetPosition(relay identity.RelayID, position store.Position)
+}
+
+// getBootID returns the boot ID that this run saves.
+func (o *owner) getBootID() uint64 {
+	bootID := o.Data.BootID()
+	if bootID != 0 && o.VolatileMarks != nil {
+		bootID ^= volatileBootMask
+	}
+	return bootID
+}
+
+// readVolatileMark compares the present boot with savedBootID. A mark that has disappeared, as in a new
+// container, counts as a reboot, because nothing then excludes a rollback.
+func (o *owner) readVolatileMark(savedBootID uint64) (committed store.Position, isSameBoot bool) {
+	isUnmarked := savedBootID == o.Data.BootID()
+	if savedBootID == 0 || !isUnmarked && savedBootID != o.getBootID() {
+		return 0, false
+	}
+	if o.VolatileMarks != nil {
+		committed = o.VolatileMarks.GetPosition(o.id)
+	}
+	return committed, isUnmarked || committed > 0
+}
+
+// resetVolatileMark precedes saving the result of getBootID. The log may be shorter after a data loss.
+func (o *owner) resetVolatileMark() {
+	o.setVolatileMark(max(1, min(o.recovery.committedEnd, o.recoveredEnd)))
+}
+
+// markCommitted sets the keys directory's mark first, so that only a rollback leaves that one behind.
+func (o *owner) markCommitted(end store.Position) {
+	o.commitMark.setPosition(o.header.term, end)
+	if o.commitMark.file == nil {
+		end = 0
+	}
+	o.setVolatileMark(end)
+}
+
+func (o *owner) setVolatileMark(position store.Position) {
+	if o.VolatileMarks != nil {
+		o.VolatileMarks.SetPosition(o.id, position)
+	}
+}
