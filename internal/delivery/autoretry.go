@@ -97,6 +97,9 @@ func (e *Engine) Cancel(now clock.Instant, session message.Session, id message.I
 		c := cancelled.conversation
 		e.outbox.abandonMessage(now, c, c.findPending(cancelled.Sequence), record.ReasonCancelled)
 		e.scheduler.markReady(c)
+	} else if receipt, isUncommitted := e.events.commits.findUncommittedReceipt(sender, id); isUncommitted { // so that its status is final
+		e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, receipt.position+1)
+		e.log.ScheduleCommit(now)
 	}
 	e.events.awaitCommit(now, completion{done: done})
 }

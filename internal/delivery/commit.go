@@ -39,7 +39,8 @@ type publication struct {
 	owner        *account
 	stamp        protocol.Sequence
 	conversation *conversation // if the event is an outcome, after which the conversation may end
-	overdueAt    clock.Instant // clock.Never unless the event is a notice
+	overdueAt    clock.Instant // clock.Never unless the event is a notice that has not been shown
+	receiptID    message.ID    // if the event reports that message as delivered
 }
 
 var errCommitTimeout = message.RefuseTemporarily(message.CodeUnavailable,
@@ -72,18 +73,34 @@ func (q *commitQueues) setNoticeDeadline(overdueAt clock.Instant) {
 	q.publications.Set(q.publications.Len()-1, notice)
 }
 
-// revealNotices shows the notices that are overdue at cutoff, and their accounts' earlier ones.
-func (q *commitQueues) revealNotices(cutoff clock.Instant) {
+// revealNotices shows the notices that are overdue at cutoff, and their accounts' earlier failures.
+func (l *eventLog) revealNotices(cutoff clock.Instant) {
+	q := &l.commits
 	q.overdueAt = clock.Never
 	for index := range q.publications.Len() {
 		notice := q.publications.At(index)
-		if visible := &notice.owner.state.mailbox.Visible; notice.overdueAt > cutoff {
+		if notice.overdueAt > cutoff {
 			q.overdueAt = min(q.overdueAt, notice.overdueAt)
-		} else if visible.Notices.Less(notice.stamp) {
-			visible.Notices = notice.stamp
-			q.markUnnotified(notice.owner)
+			continue
 		}
+		if box := &notice.owner.state.mailbox; notice.receiptID.IsZero() {
+			box.Visible.Notices.RaiseTo(notice.stamp)
+		} else if _, isStored := box.FindEntry(notice.stamp); isStored { // unless the account was deleted
+			box.RevealReceipt(notice.stamp, l.allocateSequence(notice.owner))
+		}
+		q.markUnnotified(notice.owner)
+		notice.overdueAt = clock.Never
+		q.publications.Set(index, notice)
 	}
+}
+
+// findUncommittedReceipt returns the publication of the receipt of a message, if its record is not committed.
+func (q *commitQueues) findUncommittedReceipt(sender *account, id message.ID) (receipt publication, found bool) {
+	index := q.publications.RIndex(func(candidate publication) bool { return candidate.receiptID == id && candidate.owner == sender })
+	if index < 0 {
+		return receipt, false
+	}
+	return q.publications.At(index), true
 }
 
 func (c *completion) finish(err error) {
@@ -152,7 +169,7 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 		waiter.finish(errCommitTimeout)
 	}
 	if cutoff := now.Add(e.scheduler.expiries.getOvertakingLead(&e.limits)); queues.overdueAt <= cutoff {
-		queues.revealNotices(cutoff.Add(e.limits.getNoticeMargin() / 4)) // the addition limits the rate of scans
+		e.events.revealNotices(cutoff.Add(e.limits.getNoticeMargin() / 4)) // the addition limits the rate of scans
 	}
 	queues.notifyAccounts()
 }

@@ -180,8 +180,8 @@ func (l *lossHandler) appendAbsorbed(now clock.Instant, owner *account, stamp pr
 }
 
 func (s *accountState) holdsEvent(stamp protocol.Sequence) bool {
-	following := s.mailbox.GetEntriesAfter(protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1})
-	return len(following) > 0 && following[0].Stamp == stamp
+	_, found := s.mailbox.FindEntry(stamp)
+	return found
 }
 
 // markAbsorbed records stamp, and reports whether it is new.

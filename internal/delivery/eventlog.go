@@ -58,7 +58,11 @@ func (l *eventLog) appendEvent(now clock.Instant, owner *account, event *record.
 	if event.Type == record.TypeMessage || event.Type == record.TypeFailed {
 		l.wakeUps.noteEvent(now, owner, event.Stamp)
 	}
-	l.commits.publications.PushBack(publication{position, owner, event.Stamp, source, clock.Never})
+	published := publication{position: position, owner: owner, stamp: event.Stamp, conversation: source, overdueAt: clock.Never}
+	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
+		published.receiptID = event.ID
+	}
+	l.commits.publications.PushBack(published)
 	return entry
 }
 

@@ -152,8 +152,11 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
-	// A provisional delivered event stays true: the recipient has committed the message.
 	switch {
+	case item.IsProvisional && stored.Type == record.TypeDelivered:
+		stored.Type, stored.Outcome, stored.Reason = record.TypeFailed, record.OutcomeUnknown, record.ReasonStorageError
+	case item.IsRepeat && stored.Type == record.TypeDelivered:
+		stored.Type, stored.Outcome = record.TypeSettled, record.OutcomeYes
 	case item.IsProvisional && stored.Outcome == record.OutcomeNo:
 		stored.Outcome = record.OutcomeUnknown
 	case item.IsRepeat && stored.Outcome != record.OutcomeNo:

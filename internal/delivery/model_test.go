@@ -53,15 +53,14 @@ type trackedMessage struct {
 // model drives random clients and faults, and checks the promises from what the clients see.
 type model struct {
 	*world
-	messages                    []*trackedMessage
-	unconfirmed                 []*trackedMessage
-	byID                        map[message.ID]*trackedMessage
-	lastReceived                map[[2]*user]int
-	lastTurn                    map[[2]*user]int
-	usesAutoRetry               bool
-	turnCount                   int
-	earlyReceipts, lostReceipts map[message.ID]bool // seen before the ID was known; lost in a crash
-	reportedIDs                 []message.ID        // reported as delivered, and not yet read by the recipient
+	messages      []*trackedMessage
+	unconfirmed   []*trackedMessage
+	byID          map[message.ID]*trackedMessage
+	lastReceived  map[[2]*user]int
+	lastTurn      map[[2]*user]int
+	usesAutoRetry bool
+	turnCount     int
+	reportedIDs   []message.ID // reported as delivered, and not yet read by the recipient
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
@@ -95,7 +94,6 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 func runModel(t *testing.T, seed uint64) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.usesAutoRetry = seed >= firstAutoRetrySeed
-	m.earlyReceipts, m.lostReceipts = map[message.ID]bool{}, map[message.ID]bool{}
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
 		limits.MessageTimeout.Duration, limits.CompactionSlackBytes = modelTimeout, 4<<10
 		if seed%3 == 0 {
@@ -156,19 +154,13 @@ func (m *model) injectFault() {
 	}
 }
 
-// inspectLostRecords marks the messages whose records a crash is about to lose. A lost receipt is
-// reported again. Later messages have passed one that failed unconfirmed, so repeating it amounts to a retry.
+// inspectLostRecords marks the messages whose records a crash is about to lose. Later messages have
+// passed one that failed unconfirmed, so repeating it amounts to a retry.
 func (m *model) inspectLostRecords(relay *testRelay) {
 	for index, data := range relay.log.records {
 		var stored record.Record
 		m.check(stored.Decode(data))
-		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent {
-			continue
-		}
-		if stored.Event.Type == record.TypeDelivered {
-			m.lostReceipts[stored.Event.ID] = true
-		}
-		if stored.Event.Type != record.TypeSent {
+		if relay.log.positions[index] < relay.log.committed || stored.Kind != record.KindEvent || stored.Event.Type != record.TypeSent {
 			continue
 		}
 		content, err := protocol.DecodeContent(stored.Event.Content)
@@ -238,8 +230,6 @@ func (m *model) actAsClient() {
 func (m *model) bindID(tracked *trackedMessage, id message.ID) {
 	if !tracked.id.IsZero() {
 		expectEqual(m.t, "ID of message "+tracked.body, id, tracked.id)
-	} else if m.earlyReceipts[id] {
-		tracked.hasOutcome, tracked.outcome = true, message.OutcomeYes
 	}
 	tracked.id, m.byID[id] = id, tracked
 }
@@ -273,12 +263,7 @@ func (m *model) checkEvent(reader *user, event *message.Event) {
 	}
 	switch tracked := m.byID[event.ID]; {
 	case tracked == nil: // a notice can overtake the sent event of an unconfirmed message
-		if event.Type == message.EventDelivered {
-			m.reportedIDs = append(m.reportedIDs, event.ID)
-			m.earlyReceipts[event.ID] = true
-		} else {
-			expectEqual(m.t, "outcome of an unknown message", event.Outcome, message.OutcomeUnknown)
-		}
+		expectEqual(m.t, "outcome of an unknown message", event.Outcome, message.OutcomeUnknown)
 	case event.Type == message.EventMessage:
 		m.checkReceived(reader, tracked, event)
 	case event.Type != message.EventSent:
@@ -303,13 +288,12 @@ func (m *model) checkReceived(reader *user, tracked *trackedMessage, event *mess
 }
 
 func (m *model) checkOutcome(tracked *trackedMessage, event *message.Event) {
-	if tracked.outcome == message.OutcomeYes && (!m.lostReceipts[event.ID] || event.Outcome == message.OutcomeNo) {
+	if tracked.outcome == message.OutcomeYes {
 		m.t.Fatalf("message %s has a %s event after it was delivered", tracked.body, event.Type)
 	}
 	expectEqual(m.t, "failure as forgotten of message "+tracked.body, event.Reason == "forgotten", false)
 	tracked.hasOutcome, tracked.outcome = true, cmp.Or(event.Outcome, message.OutcomeYes)
 	if tracked.outcome == message.OutcomeYes {
-		delete(m.lostReceipts, event.ID)
 		m.reportedIDs = append(m.reportedIDs, event.ID)
 	}
 	if tracked.outcome == message.OutcomeNo {

@@ -236,7 +236,7 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 	status := message.Status{State: message.StatePending, Attempts: int(saved.Attempts), Saved: describeSaved(&saved)}
 	switch retained := o.findMessage(sender, id); {
 	case retained == nil:
-		status.State = message.StateDelivered
+		o.describeDelivery(sender, &status)
 	case retained.isPending() && retained.isOverdue:
 		status.State, status.Outcome, status.RetryUntil = message.StateFailed, message.OutcomeUnknown, o.getRetryEnd(retained.deadline)
 		status.Reason = cmp.Or(retained.conversation.getReason(), retained.reason).String()
@@ -249,4 +249,23 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 		}
 	}
 	return status, nil
+}
+
+// describeDelivery reports a message as delivered only once no restart can make it pending again.
+func (o *outbox) describeDelivery(sender *account, status *message.Status) {
+	receipt, isUncommitted := o.events.commits.findUncommittedReceipt(sender, status.ID)
+	if !isUncommitted {
+		status.State = message.StateDelivered
+		return
+	}
+	o.log.ScheduleCommit(o.recoveredAt) // at once, since a client waits for it
+	status.Reason = "in_flight"
+	if receipt.overdueAt != clock.Never {
+		return
+	}
+	// It has had a failure notice.
+	status.State, status.Outcome, status.Reason = message.StateFailed, message.OutcomeUnknown, record.ReasonStorageError.String()
+	if stored, err := o.events.readEvent(receipt.position); err == nil && stored.Type == record.TypeSettled {
+		status.Reason = record.ReasonNoAnswer.String()
+	}
 }

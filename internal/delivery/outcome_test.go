@@ -94,28 +94,33 @@ func TestNoticeMeetsItsDeadlineWhileTheDiskAcceptsNoWrite(t *testing.T) {
 	sender.expectEvents("sent a", "failed no_route unknown")
 }
 
-func TestDeliveredEventMeetsItsDeadlineWithoutAReplica(t *testing.T) {
+func TestUncommittedReceiptMeetsItsDeadlineAndIsNeverUndone(t *testing.T) {
 	for _, losesDisk := range []bool{false, true} {
 		w, sender, recipient := newPair(t, nil)
 		recipient.home.isCutOff = true
-		sender.send(recipient, "a")
+		saved := sender.send(recipient, "a")
+		w.runFor(30 * time.Second)
+		sender.send(recipient, "younger")
 		w.runFor(time.Second)
 		sender.home.log.isReplicaStalled, recipient.home.isCutOff = true, false
 		recipient.send(sender, "uncommitted")
 		w.runFor(time.Minute)
-		sender.expectEvents("sent a")
-		w.runFor(defaultTimeout - 61*time.Second)
-		sender.expectEvents("delivered")
+		sender.expectEvents("sent a", "sent younger")
+		expectEqual(t, "state before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
+		w.runFor(defaultTimeout - 91*time.Second)
+		sender.expectEvents("failed storage_error unknown")
+		expectEqual(t, "outcome at the deadline", sender.getStatus(saved.ID).Outcome, message.OutcomeUnknown)
 		if losesDisk {
 			sender.home.restart()
 			w.runFor(10 * time.Second)
-			sender.expectEvents("failed no_answer unknown", "settled yes")
+			sender.expectEvents("failed no_answer unknown", "settled yes", "delivered", "message uncommitted")
 		} else {
 			sender.home.log.resumeReplica()
 			w.runFor(time.Second)
-			sender.expectEvents("message uncommitted")
+			sender.expectEvents("message uncommitted", "settled yes", "delivered")
 		}
-		recipient.expectBodies("a")
+		expectEqual(t, "final state", sender.getStatus(saved.ID).State, message.StateDelivered)
+		recipient.expectBodies("a", "younger")
 	}
 }
 

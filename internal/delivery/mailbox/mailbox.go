@@ -37,12 +37,10 @@ const (
 	ClassDataLoss
 )
 
-// isNotice reports whether an event may be shown before it is committed.
-func (c Class) isNotice() bool { return c == ClassDelivered || c == ClassFailed }
-
 // Mailbox is the index of one account's events, in order of stamp. The zero value is empty.
 type Mailbox struct {
 	entries       []Entry
+	overdue       *overdueReceipts  // normally nil
 	latestFailure protocol.Sequence // the highest stamp of ClassFailed that was added
 
 	// Freed is the stamp of the newest event that was deleted.
@@ -96,6 +94,9 @@ func (m *Mailbox) HasFailureAfter(cursor Cursor) bool {
 	seen, visible := cursor.Events, m.Visible.Events
 	seen.RaiseTo(cursor.Notices)
 	visible.RaiseTo(m.Visible.Notices)
+	if slices.ContainsFunc(m.getOverdueReceiptsAfter(seen), func(overdue overdueReceipt) bool { return m.Visible.Events.Less(overdue.receiptStamp) }) {
+		return true
+	}
 	if m.latestFailure.Less(visible) {
 		visible = m.latestFailure
 	}
@@ -106,6 +107,15 @@ func (m *Mailbox) HasFailureAfter(cursor Cursor) bool {
 		}
 	}
 	return false
+}
+
+// FindEntry returns the entry with that stamp.
+func (m *Mailbox) FindEntry(stamp protocol.Sequence) (entry Entry, found bool) {
+	following := m.GetEntriesAfter(protocol.Sequence{Incarnation: stamp.Incarnation, Counter: stamp.Counter - 1})
+	if len(following) == 0 {
+		return entry, false
+	}
+	return following[0], following[0].Stamp == stamp
 }
 
 // FreeThrough deletes the events up to stamp, and calls release for each.
@@ -125,6 +135,7 @@ func (m *Mailbox) FreeThrough(stamp protocol.Sequence, release func(Entry)) {
 	default:
 		m.entries = remaining
 	}
+	m.freeOverdueReceipts()
 }
 
 // Item is an event that a cursor sees next.
@@ -150,23 +161,9 @@ func (m *Mailbox) ReadAfter(cursor Cursor) iter.Seq[Item] {
 				cursor.BeforeLoss = cursor.Events
 			}
 			cursor.Events = entry.Stamp
-			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: entry.Class.isNotice() && !cursor.Notices.Less(entry.Stamp)}) {
+			if !yield(Item{Entry: entry, Cursor: cursor, IsRepeat: m.hasSeenProvisionally(cursor, entry)}) {
 				return
 			}
-		}
-	}
-}
-
-// yieldProvisional yields the overdue notices after cursor, which has seen every committed event.
-func (m *Mailbox) yieldProvisional(cursor Cursor, yield func(Item) bool) {
-	cursor.Notices.RaiseTo(cursor.Events)
-	for _, entry := range m.GetEntriesAfter(cursor.Notices) {
-		if m.Visible.Notices.Less(entry.Stamp) {
-			return
-		}
-		cursor.Notices = entry.Stamp
-		if entry.Class.isNotice() && !yield(Item{Entry: entry, Cursor: cursor, IsProvisional: true}) {
-			return
 		}
 	}
 }
