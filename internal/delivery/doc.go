@@ -22,7 +22,7 @@
 // The storage side builds on it, in the same way:
 //
 //	transit      gives the failure notices of exported accounts     transit.go
-//	forwarder    sends stranded records to an account's next home   forwarder.go, stranded.go
+//	forwarder    sends stranded records to an account's next home   forwarder.go, stranded.go, handover.go
 //	lossHandler  reports a data loss, and absorbs a late log tail   dataloss.go, late_summary.go, late_accounts.go
 //	mover        exports, imports and supersedes accounts           export.go, import.go, supersession.go
 //	replayer     rebuilds state from records                        recover.go, deadline.go

@@ -96,6 +96,9 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 	case owner.home.Destination == move.Destination:
 		return owner, nil
 	case move.Redirect:
+		redirected := owner.state.moveState
+		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
+		m.hosting.setMoveState(now, owner, redirected)
 		owner.home.MoveCounter++
 	default:
 		return nil, message.Refuse(message.CodeConflict,
@@ -113,7 +116,7 @@ func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) {
 	skipped := owner.getState().moveState
 	if stamp := skipped.Loss.Stamp; !stamp.IsZero() && stamp.Incarnation.GetMoveCounter() == owner.home.MoveCounter {
 		owner.home.MoveCounter += lostMoveCount
-		skipped.Loss.ResumedAt = protocol.NewIncarnation(owner.home.MoveCounter+1, 0)
+		skipped.Loss.ResumedAt = protocol.NewIncarnation(owner.home.MoveCounter, 0)
 		m.hosting.setMoveState(now, owner, skipped)
 	}
 }
@@ -250,5 +253,5 @@ func (m *mover) strandIfSuperseded(now clock.Instant, id identity.AccountID) err
 	if !m.hosting.IsSuperseded(id) {
 		return nil
 	}
-	return m.hosting.strandExclusiveRecords(now, m.accounts.byID.Get(id))
+	return m.hosting.strandRecords(now, m.accounts.byID.Get(id), handOverAll)
 }

@@ -94,7 +94,7 @@ func (f *forwarder) transferRecords(now clock.Instant, owner *account) {
 		for _, encoded := range records {
 			var late record.Record
 			if late.Decode(encoded) == nil {
-				f.losses.absorbStranded(now, owner, &late, false)
+				f.takeStranded(now, owner, &late, false)
 			}
 		}
 		f.queue.releaseStranded(now, owner, endIndex)
@@ -182,7 +182,7 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 		return
 	}
 	for index := range records {
-		f.losses.absorbStranded(now, owner, &records[index], true)
+		f.takeStranded(now, owner, &records[index], true)
 	}
 	f.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: transfer.ID, Verdict: protocol.VerdictDelivered})
 }

@@ -52,8 +52,7 @@ func (h *hosting) AddAccount(now clock.Instant, added identity.Account, tokens [
 		return
 	}
 	owner := h.accounts.getOrCreate(added.ID)
-	h.abortReplacedImport(now, owner, added)
-	if h.accounts.mergeListing(owner, listing{added, tokens}) {
+	if h.applyListing(now, owner, listing{added, tokens}) {
 		h.markChanged(now, owner)
 		h.logCredentials(now, owner)
 	}
@@ -74,8 +73,7 @@ func (h *hosting) applyListings(now clock.Instant) {
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
 		compared := &comparisons[owner.index]
-		h.abortReplacedImport(now, owner, listed.Account)
-		compared.isChanged = table.mergeListing(owner, listed) || compared.isChanged
+		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
 		compared.keyCount++
 		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
 			listed.MoveCounter != owner.home.MoveCounter && owner.home.Phase == record.PhaseActive
@@ -96,6 +94,15 @@ func (h *hosting) applyListings(now clock.Instant) {
 			h.superseded = append(h.superseded, owner)
 		}
 	}
+}
+
+// applyListing is mergeListing, and first ends what listed replaces.
+func (h *hosting) applyListing(now clock.Instant, owner *account, listed listing) (isChanged bool) {
+	h.abortReplacedImport(now, owner, listed.Account)
+	if owner.home.Phase == record.PhaseDiscarded && !owner.hasLeft(listed.Lineage, listed.MoveCounter) {
+		h.clearHistory(now, owner)
+	}
+	return h.accounts.mergeListing(owner, listed)
 }
 
 // abortReplacedImport deletes the partial data of an unfinished import if listed was created in its place.

@@ -25,6 +25,7 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 		return err
 	}
 	m.hosting.markChanged(now, owner)
+	m.hosting.clearHistory(now, owner) // the export has the account's own
 	// An interrupted import must stay repeatable, so it is purged without a change of phase.
 	if owner.home.Phase == record.PhaseImporting {
 		m.hosting.deleteAccountData(now, owner)

@@ -36,7 +36,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	for _, hash := range late.revoked {
 		l.revokeLateToken(now, owner, hash)
 		if owner.isElsewhere() && !l.wasExportedInTail(owner, late) {
-			l.hosting.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenRevoked}})
+			l.hosting.stranded.strandRevocation(now, owner, hash)
 		}
 	}
 	if owner.home != home || len(owner.keys) != keyCount {
@@ -73,8 +73,8 @@ func (l *lossHandler) wasExportedInTail(owner *account, late *lateSummary) bool 
 func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lateSummary) {
 	l.mover.SupersedeAccount(now, owner.id, late.movedTo)
 	if owner.home.Phase == record.PhaseSuperseded {
-		exclusive, err := l.hosting.listExclusiveRecords(owner)
-		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || l.hosting.strandExclusiveRecords(now, owner) != nil {
+		exclusive, err := l.hosting.listHandoverEvents(owner, handOverExclusive)
+		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || late.movedTo != 0 && l.hosting.strandRecords(now, owner, handOverExclusive) != nil {
 			return
 		}
 	}
@@ -88,7 +88,7 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 func (l *lossHandler) restoreAccount(now clock.Instant, owner *account, late *lateSummary) {
 	if owner.home.Lineage != late.home.Lineage && len(owner.keys) > 0 {
 		l.mover.SupersedeAccount(now, owner.id, 0)
-		if l.hosting.strandExclusiveRecords(now, owner) != nil {
+		if l.hosting.strandRecords(now, owner, handOverExclusive) != nil {
 			return
 		}
 		l.hosting.discardAccount(now, owner)

@@ -9,8 +9,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/delivery/sealing"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/message"
-	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // A record is stranded if this log has it and the account's present home does not: it turned up in a late tail
@@ -26,7 +24,8 @@ type strandedState struct {
 	byteCount int64
 	nextIndex uint64
 	keys      []record.ForwardingKey
-	isListed  bool // in strandedQueue.accounts
+	notice    protocol.Sequence // the stamp of the data_loss event that precedes the queued events
+	isListed  bool              // in strandedQueue.accounts
 	transfer  strandedTransfer
 }
 
@@ -88,16 +87,25 @@ func (q *strandedQueue) appendStranded(now clock.Instant, owner *account, append
 // strandRecord queues an event or a token's revocation for the account's present home.
 func (q *strandedQueue) strandRecord(now clock.Instant, owner *account, stranded *record.Record) {
 	stranded.Account = owner.id
-	state, encoded := owner.getState().getStranded(), stranded.Append(nil)
-	if len(state.records) == 0 && stranded.Kind == record.KindEvent {
+	state := owner.getState().getStranded()
+	if stranded.Kind == record.KindEvent {
 		// The event comes out of order, so a data_loss event precedes it, unless the account took this one with it.
-		notice := record.Event{Type: record.TypeDataLoss, Stamp: owner.state.moveState.Loss.Stamp}
-		if notice.Stamp.IsZero() || owner.state.moveState.NotifiedGeneration < q.log.DataLossGeneration() {
-			notice.Stamp = q.events.allocateSequence(owner)
+		if moveState := owner.state.moveState; state.notice.IsZero() {
+			if state.notice = moveState.Loss.Stamp; state.notice.IsZero() || moveState.NotifiedGeneration < q.log.DataLossGeneration() {
+				state.notice = q.events.allocateSequence(owner)
+			}
 		}
-		q.appendStranded(now, owner, record.Stranded{Index: state.nextIndex, Record: notice.Append(nil, owner.id)})
+		notice := record.Event{Type: record.TypeDataLoss, Stamp: state.notice}
+		if stranded.Event.Reason == reasonInherited {
+			notice.Reason = reasonInherited
+		}
+		q.queueOnce(now, owner, notice.Append(nil, owner.id))
 	}
-	if !state.contents[string(encoded)] {
+	q.queueOnce(now, owner, stranded.Append(nil))
+}
+
+func (q *strandedQueue) queueOnce(now clock.Instant, owner *account, encoded []byte) {
+	if state := owner.state.stranded; !state.contents[string(encoded)] {
 		q.appendStranded(now, owner, record.Stranded{Index: state.nextIndex, Record: encoded})
 	}
 }
@@ -106,6 +114,9 @@ func (q *strandedQueue) strandRecord(now clock.Instant, owner *account, stranded
 func (q *strandedQueue) releaseStranded(now clock.Instant, owner *account, endIndex uint64) {
 	if owner.countStranded() > 0 {
 		q.appendStranded(now, owner, record.Stranded{Index: endIndex})
+	}
+	if owner.countStranded() == 0 {
+		owner.state.stranded.notice = protocol.Sequence{}
 	}
 }
 
@@ -171,53 +182,4 @@ func (h *hosting) ListStrandedAccounts() (ids []identity.AccountID) {
 // CountStrandedRecords returns the number of an account's records that its present home has yet to commit.
 func (h *hosting) CountStrandedRecords(id identity.AccountID) int {
 	return h.accounts.byID.Get(id).countStranded()
-}
-
-// isExclusive reports whether no export from before a conflict of homes can hold the event or send at stamp:
-// it was written under the present move counter, and after any data loss.
-func (a *account) isExclusive(stamp protocol.Sequence) bool {
-	loss, firstIncarnation := a.state.moveState.Loss, protocol.NewIncarnation(a.home.MoveCounter, 0)
-	wasRaisedHere := loss.ResumedAt > firstIncarnation // by a late tail, without a move
-	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
-}
-
-// listExclusiveRecords returns the unacknowledged messages and the undelivered sends of owner that isExclusive selects.
-func (h *hosting) listExclusiveRecords(owner *account) (records []record.Record, err error) {
-	for _, entry := range owner.getState().mailbox.Entries() {
-		if entry.Pair != 0 && owner.isExclusive(entry.Stamp) {
-			if records, err = h.appendEventCopy(records, entry.Position); err != nil {
-				return nil, err
-			}
-		}
-	}
-	records = slices.DeleteFunc(records, func(copied record.Record) bool { return copied.Event.Roles&record.RoleLate != 0 })
-	for _, retained := range h.outbox.listOwnMessages(owner) {
-		if owner.isExclusive(retained.Sequence) {
-			if records, err = h.appendEventCopy(records, retained.position); err != nil {
-				return nil, err
-			}
-			sent := &records[len(records)-1].Event // its client may not have read a notice, and gets another
-			sent.Roles, sent.Outcome = record.RoleState, record.OutcomePending
-		}
-	}
-	return records, nil
-}
-
-func (h *hosting) appendEventCopy(records []record.Record, position store.Position) ([]record.Record, error) {
-	event, err := h.events.readEvent(position)
-	if err != nil {
-		return records, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
-	}
-	copied := *event
-	copied.PeerHandle, copied.Content = slices.Clone(event.PeerHandle), slices.Clone(event.Content)
-	return append(records, record.Record{Kind: record.KindEvent, Event: copied}), nil
-}
-
-// strandExclusiveRecords must precede the purge of an account that has lost a conflict of homes.
-func (h *hosting) strandExclusiveRecords(now clock.Instant, owner *account) error {
-	records, err := h.listExclusiveRecords(owner)
-	for index := range records {
-		h.stranded.strandRecord(now, owner, &records[index])
-	}
-	return err
 }

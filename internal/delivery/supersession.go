@@ -31,9 +31,11 @@ func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) {
 		return
 	}
 	m.SupersedeAccount(now, owner.id, later.Relay)
+	scope := handOverUrgent
 	if mayHaveMoved {
-		_ = m.hosting.strandExclusiveRecords(now, owner) // after a read error, DiscardExport repeats it
+		scope = handOverExclusive
 	}
+	_ = m.hosting.strandRecords(now, owner, scope) // after a read error, DiscardExport repeats it
 }
 
 // SupersedeAccount stops serving an account that has moved to destination, or was deleted if that is 0.
@@ -82,4 +84,11 @@ func (h *hosting) markChanged(now clock.Instant, owner *account) {
 func (h *hosting) hasChangedSinceLoss(owner *account) bool {
 	generation := owner.getState().moveState.ChangedGeneration
 	return generation > 0 && generation >= h.log.DataLossGeneration()
+}
+
+// clearHistory forgets the losses and exports of an earlier stay of owner, whose move counters say nothing about the next.
+func (h *hosting) clearHistory(now clock.Instant, owner *account) {
+	cleared := owner.getState().moveState
+	cleared.Loss, cleared.NotifiedGeneration, cleared.ConfirmedMoveCounter = record.Loss{}, 0, 0
+	h.setMoveState(now, owner, cleared)
 }

@@ -130,12 +130,25 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 		return
 	}
 	token := record.Token{Hash: hash}
-	if slices.Contains(owner.initialTokens, hash) {
+	// Another home may have the token too, and must be told if it supersedes this one.
+	if slices.Contains(owner.initialTokens, hash) || owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0 {
 		token.Status = record.TokenRevoked
+		s.limitRevocations(now, owner)
 	}
 	delete(s.accounts.tokenOwners, [8]byte(hash[:]))
 	s.saveToken(now, owner, token, done)
 	owner.notifyWatchers()
+}
+
+// limitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
+// oldest came with its import, and so are the ones that another home may have.
+func (s *settings) limitRevocations(now clock.Instant, owner *account) {
+	revoked := slices.DeleteFunc(slices.Clone(owner.getState().tokens), func(token record.Token) bool {
+		return token.Status != record.TokenRevoked || slices.Contains(owner.initialTokens, token.Hash)
+	})
+	if len(revoked) > s.limits.TokensPerAccount {
+		s.appendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
+	}
 }
 
 // ListTokens implements message.Service.

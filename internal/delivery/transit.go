@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -15,16 +16,20 @@ import (
 // the old home gives them, with an unknown outcome, unless the new home has answered. They change no state: the new
 // home has the messages from the export, and gives their outcomes in its turn.
 
-// transitProbeCount probes, transitProbeInterval apart, look for the new home before a notice is due.
+// The old home looks for the new one every transitProbeInterval, and every urgentProbeInterval shortly before a notice
+// and after it. After a start it first does so for startProbeDuration, since the import may be long past.
 const (
-	transitProbeCount    = 4
-	transitProbeInterval = time.Second
+	transitProbeInterval = 5 * time.Second
+	urgentProbeInterval  = time.Second
+	startProbeDuration   = 4 * time.Second
 )
 
 // transit is the volatile state of an exported account's notices.
 type transit struct {
 	due          []dueNotice // by expiresAt
 	latestNotice protocol.Sequence
+	probeAt      clock.Instant
+	endsAt       clock.Instant // Limits.Retention after the last notice; no read is served from then on
 }
 
 type dueNotice struct {
@@ -38,33 +43,58 @@ type transitNotifier struct {
 	events    *eventLog
 	outbox    *outbox
 	forwarder *forwarder
+	hosting   *hosting
 
 	accounts []*account // that may have a notice to give
 	dueAt    clock.Instant
 }
 
-// trackExport starts the timers of an exported account's pending sends, unless they run.
+// trackExport starts the timers of an exported account's pending sends, unless they run or its new home has answered.
 func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
-	if owner.state.transit != nil {
+	if owner.state.transit != nil || owner.state.moveState.ConfirmedMoveCounter == owner.home.MoveCounter+1 {
 		return
 	}
-	tracked := &transit{}
+	tracked, notices := &transit{probeAt: now.Add(urgentProbeInterval)}, n.listLatestNotices(owner)
 	for _, retained := range n.outbox.listOwnMessages(owner) {
-		if !retained.isPending() || retained.isOverdue {
+		timed := *retained
+		if !timed.isPending() || timed.isOverdue {
 			continue
 		}
-		timed := *retained
 		if timed.expiresAt == 0 { // after a restart
 			n.restoreExpiry(now, &timed)
+			timed.expiresAt = max(timed.expiresAt, now.Add(startProbeDuration))
 		}
-		tracked.due = append(tracked.due, dueNotice{retained, timed.expiresAt})
+		if stamp, hasNotice := notices[timed.Sequence]; hasNotice {
+			tracked.latestNotice.RaiseTo(stamp)
+			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), 0)+n.limits.Retention.Duration))
+		} else {
+			tracked.due = append(tracked.due, dueNotice{retained, timed.expiresAt})
+		}
 	}
 	slices.SortStableFunc(tracked.due, func(a, b dueNotice) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
-	owner.state.transit = tracked
-	if len(tracked.due) > 0 && !slices.Contains(n.accounts, owner) {
+	if len(tracked.due) == 0 && tracked.endsAt <= now {
+		return
+	}
+	owner.state.transit, n.dueAt = tracked, 0
+	if !slices.Contains(n.accounts, owner) {
 		n.accounts = append(n.accounts, owner)
 	}
-	n.dueAt = 0
+}
+
+// listLatestNotices returns the stamps of the failure notices that end the mailbox, by the sequence of their sends.
+func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequence]protocol.Sequence {
+	notices := map[protocol.Sequence]protocol.Sequence{}
+	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+		if entry.Class != mailbox.ClassFailed {
+			break
+		}
+		event, err := n.events.readEvent(entry.Position)
+		if err != nil || n.outbox.findMessage(owner, event.ID) == nil || !n.outbox.findMessage(owner, event.ID).isPending() {
+			break // a second notice is harmless
+		}
+		notices[event.Sequence] = entry.Stamp
+	}
+	return notices
 }
 
 func (n *transitNotifier) getDeadline() clock.Instant {
@@ -89,23 +119,27 @@ func (n *transitNotifier) giveDueNotices(now clock.Instant) {
 // notifyAccount returns when it must be called again.
 func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock.Instant {
 	tracked := owner.state.transit
-	if tracked == nil || len(tracked.due) == 0 {
+	if tracked == nil || len(tracked.due) == 0 && now >= tracked.endsAt {
+		owner.state.transit = nil
 		return clock.Never
 	}
-	if probeAt := tracked.due[0].expiresAt.Add(-transitProbeCount * transitProbeInterval); now < probeAt {
-		return probeAt
+	if now < tracked.probeAt {
+		return tracked.probeAt
 	}
 	if hasAnswered, _ := n.forwarder.ProbeNewHome(now, owner.id); hasAnswered {
-		*tracked = transit{}
+		confirmed := owner.state.moveState
+		confirmed.ConfirmedMoveCounter, owner.state.transit = owner.home.MoveCounter+1, nil
+		n.hosting.setMoveState(now, owner, confirmed)
 		return clock.Never
 	}
-	for ; len(tracked.due) > 0 && tracked.due[0].expiresAt <= now; tracked.due = tracked.due[1:] {
-		tracked.latestNotice = n.appendNotice(now, tracked.due[0].message)
+	for ; len(tracked.due) > 0 && tracked.due[0].expiresAt <= now; tracked.due = tracked.due[1:] { // within the margin of a notice
+		tracked.latestNotice, tracked.endsAt = n.appendNotice(now, tracked.due[0].message), now.Add(n.limits.Retention.Duration)
 	}
-	if len(tracked.due) == 0 {
-		return clock.Never
+	tracked.probeAt = now.Add(transitProbeInterval)
+	if !tracked.latestNotice.IsZero() || tracked.due[0].expiresAt < tracked.probeAt.Add(transitProbeInterval) {
+		tracked.probeAt = now.Add(urgentProbeInterval)
 	}
-	return now.Add(transitProbeInterval) // well within the margin of a notice
+	return tracked.probeAt
 }
 
 func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) protocol.Sequence {

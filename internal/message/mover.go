@@ -14,6 +14,8 @@ type Move struct {
 	Destination identity.RelayTag
 	// Redirect replaces the destination of an earlier export. The new one has a higher move counter.
 	Redirect bool
+	// IsForced marks a Redirect whose earlier destination may have imported the account.
+	IsForced bool
 	// IsLocal marks a move between shards of one relay, which keeps its Restriction and push subscriptions.
 	IsLocal bool
 }

@@ -12,7 +12,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/exportframe"
-	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
@@ -98,7 +97,7 @@ func (s *shard) readExport(id identity.AccountID, offset uint64) (piece []byte, 
 
 // validateMove also returns the earlier export, once a redirect may replace it.
 func (a *administration) validateMove(ctx context.Context, record accountstore.Record, requested client.Move) (move message.Move, replaced renunciation.Subject, err error) {
-	move.Redirect = requested.Redirect
+	move.Redirect, move.IsForced = requested.Redirect, requested.Force
 	if err := move.Destination.UnmarshalText([]byte(requested.To)); err != nil {
 		return move, replaced, message.Refuse(message.CodeInvalid, "to: %v", err)
 	}
@@ -359,11 +358,7 @@ func (a *administration) findNewHome(ctx context.Context, account client.HostedA
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
 	handle := account.Account
-	if id, isListed := a.findListedID(handle, (*graph.Snapshot).FindHandle); isListed && id.String() != account.ID {
-		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %s, whose handle %.80q names another account now; "+
-			"once its export is imported, use force", account.ID, handle)
-	}
-	trace, err := a.relay.TraceRoute(ctx, handle)
+	trace, err := a.relay.TraceRoute(ctx, account.ID)
 	if err != nil {
 		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %.80q, and the relay cannot search for its new home: %v; "+
 			"once its export is imported, use force", handle, err)

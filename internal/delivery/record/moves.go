@@ -17,7 +17,9 @@ type MoveState struct {
 	NotifiedGeneration uint64
 	// ChangedGeneration is the latest data loss of this log after which a command has changed the account's keys or home.
 	ChangedGeneration uint64
-	Loss              Loss // the only field that an export has
+	// ConfirmedMoveCounter is that of the latest export whose new home has answered, or 0.
+	ConfirmedMoveCounter uint32
+	Loss                 Loss // the only field that an export has
 }
 
 // Renunciation bars the files of one export that were written before its old home had made RequestCount requests
@@ -44,18 +46,21 @@ type Loss struct {
 	Stamp protocol.Sequence // of the data_loss event
 	// ResumedAt is the incarnation from which the move counter is above those of the lost records, or 0.
 	ResumedAt protocol.Incarnation
+	// HasForcedRedirect means that an export may have been imported elsewhere, with no data_loss event.
+	HasForcedRedirect bool
 }
 
 func (s *MoveState) append(buffer []byte) []byte {
 	buffer = s.Requested.append(s.Renounced.append(buffer))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
-	return binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt))
+	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
+	return wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
 }
 
 func readMoveState(reader *wire.Reader) MoveState {
 	return MoveState{
-		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(),
-		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint())},
+		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(), reader.Uint32(),
+		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
 	}
 }
 

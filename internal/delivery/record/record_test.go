@@ -43,7 +43,7 @@ func listTestRecords() []Record {
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
-		{Kind: KindMoveState, Account: account, MoveState: MoveState{Renunciation{5, 6, 7}, Renunciation{8, 9, 10}, 2, 1, Loss{sequence, 9}}},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{Renunciation{5, 6, 7}, Renunciation{8, 9, 10}, 2, 1, 4, Loss{sequence, 9, true}}},
 		{Kind: KindStranded, Account: account, Stranded: Stranded{3, []byte("record")}},
 		{Kind: KindForwardingKey, Account: account, ForwardingKey: ForwardingKey{identity.PublicKey{1}, [32]byte{2}}},
 		{Kind: KindHome, Account: account, Home: Home{0, 2, PhaseSuperseded, 7}},

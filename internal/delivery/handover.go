@@ -1,0 +1,91 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// reasonInherited marks a stranded event that an export from before the conflict of homes held too. Only its
+// receiver can tell whether it descends from that export: it does unless it has a record.Loss.
+const reasonInherited = record.ReasonSuperseded
+
+// handoverScope selects what a superseded account hands over besides its revocations. Each includes the previous one.
+type handoverScope uint8
+
+const (
+	handOverUrgent    handoverScope = iota // exclusive pending sends, whose notices have a deadline
+	handOverExclusive                      // all exclusive unread messages and undelivered sends
+	handOverAll                            // inherited ones too
+)
+
+// isExclusive reports whether no export from before a conflict of homes can hold the event or send at stamp:
+// it was written under the present move counter, and after any data loss.
+func (a *account) isExclusive(stamp protocol.Sequence) bool {
+	loss, firstIncarnation := a.state.moveState.Loss, protocol.NewIncarnation(a.home.MoveCounter, 0)
+	wasRaisedHere := loss.ResumedAt > firstIncarnation // by a late tail, without a move
+	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
+}
+
+// listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
+func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (events []record.Event, err error) {
+	var positions []store.Position
+	for _, entry := range owner.getState().mailbox.Entries() {
+		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusive(entry.Stamp)) {
+			positions = append(positions, entry.Position)
+		}
+	}
+	for _, retained := range h.outbox.listOwnMessages(owner) {
+		if scope > handOverUrgent || retained.isPending() {
+			positions = append(positions, retained.position)
+		}
+	}
+	for _, position := range positions {
+		stored, err := h.events.readEvent(position)
+		if err != nil {
+			return nil, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
+		}
+		event := *stored
+		event.PeerHandle, event.Content, event.Reason = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content), record.ReasonNone
+		if !owner.isExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.state.moveState.Loss.Stamp) {
+			event.Reason = reasonInherited
+		}
+		if event.Type == record.TypeSent { // its client may not have read a notice, and gets another
+			event.Roles, event.Outcome = record.RoleState, record.OutcomePending
+		}
+		if event.Reason != reasonInherited || scope == handOverAll {
+			events = append(events, event)
+		}
+	}
+	return events, nil
+}
+
+// strandRecords must precede the purge of an account that has lost a conflict of homes.
+func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
+	for _, token := range owner.getState().tokens {
+		if token.Status == record.TokenRevoked {
+			h.stranded.strandRevocation(now, owner, token.Hash)
+		}
+	}
+	events, err := h.listHandoverEvents(owner, scope)
+	for _, event := range events {
+		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
+	}
+	return err
+}
+
+func (q *strandedQueue) strandRevocation(now clock.Instant, owner *account, hash message.TokenHash) {
+	q.strandRecord(now, owner, &record.Record{Kind: record.KindToken, Token: record.Token{Hash: hash, Status: record.TokenRevoked}})
+}
+
+// takeStranded absorbs a record from a former home of owner, unless the account has inherited it.
+func (f *forwarder) takeStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
+	if late.Event.Reason != reasonInherited || owner.getState().moveState.Loss != (record.Loss{}) {
+		late.Event.Reason = record.ReasonNone
+		f.losses.absorbStranded(now, owner, late, isFromOtherLog)
+	}
+}
