@@ -1,0 +1,7 @@
+# A notice in transit rewound its cursor
+
+- **Found by** an independent test of the fixes of superseded homes.
+- **Symptom.** In the first move after a data loss, a read after the notice repeated every event since that loss.
+- **Cause.** The notice's move counter, the last skipped one, counted as lost.
+- **Fix.** The lost counters end below it.
+- **Test.** `scenarios/transit-notice-rewinds-cursor`.
