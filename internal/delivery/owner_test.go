@@ -221,3 +221,29 @@ func TestWakeUpsAreCoalescedAndSkipDevicesThatAcknowledge(t *testing.T) {
 	receiveFor(70 * time.Second)
 	expectWakeUps("without a subscription", 4)
 }
+
+func TestRestartRepeatsTheWakeUpForAFailureOnly(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	home := sender.home
+	sender.subscribePush("https://push.example/1")
+	expectWakeUpsAfterRestart := func(stage string, expectedCount int) {
+		t.Helper()
+		w.runFor(10 * time.Second)
+		home.wakeUps = nil
+		home.restart()
+		w.runFor(5 * time.Second)
+		expectEqual(t, "wake-ups for "+stage, len(home.wakeUps), expectedCount)
+	}
+	sender.send(recipient, "delivered")
+	expectWakeUpsAfterRestart("a delivered event", 0)
+	recipient.home.crash()
+	sender.send(recipient, "fails")
+	w.runFor(5 * time.Minute)
+	expectWakeUpsAfterRestart("a failed event", 1)
+	sender.readNewEvents()
+	sender.acknowledge()
+	recipient.home.start()
+	w.runFor(5 * time.Minute)
+	sender.expectEvents("settled no")
+	expectWakeUpsAfterRestart("a settled event", 0)
+}

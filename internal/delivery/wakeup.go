@@ -68,7 +68,7 @@ func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
 		target.wokenAt, target.wokenThrough = 0, protocol.Sequence{}
 	}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
-		if entry.Class == mailbox.ClassPlain {
+		if entry.Pair != 0 || entry.Class == mailbox.ClassFailed { // a message or a failure
 			q.noteEvent(now, owner, entry.Stamp)
 			return
 		}
