@@ -135,6 +135,10 @@ func (l *sendLoop) findAliasQueue(ctx context.Context, key pair, known lookupRes
 	}
 	translated, _ := known.translatePair(key, missingIDs)
 	if len(missingIDs) > 0 {
+		// The result replaces known, so it must have every ID that is still needed.
+		for queue := range l.untranslated {
+			lookupResult{}.translatePair(queue.keys[0], missingIDs)
+		}
 		for pending := range l.unassigned.Iter() {
 			lookupResult{}.translatePair(pending.key, missingIDs)
 		}
