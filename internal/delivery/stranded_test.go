@@ -97,3 +97,20 @@ func TestStaleCopyHandsOverOnlyWhatItHasReceivedSinceTheLoss(t *testing.T) {
 	w.runFor(5 * time.Second)
 	recipient.expectEvents("data_loss", "message local", "message later")
 }
+
+func TestNoticeFromJustBeforeTheExportIsReadAtTheOldHome(t *testing.T) {
+	w, owner, peer := newPair(t, nil)
+	w.dropRequest = func(forward.Request) bool { return true }
+	owner.send(peer, "unanswered")
+	w.runFor(w.limits.MessageTimeout.Duration)
+	owner.exportPieces()
+	var page message.Page
+	cursor, err := owner.home.engine.ReadEvents(owner.session, "", 10, &page)
+	w.check(err)
+	expectEqual(t, "last event", page.Events[len(page.Events)-1].Type, message.EventFailed)
+	_, err = owner.home.engine.ReadEvents(owner.session, cursor, 10, &page)
+	expectCode(t, err, message.CodeForbidden)
+	w.runFor(time.Minute)
+	_, err = owner.home.engine.ReadEvents(owner.session, "", 10, &page)
+	expectCode(t, err, message.CodeForbidden)
+}

@@ -24,12 +24,15 @@ const (
 	startProbeDuration   = 4 * time.Second
 )
 
+// noticeReadMargins times the notice margin is what the default timeout leaves of 5 minutes.
+const noticeReadMargins = 6
+
 // transit is the volatile state of an exported account's notices.
 type transit struct {
 	due          []dueNotice // by expiresAt
 	latestNotice protocol.Sequence
 	probeAt      clock.Instant
-	endsAt       clock.Instant // Limits.Retention after the last notice; no read is served from then on
+	endsAt       clock.Instant // no read is served from then on
 }
 
 type dueNotice struct {
@@ -57,22 +60,25 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 	tracked, notices := &transit{probeAt: now.Add(urgentProbeInterval)}, n.listLatestNotices(owner)
 	for _, retained := range n.outbox.listOwnMessages(owner) {
 		timed := *retained
-		if !timed.isPending() || timed.isOverdue {
+		if !timed.isPending() || timed.isOverdue { // its client may have yet to read the notice
+			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), n.limits.MessageTimeout.Duration)+noticeReadMargins*n.limits.getNoticeMargin()))
 			continue
 		}
 		if timed.expiresAt == 0 { // after a restart
 			n.restoreExpiry(now, &timed)
 			timed.expiresAt = max(timed.expiresAt, now.Add(startProbeDuration))
 		}
-		if stamp, hasNotice := notices[timed.Sequence]; hasNotice {
-			tracked.latestNotice.RaiseTo(stamp)
+		if notices[timed.Sequence] {
 			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), 0)+n.limits.Retention.Duration))
 		} else {
 			tracked.due = append(tracked.due, dueNotice{retained, timed.expiresAt})
 		}
 	}
 	slices.SortStableFunc(tracked.due, func(a, b dueNotice) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
-	if len(tracked.due) == 0 && tracked.endsAt <= now {
+	if tracked.endsAt > now {
+		tracked.latestNotice = findLatestFailure(owner)
+	}
+	if len(tracked.due) == 0 && tracked.latestNotice.IsZero() {
 		return
 	}
 	owner.state.transit, n.dueAt = tracked, 0
@@ -81,9 +87,19 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 	}
 }
 
-// listLatestNotices returns the stamps of the failure notices that end the mailbox, by the sequence of their sends.
-func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequence]protocol.Sequence {
-	notices := map[protocol.Sequence]protocol.Sequence{}
+// findLatestFailure returns the stamp of the last failed event in the mailbox, or zero.
+func findLatestFailure(owner *account) protocol.Sequence {
+	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
+		if entry.Class == mailbox.ClassFailed {
+			return entry.Stamp
+		}
+	}
+	return protocol.Sequence{}
+}
+
+// listLatestNotices returns the sequences of the pending sends whose failure notices end the mailbox.
+func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequence]bool {
+	notices := map[protocol.Sequence]bool{}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
 		if entry.Class != mailbox.ClassFailed {
 			break
@@ -92,7 +108,7 @@ func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequenc
 		if err != nil || n.outbox.findMessage(owner, event.ID) == nil || !n.outbox.findMessage(owner, event.ID).isPending() {
 			break // a second notice is harmless
 		}
-		notices[event.Sequence] = entry.Stamp
+		notices[event.Sequence] = true
 	}
 	return notices
 }
