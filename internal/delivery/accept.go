@@ -140,7 +140,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	case r.exceedsStrangerQuota(from, pair):
 		r.counters.strangerQuota.Increment()
 		return protocol.VerdictFull
-	case r.storage.isMailboxFull(from.recipient, pair):
+	case r.storage.isMailboxFull(from.recipient, pair, len(attempt.Content)):
 		r.counters.mailboxIsFull.Increment()
 		return protocol.VerdictFull
 	default:

@@ -11,7 +11,7 @@ import (
 )
 
 // admitMessage returns an error if the relay cannot take one more message from sender to recipient.
-func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error) {
+func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
 	if refusal := s.checkAdmission(now); refusal != nil {
 		s.counters.refusedNotReady.Increment()
 		return false, refusal
@@ -19,7 +19,7 @@ func (s *submitter) admitMessage(now clock.Instant, sender *account, recipient i
 	if err := s.checkRestriction(now, sender); err != nil {
 		return false, err
 	}
-	if isInSecondShare, err = s.checkStorage(now, sender, recipient, hasAutoRetry); err != nil {
+	if isInSecondShare, err = s.checkStorage(now, sender, recipient, size, hasAutoRetry); err != nil {
 		return false, err
 	}
 	if err := s.checkQueues(now, sender, recipient); err != nil {

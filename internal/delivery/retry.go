@@ -34,7 +34,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	}
 	isInSecondShare := false
 	if err == nil {
-		isInSecondShare, err = s.admitMessage(now, sender, failed.recipient, failed.HasAutoRetry)
+		isInSecondShare, err = s.admitMessage(now, sender, failed.recipient, int(failed.size), failed.HasAutoRetry)
 	}
 	if err == nil && sender.state.sending.submissions.mustWait(now, s.log) {
 		s.counters.refusedLogQueue.Increment()

@@ -13,6 +13,9 @@ import (
 // minHistoryShare is the least result of getHistoryShare.
 const minHistoryShare = 64
 
+// smallMessageSize is the size in bytes of a message that fits any account's reserve.
+const smallMessageSize = 1 << 10
+
 var (
 	errStorageFull = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
 	errOwnEvents   = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
@@ -28,16 +31,25 @@ type storage struct {
 	compactor *compactor
 }
 
+// getTotalLimit gives live data half of the log's capacity, so that compaction has room and copies a byte about once.
+func (s *storage) getTotalLimit() int64 {
+	return min(s.limits.TotalMailboxBytes, s.log.GetCapacity()/2-s.compactor.estimateIndexBytes())
+}
+
 // getAllowance returns how much an account may store of received messages, and separately of all else.
-// Live data gets half of the log's capacity, so that compaction has room and copies a byte about once.
 func (s *storage) getAllowance() int64 {
-	limit := min(s.limits.TotalMailboxBytes, s.log.GetCapacity()/2-s.compactor.estimateIndexBytes())
-	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: limit, AccountCount: s.accounts.hostedCount})
+	return s.inbox.ledger.GetAllowance(quota.Limit{Bytes: s.getTotalLimit(), AccountCount: s.accounts.hostedCount})
+}
+
+// isOversized reports whether a message of size bytes must wait for space. An account's last message may exceed
+// its allowance, but not once the total is at its limit: many small accounts would then fill the log.
+func (s *storage) isOversized(size int, allowance int64) bool {
+	return int64(size) > max(allowance, smallMessageSize) && s.inbox.ledger.Total().Sum() >= s.getTotalLimit()
 }
 
 // checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry
 // can stay for days, so they leave half of a share to the account's others.
-func (s *storage) checkStorage(now clock.Instant, owner *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error) {
+func (s *storage) checkStorage(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error) {
 	eventBytes, allowance := owner.state.usage[quota.ClassOwn], s.getAllowance()
 	historyBytes := int64(max(0, s.outbox.history.CountEntries(owner.index)-s.getHistoryShare())) * historyEntrySize
 	fitsShare := func(messageBytes int64) bool {
@@ -46,7 +58,7 @@ func (s *storage) checkStorage(now clock.Instant, owner *account, recipient iden
 	retainedBytes := owner.state.usage[quota.ClassRetained] + owner.state.sending.submissions.estimateQueuedCharge()
 	refusal, cause := errOwnShare, s.counters.refusedStorage
 	switch {
-	case !s.log.HasRoom() || historyBytes > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
+	case !s.log.HasRoom() || s.isOversized(size, allowance) || historyBytes > 0 && s.outbox.history.Len() >= s.limits.MaxHistoryMessages:
 		refusal = errStorageFull
 	case fitsShare(retainedBytes):
 		return false, nil
@@ -70,8 +82,9 @@ func (s *storage) reclaimSpace(now clock.Instant) {
 func (s *storage) getMailboxLimit() int64 { return min(s.limits.MailboxBytes, s.getAllowance()) }
 
 // isMailboxFull reports whether the sender of pair has used up its share of the recipient's mailbox.
-func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair) bool {
-	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], s.getMailboxLimit())
+func (s *storage) isMailboxFull(recipient *account, pair *dedup.Pair, size int) bool {
+	limit := s.getMailboxLimit()
+	isFull := admission.ExceedsShare(pair.UnreadBytes, recipient.state.usage[quota.ClassReceived], limit) || s.isOversized(size, limit)
 	if isFull {
 		s.log.RequestCapacity()
 	}

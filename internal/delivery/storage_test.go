@@ -214,3 +214,30 @@ func TestOutcomesAddNothingToWhatASenderIsCharged(t *testing.T) {
 	sender.acknowledge()
 	expectEqual(t, "bytes after the settlements and an acknowledgement", home.engine.GetStoredBytes(sender.account.ID), 0)
 }
+
+func TestLargeMessagesOfManySmallAccountsLeaveRoomForOthers(t *testing.T) {
+	large := message.Content{Body: []byte(strings.Repeat("x", 16000))}
+	for name, flood := range map[string]func(users []*user, hosted *user){
+		"to a dead recipient": func(users []*user, hosted *user) {
+			hosted.submit(&message.Submission{To: users[2].handle, Content: large})
+		},
+		"to dormant mailboxes": func(users []*user, hosted *user) {
+			users[4].submit(&message.Submission{To: hosted.handle, Content: large})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 3, 900, nil)
+			bystander, peer := w.users[0], w.users[1]
+			bystander.home.log.capacity = 4 << 20 // an account's reserve is smaller than one message
+			w.relays[2].crash()
+			for number := 3; number < len(w.users); number += 3 {
+				flood(w.users, w.users[number])
+				w.runFor(20 * time.Millisecond)
+			}
+			bystander.deliverEach(peer, "outbound")
+			peer.deliverEach(bystander, "inbound")
+			bystander.expectBodies("inbound")
+		})
+	}
+}

@@ -30,7 +30,7 @@ type submitter struct {
 	outbox         *outbox
 	keyring        *sealing.Keyring
 	checkAdmission func(now clock.Instant) *message.Refusal
-	checkStorage   func(now clock.Instant, owner *account, recipient identity.AccountID, hasAutoRetry bool) (isInSecondShare bool, err error)
+	checkStorage   func(now clock.Instant, owner *account, recipient identity.AccountID, size int, hasAutoRetry bool) (isInSecondShare bool, err error)
 	submissions    submissionQueue
 }
 
@@ -54,7 +54,7 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 		return
 	}
 	own := &added.sender.state.sending.submissions
-	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, added.hasAutoRetry); {
+	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, len(added.content), added.hasAutoRetry); {
 	case err != nil:
 		done(message.Saved{}, err)
 	case !own.mustWait(now, s.log):
