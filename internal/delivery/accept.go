@@ -97,6 +97,10 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 // isInGap reports whether the relay may lack the record of a message's arrival.
 func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
 	mayPrecedeCreation := subject.RecipientKey == 0 && from.recipient.home.Lineage != 0 && subject.SavedAt.Epoch < from.epochNumber
+	if mayPrecedeCreation { // an earlier version has saved it, so only its epoch can name the key
+		saved := r.epochs.findByNumber(subject.SavedAt.Epoch)
+		mayPrecedeCreation = saved == nil || from.recipient.locate(saved).key == nil
+	}
 	return mayPrecedeCreation || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
 }
 

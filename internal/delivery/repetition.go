@@ -3,9 +3,11 @@ package delivery
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -56,7 +58,17 @@ func (s *submitter) answerInvalidRepetition(now clock.Instant, sender *account, 
 func (s *submitter) matchesFormerRecipient(sender *account, savedID message.ID, request *message.Submission) bool {
 	recipient, _ := identity.ParseAccountID(request.To)
 	id, _ := s.encodeSubmission(sender, recipient, request.To, request)
-	return protocol.IsSameMessage(id, savedID) || bytes.Equal(id[protocol.StableIDSize:], savedID[protocol.StableIDSize:])
+	if protocol.IsSameMessage(id, savedID) || bytes.Equal(id[protocol.StableIDSize:], savedID[protocol.StableIDSize:]) {
+		return true
+	}
+	// The ID of a message that an earlier version saved does not cover the handle.
+	return slices.ContainsFunc(s.epochs.held, func(held *epoch.Epoch) bool {
+		index, isListed := held.Snapshot.FindName(request.To)
+		if isListed {
+			id, _ = s.encodeSubmission(sender, held.Snapshot.ID(index), request.To, request)
+		}
+		return isListed && protocol.IsSameMessage(id, savedID)
+	})
 }
 
 // lacksAutoRetry reports whether the undelivered message with the idempotency key of id has no auto-retry.

@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 func TestRepetitionSurvivesChangesOfItsRecipient(t *testing.T) {
@@ -97,4 +100,36 @@ func TestKeyOfAFormerLineageExpires(t *testing.T) {
 	w.runFor(3 * time.Hour)
 	sender.deliverEach(recipient, "a")
 	recipient.expectBodies("a", "b", "c", "a")
+}
+
+// An earlier version stored no recipient's key, and its IDs did not cover the handle.
+func TestMessageOfAnEarlierVersionIsRepeatedAndSettledAfterARename(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.createAgain(w.relays[2])
+	recipient.home.isCutOff = true
+	saved := sender.send(recipient, "a")
+	w.runFor(time.Second)
+	sender.home.crash()
+	saved.ID[protocol.StableIDSize]++
+	for index, data := range sender.home.log.records {
+		var stored record.Record
+		if w.check(stored.Decode(data)); stored.Kind == record.KindEvent {
+			stored.Event.ID, stored.Event.RecipientKey = saved.ID, 0
+			sender.home.log.records[index] = stored.Append(nil)
+			if last := index + 1; last < len(sender.home.log.records) {
+				t.Fatalf("the sent event is record %d, expected the last, whose size may change", index)
+			}
+			sender.home.log.end -= store.Position(len(data) - len(sender.home.log.records[index]))
+			sender.home.log.committed = sender.home.log.end
+		}
+	}
+	sender.home.start()
+	w.runFor(defaultTimeout)
+	index, _ := w.epochs[1].Snapshot.FindID(recipient.account.ID)
+	w.changeEpoch(epochtest.Change{Rename: map[graph.Index]string{index: "renamed"}})
+	recipient.home.isCutOff = false
+	repeated := sender.send(recipient, "a")
+	w.runFor(time.Minute)
+	expectEqual(t, "ID of the repetition", repeated.ID, saved.ID)
+	sender.expectEvents("sent a", "failed no_route unknown", "settled no")
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"hash/crc32"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
@@ -170,7 +169,8 @@ func (s *submitter) encodeSubmission(sender *account, recipient identity.Account
 	copy(id[history.KeyPrefixSize:protocol.StableIDSize], digest[:])
 	hashed := s.buffers.content
 	s.buffers.content = wire.AppendBytes(hashed, handle)
-	binary.LittleEndian.PutUint32(id[protocol.StableIDSize:], crc32.ChecksumIEEE(s.buffers.content[contentStart:]))
+	digest = sha256.Sum256(s.buffers.content[contentStart:])
+	copy(id[protocol.StableIDSize:], digest[:])
 	return id, hashed[contentStart:]
 }
 
