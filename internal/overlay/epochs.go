@@ -269,7 +269,11 @@ func (s *viewSet) addProbes(via *peerState, count int) {
 	}
 }
 
-func (s *viewSet) probeThrough(peer *peerState) { s.addProbes(peer, probesPerNewLink) }
+func (s *viewSet) probeThrough(peer *peerState) {
+	if !s.isTooSlowForProbes(peer) {
+		s.addProbes(peer, probesPerNewLink)
+	}
+}
 
 func (s *viewSet) handleProbeSuccess() {
 	s.audits.restartAudits()

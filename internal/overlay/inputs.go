@@ -28,14 +28,9 @@ func (o *Overlay) HandlePeerSilent(now clock.Instant, handle link.Peer, silent b
 		o.detector.beginSilence(peer)
 		return
 	}
-	wasSuspected, duration := o.detector.endSilence(peer)
-	if !wasSuspected {
-		return
-	}
-	o.views.handleLivenessChange(peer)
-	o.discovery.considerAnchor(peer)
-	if duration >= maxStallDuration { // a stall is too short for a second ring to form
-		o.views.probeThrough(peer)
+	if o.detector.endSilence(peer) { // the link has kept both ends' entries, so the ring merges without probes
+		o.views.handleLivenessChange(peer)
+		o.discovery.considerAnchor(peer)
 	}
 }
 

@@ -63,11 +63,11 @@ func (d *failureDetector) beginSilence(peer *peerState) {
 	}
 }
 
-// endSilence returns whether peer was suspected, and for how long it was silent.
-func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool, duration time.Duration) {
-	wasSuspected, duration = peer.isSuspected, d.now.Sub(peer.silentSince)
+// endSilence returns whether peer was suspected.
+func (d *failureDetector) endSilence(peer *peerState) (wasSuspected bool) {
+	wasSuspected = peer.isSuspected
 	peer.isSuspected, peer.silentSince, peer.answeredAt = false, 0, d.now
-	return wasSuspected, duration
+	return wasSuspected
 }
 
 func (d *failureDetector) advance() {

@@ -18,6 +18,10 @@ const (
 	probesPerNewLink = 2
 	maxProbeSearch   = 64 // members that one probe examines for a gap
 
+	// A peer with a longer round trip is probably overloaded, and every relay that links to it again would
+	// add probes to its queue. Only audits go through it.
+	maxProbeRoundTrip = 500 * time.Millisecond
+
 	minAuditDelay = 500 * time.Millisecond
 	maxAuditDelay = 30 * time.Second
 	deadEndDelay  = 2 * time.Second // between repairs for the same target
@@ -46,8 +50,12 @@ func (p *prober) addProbes(via *peerState, count int) {
 	p.wakeAt(p.now)
 }
 
+func (e *environment) isTooSlowForProbes(peer *peerState) bool {
+	return !peer.isClosed && e.links.Info(peer.handle).RoundTrip > maxProbeRoundTrip
+}
+
 func (p *prober) probeNewNeighbour(peer *peerState) {
-	if p.neighbourBudget.Take(p.now, 1) {
+	if !p.isTooSlowForProbes(peer) && p.neighbourBudget.Take(p.now, 1) {
 		p.addProbes(peer, 1)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -14,16 +15,10 @@ import (
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
 )
 
-var (
-	saturationRelayCount = flag.Int("saturation-relays", 72, "number of relays in TestSaturatedMachineRecovers")
-	printsSaturation     = flag.Bool("saturation-timeline", false, "log the counters of the saturated machine in TestSaturatedMachineRecovers")
-)
+var printsSaturation = flag.Bool("saturation-timeline", false, "log the counters of the saturated machine in the tests of saturation")
 
 const (
-	saturatedRelayCount = 4
-	saturatedMachine    = 2 // the first has the bootstrap relays
-	// spareCapacityFactor is the capacity of the saturated machine outside the fault, over its steady load.
-	spareCapacityFactor = 2.5
+	saturatedMachine = 2 // the first has the bootstrap relays
 
 	saturationStart    = 10 * time.Second
 	saturationDuration = 10 * time.Second
@@ -31,9 +26,16 @@ const (
 	saturationInterval = 2 * time.Second // between samples
 )
 
+// saturationMesh describes the relays and the saturated machine.
+type saturationMesh struct {
+	relayCount, saturatedRelayCount int
+	spareCapacityFactor             float64 // the machine's capacity outside the fault, over its steady load
+}
+
 // saturation is a mesh in which one machine runs short of capacity for saturationDuration.
 type saturation struct {
 	*world
+	saturationMesh
 	machine    *simnet.Bottleneck
 	members    []*relay
 	steadyRate float64             // datagrams that the machine sends and receives in a second
@@ -81,21 +83,21 @@ func (s *saturation) setCapacity(factor float64) {
 }
 
 // newSaturation returns a mesh with the load and the 50 accounts of a typical relay. Most relays are peers, but routes have several hops.
-func newSaturation(t *testing.T, seed uint64) *saturation {
+func newSaturation(t *testing.T, mesh saturationMesh, seed uint64) *saturation {
 	t.Helper()
-	relayCount := *saturationRelayCount
+	relayCount, saturatedRelayCount := mesh.relayCount, mesh.saturatedRelayCount
 	content := epochtest.New(50*relayCount, 1)
 	scenario := workload.NewScenario(seed, relayCount, workload.Phase{Rate: 3.75 * float64(relayCount), Duration: saturationTraceEnd})
 	plan := NewPlan(seed, generateWorkload(t, scenario, content), content)
 	limits := &plan.Limits.Overlay
 	limits.AdvertisedEntries, limits.FollowEntries = 50*relayCount/60, 50*relayCount/240
 	plan.RelaysPerMachine = saturatedRelayCount
-	w, err := newWorld(plan, Options{})
+	w, err := newWorld(plan, Options{Workers: 1})
 	if err != nil || !w.runStartup(t.Context()) {
 		t.Fatalf("the mesh did not start: %v", err)
 	}
 	first := saturatedMachine * saturatedRelayCount
-	return &saturation{world: w, machine: w.machines[saturatedMachine], members: w.relays[first : first+saturatedRelayCount]}
+	return &saturation{world: w, saturationMesh: mesh, machine: w.machines[saturatedMachine], members: w.relays[first : first+saturatedRelayCount]}
 }
 
 func (s *saturation) runFault(t *testing.T, fault saturationFault) {
@@ -110,11 +112,11 @@ func (s *saturation) runFault(t *testing.T, fault saturationFault) {
 		})
 	}
 	s.network.After(saturationStart+time.Millisecond, func() {
-		s.steadyRate = (s.getRate("link_datagrams_sent", 0, saturationStart) + s.getRate("link_datagrams_received", 0, saturationStart)) * saturatedRelayCount
+		s.steadyRate = (s.getRate("link_datagrams_sent", 0, saturationStart) + s.getRate("link_datagrams_received", 0, saturationStart)) * float64(s.saturatedRelayCount)
 		s.machine.Capacity.MaxDelay = fault.maxQueueDelay
-		s.setCapacity(spareCapacityFactor)
+		s.setCapacity(s.spareCapacityFactor)
 		fault.start(s)
-		s.network.After(saturationDuration, func() { s.setCapacity(spareCapacityFactor) })
+		s.network.After(saturationDuration, func() { s.setCapacity(s.spareCapacityFactor) })
 	})
 	s.network.After(saturationTraceEnd, func() { s.machine.Capacity = simnet.Capacity{} }) // a collapse would last until drainTimeout
 	s.runTrace(t.Context())
@@ -123,7 +125,7 @@ func (s *saturation) runFault(t *testing.T, fault saturationFault) {
 // getRate returns the mean increase of a counter for each member and second between two offsets.
 func (s *saturation) getRate(name string, start, end time.Duration) float64 {
 	increase := s.samples[end/saturationInterval][name] - s.samples[start/saturationInterval][name]
-	return float64(increase) / (end - start).Seconds() / saturatedRelayCount
+	return float64(increase) / (end - start).Seconds() / float64(s.saturatedRelayCount)
 }
 
 func (s *saturation) formatTimeline() string {
@@ -157,30 +159,63 @@ func (s *saturation) measureRecovery() time.Duration {
 	return 0
 }
 
+// runSaturation checks the promises and fault.maxAmplification. It returns an error if the mesh has not recovered cleanly in time.
+func runSaturation(t *testing.T, mesh saturationMesh, fault saturationFault, seed uint64) error {
+	t.Helper()
+	s := newSaturation(t, mesh, seed)
+	s.runFault(t, fault)
+	result, err := s.buildResult()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Report.Err() != nil || result.Failed > 0 {
+		t.Errorf("%d messages failed and Report.Err() = %v, expected 0 and nil", result.Failed, result.Report.Err())
+	}
+	if *printsSaturation {
+		t.Log(s.formatTimeline())
+	}
+	const sent = "link_datagrams_sent"
+	recovery, amplification := s.measureRecovery(), s.getRate(sent, saturationStart, saturationStart+saturationDuration)/s.getRate(sent, 0, saturationStart)
+	t.Logf("%.2f times the steady datagrams during the fault; recovery after %v", amplification, recovery)
+	expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
+	if recovery > fault.maxRecovery {
+		return errors.Join(result.Err(), fmt.Errorf("recovery is %v, expected at most %v", recovery, fault.maxRecovery))
+	}
+	return result.Err()
+}
+
 // A relay that cannot send or run takes every peer for silent. Its reaction must not keep its machine saturated.
 func TestSaturatedMachineRecovers(t *testing.T) {
 	t.Parallel()
-	for name, fault := range saturationFaults {
+	runCase := func(name string, mesh saturationMesh, fault saturationFault) {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, func(t *testing.T, seed uint64) {
-				s := newSaturation(t, seed)
-				s.runFault(t, fault)
-				result, err := s.buildResult()
-				if err != nil {
-					t.Fatal(err)
+				if err := runSaturation(t, mesh, fault, seed); err != nil {
+					t.Error(err)
 				}
-				if result.Err() != nil || result.Failed > 0 {
-					t.Errorf("%d messages failed and Err() = %v, expected 0 and nil", result.Failed, result.Err())
-				}
-				if *printsSaturation {
-					t.Log(name, s.formatTimeline())
-				}
-				const sent = "link_datagrams_sent"
-				amplification := s.getRate(sent, saturationStart, saturationStart+saturationDuration) / s.getRate(sent, 0, saturationStart)
-				t.Logf("%.1f times the steady datagrams during the fault; recovery after %v", amplification, s.measureRecovery())
-				expectAtMost(t, "factor by which the fault raises the machine's datagrams", amplification, fault.maxAmplification)
-				expectAtMost(t, "recovery", s.measureRecovery(), fault.maxRecovery)
 			})
+		})
+	}
+	for name, fault := range saturationFaults {
+		if name == "delay" { // a relay acknowledges every peer's probes, so this limit depends on their number
+			runCase("delay with few peers", saturationMesh{72, 4, 2.5}, fault)
+			fault.maxAmplification = 2.3
+		}
+		runCase(name, saturationMesh{120, 8, 2.5}, fault)
+	}
+}
+
+// This is an expected failure: every promise must hold, but each case still misses its limit on recovery, and can ban a correct relay.
+// See journal/bug-saturation-test-was-eased.md.
+func TestSaturatedMachineWithLittleSpareCapacityRecoversLate(t *testing.T) {
+	t.Parallel()
+	for name, fault := range saturationFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			err := runSaturation(t, saturationMesh{120, 8, 1.5}, fault, 1)
+			if t.Log("expected failure:", err); err == nil {
+				t.Error("the case passed; move it to TestSaturatedMachineRecovers, and update the README's known issues")
+			}
 		})
 	}
 }

@@ -101,6 +101,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 		maxWait, maxInterval = congestedDownTimeout, congestedProbeInterval
 	}
 	if s.probeCount >= minProbeCount && now.Sub(s.waitingSince) >= maxWait {
+		t.timedOut.Put(s.localIndex, hintBackoff{}, maxTimedOutSessions)
 		t.closeLink(s, t.counters.closedTimeout)
 		return
 	}

@@ -114,6 +114,29 @@ func TestPartitionIsNotCongestionWhileOnePeerAnswers(t *testing.T) {
 	hub.expectCount(t, "silences", 63)
 }
 
+// The peer's datagrams wait in a queue until the link has timed out, and then arrive over 6 s.
+func TestHintsForASessionThatTimedOutBackOff(t *testing.T) {
+	network, a, b := newLinkedPair(t, 1, time.Millisecond)
+	network.PathConditions = func(from, _ *simnet.Host) simnet.Conditions {
+		if from == b.Host {
+			return simnet.Conditions{Latency: 12 * time.Second}
+		}
+		return simnet.Conditions{Latency: time.Millisecond}
+	}
+	for number := range 60 {
+		a.sendTo(b, makeFrame(number, 100))
+		b.sendTo(a, makeFrame(number, 100))
+		network.RunFor(100 * time.Millisecond)
+	}
+	network.RunFor(5500 * time.Millisecond)
+	a.expectCount(t, "closed.timeout", 1)
+	sentCount := a.getCount("datagrams_sent")
+	network.RunFor(7 * time.Second)
+	if hintCount, unknownCount := a.getCount("datagrams_sent")-sentCount, a.getCount("datagrams_rejected.unknown_session"); hintCount != 3 || unknownCount < 10 {
+		t.Errorf("%d hints answered %d datagrams, expected 3 and at least 10", hintCount, unknownCount)
+	}
+}
+
 func TestStalledRelaySendsFewProbesAndRecoversAtOnce(t *testing.T) {
 	const stallDuration, maxProbeCount = 20 * time.Second, 100
 	network, hub, _ := newStar()

@@ -15,7 +15,9 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 	s, number := t.sessions[index], readPacketNumber(datagram)
 	if s == nil || s.state == stateDialing || !s.hasKeys() {
 		t.counters.rejectedUnknownSession.Increment()
-		t.commitDatagram(from, t.beginDatagram(kindUnknown, index))
+		if t.admitHint(now, index) {
+			t.commitDatagram(from, t.beginDatagram(kindUnknown, index))
+		}
 		return
 	}
 	packet, err := t.ciphers.open(&s.keys.receive, number, datagram)

@@ -11,6 +11,7 @@ import (
 	"net/netip"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -36,6 +37,7 @@ type Transport struct {
 	byTag        map[identity.RelayTag]link.Peer // open links only
 	byEndpoint   endpointIndex
 	inboundCount int
+	timedOut     flatmap.Generations[sessionIndex, hintBackoff]
 	bans         map[identity.RelayID]clock.Instant // expiry
 
 	own             ownAddress
