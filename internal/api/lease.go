@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -22,6 +23,9 @@ type Leases interface {
 	HasLease(shardIndex int) bool
 	// RenewLease returns nil once a replica has confirmed the shard's state, and otherwise a *message.Refusal.
 	RenewLease(shardIndex int) error
+	// AwaitReadBarrier returns nil once a replica has confirmed the shard's state or all have proved unreachable,
+	// and otherwise a *message.Refusal. It writes nothing.
+	AwaitReadBarrier(ctx context.Context, shardIndex int) error
 }
 
 // readAccountName returns the account that the path or the query names, or "".
@@ -33,7 +37,8 @@ func readAccountName(r *http.Request) string {
 }
 
 // requireLease keeps a relay from answering an account's request from an old state. A pause may have been a
-// restore, so it ends the lease. A restore can also leave no trace, so a denial always waits for a renewal.
+// restore, so it ends the lease. A restore can also leave no trace, so a denial always waits for a renewal, and
+// a read for the read barrier.
 func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 	if h.leases == nil {
 		return handle
@@ -47,6 +52,8 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 		hasLease := h.leases.HasLease(shardIndex)
 		if !hasLease {
 			hasLease, err = h.admitWithoutLease(r, shardIndex)
+		} else if r.Method == http.MethodGet || r.Method == http.MethodHead {
+			err = h.leases.AwaitReadBarrier(r.Context(), shardIndex)
 		}
 		if err == nil {
 			err = handle(w, r)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,18 @@ func (r *Relay) RenewLease(shardIndex int) error {
 		})
 	}
 	if l.renewalError != nil {
+		return api.ErrUnconfirmed
+	}
+	return nil
+}
+
+// AwaitReadBarrier implements api.Leases.
+func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) error {
+	s := r.listShards()[shardIndex]
+	err := api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
+		s.node.Replicator.AwaitReadBarrier(now, done)
+	})
+	if err != nil {
 		return api.ErrUnconfirmed
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom:
+	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom:
 		return true
 	default:
 		return false
@@ -30,6 +30,10 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindRoom:
 		if f := readRoomFrame(reader); reader.Finish() == nil {
 			o.handleRoom(peer, id, f)
+		}
+	case kindPong:
+		if f := readPingFrame(reader); reader.Finish() == nil {
+			o.handlePong(peer, id, f)
 		}
 	case kindRecords:
 		if batch := readBatch(reader); reader.Finish() == nil {
@@ -78,6 +82,10 @@ func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind,
 	case kindAppend:
 		if header, batch := readAppendHeader(reader), readBatch(reader); reader.Finish() == nil {
 			s.handleAppend(now, peer, id, header, batch)
+		}
+	case kindPing:
+		if f := readPingFrame(reader); reader.Finish() == nil {
+			s.handlePing(now, peer, id, f)
 		}
 	case kindFetch:
 		if f := readFetchFrame(reader); reader.Finish() == nil {

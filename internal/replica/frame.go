@@ -32,6 +32,8 @@ const (
 	kindDeposit
 	kindStatement
 	kindRoom
+	kindPing
+	kindPong
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that
@@ -194,6 +196,15 @@ func (f roomFrame) appendTo(buffer []byte) []byte {
 func readRoomFrame(reader *wire.Reader) roomFrame {
 	return roomFrame{readPosition(reader), int64(readPosition(reader))}
 }
+
+// pingFrame asks a replica whether a stream is open. As kindPong it says so.
+type pingFrame struct{ streamID requestID }
+
+func (f pingFrame) appendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(buffer, uint64(f.streamID))
+}
+
+func readPingFrame(reader *wire.Reader) pingFrame { return pingFrame{requestID(reader.Uvarint())} }
 
 // fetchFrame requests the records that start in [from, limit). Repeating the request ID only
 // raises the limit.

@@ -44,6 +44,7 @@ type owner struct {
 	recovery   recovery
 	overtaking *overtaking // nil unless another branch is known
 	ending     ending
+	barrier    readBarrier
 
 	membership       membership // durable, from phaseFencing on
 	sealedMembership []byte
@@ -91,7 +92,7 @@ func (o *owner) isReady() bool { return (*Log)(o).IsReady() }
 func (o *owner) hasRecordedRun() bool { return o.membership.lineage.getLastTerm() == o.header.term }
 
 func (o *owner) getDeadline() clock.Instant {
-	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.log.Deadline(), o.spool.Deadline())
+	return min(o.getFlushDeadline(), o.streamAt, o.reviewAt, o.barrier.advanceAt, o.log.Deadline(), o.spool.Deadline())
 }
 
 func (o *owner) requestReview() { o.reviewAt = 0 }
@@ -119,6 +120,7 @@ func (o *owner) advance(now clock.Instant) {
 	} else {
 		o.flushAt, o.streamAt = clock.Never, clock.Never
 	}
+	o.advanceReadBarrier(now)
 	o.log.Advance(now)
 	o.spool.Advance(now)
 	o.fail(cmp.Or(o.log.Err(), o.spool.Err()))
