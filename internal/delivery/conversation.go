@@ -33,6 +33,9 @@ type senderState struct {
 	pending     admission.Queue
 	flow        flow.Sender
 	submissions senderSubmissions
+	// formerKeysUntil ends the period in which a client may repeat an idempotency key from before formerKeysLineage.
+	formerKeysUntil   clock.Instant
+	formerKeysLineage identity.Lineage
 }
 
 // conversation is the sending half of a pair. It exists while the pair has a pending message, an

@@ -22,6 +22,7 @@ func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > 
 func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	// A longer remaining time means that message_timeout was lowered, or that a container's clock began anew.
 	if stored.expiresAt != 0 && !stored.isOverdue && stored.expiresAt.Sub(now) <= e.limits.MessageTimeout.Duration {
+		stored.expiresAt = min(stored.expiresAt, e.computeConfirmedExpiry(now, stored))
 		stored.deadline, stored.clockOffset = e.restateDeadline(now, stored)
 		stored.expiresAt = min(max(stored.expiresAt, now), now.Add(e.limits.getLifetime()))
 		return
@@ -38,6 +39,18 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 		remaining = 0
 	}
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
+}
+
+// computeConfirmedExpiry returns the expiry by the peers' clocks, because a virtual machine's own clocks stop while it
+// is saved. It returns clock.Never if an offset is unknown, or if that deadline has passed: then either the peers are
+// wrong, or the relay was down and the deadline was the notice.
+func (e *environment) computeConfirmedExpiry(now clock.Instant, stored *outgoing) clock.Instant {
+	offset := e.measureClockOffset(now)
+	remaining := time.UnixMicro(stored.deadline).Add(offset.Sub(stored.clockOffset)).Sub(e.wall(now))
+	if !offset.IsKnown() || !stored.clockOffset.IsKnown() || remaining <= 0 {
+		return clock.Never
+	}
+	return now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
 }
 
 // restateDeadline returns the deadline of an exported or restored message on the calendar clock as it is now, which

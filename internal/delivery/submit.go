@@ -78,8 +78,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	if err != nil {
 		return submission{}, err
 	}
-	// An earlier incarnation may have forwarded this ID: see uncommittedSendsUntil.
-	mayHaveArrived := request.IdempotencyKey != "" && now < s.outbox.uncommittedSendsUntil
+	mayHaveArrived := request.IdempotencyKey != "" && s.mayLackKeys(now, sender)
 	recipientKey := protocol.NewKeyTag(s.epochs.active.Snapshot.PublicKey(index))
 	recipient, handle := s.epochs.active.Snapshot.ID(index), s.epochs.getListedHandle(request.To, index)
 	id, content := s.encodeSubmission(sender, recipient, handle, request)
@@ -87,6 +86,16 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 		sender: sender, recipient: recipient, recipientKey: recipientKey, handle: handle, id: id, content: content,
 		mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry,
 	}, nil
+}
+
+// mayLackKeys reports whether sender may have used idempotency keys that the log lacks. The relay cannot know
+// whether a created account had an earlier lineage, or when that ended, so it counts from the first send.
+func (s *submitter) mayLackKeys(now clock.Instant, sender *account) bool {
+	sending := &sender.state.sending
+	if sending.formerKeysLineage != sender.home.Lineage {
+		sending.formerKeysLineage, sending.formerKeysUntil = sender.home.Lineage, now.Add(s.limits.Retention.Duration)
+	}
+	return now < max(sending.formerKeysUntil, s.outbox.uncommittedSendsUntil)
 }
 
 // saveSubmission saves added, and confirms it if done is not nil.
