@@ -48,6 +48,8 @@ type Event struct {
 	Deadline    time.Time `json:"deadline,omitzero"`     // failed, settled: Saved.Deadline of the send or retry that it is about
 	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error
+
+	sequence uint64 // increases with each event that a Follower receives; 0 in other events
 }
 
 // EventQuery selects a page of events.

@@ -36,8 +36,8 @@ type FollowOptions struct {
 }
 
 // Follower returns the events of any number of accounts of one relay, each once and in order,
-// across broken connections and relay restarts. A renamed account keeps the name that it was given under, unless
-// it has no cursor yet at a reconnection. Another followed account replaces an opener that has left. It is safe for concurrent use.
+// across broken connections and relay restarts. A renamed account keeps the name that it was given under, once
+// the relay has accepted its subscription. Another followed account replaces an opener that has left. It is safe for concurrent use.
 type Follower struct {
 	opener       *Account
 	types        []EventType
@@ -57,16 +57,24 @@ type Follower struct {
 	endedAccounts   sync.Map // its keys are those whose subscription has failed
 
 	mutex          sync.Mutex
-	processed      map[string]string // by account, the cursor whose acknowledgement is not yet confirmed
-	processedCount int               // of events since the last flush
+	processed      map[string]processedCursor // by account, the cursor whose acknowledgement is not yet confirmed
+	processedCount int                        // of events since the last flush
 	flushDue       chan struct{}
+}
+
+// eventSequence orders cursors, which are opaque. It is shared, so that it also orders those of successive Followers.
+var eventSequence atomic.Uint64
+
+type processedCursor struct {
+	cursor   string
+	sequence uint64 // of its Event
 }
 
 // Follow starts to stream events in the background, until the Follower is closed.
 func (a *Account) Follow(options FollowOptions) *Follower {
 	f := &Follower{
 		opener: a, types: slices.Clone(options.Types), onRetry: options.OnRetry, events: make(chan Event, eventBufferSize),
-		tokens: map[string]string{}, accountsByToken: map[string]string{}, processed: map[string]string{}, flushDue: make(chan struct{}, 1),
+		tokens: map[string]string{}, accountsByToken: map[string]string{}, processed: map[string]processedCursor{}, flushDue: make(chan struct{}, 1),
 	}
 	f.currentOpener.Store(a)
 	if len(options.Accounts) == 0 {
@@ -137,13 +145,16 @@ func (f *Follower) Next(ctx context.Context) (Event, error) {
 
 // Acknowledge records that event and the earlier events of its account are processed, so that the
 // relay can free them. It does not block: acknowledgements are sent each second or 1,024 events, and by Close.
+// The events that Next returned can be acknowledged in any order.
 func (f *Follower) Acknowledge(event Event) {
 	if event.Cursor == "" {
 		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.processed[event.Account] = event.Cursor
+	if event.sequence == 0 || event.sequence > f.processed[event.Account].sequence {
+		f.processed[event.Account] = processedCursor{event.Cursor, event.sequence}
+	}
 	f.processedCount++
 	if f.processedCount-len(f.processed) >= earlyFlushCount { // one event each of many accounts can wait
 		select {
@@ -203,7 +214,9 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 	}
 	var connection *duplex
 	err := f.callAsOpener(f.running, func(opener *Account) (err error) {
-		connection, err = opener.client.openBatch(f.running, opener.newEventStreamRequest(types), body)
+		r := opener.newEventStreamRequest(types)
+		r.query.Set("initial_cursor", "true") // see identifyAccounts
+		connection, err = opener.client.openBatch(f.running, r, body)
 		return err
 	})
 	if err != nil {
@@ -242,7 +255,10 @@ func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor)
 			return event.Error
 		}
 	} else if position := positions[event.Account]; position != nil {
-		position.Cursor = strings.Clone(event.Cursor)
+		isInitialCursor := position.Cursor == "" && event.Type == EventCheckpoint
+		if position.Cursor = strings.Clone(event.Cursor); isInitialCursor {
+			return nil
+		}
 	}
 	if f.deadlines != nil && (event.Type == EventDelivered || event.Type == EventFailed) {
 		f.deadlines.resolveMessage(event.ID, event.Deadline)
@@ -250,6 +266,7 @@ func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor)
 	if event.Type == EventDelivered && !f.acceptsType(EventDelivered) {
 		event = Event{Type: EventCheckpoint, Account: event.Account, Cursor: event.Cursor}
 	}
+	event.sequence = eventSequence.Add(1)
 	return offerValue(f.running, nil, f.events, event)
 }
 
@@ -280,8 +297,8 @@ func (f *Follower) sendAcknowledgements(ctx context.Context) (entryError, reques
 	f.mutex.Lock()
 	f.processedCount = 0
 	cursors := make([]AccountCursor, 0, len(f.processed))
-	for account, cursor := range f.processed {
-		cursors = append(cursors, AccountCursor{account, f.tokens[account], cursor})
+	for account, latest := range f.processed {
+		cursors = append(cursors, AccountCursor{account, f.tokens[account], latest.cursor})
 	}
 	f.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -331,7 +348,7 @@ func (f *Follower) forgetAcknowledged(cursors []AccountCursor) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, acknowledged := range cursors {
-		if f.processed[acknowledged.Account] == acknowledged.Cursor {
+		if f.processed[acknowledged.Account].cursor == acknowledged.Cursor {
 			delete(f.processed, acknowledged.Account)
 		}
 	}

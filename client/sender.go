@@ -12,7 +12,7 @@ const maxPendingMessages = 4096
 // Sender pipelines the messages of any number of accounts over one connection. It reconnects and
 // retries like Account.Send. Messages from one account to one recipient are saved in the order of
 // their Enqueue calls, whether they name the accounts by handle or by ID, and a pair that the relay
-// refuses for a while does not delay other pairs. Mixing handles and IDs costs a request for each ID.
+// refuses for a while does not delay other pairs. While handles and IDs are mixed, messages wait for a lookup of every pending ID.
 // It uses a WebSocket or, behind a proxy that forwards none, batches. It is safe for concurrent use.
 type Sender struct {
 	opener   *Account
@@ -32,6 +32,8 @@ type PendingMessage struct {
 	failure    SendError
 	isComplete bool // done is closed, and saved and failure no longer change
 	done       chan struct{}
+
+	precedesLookup bool // it was enqueued before the latest lookup began
 }
 
 // NewSender returns a Sender whose stream this account opens. It connects on first use.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,8 +30,27 @@ func (l *sendLoop) connect(ctx context.Context) {
 	}
 }
 
+// callAsOpener repeats open under the ID of the opener's token if the relay refuses the opener's handle, so that
+// its rename does not fail other accounts' messages. That changes no sender: each line names its own.
+func (l *sendLoop) callAsOpener(ctx context.Context, open func(opener *Account) error) error {
+	err := open(cmp.Or(l.openerByID, l.opener))
+	if refusal, _ := errors.AsType[*Error](err); l.openerByID != nil || !mayBeRenamed(refusal) {
+		return err
+	}
+	identity, err := l.opener.client.Identify(ctx, l.opener.credential.Token)
+	if err != nil {
+		return err
+	}
+	l.openerByID = l.opener.client.Account(identity.ID, l.opener.credential.Token)
+	return open(l.openerByID)
+}
+
 func (l *sendLoop) openSocket(ctx context.Context) {
-	socket, err := l.opener.OpenSocket(ctx, SocketOptions{SendOnly: true})
+	var socket *Socket
+	err := l.callAsOpener(ctx, func(opener *Account) (err error) {
+		socket, err = opener.OpenSocket(ctx, SocketOptions{SendOnly: true})
+		return err
+	})
 	refusal, isRefusal := errors.AsType[*Error](err)
 	switch {
 	case err == nil:
@@ -61,8 +81,11 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	if len(body) == 0 {
 		return
 	}
-	r := l.opener.newSharedRequest(http.MethodPost, "/v1/streams/messages")
-	connection, err := l.opener.client.openBatch(ctx, r, body)
+	var connection *duplex
+	err := l.callAsOpener(ctx, func(opener *Account) (err error) {
+		connection, err = opener.client.openBatch(ctx, opener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
+		return err
+	})
 	if err == nil {
 		l.receiveResults(connection)
 		return

@@ -36,7 +36,8 @@ type sendLoop struct {
 	queueIndex
 	queues map[*pairQueue]bool
 
-	connection      *duplex // nil while disconnected
+	connection      *duplex  // nil while disconnected
+	openerByID      *Account // nil until the relay refuses the handle of opener
 	usesBatches     bool
 	results         chan receivedResult
 	unanswered      deque.Deque[*PendingMessage] // in the order of their lines
@@ -57,7 +58,7 @@ func (l *sendLoop) run(ctx context.Context) {
 		case pending := <-l.enqueued:
 			pending.expiresAt = time.Now().Add(l.opener.client.sendTimeout)
 			l.unassigned.PushBack(pending)
-			l.assignMessages(ctx, lookupResult{})
+			l.assignMessages(ctx)
 		case result := <-l.lookups:
 			l.handleLookup(ctx, result)
 		case received := <-l.results:
@@ -65,7 +66,7 @@ func (l *sendLoop) run(ctx context.Context) {
 		case <-sweepDue:
 			sweepDue = nil
 			l.sweepQueues(time.Now())
-			l.assignMessages(ctx, lookupResult{})
+			l.assignMessages(ctx)
 		case <-ctx.Done():
 			l.disconnect(ErrClosed)
 			l.sweepQueues(time.Now().Add(l.opener.client.sendTimeout))

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +15,7 @@ import (
 
 // A pair needs one queue, whether its messages name the accounts by handle or by ID. While a Sender has queues
 // whose names differ in form, it looks up the handle of each ID, and later messages wait for that in order.
+// An account can be renamed at any time, so a lookup serves only the messages that were enqueued before it began.
 
 const (
 	accountIDLength      = 32
@@ -42,24 +45,15 @@ type lookupResult struct {
 	err     error
 }
 
-// translatePair returns key with handles for its IDs, and adds those that it lacks to missingIDs.
-func (r lookupResult) translatePair(key pair, missingIDs map[string]bool) (translated pair, isComplete bool) {
-	names, isComplete := [...]string{key.from, key.to}, true
-	for index, name := range names {
-		if handle, found := r.handles[name]; found {
-			names[index] = handle
-		} else if isAccountID(name) {
-			missingIDs[name], isComplete = true, false
-		}
-	}
-	return pair{names[0], names[1]}, isComplete
+// translatePair returns key with handles for its IDs.
+func (r lookupResult) translatePair(key pair) pair {
+	return pair{cmp.Or(r.handles[key.from], key.from), cmp.Or(r.handles[key.to], key.to)}
 }
 
-// queueIndex finds the queue of a pair under any of its names.
+// queueIndex finds the queue of a pair under the names that its messages have used.
 type queueIndex struct {
 	queuesByName map[pair]*pairQueue
-	formCounts   map[pairForm]int    // of the queues' first keys
-	untranslated map[*pairQueue]bool // the queues whose key with handles is not known
+	formCounts   map[pairForm]int // of the keys of queuesByName
 
 	unassigned   deque.Deque[*PendingMessage] // the messages without a queue, which follow all others
 	lookups      chan lookupResult            // nil unless a lookup runs
@@ -69,102 +63,92 @@ type queueIndex struct {
 }
 
 func newQueueIndex() queueIndex {
-	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}, untranslated: map[*pairQueue]bool{}}
+	return queueIndex{queuesByName: map[pair]*pairQueue{}, formCounts: map[pairForm]int{}}
 }
 
-// addKey does nothing if key names a queue.
-func (x *queueIndex) addKey(queue *pairQueue, key pair) {
-	if x.queuesByName[key] == nil {
-		x.queuesByName[key], queue.keys = queue, append(queue.keys, key)
+// assignFirstMessage moves the first unassigned message to queue, or to a new one if queue is nil, and returns that queue.
+func (l *sendLoop) assignFirstMessage(queue *pairQueue) *pairQueue {
+	if queue == nil {
+		queue = &pairQueue{isSuspended: !l.hasSocket()}
+		l.queues[queue] = true
 	}
-}
-
-func (l *sendLoop) addQueue(key pair) *pairQueue {
-	queue := &pairQueue{isSuspended: !l.hasSocket()}
-	l.queues[queue] = true
-	l.addKey(queue, key)
-	l.formCounts[key.getForm()]++
-	if key.getForm() != (pairForm{}) {
-		l.untranslated[queue] = true
+	pending := l.unassigned.PopFront()
+	if key := pending.key; l.queuesByName[key] == nil {
+		l.queuesByName[key], queue.keys = queue, append(queue.keys, key)
+		l.formCounts[key.getForm()]++
 	}
+	l.addMessage(queue, pending)
 	return queue
 }
 
 // removeQueue can be repeated.
 func (l *sendLoop) removeQueue(queue *pairQueue) {
-	if !l.queues[queue] {
-		return
-	}
 	delete(l.queues, queue)
-	delete(l.untranslated, queue)
-	l.formCounts[queue.keys[0].getForm()]--
 	for _, key := range queue.keys {
 		delete(l.queuesByName, key)
+		l.formCounts[key.getForm()]--
 	}
+	queue.keys = nil
 }
 
-// assignMessages moves unassigned messages to their queues, until one needs a handle that known lacks.
-func (l *sendLoop) assignMessages(ctx context.Context, known lookupResult) {
+// assignMessages moves unassigned messages to their queues, until one needs a lookup.
+func (l *sendLoop) assignMessages(ctx context.Context) {
 	for l.lookups == nil && l.unassigned.Len() > 0 {
-		key := l.unassigned.Front().key
-		queue := l.queuesByName[key]
-		switch {
-		case queue != nil:
-		case l.formCounts[key.getForm()] == len(l.queues):
-			queue = l.addQueue(key)
+		switch key := l.unassigned.Front().key; {
+		case l.formCounts[key.getForm()] == len(l.queuesByName):
+			l.assignFirstMessage(l.queuesByName[key])
 		case time.Now().Before(l.nextLookupAt):
 			return
 		default:
-			if queue = l.findAliasQueue(ctx, key, known); queue == nil {
-				return
-			}
+			l.startLookup(ctx)
 		}
-		l.addMessage(queue, l.unassigned.PopFront())
 	}
 }
 
-// findAliasQueue returns the queue that has key's pair under other names, or else a new one.
-// It returns nil if it has started a lookup.
-func (l *sendLoop) findAliasQueue(ctx context.Context, key pair, known lookupResult) *pairQueue {
-	missingIDs := map[string]bool{}
-	for queue := range l.untranslated {
-		if translated, isComplete := known.translatePair(queue.keys[0], missingIDs); isComplete {
-			l.addKey(queue, translated)
-			delete(l.untranslated, queue)
-		}
+// startLookup asks for the handle of every ID in the queues and the unassigned messages.
+func (l *sendLoop) startLookup(ctx context.Context) {
+	names := map[string]bool{}
+	for key := range l.queuesByName {
+		names[key.from], names[key.to] = true, true
 	}
-	translated, _ := known.translatePair(key, missingIDs)
-	if len(missingIDs) > 0 {
-		// The result replaces known, so it must have every ID that is still needed.
-		for queue := range l.untranslated {
-			lookupResult{}.translatePair(queue.keys[0], missingIDs)
-		}
-		for pending := range l.unassigned.Iter() {
-			lookupResult{}.translatePair(pending.key, missingIDs)
-		}
-		results := make(chan lookupResult, 1)
-		l.lookups = results
-		go func() { results <- l.opener.client.lookUpHandles(ctx, missingIDs) }()
-		return nil
+	for pending := range l.unassigned.Iter() {
+		names[pending.key.from], names[pending.key.to], pending.precedesLookup = true, true, true
 	}
-	queue := l.queuesByName[translated]
-	if queue == nil {
-		queue = l.addQueue(key)
-		delete(l.untranslated, queue)
-	}
-	l.addKey(queue, key)
-	l.addKey(queue, translated)
-	return queue
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return !isAccountID(name) })
+	results := make(chan lookupResult, 1)
+	l.lookups = results
+	go func() { results <- l.opener.client.lookUpHandles(ctx, names) }()
 }
 
 func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	l.lookups, l.lookupError = nil, result.err
-	if result.err == nil {
+	if result.err == nil && l.assignByHandles(result) {
 		l.lookupDelays = backoff{}
 	} else {
 		l.nextLookupAt = time.Now().Add(l.lookupDelays.computeDelay(result.err))
 	}
-	l.assignMessages(ctx, result)
+	l.assignMessages(ctx)
+}
+
+// assignByHandles assigns the messages that precede the lookup. It returns false at one whose pair has two
+// queues, because a handle has passed to another account. That message must wait until one of them is empty.
+func (l *sendLoop) assignByHandles(result lookupResult) bool {
+	queuesByHandles, isAmbiguous := map[pair]*pairQueue{}, map[pair]bool{}
+	for key, queue := range l.queuesByName {
+		key = result.translatePair(key)
+		if other := queuesByHandles[key]; other != nil && other != queue {
+			isAmbiguous[key] = true
+		}
+		queuesByHandles[key] = queue
+	}
+	for l.unassigned.Len() > 0 && l.unassigned.Front().precedesLookup {
+		key := result.translatePair(l.unassigned.Front().key)
+		if isAmbiguous[key] {
+			return false
+		}
+		queuesByHandles[key] = l.assignFirstMessage(queuesByHandles[key])
+	}
+	return true
 }
 
 func (c *Client) lookUpHandles(ctx context.Context, ids map[string]bool) lookupResult {

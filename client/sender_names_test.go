@@ -20,9 +20,10 @@ func TestOneLookupCompletesAPartlyKnownPair(t *testing.T) {
 	}
 	senderID, recipientID := strings.Repeat("1", accountIDLength), strings.Repeat("2", accountIDLength)
 	loop := &sendLoop{Sender: &Sender{opener: relay.Account("user1", "")}, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}
-	queue, pending := loop.addQueue(pair{senderID, recipientID}), &PendingMessage{key: pair{"user1", "user2"}}
+	loop.unassigned.PushBack(&PendingMessage{key: pair{senderID, recipientID}})
+	queue, pending := loop.assignFirstMessage(nil), &PendingMessage{key: pair{"user1", "user2"}}
 	loop.unassigned.PushBack(pending)
-	loop.assignMessages(t.Context(), lookupResult{handles: map[string]string{senderID: "user1"}})
+	loop.assignMessages(t.Context())
 	loop.handleLookup(t.Context(), <-loop.lookups)
 	if pending.queue != queue {
 		t.Error("the message is not in its pair's queue after one lookup")

@@ -34,6 +34,8 @@ type eventStream struct {
 	filter   typeFilter
 	retrying sync.WaitGroup
 
+	sendsInitialCursor bool // see feed
+
 	mutex    sync.Mutex                      // held while a batch of commands is applied
 	parts    []*eventStreamPart              // by shard index
 	waiting  map[string]*waitingSubscription // by handle; nil unless retryUntilEmpty runs
@@ -55,6 +57,10 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	if err != nil {
 		return err
 	}
+	sendsInitialCursor, err := parseFlag(r.URL.Query(), "initial_cursor")
+	if err != nil {
+		return err
+	}
 	response, body, err := h.openResponseStream(w, r, eventLines)
 	if err != nil {
 		return err
@@ -62,7 +68,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	defer response.close()
 	defer watchRevocation(opener, response).close()
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
-	s := &eventStream{handler: h, opener: opener, response: response, filter: filter}
+	s := &eventStream{handler: h, opener: opener, response: response, filter: filter, sendsInitialCursor: sendsInitialCursor}
 	defer func() {
 		s.retrying.Wait()
 		for _, part := range s.parts {
@@ -83,6 +89,7 @@ func (s *eventStream) getPart(index int) *eventStreamPart {
 	for len(s.parts) <= index {
 		part := &eventStreamPart{pump: pump{stream: s.response}, applying: &s.applying}
 		part.attachFeed(s.handler.backend.GetShard(len(s.parts)), s.filter)
+		part.events.sendsInitialCursor = s.sendsInitialCursor
 		if leases := s.handler.leases; leases != nil {
 			part.events.gate = &leaseGate{leases: leases, shardIndex: len(s.parts), events: part.events, streaming: s.response.ctx}
 		}

@@ -110,6 +110,8 @@ type feed struct {
 	filter typeFilter
 	notify func()     // called under the shard's mutex when the queue is not empty
 	gate   *leaseGate // nil if the subscriptions need none
+	// sendsInitialCursor makes a subscription without a cursor start with a checkpoint, unless it starts with an event.
+	sendsInitialCursor bool
 
 	// Guarded by the shard's mutex, as are the subscriptions.
 	subscriptions map[string]*subscription   // by handle
@@ -143,6 +145,9 @@ func (f *feed) subscribeLocked(service message.Service, handle string, session m
 	f.endLocked(service, f.subscriptions[handle])
 	added := &subscription{owner: f, handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
 	added.failure, added.awaitedRenewal = service.Watch(session, added), f.gate.requestRenewalLocked()
+	if f.sendsInitialCursor && after == "" {
+		added.omittedCount = checkpointInterval
+	}
 	f.subscriptions[added.handle] = added
 	f.enqueueLocked(added)
 }

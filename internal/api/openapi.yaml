@@ -352,6 +352,10 @@ paths:
         Full-duplex. The response continues after the request body has ended.
       parameters:
         - {$ref: '#/components/parameters/Types'}
+        - name: initial_cursor
+          in: query
+          description: If true, a subscription without a cursor starts with a checkpoint, unless it starts with an event.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:

@@ -1,0 +1,193 @@
+package endtoend
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+)
+
+// renameCluster has two accounts on relay 1, whose initial handles are sam and tom.
+type renameCluster struct {
+	*testCluster
+	sam, tom    client.Enrolment
+	epochNumber uint64
+}
+
+func startRenameCluster(t *testing.T) *renameCluster {
+	c := &renameCluster{testCluster: startCluster(t, 3), epochNumber: 1}
+	c.sam = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 sam --id 1")
+	c.tom = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 tom --id 2")
+	c.publishHandles("sam", "tom")
+	return c
+}
+
+func (c *renameCluster) publishHandles(samHandle, tomHandle string) {
+	c.writeFile("follows.csv", fmt.Sprintf("follower,followee\nalice,bob\n%s,alice\n%s,alice\n", samHandle, tomHandle))
+	c.writeFile("accounts.csv", fmt.Sprintf("account,stake,id\nalice,1,alice\nbob,1,bob\n%s,1,1\n%s,1,2\n", samHandle, tomHandle))
+	c.writeFile("enrolments.csv", fmt.Sprintf("account,enrolment\n%s,%s\n%s,%s\n", samHandle, c.sam.Record, tomHandle, c.tom.Record))
+	c.epochNumber++
+	c.importAndPublish(c.epochNumber, "--accounts", "accounts.csv")
+}
+
+// sendOutageTransport fails every request that can carry a message while isDown is set.
+type sendOutageTransport struct{ isDown, hasLookedUp atomic.Bool }
+
+func (s *sendOutageTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.URL.Path, "/v1/addresses/") {
+		defer s.hasLookedUp.Store(true)
+	} else if s.isDown.Load() {
+		return nil, errors.New("sendOutageTransport.isDown is set")
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func (c *testCluster) openSenderDuringOutage(relayURL, handle, token string) (*client.Sender, *sendOutageTransport) {
+	transport := &sendOutageTransport{}
+	transport.isDown.Store(true)
+	relay, err := client.New(relayURL, client.Options{Transport: transport})
+	apitest.RequireNoError(c.t, err)
+	sender := relay.Account(handle, token).NewSender()
+	c.t.Cleanup(sender.Close)
+	return sender, transport
+}
+
+func enqueueMessage(t *testing.T, sender *client.Sender, recipient, body string) *client.PendingMessage {
+	t.Helper()
+	pending, err := sender.Enqueue(t.Context(), client.SendRequest{Message: client.Message{To: recipient, Body: body}})
+	apitest.RequireNoError(t, err)
+	return pending
+}
+
+func TestSenderKeepsOrderAcrossTheRenameOfARecipient(t *testing.T) {
+	for name, handles := range map[string][2]string{"new handle": {"samuel", "tom"}, "reassigned handle": {"tom", "thomas"}} {
+		t.Run(name, func(t *testing.T) {
+			c := startRenameCluster(t)
+			home := c.findHome("alice")
+			sender, transport := c.openSenderDuringOutage(home.APIURL, "alice", home.Accounts["alice"])
+			enqueueMessage(t, sender, c.sam.ID, "0")
+			enqueueMessage(t, sender, c.tom.ID, "for tom")
+			enqueueMessage(t, sender, "bob", "for bob")
+			apitest.WaitUntil(t, "the Sender looks up an ID", transport.hasLookedUp.Load)
+			c.publishHandles(handles[0], handles[1])
+			enqueueMessage(t, sender, handles[0], "1")
+			enqueueMessage(t, sender, c.sam.ID, "2")
+			enqueueMessage(t, sender, handles[0], "3")
+			transport.isDown.Store(false)
+			var order string
+			for _, event := range waitForEvents(t, c.Processes[1].Client.Account(c.sam.ID, c.sam.Token), client.EventMessage, 4) {
+				order += event.Body
+			}
+			if order != "0123" {
+				t.Errorf("the order of the bodies is %s, expected 0123", order)
+			}
+		})
+	}
+}
+
+func TestSenderReportsMessagesUnderAReassignedHandleAsNotSent(t *testing.T) {
+	c := startRenameCluster(t)
+	home := c.Processes[1]
+	connected := home.Client.Account("sam", c.sam.Token).NewSender()
+	defer connected.Close()
+	_, err := enqueueMessage(t, connected, "alice", "before").Wait(t.Context())
+	apitest.RequireNoError(t, err)
+	disconnected, transport := c.openSenderDuringOutage(home.APIURL, "sam", c.sam.Token)
+	queued := enqueueMessage(t, disconnected, "alice", "queued")
+	c.publishHandles("samuel", "sam")
+	transport.isDown.Store(false)
+	for _, pending := range []*client.PendingMessage{queued, enqueueMessage(t, connected, "alice", "after")} {
+		_, err := pending.Wait(t.Context())
+		failure, isSendError := errors.AsType[*client.SendError](err)
+		refusal, isRefusal := errors.AsType[*client.Error](err)
+		if !isSendError || failure.Delivery != client.DeliveryNo || !isRefusal || refusal.Code != client.CodeForbidden {
+			t.Errorf("the error is %v, expected delivery no and code forbidden", err)
+		}
+	}
+	for _, account := range []client.Enrolment{c.sam, c.tom} {
+		sendMessage(t, home.Client.Account(account.ID, account.Token), client.Message{To: "alice", Body: "last"})
+		waitForEvents(t, home.Client.Account(account.ID, account.Token), client.EventDelivered, 1)
+	}
+	c.expectBodies("alice", "before", "last", "last")
+}
+
+func TestSenderOfARenamedOpenerServesOtherAccounts(t *testing.T) {
+	for _, proxy := range []string{"none", "nginx"} {
+		t.Run(proxy, func(t *testing.T) {
+			c := startRenameCluster(t)
+			relayURL := c.Processes[1].APIURL
+			if proxy != "none" {
+				relayURL, _ = startProxy(t, proxy, relayURL)
+			}
+			sender, transport := c.openSenderDuringOutage(relayURL, "sam", c.sam.Token)
+			pending, err := sender.Enqueue(t.Context(), client.SendRequest{From: "tom", Token: c.tom.Token, Message: client.Message{To: "alice", Body: "text"}})
+			apitest.RequireNoError(t, err)
+			c.publishHandles("samuel", "tom")
+			transport.isDown.Store(false)
+			_, err = pending.Wait(t.Context())
+			apitest.RequireNoError(t, err)
+			c.expectBodies("alice", "text")
+		})
+	}
+}
+
+func TestFollowerKeepsTheNewerOfTwoAcknowledgements(t *testing.T) {
+	c := startCluster(t, 3)
+	bob := c.openAccount("bob")
+	follower := bob.Follow(client.FollowOptions{})
+	var events [2]client.Event
+	for index := range events {
+		var err error
+		sendMessage(t, c.openAccount("alice"), client.Message{To: "bob"})
+		events[index], err = follower.Next(t.Context())
+		apitest.RequireNoError(t, err)
+	}
+	follower.Acknowledge(events[1])
+	follower.Acknowledge(events[0])
+	apitest.RequireNoError(t, follower.Close())
+	if events := waitForEvents(t, bob, client.EventMessage, 0); len(events) > 0 {
+		t.Errorf("%d events are unacknowledged, expected 0", len(events))
+	}
+}
+
+// interruptibleTransport passes the response body of each event stream to streams, so that a test can close it.
+type interruptibleTransport struct{ streams chan io.Closer }
+
+func (i interruptibleTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err == nil && request.URL.Path == "/v1/streams/events" {
+		select {
+		case i.streams <- response.Body:
+		default:
+		}
+	}
+	return response, err
+}
+
+func TestFollowerReconnectsARenamedAccountWithoutACursor(t *testing.T) {
+	c := startRenameCluster(t)
+	home, transport := c.Processes[1], interruptibleTransport{make(chan io.Closer, 1)}
+	relay, err := client.New(home.APIURL, client.Options{Transport: transport})
+	apitest.RequireNoError(t, err)
+	follower := relay.Account("bob", home.Accounts["bob"]).Follow(client.FollowOptions{
+		Accounts: []client.AccountCursor{{Account: "sam", Token: c.sam.Token}, {Account: "bob"}, {Account: "tom"}},
+	})
+	defer follower.Close()
+	acceptEvent := func(client.Event) bool { return true }
+	if event := receiveEvent(t, follower, acceptEvent); event.Account != "tom" || event.Error == nil {
+		t.Fatalf("the event is %+v, expected an error for tom, which has bob's token", event)
+	}
+	c.publishHandles("samuel", "sam")
+	apitest.RequireNoError(t, (<-transport.streams).Close())
+	apitest.WaitUntil(t, "the Follower reconnects", func() bool { return len(transport.streams) > 0 })
+	sendMessage(t, c.openAccount("alice"), client.Message{To: c.sam.ID, Body: "text"})
+	if event := receiveEvent(t, follower, acceptEvent); event.Account != "sam" || event.Body != "text" {
+		t.Errorf("the event is %+v with error %v, expected the message for sam", event, event.Error)
+	}
+}
