@@ -134,3 +134,29 @@ func TestConsoleKeepsAPendingMessageAcrossAnAcknowledgementAndAReload(t *testing
 	c.restartRelay(c.findHome("bob").Index)
 	c.expectBodies("bob", "still pending")
 }
+
+func TestConsoleAcknowledgesADeliveryThatItsStreamHasYetToReport(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.submitForm("#open-conversation", "bob")
+	page.evaluateExpression(`{
+		const originalFetch = fetch;
+		window.fetch = (url, options) => (url.includes("wait=2s") ? new Promise(() => { window.isPaused = true; }) : originalFetch(url, options));
+		window.confirm = () => true;
+	}`)
+	page.waitForExpression(`window.isPaused`)
+
+	// After a lost response, the console requests the status.
+	page.evaluateExpression(`window.droppedPath = "/messages"`)
+	page.evaluateExpression(dropResponsesExpression)
+	page.submitForm("#composer", "delivered")
+	waitForEvents(t, c.openAccount("alice"), client.EventDelivered, 1)
+	page.evaluateExpression(`window.droppedPath = "/none"`)
+	page.waitForText(".outgoing:has(.delivered)", "delivered")
+
+	page.clickElement("#acknowledge")
+	page.waitForExpression(`!document.querySelector(".message")`)
+	if events := runJSON[client.EventPage](c, "inbox alice --all --wait 0s").Events; len(events) != 0 {
+		t.Errorf("events %+v remain after the acknowledgement", events)
+	}
+}

@@ -52,6 +52,15 @@ export class Account {
     this.#position = { cursor: "" };
   }
 
+  // Returns the next events ahead of followEvents, which continues after them. Returns null if that has read on meanwhile.
+  async fetchEvents() {
+    const position = this.#position, { cursor } = position;
+    const page = await this.getResource(`/events?${new URLSearchParams({ after: cursor, wait: "0s" })}`);
+    if (position !== this.#position || position.cursor !== cursor) return null;
+    this.#position = { cursor: page.cursor };
+    return page.events;
+  }
+
   // Calls handleEvents for each page of events, across reconnections, and rejects on a permanent error.
   // handleConnection gets null or the error that is being retried. After handleGap, events were
   // skipped or will be repeated.

@@ -9,6 +9,7 @@ import { Outcomes } from "./outcomes.js";
 import { Bubble, Thread } from "./thread.js";
 
 const maxShownMessages = 300;
+const maxCatchUpReads = 5;
 const dataLossText = "The operator restarted this relay without its newest data. Recent messages may be missing.";
 const truncationText = "Only the oldest and the newest messages are loaded. Read and acknowledge the oldest to load more.";
 
@@ -17,6 +18,7 @@ function getText(content) {
   return content.body ?? `(${atob(content.body_base64).length} bytes of binary data, in base64)\n${content.body_base64}`;
 }
 
+const lacksDeliveryEvent = ({ outcome, hasDeliveryEvent }) => outcome.state === "delivered" && !hasDeliveryEvent;
 const getPreview = (content) => getText(content).slice(0, 120);
 const describeReason = (reason) => (reason ? `Reason: ${reason.replaceAll("_", " ")}.` : "");
 
@@ -135,9 +137,19 @@ export class Conversations {
     this.#thread.showOldest();
   }
 
+  // A status can report a delivery before the stream does. An acknowledgement at the stream's cursor would keep that message.
+  async #fetchDeliveryEvents() {
+    for (let readCount = 0; readCount < maxCatchUpReads && this.#mailbox.messages.some(lacksDeliveryEvent); readCount++) {
+      const events = await this.account.fetchEvents();
+      if (events?.length === 0) return; // another client has acknowledged the event
+      this.handleEvents(events ?? []);
+    }
+  }
+
   // A cursor acknowledges every earlier event, so this stops before the first one that must stay.
   async #acknowledgeEvents() {
     this.#markDisplayedAsShown();
+    if (this.#mailbox.messages.some(lacksDeliveryEvent)) await this.#fetchDeliveryEvents();
     const failures = this.#mailbox.messages.filter((message) => hasFailed(message) && isShown(message));
     if (failures.length > 0) await this.#outcomes.refreshOutcomes(failures); // another client may have retried them
     const isClearable = (message) => isShown(message) && isFinished(message);

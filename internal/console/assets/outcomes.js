@@ -22,7 +22,10 @@ export class Outcomes {
 
   applyEvent(message, { type, delivery, reason, deadline, retry_until }) {
     message.hasFailureEvent ||= type !== "delivered";
-    if (type === "delivered" || delivery === "yes") return this.#setOutcome(message, deliveredOutcome);
+    if (type === "delivered" || delivery === "yes") {
+      message.hasDeliveryEvent = true;
+      return this.#setOutcome(message, deliveredOutcome);
+    }
     const isAboutEarlierSend = Date.parse(deadline) < Date.parse(message.deadline);
     if (!isAboutEarlierSend) this.#setOutcome(message, { state: "checking", delivery, reason: reason ?? message.outcome.reason, retryUntil: retry_until });
     this.requestStatus(message); // also for an earlier send, because correcting a clock changes a deadline
