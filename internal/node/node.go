@@ -192,8 +192,9 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, GetReservedBytes: n.estimateSnapshotSpace,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
-		PreviewLateRecord: func(record []byte) { n.Delivery.PreviewLateRecord(record) },
-		HandleLateRecord:  n.handleLateRecord,
+		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
+		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
+		HandleLateRecord:   n.handleLateRecord,
 	})
 	if err != nil {
 		return err

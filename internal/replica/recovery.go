@@ -83,7 +83,7 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 func (o *owner) beginTerm(now clock.Instant) {
 	generation := max(o.membership.term, o.recovery.highestTerm, o.log.history.getLastTerm()).getGeneration() + 1
 	if generation > 1 || o.mayMembershipBeStale() {
-		seconds := o.Wall(now).Sub(generationEpoch) / time.Second
+		seconds := o.readCalendarBound(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
 	}
 	random := o.Random.Uint64()
@@ -95,6 +95,14 @@ func (o *owner) beginTerm(now clock.Instant) {
 	o.phase = phaseFencing
 	o.commitMark.createFile(o.Keys, o.fail)
 	o.saveMembership(next)
+}
+
+// readCalendarBound returns the local time, or the peers' if that is later and a data loss may hide the last generation.
+func (o *owner) readCalendarBound(now clock.Instant) time.Time {
+	if o.MeasureClockOffset == nil || !o.isBlocked() {
+		return o.Wall(now)
+	}
+	return o.Wall(now).Add(-min(o.MeasureClockOffset(now).Duration(), 0))
 }
 
 func (o *owner) isFencingComplete(now clock.Instant) bool {
