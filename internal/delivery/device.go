@@ -45,7 +45,7 @@ func (s *accountState) getDevice(hash message.TokenHash) record.Device {
 
 // HasPushSubscription reports whether the token of wakeUp is valid and still has its subscription.
 func (s *settings) HasPushSubscription(wakeUp message.WakeUp) bool {
-	owner, err := s.sessions.checkSession(wakeUp.Session)
+	owner, _, err := s.sessions.checkReader(wakeUp.Session)
 	return err == nil && owner.state.getDevice(wakeUp.Token).Push == wakeUp.Push
 }
 

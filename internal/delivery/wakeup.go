@@ -64,7 +64,7 @@ func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
 	if owner.state.settings == nil {
 		return
 	}
-	for _, target := range owner.state.settings.devices { // a wake-up is not posted while its account is exported
+	for _, target := range owner.state.settings.devices { // a wake-up is not posted while its account is exported and has no notice
 		target.wokenAt, target.wokenThrough = 0, protocol.Sequence{}
 	}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
@@ -85,7 +85,9 @@ func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
 			continue
 		}
 		settings.wakeUp.isQueued = false
-		if check.owner.isServed() && (!q.wakeDevices(now, check) || check.stamp.Less(settings.wakeUp.latestStamp)) {
+		tracked := check.owner.state.transit
+		isReadable := check.owner.isServed() || tracked != nil && !tracked.latestNotice.IsZero() // see checkReader
+		if isReadable && (!q.wakeDevices(now, check) || check.stamp.Less(settings.wakeUp.latestStamp)) {
 			q.noteEvent(now, check.owner, settings.wakeUp.latestStamp)
 		}
 	}
