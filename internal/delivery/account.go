@@ -42,9 +42,10 @@ type accountState struct {
 	location       location
 
 	tokens     []record.Token
-	blocked    []identity.AccountID // sorted
-	absorbed   []protocol.Sequence  // sorted; see record.Record.Absorbed
-	settings   *accountSettings     // may be nil
+	blocked    []identity.AccountID                        // sorted
+	blockedIn  map[identity.AccountID]protocol.Incarnation // see record.Record.BlockedIn; may be nil
+	absorbed   []protocol.Sequence                         // sorted; see record.Record.Absorbed
+	settings   *accountSettings                            // may be nil
 	departures []record.Departure
 	moveState  record.MoveState
 	stranded   *strandedState // may be nil

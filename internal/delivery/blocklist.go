@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -20,8 +21,16 @@ func (s *accountState) isBlocked(id identity.AccountID) bool {
 	return found
 }
 
-func (s *settings) setBlocked(owner *account, id identity.AccountID, blocked bool) {
-	state := owner.state
+// applyBlock applies a record of KindBlock.
+func (s *settings) applyBlock(owner *account, applied *record.Record) {
+	state, id, blocked := owner.state, applied.Peer, applied.Blocked
+	delete(state.blockedIn, id)
+	if applied.BlockedIn != 0 {
+		if state.blockedIn == nil {
+			state.blockedIn = map[identity.AccountID]protocol.Incarnation{}
+		}
+		state.blockedIn[id] = applied.BlockedIn
+	}
 	switch index, found := state.searchBlocked(id); {
 	case blocked && !found:
 		state.blocked = slices.Insert(state.blocked, index, id)
@@ -30,6 +39,20 @@ func (s *settings) setBlocked(owner *account, id identity.AccountID, blocked boo
 		state.blocked = slices.Delete(state.blocked, index, index+1)
 		s.chargeBlockList(owner, -1)
 	}
+}
+
+// changeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
+func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.AccountID, blocked bool) {
+	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
+	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) {
+		change.BlockedIn = s.events.getIncarnation(owner)
+	}
+	s.appendBlock(now, owner, &change)
+}
+
+func (s *settings) appendBlock(now clock.Instant, owner *account, change *record.Record) {
+	s.applyBlock(owner, change)
+	s.events.appendSetting(now, owner, change, true)
 }
 
 func (s *settings) chargeBlockList(owner *account, addedCount int) {
@@ -50,8 +73,7 @@ func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle
 	case blocked && len(owner.state.blocked) >= s.limits.BlockedPerAccount && !owner.state.isBlocked(peer):
 		done(message.Refuse(message.CodeConflict, "the block list already has the limit of %d accounts", s.limits.BlockedPerAccount))
 	default:
-		s.setBlocked(owner, peer, blocked)
-		s.events.appendSetting(now, owner, &record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}, true)
+		s.changeBlock(now, owner, peer, blocked)
 		s.events.awaitCommit(now, completion{done: done})
 	}
 }

@@ -144,6 +144,8 @@ func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *re
 	switch event := &late.Event; {
 	case late.Kind == record.KindToken && owner.acceptsToken(late.Token.Hash):
 		l.revokeLateToken(now, owner, late.Token.Hash)
+	case late.Kind == record.KindBlock && late.Blocked && len(owner.getState().blocked) < l.limits.BlockedPerAccount:
+		l.hosting.settings.changeBlock(now, owner, late.Peer, true)
 	case late.Kind != record.KindEvent:
 	case event.Type == record.TypeDataLoss && event.Stamp != owner.getState().moveState.Loss.Stamp && owner.state.markAbsorbed(event.Stamp):
 		l.appendLossEvent(now, owner)

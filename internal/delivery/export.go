@@ -66,7 +66,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		encode(&record.Record{Kind: record.KindMoveState, Account: id, MoveState: record.MoveState{Loss: loss}})
 	}
 	emitOwnerSettings(owner, !move.IsLocal, encode)
-	emitClientSettings(owner, listExportedTokens(owner), encode)
+	emitClientSettings(owner, listExportedTokens(owner), nil, encode)
 	for _, slot := range m.inbox.pairs.ListSlots(owner.index) {
 		if pair := m.inbox.pairs.At(slot); len(pair.Accepted) > record.MaxAccepted || len(pair.GetReleased().Fingerprints) > record.MaxFingerprints {
 			m.snapshots.emitPair(pair, encode)

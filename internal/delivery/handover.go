@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -14,7 +15,7 @@ import (
 // receiver can tell whether it descends from that export: it does unless it has a record.Loss.
 const reasonInherited = record.ReasonSuperseded
 
-// handoverScope selects what a superseded account hands over besides its revocations. Each includes the previous one.
+// handoverScope selects what a superseded account hands over besides its revocations and blocks. Each includes the previous one.
 type handoverScope uint8
 
 const (
@@ -71,11 +72,23 @@ func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handove
 			h.stranded.strandRevocation(now, owner, token.Hash)
 		}
 	}
+	h.strandBlocks(now, owner)
 	events, err := h.listHandoverEvents(owner, scope)
 	for _, event := range events {
 		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 	}
 	return err
+}
+
+// strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
+func (h *hosting) strandBlocks(now clock.Instant, owner *account) {
+	for _, peer := range owner.state.blocked {
+		if incarnation := owner.state.blockedIn[peer]; incarnation != 0 && owner.isExclusive(protocol.Sequence{Incarnation: incarnation, Counter: math.MaxUint64}) {
+			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
+			h.stranded.strandRecord(now, owner, &block)
+			h.settings.appendBlock(now, owner, &block)
+		}
+	}
 }
 
 func (q *strandedQueue) strandRevocation(now clock.Instant, owner *account, hash message.TokenHash) {

@@ -298,5 +298,5 @@ func (h *hosting) purgeAccount(owner *account) {
 	state := owner.getState()
 	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.settings, state.gaps.CompleteFrom = nil, 0
+	state.settings, state.blockedIn, state.gaps.CompleteFrom = nil, nil, 0
 }

@@ -148,7 +148,7 @@ func (r *replayer) applySetting(owner *account, setting *record.Record, position
 	case record.KindPolicy:
 		state.setPolicy(setting.Policy)
 	case record.KindBlock:
-		r.settings.setBlocked(owner, setting.Peer, setting.Blocked)
+		r.settings.applyBlock(owner, setting)
 	case record.KindHome:
 		r.accounts.restoreHome(owner, setting)
 		state.mailbox.Freed.RaiseTo(setting.Freed)

@@ -6,7 +6,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // snapshotter restates live state as self-contained records. Compaction appends those to the log, and an
@@ -31,17 +33,18 @@ func emitSettings(owner *account, emit emitRecord) {
 	}
 	emitStranded(owner, emit)
 	emitOwnerSettings(owner, false, emit)
-	emitClientSettings(owner, owner.state.tokens, emit)
+	emitClientSettings(owner, owner.state.tokens, owner.state.blockedIn, emit)
 }
 
-// emitClientSettings emits the settings that are the same at every home.
-func emitClientSettings(owner *account, tokens []record.Token, emit emitRecord) {
+// emitClientSettings emits the settings that are the same at every home. An export has no blockedIn.
+func emitClientSettings(owner *account, tokens []record.Token, blockedIn map[identity.AccountID]protocol.Incarnation, emit emitRecord) {
 	state := owner.state
 	for _, token := range tokens {
 		emit(&record.Record{Kind: record.KindToken, Account: owner.id, Token: token, Freed: state.mailbox.Freed})
 	}
 	block := record.Record{Kind: record.KindBlock, Account: owner.id, Blocked: true}
 	for _, block.Peer = range state.blocked {
+		block.BlockedIn = blockedIn[block.Peer]
 		emit(&block)
 	}
 	for stamps := range slices.Chunk(state.absorbed, record.MaxAccepted) {

@@ -52,6 +52,26 @@ func (m *mover) SupersedeAccount(now clock.Instant, id identity.AccountID, desti
 	owner.notifyWatchers()
 }
 
+// RecordRemoval tells this log that another shard has discarded an account after its move to destination, or has
+// deleted it if that is 0. A copy that is served here stops if the account has moved. A log that has no copy records
+// the same removal if it may get a late tail, or has an earlier destination. It reports whether the log has changed.
+func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destination identity.RelayTag, hasEarlierDestination bool) (isChanged bool) {
+	switch owner := m.accounts.byID.Get(id); {
+	case owner.isServed() && destination != 0:
+		m.SupersedeAccount(now, id, destination)
+		return true
+	case m.log.DataLossGeneration() == 0 && !hasEarlierDestination:
+		return false
+	case owner != nil && (len(owner.keys) > 0 || owner.lacksKeys() || owner.home.Phase == record.PhaseImporting):
+		return false
+	}
+	owner := m.accounts.getOrCreate(id)
+	m.hosting.markChanged(now, owner)
+	owner.home.Phase, owner.home.Destination = record.PhaseExported, destination // for discardAccount
+	m.hosting.discardAccount(now, owner)
+	return true
+}
+
 // ReclaimAccount serves a superseded account again. The caller has just added a key that no other home has.
 func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
 	if m.hosting.IsSuperseded(id) {

@@ -2,9 +2,11 @@ package relay
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -133,6 +135,32 @@ func (r *Relay) discardSupersededCopies(id identity.AccountID) {
 			})
 		}
 	}
+}
+
+// propagateRemoval commits to the other shards' logs that an account has left the relay from home, since nothing
+// else orders the lineages of different logs. It reports whether another shard was serving a copy.
+func (r *Relay) propagateRemoval(ctx context.Context, home *shard, id identity.AccountID) (hasOtherCopy bool, err error) {
+	destination := r.readAccountCopy(home, id).Destination
+	if r.findShardIndex(destination) >= 0 {
+		return false, nil
+	}
+	for _, other := range r.listShards() {
+		if other == home || !other.isRecovered() {
+			continue
+		}
+		current := r.readAccountCopy(other, id)
+		hasOtherCopy = hasOtherCopy || len(current.Keys) > 0 && !current.IsRetired
+		hasEarlierDestination := current.IsRetired && current.Destination != destination && r.findShardIndex(current.Destination) < 0
+		err = cmp.Or(err, api.AwaitCommit(ctx, other, func(now clock.Instant, _ message.Service, done func(error)) {
+			if !other.node.Delivery.RecordRemoval(now, id, destination, hasEarlierDestination) {
+				done(nil)
+				return
+			}
+			other.node.WithdrawIfRetired(now, id)
+			other.node.Delivery.AwaitCommit(now, done)
+		}))
+	}
+	return hasOtherCopy, err
 }
 
 // describeConflict takes a result of listAccountCopies, and returns "" unless the logs contradict each other.

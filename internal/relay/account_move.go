@@ -332,6 +332,12 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 	if err != nil {
 		return err
 	}
+	switch hasOtherCopy, err := a.relay.propagateRemoval(ctx, home, record.ID); {
+	case err != nil:
+		return err
+	case hasOtherCopy:
+		return a.reconcileCopies(record.ID)
+	}
 	return a.deleteRecord(record.ID)
 }
 

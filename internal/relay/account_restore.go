@@ -65,6 +65,11 @@ func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isR
 func (a *administration) reconcileAccount(id identity.AccountID) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
+	return a.reconcileCopies(id)
+}
+
+// reconcileCopies is reconcileAccount for a caller that holds changeMutex.
+func (a *administration) reconcileCopies(id identity.AccountID) error {
 	a.relay.supersedeOutdatedCopies(id)
 	a.relay.discardSupersededCopies(id)
 	copies := a.relay.listAccountCopies(id)

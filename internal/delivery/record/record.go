@@ -39,7 +39,7 @@ const (
 	KindHistory                   // History: delivered messages of any accounts
 	KindGaps                      // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
 	KindToken                     // Token, Freed
-	KindBlock                     // Peer, Blocked
+	KindBlock                     // Peer, Blocked, BlockedIn
 	KindHome                      // Home, Freed, Credentials
 	KindPurge                     // deletes the account's events, outgoing messages, tokens and settings
 	KindAbsorbed                  // Absorbed
@@ -98,10 +98,11 @@ type Record struct {
 	Blocked bool
 	Home    Home
 
-	Credentials        *Credentials        // nil if the keys directory has the only copy, and Home.Lineage is 0
-	HistoryAge         time.Duration       // in whole seconds; at least so long ago were the messages delivered
-	NotifiedGeneration uint64              // the latest data loss that the accounts have been told of
-	Absorbed           []protocol.Sequence // stamps of messages that a late log tail must not add
+	Credentials        *Credentials         // nil if the keys directory has the only copy, and Home.Lineage is 0
+	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
+	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
+	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
+	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
 	MoveState          MoveState
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
@@ -153,6 +154,9 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Policy.append(buffer)
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
+		if r.BlockedIn != 0 {
+			buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
+		}
 	case KindHome:
 		buffer = r.appendHome(buffer)
 	case KindMoveState:
@@ -215,7 +219,10 @@ func (r *Record) Decode(data []byte) error {
 		r.Policy = readPolicy(&reader)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
-		r.Blocked = reader.Bool()
+		r.Blocked, r.BlockedIn = reader.Bool(), 0
+		if reader.Len() > 0 {
+			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
+		}
 	case KindHome:
 		r.readHome(&reader)
 	case KindMoveState:

@@ -35,6 +35,7 @@ func listTestRecords() []Record {
 		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
+		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true, BlockedIn: 1 << 33},
 		{Kind: KindHome, Account: account, Freed: sequence, Home: Home{0, 2, PhaseExported, 7}},
 		{Kind: KindHome, Account: account, Home: Home{Lineage: 8}, Credentials: &Credentials{
 			Keys: identity.NewPrivateKeys([]identity.Seed{{1}, {2}}), InitialTokens: []message.TokenHash{{4}}, Departures: []Departure{{5, 6}},
