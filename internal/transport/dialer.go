@@ -249,7 +249,7 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 // handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
 func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
-	if s != nil && s.state == stateOpen && t.lostFamilies != 0 && from == (path{endpoint: s.advertised}) { // see testLostFamily
+	if s != nil && s.state == stateOpen && !t.canSendTo(s.advertised) && from == (path{endpoint: s.advertised}) { // see testLostFamily
 		t.recordWorkingFamily(now, from.endpoint)
 		return
 	}

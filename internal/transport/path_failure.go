@@ -42,14 +42,17 @@ func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPo
 
 // testLostFamily sends a peer a hello in a lost family, which no link may use any more. Its answer restores the family.
 func (t *Transport) testLostFamily(now clock.Instant) {
-	state := &t.tunnel
-	if t.lostFamilies == 0 || !t.needsTunnel() {
+	state, untested := &t.tunnel, t.lostFamilies
+	if t.usesStreams() { // the relay may have started during the outage
+		untested = familyIPv4 | familyIPv6
+	}
+	if untested == 0 || !t.needsTunnel() {
 		return
 	}
 	if now >= state.nextHelloAt {
 		state.nextHelloAt = now.Add(retryInterval)
 		for s := range t.listLinksFromRandom() {
-			if !s.isSilent && !s.isSibling && !s.isStreamAccepted && t.lostFamilies&getFamily(s.advertised) != 0 {
+			if !s.isSilent && !s.isSibling && !s.isStreamAccepted && untested&getFamily(s.advertised) != 0 {
 				t.sendHello(s, path{endpoint: s.advertised})
 				break
 			}
