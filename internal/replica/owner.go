@@ -42,6 +42,7 @@ type owner struct {
 	phase      phase
 	header     recordHeader // of this run's records
 	recovery   recovery
+	recheck    recheck
 	overtaking *overtaking // nil unless another branch is known
 	ending     ending
 	barrier    readBarrier

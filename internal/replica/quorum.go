@@ -81,7 +81,7 @@ func (o *owner) hasResponsivePeer() bool {
 }
 
 func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
-	return o.canProceed() && o.pollTimer(now, o.recovery.firstPeerAt.Add(o.getDiscoveryTimeout()))
+	return o.canProceed() && o.pollTimer(now, o.recovery.firstPeerAt.Add(o.getDiscoveryTimeout())) && o.isRecheckComplete(now)
 }
 
 // getDiscoveryTimeout returns how long a start waits for the relays that it does not require. That

@@ -226,6 +226,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 	} else {
 		received.extent = extent{}
 	}
+	o.recordRecheckAnswer(peer)
 	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
 		w.answer = witnessAnswer{true, received.isReliable(), held.term, o.peers[peer].token}
 		o.requestReview()
