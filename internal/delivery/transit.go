@@ -64,7 +64,7 @@ func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
 			tracked.endsAt = max(tracked.endsAt, now.Add(min(time.UnixMicro(timed.deadline).Sub(n.wall(now)), n.limits.MessageTimeout.Duration)+noticeReadMargins*n.limits.getNoticeMargin()))
 			continue
 		}
-		if timed.expiresAt == 0 { // after a restart
+		if timed.expiresAt == 0 || now == n.recoveredAt { // after a restart
 			n.restoreExpiry(now, &timed)
 			timed.expiresAt = max(timed.expiresAt, now.Add(startProbeDuration))
 		}
