@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
@@ -27,6 +28,9 @@ func listTestRecords() []Record {
 		}},
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, Attempts: 9,
+		}},
+		{Kind: KindEvent, Account: account, Event: Event{
+			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
 		}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
 			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
