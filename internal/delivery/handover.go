@@ -19,8 +19,8 @@ const reasonInherited = record.ReasonSuperseded
 type handoverScope uint8
 
 const (
-	handOverUrgent    handoverScope = iota // exclusive pending sends, whose notices have a deadline
-	handOverExclusive                      // all exclusive unread messages and undelivered sends
+	handOverUrgent    handoverScope = iota // exclusive undelivered sends, whose notices are due or cannot be read here
+	handOverExclusive                      // exclusive unread messages too
 	handOverAll                            // inherited ones too
 )
 
@@ -41,9 +41,7 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 		}
 	}
 	for _, retained := range h.outbox.listOwnMessages(owner) {
-		if scope > handOverUrgent || retained.isPending() {
-			positions = append(positions, retained.position)
-		}
+		positions = append(positions, retained.position)
 	}
 	for _, position := range positions {
 		stored, err := h.events.readEvent(position)
