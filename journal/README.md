@@ -180,69 +180,152 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 
 ## Bugs
 
-- [Anonymous connections block tcp fallback](bug-anonymous-connections-block-tcp-fallback.md)
-- [Changed address stays advertised](bug-changed-address-stays-advertised.md)
-- [Clock step delays notice](bug-clock-step-delays-notice.md)
+- [/metrics is public behind a loopback proxy that leaves no trace](bug-metrics-public-behind-proxy.md)
+- [A client read `settled: no` after its retry's 202, and the message then arrived](bug-settled-no-after-retry.md)
+- [A clock step across a restart moved the deadline](bug-clock-step-delays-notice.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
-- [Compaction deadlocks at held limit](bug-compaction-deadlocks-at-held-limit.md)
-- [Compaction exhausts full disk reserve](bug-compaction-exhausts-full-disk-reserve.md)
-- [Console acknowledges unshown messages](bug-console-acknowledges-unshown-messages.md)
-- [Console cannot send](bug-console-cannot-send.md)
-- [Console loses pending message](bug-console-loses-pending-message.md)
-- [Console reorders after outage](bug-console-reorders-after-outage.md)
-- [Console shows pending as failed](bug-console-shows-pending-as-failed.md)
-- [Cosigner ignores missing ledger](bug-cosigner-ignores-missing-ledger.md)
-- [Create after failed import is unusable](bug-create-after-failed-import-is-unusable.md)
-- [Create after restore splits account](bug-create-after-restore-splits-account.md)
-- [Created account lost with disk](bug-created-account-lost-with-disk.md)
-- [Cut off gateway is never replaced](bug-cut-off-gateway-is-never-replaced.md)
-- [Data loss revives moved account](bug-data-loss-revives-moved-account.md)
+- [A co-signer without its ledger signed an epoch twice](bug-cosigner-ignores-missing-ledger.md)
+- [A confirmed key was on one disk only](bug-created-account-lost-with-disk.md)
+- [A correct relay that kept crashing was banned](bug-crashing-relay-is-banned.md)
+- [A crash lost an epoch that had been published](bug-published-epoch-lost-in-crash.md)
+- [A cut-off gateway with two clients was never replaced](bug-shared-cut-off-gateway-is-never-replaced.md)
+- [A data loss lowered an account's move counter](bug-data-loss-resets-move-counter.md)
 - [A dead HTTP/2 connection stopped all wake-ups](bug-dead-push-connection-stops-wake-ups.md)
-- [Dead recipient refuses other conversations](bug-dead-recipient-refuses-other-conversations.md)
-- [Delete drops pending sends](bug-delete-drops-pending-sends.md)
-- [Discard races export](bug-discard-races-export.md)
-- [Eased fault tests](bug-eased-fault-tests.md)
-- [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
-- [Event stream refused without lease](bug-event-stream-refused-without-lease.md)
-- [Failing delivery seed](bug-failing-delivery-seed.md)
-- [Failing simulator seeds](bug-failing-simulator-seeds.md)
-- [Finished import accepted again](bug-finished-import-accepted-again.md)
-- [Former home names wrong relay](bug-former-home-names-wrong-relay.md)
-- [Full fault tests time out](bug-full-fault-tests-time-out.md)
-- [Full replica blocks its own backlog](bug-full-replica-blocks-its-own-backlog.md)
-- [Handle and id reorder on stream](bug-handle-and-id-reorder-on-stream.md)
-- [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
-- [Hostile peers and clients](bug-hostile-peers-and-clients.md)
-- [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
-- [Late handover strands restarted relay](bug-late-handover-strands-restarted-relay.md)
-- [Late notices and old reads](bug-late-notices-and-old-reads.md)
-- [Late tail dropped after move](bug-late-tail-dropped-after-move.md)
-- [Late tail restores no keys](bug-late-tail-restores-no-keys.md)
-- [Leave reports truncated export as complete](bug-leave-reports-truncated-export-as-complete.md)
-- [Old cursor skips new mailbox](bug-old-cursor-skips-new-mailbox.md)
-- [Old log served without data loss](bug-old-log-served-without-data-loss.md)
-- [One blocked pair is not routed around](bug-one-blocked-pair-is-not-routed-around.md)
-- [Outcome events overrun storage](bug-outcome-events-overrun-storage.md)
-- [Overload test fails](bug-overload-test-fails.md)
+- [A dead recipient filled its sender's second share once others had shrunk it](bug-dead-recipient-fills-second-share.md)
+- [A deleted account's token opened its replacement after a late tail](bug-late-tail-keeps-deleted-accounts-token.md)
+- [A discard that waited behind an export destroyed the only copy](bug-discard-races-export.md)
+- [A finished import was accepted again](bug-finished-import-accepted-again.md)
+- [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
+- [A gateway that could not forward was never replaced](bug-cut-off-gateway-is-never-replaced.md)
+- [A handle in the form of an ID defeated a redirect's check](bug-id-shaped-handle-defeats-redirect-check.md)
+- [A handle in the form of an ID redirected messages and blocks](bug-id-shaped-handle.md)
+- [A late key handover stranded restarted relays](bug-late-handover-strands-restarted-relay.md)
+- [A late peer confirmed an epoch that a restarted relay had left](bug-late-peer-confirms-old-epoch.md)
+- [A late tail preceded its `data_loss` event](bug-late-tail-precedes-data-loss.md)
+- [A late tail restored no keys](bug-late-tail-restores-no-keys.md)
+- [A late tail revived a deleted account](bug-late-tail-revives-deleted-account.md)
+- [A late tail revived an account that was deleted on another shard](bug-late-tail-revives-account-of-other-shard.md)
+- [A late tail took back an account that had moved](bug-late-tail-takes-back-moved-account.md)
+- [A late tail was dropped after its account had moved](bug-late-tail-dropped-after-move.md)
+- [A line that named an ID overtook a refused line that named the handle](bug-handle-and-id-reorder-on-stream.md)
+- [A message that was read was settled as `no`, and seen twice](bug-unsaved-send-repeated-after-pair-drop.md)
+- [A new base got 5 minutes instead of 30](bug-new-base-gets-short-lead-time.md)
+- [A new shard without a replica blocked account commands](bug-new-shard-without-replica-blocks-accounts.md)
+- [A notice in transit rewound its cursor](bug-transit-notice-rewinds-cursor.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
-- [Rebalance answers 401](bug-rebalance-answers-401.md)
-- [Recreated account sees duplicate](bug-recreated-account-sees-duplicate.md)
-- [Redirect strands delivered messages](bug-redirect-strands-delivered-messages.md)
-- [Relays behind one router cannot deliver](bug-relays-behind-one-router-cannot-deliver.md)
-- [Repeated key refused after rename](bug-repeated-key-refused-after-rename.md)
-- [Restart loses wake up for failed event](bug-restart-loses-wake-up-for-failed-event.md)
-- [Restore on new address loses shard](bug-restore-on-new-address-loses-shard.md)
-- [Restore recreates shard empty](bug-restore-recreates-shard-empty.md)
-- [Retire after restore omits account](bug-retire-after-restore-omits-account.md)
-- [Revoked token locks out owner](bug-revoked-token-locks-out-owner.md)
-- [Saturation test was eased](bug-saturation-test-was-eased.md)
-- [Settled no after retry](bug-settled-no-after-retry.md)
-- [Settlement misses returned relay](bug-settlement-misses-returned-relay.md)
-- [Slow backlogs and starts](bug-slow-backlogs-and-starts.md)
+- [A primary with a suffix never got the whole log if it was the only peer](bug-suffix-on-only-peer-stays-partial.md)
+- [A push retry was posted after its token was revoked](bug-push-retry-outlives-revocation.md)
+- [A redirect needed an existing link](bug-redirect-needs-existing-link.md)
+- [A redirect stranded delivered messages](bug-redirect-strands-delivered-messages.md)
+- [A refused export still moved accounts](bug-refused-export-moves-accounts.md)
+- [A refused redirect barred the account's only export](bug-refused-redirect-bars-import.md)
+- [A relay that started without UDP stayed on TCP](bug-started-without-udp-stays-on-tcp.md)
+- [A relay went on advertising its old address](bug-changed-address-stays-advertised.md)
+- [A relay with a conflicting manifest said that it was ready](bug-conflicting-manifest-looks-ready.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
+- [A relay without UDP recovered late from a short outage](bug-tcp-client-recovers-late-from-short-outage.md)
+- [A relay without a lease refused the reads that would have shown a notice](bug-event-stream-refused-without-lease.md)
+- [A rename split the queue of a pair in the Go Sender](bug-rename-splits-sender-queue.md)
+- [A repeated key was seen twice after its sender was created again](bug-recreated-account-sees-duplicate.md)
+- [A repetition that added `auto_retry` was silently ignored](bug-repetition-ignores-auto-retry.md)
+- [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
+- [A restart lost the push wake-up for a failed event](bug-restart-loses-wake-up-for-failed-event.md)
+- [A restart of the old home reopened the mailbox](bug-old-home-restart-reopens-mailbox.md)
+- [A restore at a new address lost a shard](bug-restore-on-new-address-loses-shard.md)
+- [A restored relay created a shard again, empty](bug-restore-recreates-shard-empty.md)
+- [A retry was seen twice after its recipient was created again](bug-retry-repeats-in-recreated-account.md)
+- [A returning relay blocked a followed account's message](bug-followed-sender-blocked-after-return.md)
+- [A revoked token kept its streams and locked the owner out](bug-revoked-token-locks-out-owner.md)
+- [A running relay never fell back to TCP](bug-udp-blocked-later-isolates-relay.md)
+- [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
+- [A second process with one key missed the first one's failover](bug-later-run-misses-failover.md)
+- [A send arrived although it was never saved](bug-unsaved-send-arrives.md)
+- [A sender that was created again got `no` for messages that had arrived](bug-recreated-sender-gets-false-no.md)
+- [A sender's backlog kept it from being its recipient's only replica](bug-full-replica-blocks-its-own-backlog.md)
+- [A shard was created again after a data loss](bug-late-registry-entry-ignored.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
-- [Truncated cancel destroys account](bug-truncated-cancel-destroys-account.md)
-- [Udp blocked later isolates relay](bug-udp-blocked-later-isolates-relay.md)
-- [Unknown never settled behind auto retry](bug-unknown-never-settled-behind-auto-retry.md)
-- [Unsaved send arrives](bug-unsaved-send-arrives.md)
-- [Unsaved send repeated after pair drop](bug-unsaved-send-repeated-after-pair-drop.md)
+- [A start waited for a witness that had seen the whole outage](bug-early-power-loss-needs-operator.md)
+- [A stepped clock dropped an epoch that messages still needed](bug-clock-step-drops-retained-epoch.md)
+- [A stopped worker blocked all later epochs](bug-stopped-worker-blocks-epochs.md)
+- [A stored cursor skipped the messages of an account that was created again](bug-old-cursor-skips-new-mailbox.md)
+- [A superseded copy on another shard took messages](bug-superseded-shard-copy-takes-messages.md)
+- [A superseded home hid the notice of an expired send](bug-superseded-home-hides-expired-send.md)
+- [A superseded home's blocks were dropped](bug-superseded-home-drops-blocks.md)
+- [A superseded home's pending sends got no notice](bug-superseded-home-gives-no-notice.md)
+- [A superseded home's revocations were dropped](bug-discard-drops-superseded-revocation.md)
+- [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
+- [After a restart, an old home gave notices before it had asked the new one](bug-restart-skips-probe-of-new-home.md)
+- [After a restore, retire omitted rebalanced accounts](bug-retire-after-restore-omits-account.md)
+- [After congestion, a backlog filled its link](bug-backlog-fills-link-after-congestion.md)
+- [An account created after a failed import was never served](bug-create-after-failed-import-is-unusable.md)
+- [An account returned from a late tail without its tokens](bug-late-tail-restores-account-without-tokens.md)
+- [An account that returned with a late tail got no `data_loss`](bug-late-account-gets-no-data-loss.md)
+- [An account's second copy was served once the first had moved](bug-second-copy-is-served-after-move.md)
+- [An earlier lineage counted as an import](bug-earlier-lineage-counts-as-import.md)
+- [An earlier lineage's data loss broke cursors](bug-stale-loss-breaks-cursors.md)
+- [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
+- [An export during a restore lacked a rotated key](bug-export-during-restore-lacks-key.md)
+- [An old log was served without `data_loss`](bug-old-log-served-without-data-loss.md)
+- [Anonymous clients kept a new relay from getting the snapshot](bug-anonymous-clients-hold-upload-slots.md)
+- [Anonymous connections kept relays without UDP from joining](bug-anonymous-connections-block-tcp-fallback.md)
+- [Another home's export was imported as a cancellation](bug-returning-export-imported-as-cancellation.md)
+- [Cancelling a move lifted a suspension](bug-cancelled-move-lifts-suspension.md)
+- [Cancelling a move with a truncated file destroyed the account](bug-truncated-cancel-destroys-account.md)
+- [Clients missed a notice between export and import](bug-clients-miss-notice-in-transit.md)
+- [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
+- [Failure notices filled the storage of other accounts](bug-outcome-events-overrun-storage.md)
+- [Fault tests and a checker had been eased](bug-eased-fault-tests.md)
+- [Four statements for clients contradicted others](bug-client-docs-contradict.md)
+- [Goodput dips at the start of an overload](bug-overload-test-fails.md)
+- [No notice came between export and import](bug-no-notice-between-export-and-import.md)
+- [Notices are late on a relay with almost no CPU time](bug-starved-relay-notice-is-late.md)
+- [On a full disk, compaction used up the reserve for acknowledgements](bug-compaction-exhausts-full-disk-reserve.md)
+- [One account came to exist on two shards](bug-create-after-restore-splits-account.md)
+- [One answer activated an unspread epoch after a restart](bug-first-answer-activates-unspread-epoch.md)
+- [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
+- [One large message from each of many small accounts filled the log](bug-small-accounts-overrun-storage.md)
+- [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
+- [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
+- [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
+- [Relays behind one router could not deliver to each other](bug-relays-behind-one-router-cannot-deliver.md)
+- [Relays beyond the tunnel limit were ready but cut off](bug-relays-beyond-max-tunnels-deliver.md)
+- [Relays without accounts never carried a message](bug-one-blocked-pair-is-not-routed-around.md)
+- [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
+- [Six simulator seeds failed](bug-failing-simulator-seeds.md)
+- [Slow backlogs, and relays that wait for departed peers](bug-slow-backlogs-and-starts.md)
+- [The Go Follower dropped a renamed account that had had no event](bug-follower-loses-idle-renamed-account.md)
+- [The Go Follower raised no notice for a retry](bug-follower-misses-retry-deadline.md)
+- [The Go Follower replaced a cursor with an older one](bug-follower-keeps-older-cursor.md)
+- [The Go Follower silently stopped acknowledging](bug-follower-drops-acks.md)
+- [The Go Sender reordered a pair that was named by handle and by ID](bug-sender-reorders-handle-and-id.md)
+- [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
+- [The console acknowledged messages that it had not shown](bug-console-acknowledges-unshown-messages.md)
+- [The console could not send after a rate limit, or in six tabs](bug-console-cannot-send.md)
+- [The console did not clear a message that it showed as delivered](bug-console-keeps-acknowledged-delivery.md)
+- [The console lost a pending message after an acknowledgement and a reload](bug-console-loses-pending-message.md)
+- [The console reordered messages after a long outage](bug-console-reorders-after-outage.md)
+- [The console showed a pending message as failed, or one message twice](bug-console-shows-pending-as-failed.md)
+- [The model test missed an outcome at seed 2956](bug-failing-delivery-seed.md)
+- [The rename of a Sender's opener failed the messages of all its accounts](bug-renamed-opener-stops-sender.md)
+- [The repetition of a delivered send was refused after a rename](bug-repeated-key-refused-after-rename.md)
+- [The test of a saturated machine was eased](bug-saturation-test-was-eased.md)
+- [Two fault tests timed out with -full](bug-full-fault-tests-time-out.md)
+- [Unknown outcomes were dropped without an event](bug-settlement-misses-returned-relay.md)
+- [Unspread epochs kept a restarted relay from activating any](bug-unspread-epochs-block-restart.md)
+- [What hostile peers and publishers can still do](bug-hostile-peers-and-clients.md)
+- [Without free inodes, sends were admitted again every second](bug-exhausted-inodes-admit-sends.md)
+- [`accept-data-loss` with a wrong clock lowered the generation](bug-wrong-clock-lowers-generation.md)
+- [`account create` trimmed a listed handle](bug-create-trims-listed-handle.md)
+- [`account delete` dropped pending sends](bug-delete-drops-pending-sends.md)
+- [`confirm-first-start` started a lost shard empty](bug-first-start-confirmed-for-lost-shard.md)
+- [`discard` deleted a superseded home's imported messages](bug-discard-drops-superseded-imported-messages.md)
+- [`discard` trusted an outdated home](bug-discard-trusts-outdated-home.md)
+- [`failed` followed `delivered`](bug-failed-follows-delivered.md)
+- [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
+- [`leave` reported a truncated download as complete](bug-leave-reports-truncated-export-as-complete.md)
+- [`moved_to` named the relay of an earlier lineage](bug-moved-to-names-earlier-lineage.md)
+- [`rebalance` lost push wake-ups](bug-rebalance-loses-wake-up.md)
+- [`retire` ignored a mailbox without its key](bug-retire-omits-keyless-account.md)
+- [`unknown` was never settled behind a waiting automatic retry](bug-unknown-never-settled-behind-auto-retry.md)
+- [inbox printed a message that was still being tried as a final failure](bug-inbox-hides-automatic-retry.md)
+- [moved_to named the old home's own shard](bug-former-home-names-wrong-relay.md)
