@@ -62,6 +62,35 @@ func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
 	}
 }
 
+func TestDeadlineThatARebootHasConvertedSurvivesLaterRestarts(t *testing.T) {
+	for _, compactionSlack := range []int64{1 << 20, 256} {
+		w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })
+		home := sender.home
+		home.setBootID(1)
+		recipient.home.crash()
+		saved := sender.send(recipient, "a")
+		w.runFor(10 * time.Second)
+		home.bootID = 2
+		home.restart()
+		rebootEnd := home.log.End()
+		for round := range 50 {
+			sender.sendNumbered(w.users[2], fmt.Sprint(round, "-"), 5)
+			w.runFor(time.Second)
+			sender.readNewEvents()
+			sender.acknowledge()
+		}
+		expectEqual(t, "compaction of the converted expiry", home.log.Start() >= rebootEnd, compactionSlack == 256)
+		home.clockSkew = -40 * time.Second
+		home.restart()
+		deadline := sender.getStatus(saved.ID).Deadline.Sub(home.readClock(w.now))
+		expectBetween(t, "time to the deadline", deadline, 200*time.Second, 210*time.Second)
+		w.runFor(deadline - 10*time.Second)
+		expectEqual(t, "state 10 s before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
+		w.runFor(10 * time.Second)
+		expectEqual(t, "state at the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
+	}
+}
+
 func TestMoveToASlowerClockWithAnUnknownOffsetDoesNotDelayTheNotice(t *testing.T) {
 	for _, c := range []struct{ oldStep, newSkew time.Duration }{{0, -90 * time.Second}, {0, -24 * time.Hour}, {-time.Hour, -time.Hour}, {time.Hour, time.Hour}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // from the peers'. This file converts between them.
 
 // SetBoot lets deadlines outlast a restart, whatever the calendar clock does. It must precede ReplayRecords.
-func (e *Engine) SetBoot(boot clock.Boot) { e.outbox.boot = boot }
+func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
 
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
 func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > r.outbox.failedCount }
@@ -39,6 +39,17 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 		remaining = 0
 	}
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
+}
+
+// appendExpiry records the expiry that a message of another boot has been given, for the later starts of this boot.
+func (o *outbox) appendExpiry(now clock.Instant, restored *outgoing) {
+	if o.boot.ID == 0 || restored.isOverdue || restored.expiresAt <= now {
+		return
+	}
+	o.events.appendEvent(now, restored.sender, &record.Event{
+		Roles: record.RoleState, Type: record.TypeSettled, Outcome: record.OutcomePending,
+		Descriptor: restored.Descriptor, BootExpiry: o.boot.ConvertToBootTime(restored.expiresAt),
+	}, 0, nil)
 }
 
 // computeConfirmedExpiry returns the expiry by the peers' clocks, because a virtual machine's own clocks stop while it
@@ -83,7 +94,7 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 	}
 	imported.Deadline, imported.ClockOffset = wall.Add(remaining).UnixMicro(), offset
 	if imported.BootExpiry = (clock.BootTime{}); remaining > m.limits.getNoticeMargin() {
-		imported.BootExpiry = m.outbox.boot.ConvertToBootTime(now.Add(remaining - m.limits.getNoticeMargin()))
+		imported.BootExpiry = m.boot.ConvertToBootTime(now.Add(remaining - m.limits.getNoticeMargin()))
 	}
 }
 

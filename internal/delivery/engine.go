@@ -97,6 +97,7 @@ type environment struct {
 	log                Log
 	random             *rand.Rand
 	wall               clock.Wall
+	boot               clock.Boot
 	measureClockOffset func(clock.Instant) clock.Offset
 	logger             *slog.Logger
 	recoveredAt        clock.Instant // 0 until Recover has succeeded

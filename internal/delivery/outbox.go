@@ -90,7 +90,6 @@ func (m *outgoing) summarize() history.Entry {
 // outbox indexes the messages of all hosted senders, and records their outcomes.
 type outbox struct {
 	*environment
-	boot      clock.Boot
 	events    *eventLog
 	scheduler *scheduler
 	ledger    *quota.Ledger

@@ -203,7 +203,11 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 		}
 		return
 	}
-	if resolved == nil || resolved.Sequence != event.Sequence || event.Outcome == record.OutcomePending {
+	if resolved == nil || resolved.Sequence != event.Sequence {
+		return
+	}
+	if event.Outcome == record.OutcomePending { // see appendExpiry
+		resolved.expiresAt = r.boot.ConvertToInstant(event.BootExpiry)
 		return
 	}
 	resolved.reason = cmp.Or(event.Reason, resolved.reason)
@@ -221,11 +225,14 @@ func (r *replayer) resumeMessages(now clock.Instant, messages []*outgoing) {
 	var later *outgoing
 	for _, stored := range slices.Backward(messages) {
 		if stored.isPending() {
+			isFromOtherBoot := stored.expiresAt == 0
 			r.restoreExpiry(now, stored)
 			if later != nil && later.sender == stored.sender && later.isOverdue == stored.isOverdue {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
-			later = stored
+			if later = stored; isFromOtherBoot {
+				r.outbox.appendExpiry(now, stored)
+			}
 		}
 	}
 	for _, stored := range messages {

@@ -83,6 +83,8 @@ func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
 		if retained.isPending() && retained.isOverdue {
 			event.Roles |= record.RoleOverdue
+		} else if retained.isPending() && retained.expiresAt != 0 {
+			event.BootExpiry = s.boot.ConvertToBootTime(retained.expiresAt)
 		}
 		emit(&s.buffers.record)
 	}

@@ -199,7 +199,7 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	savedAt := s.wall(now).UnixMicro()
 	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, s.epochs.active.Number, conversation.recipientHandle
 	event.Deadline, event.ClockOffset = savedAt+s.limits.MessageTimeout.Microseconds(), s.measureClockOffset(now)
-	event.BootExpiry = s.outbox.boot.ConvertToBootTime(now.Add(s.limits.getLifetime()))
+	event.BootExpiry = s.boot.ConvertToBootTime(now.Add(s.limits.getLifetime()))
 	event.Sequence = s.events.allocateSequence(sender)
 	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage
 	event.Origin = cmp.Or(event.Origin, event.Sequence)

@@ -115,7 +115,7 @@ type Event struct {
 	Hops        uint32            // TypeMessage
 	Deadline    int64             // other types: Unix microseconds
 	ClockOffset clock.Offset      // TypeSent: of the clock that Deadline refers to
-	BootExpiry  clock.BootTime    // TypeSent: when a pending message fails; an import replaces it
+	BootExpiry  clock.BootTime    // when a pending message fails; a pending TypeSettled only replaces this
 	Attempts    uint32            // other types
 	Content     []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
