@@ -23,7 +23,7 @@ func TestOneLookupCompletesAPartlyKnownPair(t *testing.T) {
 	loop.unassigned.PushBack(&PendingMessage{key: pair{senderID, recipientID}})
 	queue, pending := loop.assignFirstMessage(nil), &PendingMessage{key: pair{"user1", "user2"}}
 	loop.unassigned.PushBack(pending)
-	loop.assignMessages(t.Context())
+	loop.handleLookup(t.Context(), lookupResult{handles: map[string]string{senderID: "user1"}}) // began before the message
 	loop.handleLookup(t.Context(), <-loop.lookups)
 	if pending.queue != queue {
 		t.Error("the message is not in its pair's queue after one lookup")

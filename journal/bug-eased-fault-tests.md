@@ -23,3 +23,25 @@
 | `TestLogAndIndexesStayBounded…`, and the tests that follow new formulas | Their bounds are the same. |
 
 The simulator's clients still retry only messages that they have seen saved. That narrows the workload, and weakens no check.
+
+## The changes since 748df51
+
+A developer who wrote none of them read every change to an existing test, checker or simulator setting, and reran the former version where it still compiled and its rule still held.
+
+| Test | Had been eased | Now |
+|---|---|---|
+| `TestSaturatedMachineRecovers` | The mesh of 72 relays lost three of its four cases. | Both meshes run all four. |
+| `TestPromisesHoldUnderRandomFaults` | Only one of three relays rebooted, and a clock step before a saved retry excused a late notice. | Each seed also runs with three rebooting relays. A saved send ends the excuse. |
+| `TestSlowDisksAddOnlyTheirOwnLatency` | 380 ms instead of 300 | 320 ms. [The sender's commit](bug-unsaved-send-arrives.md) raised the result from 182 to 303 ms, so the former limit needs that bug back. |
+| `TestConnectionPastTheLimitIsRefused` | It reached only the new limit for one peer. | A second test reaches the limit for all peers. |
+| `TestOneLookupCompletesAPartlyKnownPair` | No ID of its pair was known any more. | It starts with the partial result again. |
+| `scenarios/changed-address-stays-advertised` | It sent up to 90 s after the change, instead of 30 s. | It sends at both times. |
+
+| Left as changed | Why |
+|---|---|
+| `TestLaterMessagesTakeOneHop…`, `TestLossInAPipeline…`, `newOverloadedSender` | They add exactly the sender's commit. The first keeps its margin of 7 ms. |
+| The checker, the model and the outcome tests in e50688e | They lost exceptions, or assert the stricter rule. |
+| `send_without_commit`, which waits 0.4 s instead of 5 | Both `unsaved-send` scripts still fail at 748df51. |
+| `TestOverdueMessagesLeaveRoomForOthers`, `TestOneSenderCannotFillAMailbox` | A message is [charged more](bug-outcome-events-overrun-storage.md). The shares in bytes are the same, and both ranges are as narrow. |
+| `--force` in three tests of commands | The commands now refuse without it, which `accounts_test.go` and `move_test.go` assert. |
+| `scenarios/discard-trusts-outdated-home`, which no longer restarts the home | The former version passes too, in 3 of 3 runs. |

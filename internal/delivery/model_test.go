@@ -42,7 +42,7 @@ type trackedMessage struct {
 	// Every message, reordered or not, must arrive in the turn of one of the sends that its relay took.
 	turns      []int
 	takenAt    clock.Instant   // of the latest of those sends
-	takenSkews []time.Duration // of all, since a crash can lose the later ones
+	takenSkews []time.Duration // from the last saved one on, since a crash can lose the later ones
 	firstEvent int             // index of the sender's first event after it
 
 	isRetrying, isReceived, hasOutcome bool
@@ -67,9 +67,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(*seedCount) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			runModel(t, seed)
+			checkModelSeed(t, seed)
 			if seed%2 == 0 {
-				runModel(t, firstAutoRetrySeed+seed/2)
+				checkModelSeed(t, firstAutoRetrySeed+seed/2)
 			}
 		})
 	}
@@ -78,12 +78,12 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 // With 2956, 3619 and 4530 a notice once came late. See journal/bug-failing-delivery-seed.md.
 func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
 	for _, seed := range []uint64{2956, firstAutoRetrySeed + 2956/2, 3619, 4530, firstAutoRetrySeed + 4530/2} {
-		runModel(t, seed)
+		checkModelSeed(t, seed)
 	}
 }
 
 func TestSameSeedGivesSameLog(t *testing.T) {
-	first, second := runModel(t, 7), runModel(t, 7)
+	first, second := runModel(t, 7, 0), runModel(t, 7, 0)
 	for index, relay := range first.relays {
 		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, bytes.Equal) {
 			t.Fatalf("the logs of relay %d differ between two runs of one seed", index)
@@ -91,7 +91,13 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 	}
 }
 
-func runModel(t *testing.T, seed uint64) *model {
+func checkModelSeed(t *testing.T, seed uint64) {
+	runModel(t, seed, 0)
+	runModel(t, seed, 2)
+}
+
+// runModel gives stableBootCount relays one boot ID for the whole run. The others reboot at every start.
+func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.usesAutoRetry = seed >= firstAutoRetrySeed
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
@@ -100,8 +106,9 @@ func runModel(t *testing.T, seed uint64) *model {
 			limits.WindowBytes, limits.EarlyBytes, limits.MailboxBytes = 4<<10, 4<<10, 400<<10
 		}
 	})
-	m.relays[0].setBootID(1)
-	m.relays[1].setBootID(2) // the third reboots at every start
+	for index := range stableBootCount {
+		m.relays[index].setBootID(index + 1)
+	}
 	m.jitter, m.replicaDelay = 60*time.Millisecond, time.Duration(1+m.random.IntN(150))*time.Millisecond
 	m.lossRate, m.duplicationRate = m.random.Float64()*0.2, m.random.Float64()*0.2
 	for step := range 1200 {
@@ -198,6 +205,7 @@ func (m *model) repeatUnconfirmed() {
 		if tracked.request.isDone && tracked.request.err == nil {
 			m.bindID(tracked, tracked.request.ID)
 			tracked.savedAt, tracked.isRetrying = m.now, false
+			tracked.takenSkews = tracked.takenSkews[max(len(tracked.takenSkews)-1, 0):]
 			return true
 		}
 		if engine := tracked.from.home.engine; engine != nil && (tracked.request.isDone || engine != tracked.engine) {

@@ -104,6 +104,22 @@ func TestConnectionPastTheLimitIsRefused(t *testing.T) {
 	for range maxInboundPerPeer {
 		connect(t, client, server)
 	}
+	expectRefusedDial(t, client)
+}
+
+func TestConnectionPastTheLimitOfAllPeersIsRefused(t *testing.T) {
+	client, server := newLinkedEnds(t)
+	for index := range link.Peer(maxConnections / 2) {
+		server.post(func(now clock.Instant) { server.HandleFrame(now, 2+index, []byte{0, frameOpen, 1}) })
+		if _, err := server.listener.Accept(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectRefusedDial(t, client)
+}
+
+func expectRefusedDial(t *testing.T, client *testEnd) {
+	t.Helper()
 	refused, err := client.Dial(identity.RelayID{})
 	if err == nil {
 		_, err = refused.Read(make([]byte, 1))

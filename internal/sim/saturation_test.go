@@ -197,8 +197,8 @@ func TestSaturatedMachineRecovers(t *testing.T) {
 		})
 	}
 	for name, fault := range saturationFaults {
+		runCase(name+" with few peers", saturationMesh{72, 4, 2.5}, fault)
 		if name == "delay" { // a relay acknowledges every peer's probes, so this limit depends on their number
-			runCase("delay with few peers", saturationMesh{72, 4, 2.5}, fault)
 			fault.maxAmplification = 2.3
 		}
 		runCase(name, saturationMesh{120, 8, 2.5}, fault)
