@@ -104,8 +104,7 @@ func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
 	return mayPrecedeCreation || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
 }
 
-// isCreatedAfter reports whether a message may have arrived under a key that the account has lost. Such a
-// message is accepted only as an automatic retry, which is documented to go on under a new key.
+// isCreatedAfter reports whether a message may have arrived under a key that the account has lost.
 func (a *account) isCreatedAfter(subject *protocol.Descriptor) bool {
 	return subject.RecipientKey != 0 && !slices.ContainsFunc(a.keys, func(key *identity.PrivateKey) bool {
 		return protocol.NewKeyTag(key.Public()) == subject.RecipientKey
@@ -166,7 +165,7 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 		r.changePair(now, pair, descriptor, dedup.State{})
 	}
 	verdict := pair.Classify(descriptor, horizon)
-	if verdict != protocol.VerdictDelivered && (descriptor.IsRetry() || !descriptor.HasAutoRetry) && recipient.isCreatedAfter(descriptor) {
+	if verdict != protocol.VerdictDelivered && recipient.isCreatedAfter(descriptor) {
 		return protocol.VerdictForgotten
 	}
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {

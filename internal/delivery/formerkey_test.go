@@ -16,6 +16,7 @@ func TestMessagesForADeletedKeyDoNotBlockThePair(t *testing.T) {
 			w, sender, recipient := newPair(t, nil)
 			recipient.deleteAccount()
 			sender.send(recipient, "plain")
+			w.runFor(30 * time.Second) // from then on, only the oldest message is transmitted
 			sender.sendWithAutoRetry(recipient, "retried")
 			w.runFor(time.Minute)
 			recipient.createAgain(w.relays[newHome])
@@ -28,6 +29,29 @@ func TestMessagesForADeletedKeyDoNotBlockThePair(t *testing.T) {
 				}
 			}
 			expectEqual(t, "failure notices", sender.home.getCount("messages_failed"), 2)
+		})
+	}
+}
+
+func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
+	for _, newHome := range []int{0, 2} { // the former home would still know the pair
+		t.Run(fmt.Sprint(newHome), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			w.dropReplies = true
+			received := sender.sendWithAutoRetry(recipient, "received")
+			w.runFor(30 * time.Second)
+			recipient.expectBodies("received")
+			recipient.deleteAccount()
+			w.dropReplies = false
+			sender.sendWithAutoRetry(recipient, "not transmitted")
+			w.runFor(10 * time.Minute)
+			recipient.createAgain(w.relays[newHome])
+			w.runFor(time.Minute)
+			recipient.expectBodies("not transmitted")
+			status := sender.getStatus(received.ID)
+			expectEqual(t, "reason", status.Reason, "forgotten")
+			expectEqual(t, "outcome", status.Outcome, message.OutcomeUnknown)
+			expectEqual(t, "retry_until", status.RetryUntil, time.Time{})
 		})
 	}
 }

@@ -47,6 +47,7 @@ type outgoing struct {
 	dueEventCount       uint8 // of its outcome, that are charged in advance
 
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
+	isKeyUnbound    bool // no copy has left under RecipientKey, so the first attempt may replace it
 	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
 	isInSecondShare bool // see secondShares
 	isLoaded        bool // the loader has been asked for its record

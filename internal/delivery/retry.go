@@ -58,7 +58,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		event.Origin = failed.Origin
 	}
 	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
-	retried.mayHaveArrived = mayHaveArrived
+	retried.mayHaveArrived, retried.isKeyUnbound = mayHaveArrived, !mayHaveArrived
 	return retried.summarize(), nil
 }
 

@@ -103,7 +103,7 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
-	saved.mayHaveArrived = added.mayHaveArrived
+	saved.mayHaveArrived, saved.isKeyUnbound = added.mayHaveArrived, true
 	if done != nil {
 		s.confirmSaved(now, saved.summarize(), done)
 	}

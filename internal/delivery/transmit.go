@@ -113,6 +113,9 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		c.reason = record.ReasonStorageError
 		return sendBlocked
 	}
+	if sent.isOverdue && sent.isKeyUnbound {
+		sent.RecipientKey = protocol.NewKeyTag(pinned.Snapshot.PublicKey(c.channel.binding.Recipient))
+	}
 	sent.attempts++
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
@@ -131,7 +134,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 			return sendRejected
 		}
 	}
-	sent.mayHaveArrived = true
+	sent.mayHaveArrived, sent.isKeyUnbound = true, false
 	if sent.attempts == 1 {
 		t.counters.firstAttempts.Increment()
 	} else {

@@ -63,9 +63,16 @@ func (a *changingAccount) createOnRelay(index int) {
 func (a *changingAccount) deleteAndCreate() {
 	a.runOnRelay(a.home, "account delete --yes", a.handle)
 	sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "for the deleted key"})
-	sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "retried", AutoRetry: true})
+	retried := sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "retried", AutoRetry: true})
 	a.createOnRelay(1 + a.random.IntN(len(a.Processes)-1))
-	a.inbox = []string{"retried"}
+	// It may be refused only if an attempt for the deleted key has preceded the one for the new key.
+	apitest.WaitUntil(a.t, "the automatic retry is delivered, or refused as a possible duplicate", func() bool {
+		status, err := a.openAccount("alice").GetMessageStatus(a.t.Context(), retried.ID)
+		if err == nil && status.State == client.StateDelivered {
+			a.inbox = []string{"retried"}
+		}
+		return len(a.inbox) > 0 || err == nil && status.Reason == "forgotten" && status.Attempts > 1 && status.RetryUntil.IsZero()
+	})
 }
 
 func (a *changingAccount) replaceLostKey() {
