@@ -74,7 +74,7 @@ func (q *commitQueues) setNoticeDeadline(overdueAt clock.Instant) {
 }
 
 // revealNotices shows the notices that are overdue at cutoff, and their accounts' earlier failures.
-func (l *eventLog) revealNotices(cutoff clock.Instant) {
+func (l *eventLog) revealNotices(now, cutoff clock.Instant) {
 	q := &l.commits
 	q.overdueAt = clock.Never
 	for index := range q.publications.Len() {
@@ -87,6 +87,7 @@ func (l *eventLog) revealNotices(cutoff clock.Instant) {
 			box.Visible.Notices.RaiseTo(notice.stamp)
 		} else if _, isStored := box.FindEntry(notice.stamp); isStored { // unless the account was deleted
 			box.RevealReceipt(notice.stamp, l.allocateSequence(notice.owner))
+			l.wakeUps.noteEvent(now, notice.owner, notice.stamp)
 		}
 		q.markUnnotified(notice.owner)
 		notice.overdueAt = clock.Never
@@ -169,7 +170,7 @@ func (e *Engine) expireCommitWaits(now clock.Instant) {
 		waiter.finish(errCommitTimeout)
 	}
 	if cutoff := now.Add(e.scheduler.expiries.getOvertakingLead(&e.limits)); queues.overdueAt <= cutoff {
-		e.events.revealNotices(cutoff.Add(e.limits.getNoticeMargin() / 4)) // the addition limits the rate of scans
+		e.events.revealNotices(now, cutoff.Add(e.limits.getNoticeMargin()/4)) // the addition limits the rate of scans
 	}
 	queues.notifyAccounts()
 }

@@ -18,6 +18,7 @@ type device struct {
 	wokenAt clock.Instant
 	// At wokenAt the token had acknowledged up to wokenAfter, and events up to wokenThrough were visible.
 	wokenAfter, wokenThrough protocol.Sequence
+	wokenNotice              protocol.Sequence // the newest provisional notice at wokenAt
 }
 
 var errRestricted = message.Refuse(message.CodeForbidden,

@@ -152,6 +152,8 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	}
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
+	// Nor does it say that automatic retries have ended, if a restart would resume them.
+	mayResume := stored.HasAutoRetry && (stored.Type == record.TypeDelivered || stored.Reason == record.ReasonCancelled)
 	switch {
 	case item.IsProvisional && stored.Type == record.TypeDelivered:
 		stored.Type, stored.Outcome, stored.Reason = record.TypeFailed, record.OutcomeUnknown, record.ReasonStorageError
@@ -159,6 +161,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		stored.Type, stored.Outcome = record.TypeSettled, record.OutcomeYes
 	case item.IsProvisional && stored.Outcome == record.OutcomeNo:
 		stored.Outcome = record.OutcomeUnknown
+	case item.IsRepeat && mayResume: // shown again, without RetryUntil
 	case item.IsRepeat && stored.Outcome != record.OutcomeNo:
 		return nil
 	case item.IsRepeat:
@@ -171,7 +174,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	if stored.Type == record.TypeFailed || stored.Type == record.TypeSettled {
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.Deadline).UTC()
 	}
-	if stored.Roles&record.RoleOverdue != 0 {
+	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
 		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline)
 	}
 	if stored.HasContent() {

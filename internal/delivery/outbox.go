@@ -246,6 +246,8 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
 		if retained.outcomeEnd <= o.log.Committed() {
 			status.Outcome = retained.outcome.Name()
+		} else if retained.HasAutoRetry && retained.reason == record.ReasonCancelled {
+			status.RetryUntil = o.getRetryEnd(retained.deadline) // a restart would undo the cancellation
 		}
 	}
 	return status, nil
@@ -265,7 +267,14 @@ func (o *outbox) describeDelivery(sender *account, status *message.Status) {
 	}
 	// It has had a failure notice.
 	status.State, status.Outcome, status.Reason = message.StateFailed, message.OutcomeUnknown, record.ReasonStorageError.String()
-	if stored, err := o.events.readEvent(receipt.position); err == nil && stored.Type == record.TypeSettled {
+	stored, err := o.events.readEvent(receipt.position)
+	if err != nil {
+		return
+	}
+	if stored.Type == record.TypeSettled {
 		status.Reason = record.ReasonNoAnswer.String()
+	}
+	if stored.HasAutoRetry {
+		status.RetryUntil = o.getRetryEnd(stored.Deadline)
 	}
 }

@@ -124,6 +124,36 @@ func TestUncommittedReceiptMeetsItsDeadlineAndIsNeverUndone(t *testing.T) {
 	}
 }
 
+func TestProvisionalNoticeWakesADeviceAndEndsNoAutomaticRetries(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		w, sender, recipient := newPair(t, nil)
+		home := sender.home
+		sender.subscribePush("https://push.example/1")
+		recipient.home.isCutOff = true
+		saved := sender.sendWithAutoRetry(recipient, "a")
+		w.runFor(time.Second)
+		sender.expectEvents("sent a")
+		home.log.isReplicaStalled, recipient.home.isCutOff = true, isCancelled
+		if isCancelled {
+			home.engine.Cancel(w.now, sender.session, saved.ID, func(error) {})
+		}
+		w.runFor(time.Minute)
+		w.users[2].send(sender, "later") // a newer event that stays invisible
+		w.runFor(defaultTimeout - time.Minute)
+		retryEnd := saved.Deadline.Add(w.limits.AutoRetryPeriod.Duration)
+		expectEqual(t, "wake-ups", len(home.wakeUps), 1)
+		expectEqual(t, "retry_until of the notice", sender.readNewEvents()[0].RetryUntil, retryEnd)
+		expectEqual(t, "retry_until of the status", sender.getStatus(saved.ID).RetryUntil, retryEnd)
+
+		home.log.resumeReplica()
+		w.runFor(70 * time.Second)
+		expectEqual(t, "wake-ups with that for the later message", len(home.wakeUps), 2)
+		outcome := sender.readNewEvents()[0]
+		expectEqual(t, "a second failed event", outcome.Type == message.EventFailed, isCancelled)
+		expectEqual(t, "retry_until after the commit", outcome.RetryUntil, time.Time{})
+	}
+}
+
 func TestReceiptWaitsUntilTheRecipientCanReadTheMessage(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	recipient.home.log.isReplicaStalled = true

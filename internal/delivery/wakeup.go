@@ -52,9 +52,9 @@ func (q *wakeUpQueue) noteEvent(now clock.Instant, owner *account, stamp protoco
 	if q.wake == nil || settings == nil || !slices.ContainsFunc(settings.devices, (*device).hasSubscription) {
 		return
 	}
-	settings.wakeUp.latestStamp = stamp
+	settings.wakeUp.latestStamp.RaiseTo(stamp)
 	if !settings.wakeUp.isQueued {
-		settings.wakeUp.isQueued = true
+		settings.wakeUp = pendingWakeUp{isQueued: true, latestStamp: stamp}
 		q.checks.PushBack(wakeUpCheck{owner, stamp, now.Add(wakeUpDelay)})
 	}
 }
@@ -65,7 +65,7 @@ func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
 		return
 	}
 	for _, target := range owner.state.settings.devices { // a wake-up is not posted while its account is exported and has no notice
-		target.wokenAt, target.wokenThrough = 0, protocol.Sequence{}
+		target.wokenAt, target.wokenThrough, target.wokenNotice = 0, protocol.Sequence{}, protocol.Sequence{}
 	}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
 		if entry.Pair != 0 || entry.Class == mailbox.ClassFailed { // a message or a failure
@@ -94,21 +94,24 @@ func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
 }
 
 // wakeDevices reports whether each device has acknowledged the event, or has now been woken for it.
+// While the event is not committed, it wakes them for any notice that has overtaken the commit.
 func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isComplete bool) {
 	state := check.owner.state
-	if visible := state.mailbox.Visible; visible.Events.Less(check.stamp) && visible.Notices.Less(check.stamp) {
-		return false
-	}
-	isComplete = true
+	visible := state.mailbox.Visible
+	isCommitted := !visible.Events.Less(check.stamp)
+	isComplete = isCommitted
 	for _, target := range state.settings.devices {
 		acknowledged := check.owner.getToken(target.Hash).Acknowledged.Events
+		isDue := acknowledged.Less(check.stamp) && target.wokenThrough.Less(check.stamp)
+		if !isCommitted {
+			isDue = acknowledged.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
+		}
 		switch {
-		case !target.hasSubscription() || !acknowledged.Less(check.stamp) || !target.wokenThrough.Less(check.stamp):
+		case !target.hasSubscription() || !isDue:
 		case target.wokenAt != 0 && acknowledged == target.wokenAfter && now.Sub(target.wokenAt) < wakeUpInterval:
 			isComplete = false
 		default:
-			target.wokenAt, target.wokenAfter, target.wokenThrough = now, acknowledged, check.stamp
-			target.wokenThrough.RaiseTo(state.mailbox.Visible.Events)
+			target.wokenAt, target.wokenAfter, target.wokenThrough, target.wokenNotice = now, acknowledged, visible.Events, visible.Notices
 			q.wake(message.WakeUp{Session: message.Session{Account: check.owner.id, Token: target.Hash}, Push: target.Push})
 		}
 	}
