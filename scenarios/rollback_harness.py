@@ -37,6 +37,14 @@ def wait_for_replication(relays):
     time.sleep(8)
 
 
+def list_witnesses(home, relays):
+    """Returns the peers of home that are neither its replicas nor the bootstrap relay. With under 10 peers, all are witnesses."""
+    peers = run_command("peers", "--dir", home.directory).stdout
+    witnesses = [relay for relay in partition_peers(home, relays)[1] if relay.index != 0 and get_endpoint(relay) in peers]
+    time.sleep(8)  # until the newest has synced
+    return witnesses
+
+
 def commit_with_survivors(account, relays, survivors):
     """Delivers the message "confirmed" to account while its home reaches only survivors, and then kills all relays."""
     for relay in relays:

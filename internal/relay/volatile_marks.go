@@ -60,10 +60,10 @@ func (m volatileMarks) SetPosition(relay identity.RelayID, position store.Positi
 	}
 	path := m.getPath(relay)
 	err := os.Truncate(path, int64(position))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && position > 0 {
 		err = cmp.Or(os.WriteFile(path, nil, 0o600), os.Truncate(path, int64(position)))
 	}
-	if err != nil {
+	if err != nil || position == 0 {
 		_ = os.Remove(path) // an outdated mark would hide a rollback
 	}
 }

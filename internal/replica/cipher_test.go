@@ -30,13 +30,12 @@ func TestRollbackRepeatsNoKeyAndNonce(t *testing.T) {
 	c := startCluster(t, 2)
 	owner := c.nodes[0]
 	owner.ClockSkew = -100_000 * time.Hour // the calendar does not separate the generations
-	keys, data, replicaData := owner.keys.TakeBackup(), owner.data.TakeBackup(), c.nodes[1].data.TakeBackup()
+	restoreOwner, restoreReplica := owner.takeImage(), c.nodes[1].takeImage()
 	headers, generations := map[recordHeader]bool{}, map[uint64]bool{}
 	for range 5 {
-		owner.keys.RestoreImage(keys)
-		owner.data.RestoreImage(data)
-		c.nodes[1].data.RestoreImage(replicaData)
-		owner.generation = 0
+		restoreOwner()
+		restoreReplica()
+		owner.generation, c.nodes[1].generation = 0, 0
 		owner.start()
 		c.nodes[1].start()
 		owner.waitUntilRecovered()

@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom:
+	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom, kindLostVersion:
 		return true
 	default:
 		return false
@@ -50,6 +50,10 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindStatement:
 		if f := readSignedStatement(reader); reader.Finish() == nil {
 			o.handleStatement(f)
+		}
+	case kindLostVersion:
+		if lost := readVersion(reader); reader.Finish() == nil {
+			o.handleLostVersion(peer, lost)
 		}
 	case kindWitnessing:
 		if reader.Finish() == nil {

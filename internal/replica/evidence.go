@@ -42,6 +42,7 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 	o.recovery = recovery{
 		areKeysCurrent: isOriginal, dataProblem: dataProblem, bootID: state.bootID, closedTerm: state.closedTerm, branchStart: state.branchStart,
 		statements: map[identity.RelayID]statement{}, committedEnd: max(keysMark, volatileMark), knownLossTerm: saved.lossTerm,
+		lossEvidence: lossEvidence{lostVersions: map[identity.RelayID]version{}},
 	}
 	if !isSameBoot || keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
 		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it

@@ -34,6 +34,7 @@ type absence struct {
 
 func (t *witnessTable) handlePeerUp(now clock.Instant, peer link.Peer) {
 	t.sendHello(now, peer)
+	t.sendLostVersion(now, peer)
 	if w := t.findOwner(t.Links.Info(peer).Relay); w != nil {
 		w.absence, w.isFenced = absence{}, false
 		t.sendFrame(now, peer, beginFrame(t.frame, kindWitnessing, 0))

@@ -34,6 +34,7 @@ const (
 	kindRoom
 	kindPing
 	kindPong
+	kindLostVersion
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that

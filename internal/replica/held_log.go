@@ -15,6 +15,7 @@ type heldLog struct {
 	*environment
 	ownerSession
 	ownerID     identity.RelayID
+	markID      identity.RelayID // of the volatile mark of the acknowledged position
 	log         *indexedLog
 	metadata    heldMetadata
 	absentSince clock.Instant // the absence before it is counted in the metadata
@@ -56,9 +57,10 @@ func (h *heldLog) loadMetadata() (err error) {
 	return err
 }
 
-// mayLackRecords reports whether a log that has just been opened is damaged, or a file copy.
+// mayLackRecords reports whether a log that has just been opened is damaged, rolled back or a file copy.
 func (h *heldLog) mayLackRecords() bool {
-	return !h.metadata.isRetired && (h.log.Health() != store.Intact || h.dataStamp.compareID(h.metadata.dataStamp, h.metadata.hasLegacyStamp) == stampReplaced)
+	return !h.metadata.isRetired && (h.log.Health() != store.Intact || h.getVolatileMark(h.markID) > h.log.End() ||
+		h.dataStamp.compareID(h.metadata.dataStamp, h.metadata.hasLegacyStamp) == stampReplaced)
 }
 
 func (h *heldLog) saveMetadata() {
@@ -97,6 +99,7 @@ func (h *heldLog) configure(now clock.Instant, frame configureFrame, isRetired b
 	}
 	h.announcedBytes = frame.logBytes
 	if isRetired {
+		h.setVolatileMark(h.markID, 0)
 		h.log.Reset(0)
 		m.completeAt, m.isSuffix, h.announcedBytes, h.space = store.MaxPosition, false, 0, spaceAmple
 	}
@@ -108,6 +111,7 @@ func (h *heldLog) configure(now clock.Instant, frame configureFrame, isRetired b
 
 func (h *heldLog) rewind(id requestID, frame rewindFrame) {
 	h.streamID, h.fetchID = 0, 0
+	h.setVolatileMark(h.markID, min(frame.position, h.log.Synced()))
 	switch {
 	case frame.isReset:
 		h.log.Reset(frame.position)
@@ -193,6 +197,10 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	if !h.isReportDue && !h.hasEndedTransfers || !h.log.IsManifestSaved() || isSyncing {
 		return
 	}
+	// Without space for the mark, the copy can be read but gets no stream.
+	if !h.versionMarks.ensureMark(h.ownerID, h.metadata.version) && (!h.versionMarks.isDiskFull || h.streamID != 0) {
+		return
+	}
 	current := report{state: copyIncomplete, sealedMembership: h.metadata.sealedMembership, extent: h.log.getExtent()}
 	current.fingerprint, current.isSuffix = h.log.ReadFingerprint(current.end), h.metadata.isSuffix
 	if h.metadata.isRetired {
@@ -239,6 +247,7 @@ func (h *heldLog) sendAck(now clock.Instant, space spaceLevel) {
 	if ack.synced == h.acknowledged && !isForced {
 		return
 	}
+	h.setVolatileMark(h.markID, ack.synced)
 	h.frame = ack.appendTo(beginFrame(h.frame, kindAck, h.streamID))
 	if !isForced && h.acknowledged >= h.reliableEnd {
 		h.Links.SendUnreliable(now, h.peer, h.frame)

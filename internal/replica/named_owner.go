@@ -90,10 +90,10 @@ func (t *witnessTable) deriveToken(ownerID identity.RelayID) (derived token) {
 	return derived
 }
 
-// deriveDiskID survives a reboot and a change of the stamp's attributes, but no erasure or file copy.
+// deriveDiskID survives a reboot and the loss of the data directory, but no file copy of the keys directory.
 func (t *witnessTable) deriveDiskID(ownerID identity.RelayID) (derived diskID) {
-	if t.dataStamp.id != 0 {
-		blake3.DeriveKey("hypermesh replica v1 disk", binary.LittleEndian.AppendUint64(ownerID[:], uint64(t.dataStamp.id>>32)), derived[:])
+	if marksID := t.versionMarks.marksID; marksID != 0 {
+		blake3.DeriveKey("hypermesh replica v1 disk", binary.LittleEndian.AppendUint64(ownerID[:], marksID), derived[:])
 	}
 	return derived
 }
@@ -103,11 +103,24 @@ func (t *witnessTable) sendHello(now clock.Instant, peer link.Peer) {
 	t.sendFrame(now, peer, helloFrame{t.deriveMachineTag(id), t.deriveToken(id), t.refusesOwner(id)}.appendTo(beginFrame(t.frame, kindHello, 0)))
 }
 
+// repeatOutdatedHellos gives the peers tokens with the present diskID.
+func (t *witnessTable) repeatOutdatedHellos(now clock.Instant) {
+	if t.helloMarksID != t.versionMarks.marksID {
+		t.helloMarksID = t.versionMarks.marksID
+		for peer := range t.Links.Peers() {
+			t.sendHello(now, peer)
+		}
+	}
+}
+
 // recordOwner takes note of whom the membership in frame names, provided that this relay has stored it.
 func (s *service) recordOwner(now clock.Instant, peer link.Peer, frame configureFrame) {
 	t, owner := s.witnessTable, newMember(s.Links.Info(peer))
 	if stored, _ := s.findStoredVersion(owner.id); stored != frame.version {
 		return
+	}
+	if frame.isRunning && s.versionMarks.marks.findMark(owner.id).isLost {
+		s.versionMarks.setMark(versionMark{ownerID: owner.id})
 	}
 	defer s.updateHold(now, peer)
 	named := slices.DeleteFunc(slices.Clone(frame.named), func(relay member) bool { return relay.id == s.id })

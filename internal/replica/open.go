@@ -72,7 +72,7 @@ func (r *Replicator) checkOpening(err error) bool {
 // openHeldLogs lets recovery begin meanwhile, unless the data directory was restored: recovery erases
 // the evidence of that, which the held logs need.
 func (r *Replicator) openHeldLogs(now clock.Instant) {
-	isRestored := r.owner.recovery.dataProblem != ""
+	isRestored := r.owner.recovery.dataProblem != "" || r.versionMarks.isRolledBack
 	if !isRestored {
 		r.startOwner(now)
 	}
@@ -98,6 +98,10 @@ func (r *Replicator) openFiles() error {
 		return err
 	}
 	var err error
+	if r.versionMarks, err = openVersionMarks(&r.environment); err != nil {
+		return err
+	}
+	r.versionMarks.ensureID()
 	r.service.witnessTable, err = openWitnessTable(&r.environment)
 	return err
 }
@@ -151,13 +155,15 @@ func (r *Replicator) startOwner(now clock.Instant) {
 }
 
 func (r *Replicator) startService(now clock.Instant, isRestored bool) {
+	isRolledBack := r.versionMarks.isRolledBack || isRestored && r.owner.recovery.dataProblem == problemOutdated
 	for _, h := range slices.Clone(r.service.held) {
 		h.absentSince = now
 		switch {
 		case h.log.Health() == store.Missing:
 			r.service.deleteHeldLog(h)
-		case h.mayLackRecords():
+		case h.mayLackRecords(), isRolledBack && !h.metadata.isRetired:
 			h.markIncomplete()
+			r.versionMarks.markLost(h.ownerID, h.metadata.version)
 		case h.metadata.isRetired && isRestored:
 			r.service.evictHeldLog(h)
 		}
@@ -170,6 +176,7 @@ func (r *Replicator) startService(now clock.Instant, isRestored bool) {
 		r.service.witnessTable.markRestored()
 		r.startOwner(now)
 	}
+	r.service.compareVersionMarks()
 	finished := r.opening
 	r.opening = nil
 	for peer := range r.Links.Peers() {
@@ -229,6 +236,9 @@ func (r *Replicator) closeFiles() {
 	}
 	if o.spool.Log != nil {
 		o.spool.Close()
+	}
+	if r.versionMarks != nil {
+		r.versionMarks.register.Close()
 	}
 	if s.witnessTable != nil {
 		s.witnessTable.register.Close()

@@ -117,10 +117,11 @@ func (o *owner) reviewMembership(now clock.Instant) {
 		o.Logger.Debug("changing the primary replica", "from", o.membership.primary, "to", next.primary)
 	}
 	isChanged = isChanged || next.primary != o.membership.primary || next.base != o.membership.base
+	selectionAt := o.selectionAt // chooseWitnesses keeps postponing it while there is a vacancy
 	o.chooseWitnesses(now, &next, isChanged)
 	isTokenReplaced, isTokenAdded := o.admitTokens(&next)
 	switch {
-	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.pollTimer(now, o.selectionAt):
+	case isChanged, isTokenReplaced, !slices.Equal(next.witnesses, o.membership.witnesses), isTokenAdded && o.pollTimer(now, selectionAt):
 		next.newcomers, next.departed = next.listNewcomers(&o.membership), next.listDeparted(&o.membership)
 		o.saveMembership(next)
 	case o.isConfirmationUnsaved:

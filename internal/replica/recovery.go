@@ -31,6 +31,7 @@ type recovery struct {
 
 	highestTerm term                           // of any membership that discovery has seen, which need not be the one that it follows
 	statements  map[identity.RelayID]statement // by issuer
+	lossEvidence
 
 	isLossAccepted, isFirstStartConfirmed bool // by the operator
 	isFirstStartExcluded                  bool // see Replicator.SetFirstStartExcluded
@@ -81,7 +82,7 @@ func (o *owner) advanceRecovery(now clock.Instant) {
 // beginTerm chooses this run's term. The calendar bound keeps generations rising even where every
 // record of the last one is lost or unreachable; nothing else depends on it.
 func (o *owner) beginTerm(now clock.Instant) {
-	generation := max(o.membership.term, o.recovery.highestTerm, o.log.history.getLastTerm()).getGeneration() + 1
+	generation := max(o.membership.term, o.recovery.highestTerm, o.findHighestLostTerm(), o.log.history.getLastTerm()).getGeneration() + 1
 	if generation > 1 || o.mayMembershipBeStale() {
 		seconds := o.readCalendarBound(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))

@@ -48,6 +48,7 @@ type environment struct {
 	id                   identity.RelayID
 	counters             counters
 	keysStamp, dataStamp stamp
+	versionMarks         *versionMarks
 	frame                []byte        // scratch space for the frame that is being sent
 	freeBytes            int64         // on the data directory's disk, as last measured
 	overloadedUntil      clock.Instant // see owner.detectOverload
@@ -83,12 +84,14 @@ func (r *Replicator) Advance(now clock.Instant) {
 	}
 	r.owner.advance(now)
 	if r.opening == nil {
+		r.service.witnessTable.repeatOutdatedHellos(now)
 		r.service.advance(now)
 	}
 }
 
 func (r *Replicator) handleStampCreated(err error) {
 	r.fail(err)
+	r.versionMarks.ensureID()
 	r.owner.requestReview()
 }
 

@@ -13,20 +13,25 @@ import (
 // memoryMarks implements VolatileMarks for one node.
 type memoryMarks struct {
 	data      *disk.Memory
-	positions map[uint64]store.Position // by boot ID
+	positions map[memoryMarkKey]store.Position
 }
 
-func (m memoryMarks) GetPosition(identity.RelayID) store.Position {
-	return m.positions[m.data.BootID()]
+type memoryMarkKey struct {
+	bootID uint64
+	relay  identity.RelayID
 }
 
-func (m memoryMarks) SetPosition(_ identity.RelayID, position store.Position) {
-	m.positions[m.data.BootID()] = position
+func (m memoryMarks) GetPosition(relay identity.RelayID) store.Position {
+	return m.positions[memoryMarkKey{m.data.BootID(), relay}]
+}
+
+func (m memoryMarks) SetPosition(relay identity.RelayID, position store.Position) {
+	m.positions[memoryMarkKey{m.data.BootID(), relay}] = position
 }
 
 // replaceMarks gives the next start of n empty marks, as a new container does.
 func (n *node) replaceMarks() {
-	n.machine.VolatileMarks = memoryMarks{n.data, map[uint64]store.Position{}}
+	n.machine.VolatileMarks = memoryMarks{n.data, map[memoryMarkKey]store.Position{}}
 }
 
 func startOwnerWithMarks(t *testing.T, nodeCount int) (*cluster, *node) {
@@ -111,6 +116,7 @@ func TestLostDisksThatMayHideAFailoverBlockARestore(t *testing.T) {
 		restore        func(*disk.Memory, disk.Backup)
 	}{
 		"sole primary, file copy":   {1, (*disk.Memory).RestoreFiles},
+		"sole primary, disk image":  {1, (*disk.Memory).RestoreImage},
 		"two witnesses, file copy":  {2, (*disk.Memory).RestoreFiles},
 		"two witnesses, disk image": {2, (*disk.Memory).RestoreImage},
 	} {
@@ -165,4 +171,110 @@ func TestWitnessThatHadNotSyncedDoesNotBlockARestore(t *testing.T) {
 	owner.data.Erase()
 	applyToNodes((*node).start, c.nodes)
 	owner.expectRecoveryWithoutLoss(2)
+}
+
+// restoreKeysOnNewDisk stops n, and leaves it with only a file copy of its keys directory.
+func (n *node) restoreKeysOnNewDisk() {
+	n.stop()
+	n.keys.RestoreFiles(n.keys.TakeBackup())
+	n.data.Erase()
+}
+
+func TestFailedDiskOfASolePrimaryBlocksARestore(t *testing.T) {
+	for name, prepareFault := range map[string]func(*node) func(){
+		"new disk": func(n *node) func() { return n.restoreKeysOnNewDisk },
+		"snapshot": (*node).takeSnapshot,
+		"image of the data directory": func(n *node) func() {
+			data := n.data.TakeBackup()
+			return func() { n.data.RestoreImage(data) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, witnesses := startClusterWithWitnesses(t, 14)
+			witnesses[0].replaceMarks()
+			witnesses[0].start()
+			c.RunFor(20 * time.Second)
+			former, keys, injectFault := owner.listMembers(), owner.keys.TakeBackup(), prepareFault(witnesses[0])
+			applyToNodes((*node).stop, former, witnesses[1:])
+			owner.commitRecords(5)
+			applyToNodes((*node).stop, c.nodes)
+			injectFault()
+			owner.keys.RestoreFiles(keys)
+			owner.data.Erase()
+			applyToNodes((*node).start, former, witnesses, []*node{owner})
+			owner.expectBlocked("the former data directories of")
+		})
+	}
+}
+
+func TestSnapshotRollbackOfAnIdlePrimaryBlocksARestore(t *testing.T) {
+	c, primary := startOwnerWithMarks(t, 2)
+	owner := c.nodes[1]
+	c.RunFor(time.Minute)
+	keys, rollBack := owner.keys.TakeBackup(), primary.takeSnapshot()
+	owner.commitRecords(1)
+	owner.stop()
+	rollBack()
+	owner.keys.RestoreFiles(keys)
+	owner.data.Erase()
+	applyToNodes((*node).start, c.nodes)
+	owner.expectBlocked("has lost part or all of its copy")
+}
+
+func TestWitnessesThatKeptTheirKeysDoNotBlockARestore(t *testing.T) {
+	for _, nodeCount := range []int{5, 14} {
+		_, owner, witnesses := startClusterWithWitnesses(t, nodeCount)
+		owner.restoreKeysOnNewDisk()
+		applyToNodes(func(n *node) { n.stop(); n.data.Erase(); n.start() }, witnesses)
+		owner.start()
+		owner.expectRecoveryWithoutLoss(5)
+	}
+}
+
+func TestWitnessThatLeftAStatementDoesNotBlockARestore(t *testing.T) {
+	c, owner, witnesses := startClusterWithWitnesses(t, 14)
+	keys := owner.keys.TakeBackup()
+	witnesses[0].losePower() // so that the backup lacks the token of its statement
+	witnesses[0].start()
+	c.RunFor(time.Minute)
+	owner.stop()
+	c.RunFor(2 * time.Minute)
+	witnesses[0].restoreKeysOnNewDisk()
+	owner.keys.RestoreFiles(keys)
+	owner.data.Erase()
+	applyToNodes((*node).start, []*node{witnesses[0], owner})
+	owner.expectRecoveryWithoutLoss(5)
+}
+
+// Any later run has given its term to all but five named relays.
+func TestKeysOfACleanShutdownTolerateLostDisksShortOfAWriteQuorum(t *testing.T) {
+	for _, test := range []struct{ nodeCount, lostCount int }{{5, 2}, {14, 4}, {14, 5}} {
+		c, owner, witnesses := startClusterWithWitnesses(t, test.nodeCount)
+		owner.shutDown()
+		applyToNodes(func(n *node) { n.restoreKeysOnNewDisk(); n.start() }, witnesses[:test.lostCount])
+		c.RunFor(time.Second)
+		owner.restoreKeysOnNewDisk()
+		if owner.start(); test.lostCount < 5 {
+			owner.expectRecoveryWithoutLoss(5)
+		} else {
+			owner.expectBlocked("the former data directories of")
+		}
+	}
+}
+
+func TestMembershipOfASmallNetworkRecordsEveryDiskID(t *testing.T) {
+	c := startCluster(t, 4)
+	c.RunFor(time.Minute)
+	late := c.addNode()
+	late.data.Latency = time.Second // so that links precede its stamp
+	late.start()
+	c.RunFor(time.Minute)
+	for _, n := range c.nodes {
+		current := n.replicator.owner.membership
+		for _, relay := range current.listRelays() {
+			if current.tokens[relay.id].token.getDiskID() == (diskID{}) {
+				t.Errorf("node %d has no disk ID of node %d", n.Index, c.findNode(relay.id).Index)
+			}
+		}
+	}
 }

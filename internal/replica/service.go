@@ -20,13 +20,15 @@ type service struct {
 	*environment
 	held         []*heldLog
 	witnessTable *witnessTable
-	spare        spareSpace
-	openedBytes  int64 // the size of the held records at the start
+	// unmarkedOwners get their confirmations once their version marks are synced.
+	unmarkedOwners []identity.RelayID
+	spare          spareSpace
+	openedBytes    int64 // the size of the held records at the start
 }
 
 func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 	name := fmt.Sprintf("%s%x", heldLogPrefix, ownerID[:])
-	h := &heldLog{environment: s.environment, ownerID: ownerID}
+	h := &heldLog{environment: s.environment, ownerID: ownerID, markID: s.deriveBootMarkID(name)}
 	options := s.buildStoreOptions(s.Limits.MaxHeldBytes, s.counters.heldSyncs)
 	options.GetSegmentLimit = func(now clock.Instant) int64 { return s.getSegmentLimit(now, h) }
 	log, err := openIndexedLog(name, options)
@@ -43,6 +45,7 @@ func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
 
 func (s *service) deleteHeldLog(h *heldLog) {
 	s.held = slices.DeleteFunc(s.held, func(other *heldLog) bool { return other == h })
+	s.setVolatileMark(h.markID, 0)
 	s.fail(h.log.Delete())
 }
 
@@ -68,7 +71,7 @@ func (s *service) isLinkNeeded(peer link.Peer) bool {
 }
 
 func (s *service) getDeadline() clock.Instant {
-	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt)
+	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt, s.versionMarks.getDeadline())
 	for _, h := range s.held {
 		deadline = min(deadline, h.getDeadline())
 		if h.space != spaceAmple {
@@ -81,6 +84,9 @@ func (s *service) getDeadline() clock.Instant {
 func (s *service) advance(now clock.Instant) {
 	if now >= s.witnessTable.getDeadline() {
 		s.witnessTable.writeRegister(s.confirmAnnouncement)
+	}
+	if now >= s.versionMarks.getDeadline() {
+		s.versionMarks.writeRegister(s.resumeReports)
 	}
 	if now >= s.witnessTable.contactAt {
 		s.contactOwners(now)

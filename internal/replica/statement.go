@@ -80,23 +80,36 @@ func encodeStatement(stored version, h *heldLog) []byte {
 	return body
 }
 
-func (o *owner) handleStatement(signed signedStatement) {
+// openStatement fails unless signed is well-formed and made with the token that the membership names.
+func (o *owner) openStatement(signed signedStatement) (s statement, isAuthentic bool) {
 	named, reader := o.membership.tokens[signed.issuer].token, wire.NewReader(signed.body)
-	mac := computeStatementMAC(named, signed.body)
-	if named == (token{}) || subtle.ConstantTimeCompare(mac[:], signed.mac[:]) != 1 || o.phase > phaseFencing {
+	if mac := computeStatementMAC(named, signed.body); named == (token{}) || subtle.ConstantTimeCompare(mac[:], signed.mac[:]) != 1 {
+		return s, false
+	}
+	s = statement{readVersion(&reader), readExtent(&reader), readBatch(&reader)}
+	return s, reader.Finish() == nil
+}
+
+func (o *owner) handleStatement(signed signedStatement) {
+	o.retainStatement(signed)
+	s, isAuthentic := o.openStatement(signed)
+	if !isAuthentic || o.phase > phaseFencing {
 		o.counters.rejectedStale.Increment()
 		return
 	}
-	s := statement{readVersion(&reader), readExtent(&reader), readBatch(&reader)}
-	_, isAncestor := o.membership.lineage.findTerm(s.version.term)
-	if reader.Err() == nil && o.phase == phaseDiscovering && o.membership.isBefore(s.version) {
+	if o.phase == phaseDiscovering && o.membership.isBefore(s.version) {
 		o.recovery.areKeysCurrent = false
 	}
-	// Any other version shows a run or a membership of which the keys directory knows nothing.
-	if reader.Finish() == nil && !o.membership.isBefore(s.version) && (isAncestor || s.version.term == o.membership.term) {
+	if o.isVersionKnown(s.version) {
 		o.recovery.statements[signed.issuer] = s
 		o.requestReview()
 	}
+}
+
+// isVersionKnown is false if stored shows a run or a membership of which the keys directory knows nothing.
+func (o *owner) isVersionKnown(stored version) bool {
+	_, isAncestor := o.membership.lineage.findTerm(stored.term)
+	return !o.membership.isBefore(stored) && (isAncestor || stored.term == o.membership.term)
 }
 
 // isExcused reports whether a start may go on without an answer from the named relay id.

@@ -1,6 +1,11 @@
 package replica
 
 import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/blake3"
+
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -8,7 +13,7 @@ import (
 // volatileBootMask distinguishes the boot ID that a run saves if it keeps a volatile mark.
 const volatileBootMask = 0x9e3779b97f4a7c15
 
-// VolatileMarks stores each relay's committed position in memory that outlasts the process, but not the boot.
+// VolatileMarks stores positions, under a relay's ID or one derived from it, in memory that outlasts the process, but not the boot.
 // It reveals a rollback that has left no trace in the directories, such as that of a file system snapshot.
 type VolatileMarks interface {
 	// GetPosition returns the last position that was set for relay, or 0.
@@ -33,15 +38,13 @@ func (o *owner) readVolatileMark(savedBootID uint64) (committed store.Position, 
 	if savedBootID == 0 || !isUnmarked && savedBootID != o.getBootID() {
 		return 0, false
 	}
-	if o.VolatileMarks != nil {
-		committed = o.VolatileMarks.GetPosition(o.id)
-	}
+	committed = o.getVolatileMark(o.id)
 	return committed, isUnmarked || committed > 0
 }
 
 // resetVolatileMark precedes saving the result of getBootID. The log may be shorter after a data loss.
 func (o *owner) resetVolatileMark() {
-	o.setVolatileMark(max(1, min(o.recovery.committedEnd, o.recoveredEnd)))
+	o.setVolatileMark(o.id, max(1, min(o.recovery.committedEnd, o.recoveredEnd)))
 }
 
 // markCommitted sets the keys directory's mark first, so that only a rollback leaves that one behind.
@@ -50,11 +53,23 @@ func (o *owner) markCommitted(end store.Position) {
 	if o.commitMark.file == nil {
 		end = 0
 	}
-	o.setVolatileMark(end)
+	o.setVolatileMark(o.id, end)
 }
 
-func (o *owner) setVolatileMark(position store.Position) {
-	if o.VolatileMarks != nil {
-		o.VolatileMarks.SetPosition(o.id, position)
+// deriveBootMarkID returns the key of this relay's mark called name, which counts only in the present boot.
+func (e *environment) deriveBootMarkID(name string) identity.RelayID {
+	return blake3.Sum256(binary.LittleEndian.AppendUint64(slices.Concat(e.id[:], []byte(name)), e.Data.BootID()))
+}
+
+func (e *environment) getVolatileMark(id identity.RelayID) store.Position {
+	if e.VolatileMarks == nil {
+		return 0
+	}
+	return e.VolatileMarks.GetPosition(id)
+}
+
+func (e *environment) setVolatileMark(id identity.RelayID, position store.Position) {
+	if e.VolatileMarks != nil {
+		e.VolatileMarks.SetPosition(id, position)
 	}
 }

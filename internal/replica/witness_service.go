@@ -60,8 +60,26 @@ func (s *service) handleAnnounce(now clock.Instant, peer link.Peer, frame config
 
 // confirmAnnouncement skips an owner whose log is held by now, because it has had a later report.
 func (s *service) confirmAnnouncement(now clock.Instant, ownerID identity.RelayID) {
-	if peer := s.findPeer(ownerID); peer != link.NoPeer && s.findHeldLog(peer) == nil {
+	switch peer := s.findPeer(ownerID); {
+	case peer == link.NoPeer || s.findHeldLog(peer) != nil:
+	case s.versionMarks.ensureMark(ownerID, s.witnessTable.synced.findEntry(ownerID).version):
 		s.handleQuery(now, peer, 0)
+	case !slices.Contains(s.unmarkedOwners, ownerID):
+		s.unmarkedOwners = append(s.unmarkedOwners, ownerID)
+	}
+}
+
+// resumeReports sends the reports that have waited for a version mark.
+func (s *service) resumeReports(now clock.Instant) {
+	for _, h := range s.held {
+		if h.isReportDue || h.hasEndedTransfers {
+			h.wakeAt = 0
+		}
+	}
+	owners := s.unmarkedOwners
+	s.unmarkedOwners = nil
+	for _, ownerID := range owners {
+		s.confirmAnnouncement(now, ownerID)
 	}
 }
 

@@ -110,16 +110,17 @@ func decodeWitnessState(encoded []byte) (s witnessState, err error) {
 type witnessTable struct {
 	*environment
 	witnessState
-	register  *store.Register
-	synced    witnessEntries // the register's entries, from which queries are answered
-	writeAt   clock.Instant
-	isWriting bool
-	bootID    uint64
-	contactAt clock.Instant // of the next owner
+	register     *store.Register
+	synced       witnessEntries // the register's entries, from which queries are answered
+	writeAt      clock.Instant
+	isWriting    bool
+	bootID       uint64
+	helloMarksID uint64        // of the tokens that the peers have
+	contactAt    clock.Instant // of the next owner
 }
 
 func openWitnessTable(environment *environment) (t *witnessTable, err error) {
-	t = &witnessTable{environment: environment, bootID: environment.Data.BootID(), writeAt: clock.Never}
+	t = &witnessTable{environment: environment, bootID: environment.Data.BootID(), helloMarksID: environment.versionMarks.marksID, writeAt: clock.Never}
 	var encoded []byte
 	if t.register, encoded, err = store.OpenRegister(t.Data, witnessTableName); err != nil {
 		return nil, err
