@@ -76,3 +76,9 @@ the slowest message of any case took 77 s. That variant was not committed then.
 
 It is the test now, without the forced drop. At `5b7d530`, two seeds of all 18 cases had 7 to 262 drops, most of them over 100, and a worst p99 of 672 ms. No change aimed at that, so the gain is probably
 from other routes. The slowest message took 40 s, and that tail is not fixed.
+
+## False queue reports
+
+An unrelated change of replication moved the p99 of "queue report" without shortcuts from 1.2 to 2.03 s, above the test's limit. After such a report probes are up to 12.5 s apart,
+and the first two took plain paths, which converge on the same relay. They are now deflected at once. On six seeds the slowest message fell from 38-66 s to 16-52 s, and the p99 from 0.4-3.7 s to 0.4-3.2 s.
+The test's own seed has 1.8 s. One of the other five exceeds the limit before and after.

@@ -63,6 +63,8 @@ func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRet
 		return p.drawDeflectedVariation(random)
 	case target.IsBelievedAbsent() && p.drawCount >= 2: // it only renews the watch, or finds that the hint was lost
 		return p.current
+	case isRetry && p.lossScore >= failedScore && target.IsReportedQueued(): // probes are too rare to try plain paths first
+		return p.drawDeflectedVariation(random)
 	case isRetry && p.lossScore >= failedScore:
 		return p.drawVariation(random, target.State() == flow.StateAbsent)
 	case !isRetry && p.current != shortestPath && now >= p.trialAt:

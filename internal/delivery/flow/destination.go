@@ -80,6 +80,9 @@ func (d *Destination) NeedsReturnHint(now clock.Instant) bool {
 	return d.state != StateOpen && (d.queueReport != ReportQueued || now.Sub(d.queueReportAt) >= rareProbeInterval)
 }
 
+// IsReportedQueued reports whether the latest reply about d said that a request waits in a queue.
+func (d *Destination) IsReportedQueued() bool { return d.queueReport == ReportQueued }
+
 // ListQueuedFlows yields the flows that wait for the destination's window or for its next probe.
 func (d *Destination) ListQueuedFlows() iter.Seq[*Flow] {
 	return func(yield func(*Flow) bool) {
