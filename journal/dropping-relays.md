@@ -80,5 +80,6 @@ from other routes. The slowest message took 40 s, and that tail is not fixed.
 ## False queue reports
 
 An unrelated change of replication moved the p99 of "queue report" without shortcuts from 1.2 to 2.03 s, above the test's limit. After such a report probes are up to 12.5 s apart,
-and the first two took plain paths, which converge on the same relay. They are now deflected at once. On six seeds the slowest message fell from 38-66 s to 16-52 s, and the p99 from 0.4-3.7 s to 0.4-3.2 s.
-The test's own seed has 1.8 s. One of the other five exceeds the limit before and after.
+and the first two took plain paths, which converge on the same relay. They are now deflected at once if the conversation has a backlog. On six seeds the p99 fell from 0.4-3.7 s to 0.4-3.2 s,
+and on the test's own to 1.3 s. One other seed exceeds the limit before and after, and the slowest messages did not improve: 38-66 s before, 36-91 s after.
+Deflecting every such probe gave 16-52 s, but its extra hops took a saturated machine's recovery from 24.6 to 25.5 s, above that test's limit.

@@ -63,8 +63,6 @@ func (p *pathChoice) chooseVariation(now clock.Instant, random *rand.Rand, isRet
 		return p.drawDeflectedVariation(random)
 	case target.IsBelievedAbsent() && p.drawCount >= 2: // it only renews the watch, or finds that the hint was lost
 		return p.current
-	case isRetry && p.lossScore >= failedScore && target.IsReportedQueued(): // probes are too rare to try plain paths first
-		return p.drawDeflectedVariation(random)
 	case isRetry && p.lossScore >= failedScore:
 		return p.drawVariation(random, target.State() == flow.StateAbsent)
 	case !isRetry && p.current != shortestPath && now >= p.trialAt:
@@ -92,11 +90,15 @@ func (p *pathChoice) drawVariation(random *rand.Rand, isReportedAbsent bool) var
 
 // drawDeflectedVariation starts or completes a complementary pair of deflected paths.
 func (p *pathChoice) drawDeflectedVariation(random *rand.Rand) variation {
+	p.skipPlainVariations()
+	return p.drawVariation(random, true)
+}
+
+func (p *pathChoice) skipPlainVariations() {
 	if p.latest != shortestPath && p.latest&forward.VariationDeflects == 0 {
 		p.latest |= 1 // skips the rest of a plain pair
 	}
 	p.drawCount = maxPlainDraws
-	return p.drawVariation(random, true)
 }
 
 func (p *pathChoice) scheduleTrial(now clock.Instant) {

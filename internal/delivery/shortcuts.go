@@ -38,6 +38,10 @@ func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *ou
 		subject.variation = shortcutPath
 		return home, shortestPath
 	}
+	// Probes are rare after a queue report, which may be false. A backlog justifies the hops of a deflected one.
+	if isRetry && c.queue.Len() > 1 && c.destination.flow.IsReportedQueued() {
+		c.destination.path.skipPlainVariations()
+	}
 	subject.variation = c.destination.path.chooseVariation(now, t.random, isRetry, &c.destination.flow)
 	return link.NoPeer, subject.variation
 }
