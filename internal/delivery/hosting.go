@@ -93,6 +93,10 @@ func (h *hosting) applyListings(now clock.Instant) {
 		if owner.home.Phase == record.PhaseSuperseded {
 			h.superseded = append(h.superseded, owner)
 		}
+		// No import resumes after a start. After a data loss, a late tail can hold its end.
+		if owner.holdsPartialImport() && h.log.DataLossGeneration() == 0 {
+			h.deleteAccountData(now, owner)
+		}
 	}
 }
 
@@ -109,6 +113,7 @@ func (h *hosting) applyListing(now clock.Instant, owner *account, listed listing
 func (h *hosting) abortReplacedImport(now clock.Instant, owner *account, listed identity.Account) {
 	if owner.home.Phase == record.PhaseImporting && listed.Lineage != owner.home.Lineage && !owner.hasLeft(listed.Lineage, listed.MoveCounter) {
 		owner.home.MoveCounter-- // the export's counter was never served here, so the file stays importable
+		owner.home.Phase = record.PhaseDiscarded
 		h.discardAccount(now, owner)
 	}
 }
@@ -266,14 +271,17 @@ func (h *hosting) removeAccount(now clock.Instant, id identity.AccountID, done f
 
 // discardAccount durably deletes an account's keys and data, and ends its sessions.
 func (h *hosting) discardAccount(now clock.Instant, owner *account) {
-	destination := owner.findDestination()
+	destination, phase := owner.findDestination(), record.PhaseDiscarded
+	if owner.home.Phase == record.PhaseImporting { // its move counter was never served here, so the export stays importable
+		phase = record.PhaseImporting
+	}
 	if destination != 0 {
 		h.stranded.keepForwardingKeys(now, owner, owner.keys)
 	}
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
-	h.setPhase(now, owner, record.PhaseDiscarded) // first, so that no crash leaves an empty account exportable
+	h.setPhase(now, owner, phase) // first, so that no crash leaves an empty account exportable
 	h.deleteAccountData(now, owner)
 	if destination != 0 {
 		h.events.appendPolicy(now, owner, record.Policy{MovedTo: destination})

@@ -25,13 +25,8 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 		return err
 	}
 	m.hosting.markChanged(now, owner)
-	m.hosting.clearHistory(now, owner) // the export has the account's own
-	// An interrupted import must stay repeatable, so it is purged without a change of phase.
-	if owner.home.Phase == record.PhaseImporting {
-		m.hosting.deleteAccountData(now, owner)
-	} else {
-		m.hosting.discardAccount(now, owner) // the export lists every valid token
-	}
+	m.hosting.clearHistory(now, owner)   // the export has the account's own
+	m.hosting.discardAccount(now, owner) // the export lists every valid token
 	if export.Lineage != owner.home.Lineage {
 		owner.beginLineage(export.Lineage, export.MoveCounter)
 	}
@@ -79,6 +74,8 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.home.MoveCounter, owner.state.move.nextOffset))
 	case !m.log.HasRoom():
 		done(errStorageFull)
+	case !m.hosting.settings.storage.fitsImport(owner, len(encoded)):
+		done(errImportTooLarge)
 	default:
 		for index := range records {
 			m.adaptRecord(now, owner, &records[index], piece.WrittenAt)
@@ -86,6 +83,17 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		}
 		owner.state.move.nextOffset = piece.Next
 		m.events.awaitCommit(now, completion{done: done})
+	}
+}
+
+func (a *account) holdsPartialImport() bool {
+	return a != nil && a.home.Phase == record.PhaseImporting && a.getState().usage.Sum() > 0
+}
+
+// AbortImport deletes the data of an unfinished import. The export stays importable.
+func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
+	if owner := m.accounts.byID.Get(id); m.isRecovered() && owner.holdsPartialImport() {
+		m.hosting.discardAccount(now, owner)
 	}
 }
 

@@ -17,9 +17,11 @@ const minHistoryShare = 64
 const smallMessageSize = 1 << 10
 
 var (
-	errStorageFull = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
-	errOwnEvents   = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
-	errOwnShare    = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
+	errStorageFull    = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
+	errImportTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account; "+
+		"free disk space, raise replica.max_log_bytes or delivery.total_mailbox_bytes, or redirect the export")
+	errOwnEvents = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
+	errOwnShare  = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
 
 // storage decides how much of the log each account may use.
@@ -45,6 +47,20 @@ func (s *storage) getAllowance() int64 {
 // its allowance, but not once the total is at its limit: many small accounts would then fill the log.
 func (s *storage) isOversized(size int, allowance int64) bool {
 	return int64(size) > max(allowance, smallMessageSize) && s.inbox.ledger.Total().Sum() >= s.getTotalLimit()
+}
+
+// GetImportRoom returns how many bytes, as GetStoredBytes counts them, imports may add.
+func (s *storage) GetImportRoom() int64 {
+	if !s.log.HasRoom() {
+		return -1
+	}
+	return s.getTotalLimit() - s.inbox.ledger.Total().Sum()
+}
+
+// fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
+// fits within the total limit, and beyond that only one that its reserve could hold.
+func (s *storage) fitsImport(owner *account, pieceSize int) bool {
+	return int64(pieceSize) <= max(s.GetImportRoom(), s.getAllowance()-owner.state.usage.Sum())
 }
 
 // checkStorage returns an error if owner cannot store one more message for recipient. Messages with auto-retry

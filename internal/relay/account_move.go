@@ -141,6 +141,9 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if isCancellation {
 		return a.cancelMove(ctx, home, header, export)
 	}
+	if err := a.relay.checkReplacedKeys(home, header); err != nil {
+		return client.HostedAccount{}, err
+	}
 	err = importPieces(ctx, home, header, export)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
@@ -158,6 +161,25 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 		})
 	}
 	return a.describeAccount(record), err
+}
+
+// checkReplacedKeys refuses an import over an account that was created or given a new key independently of the export.
+// The export's tokens would otherwise read what is sent to that key, and the account's own would be lost.
+func (r *Relay) checkReplacedKeys(home *shard, header exportfile.Header) error {
+	hosting, isRetired := home.getHosting(header.ID)
+	local, exported := accountstore.Record{Keys: hosting.Keys}, accountstore.Record{Keys: header.DeriveKeys()}
+	if len(local.Keys) == 0 || exported.HasKey(local.GetLatestKey().Public()) {
+		return nil
+	}
+	if hosting.Lineage != header.Lineage || !isRetired { // whatever the active epoch lists, a later one may list the local key
+		return message.Refuse(message.CodeConflict, "this relay has account %.80q under a key that the export lacks, and an import would replace its tokens and settings; "+
+			"if the export is the later state, delete the account here first", header.Handle)
+	}
+	return nil
+}
+
+func (s *shard) abortImport(id identity.AccountID) {
+	s.run(func(now clock.Instant) { s.node.Delivery.AbortImport(now, id) })
 }
 
 // cancelMove serves an account again from the data that home still holds. It only validates export,
@@ -228,6 +250,14 @@ func importPieces(ctx context.Context, home *shard, header exportfile.Header, ex
 		err = mover.BeginImport(now, header.ID, header.GetExport())
 		home.node.WithdrawIfRetired(now, header.ID)
 	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			home.abortImport(header.ID)
+		}
+	}()
 	for pieceCount := 0; err == nil; pieceCount++ {
 		piece, readError := exportfile.ReadPiece(export)
 		switch {
@@ -297,9 +327,12 @@ func (a *administration) DeleteAccount(ctx context.Context, account string) erro
 func (a *administration) ForceDeleteAccount(ctx context.Context, account string) error {
 	err := a.deleteAccount(ctx, account, (*delivery.Engine).DeleteAccount)
 	if id, isID := identity.ParseAccountID(account); isID && message.HasCode(err, message.CodeNotFound) {
-		for _, s := range a.relay.listShards() { // it may have left, except for stranded records
-			var hasStranded bool
-			if s.query(func(n *node.Node) { hasStranded = n.Delivery.IsRetired(id) && n.Delivery.CountStrandedRecords(id) > 0 }); hasStranded {
+		for _, s := range a.relay.listShards() { // it may have left, except for stranded records, or be partly imported
+			var hasRecords bool
+			s.query(func(n *node.Node) {
+				hasRecords = n.Delivery.IsRetired(id) && (n.Delivery.CountStrandedRecords(id) > 0 || n.Delivery.GetStoredBytes(id) > 0)
+			})
+			if hasRecords {
 				return api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
 					s.node.Delivery.DeleteAccount(now, id, done)
 				})
