@@ -171,7 +171,8 @@ func (r *Relay) checkReplacedKeys(home *shard, header exportfile.Header) error {
 	if len(local.Keys) == 0 || exported.HasKey(local.GetLatestKey().Public()) {
 		return nil
 	}
-	if hosting.Lineage != header.Lineage || !isRetired { // whatever the active epoch lists, a later one may list the local key
+	// Whatever the active epoch lists, a later one may list the key of a served account.
+	if !isRetired || hosting.Lineage != header.Lineage && !exported.HasKey(r.findListedKey(header.ID)) {
 		return message.Refuse(message.CodeConflict, "this relay has account %.80q under a key that the export lacks, and an import would replace its tokens and settings; "+
 			"if the export is the later state, delete the account here first", header.Handle)
 	}
@@ -223,6 +224,9 @@ func (a *administration) storeImportedKeys(header exportfile.Header, home *shard
 		return record, err
 	}
 	earlierKeys := record.Keys
+	if record.Lineage != header.Lineage { // holding a key claims to know every message that arrived under it
+		earlierKeys = nil
+	}
 	record = accountstore.Record{
 		ID: header.ID, Handle: header.Handle, Keys: header.DeriveKeys(), Lineage: header.Lineage, MoveCounter: header.MoveCounter, Shard: uint8(home.index),
 	}
