@@ -14,6 +14,10 @@ const ReasonRelayUnreachable = "relay_unreachable"
 const (
 	statusProbeTimeout = 5 * time.Second
 	maxRecentOutcomes  = 1 << 15
+	// A deadline may refer to a clock that has since been corrected. So a status is requested after maxOutcomeWait
+	// at the latest, and again every pendingProbeInterval while it is pending.
+	maxOutcomeWait       = 5*time.Minute - 2*statusProbeTimeout
+	pendingProbeInterval = 20 * time.Second
 )
 
 type trackedMessage struct {
@@ -43,7 +47,7 @@ func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 
 // trackMessage tells the sender's Followers about a saved message.
 func (c *Client) trackMessage(sender Credential, to string, saved Saved) {
-	deadline := time.Now().Add(time.Until(saved.Deadline) - time.Duration(c.clockOffset.Load()))
+	deadline := time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
 	c.updateTrackers(sender, func(t *deadlineTracker, account string) {
 		outcomeDeadline, hasOutcome := t.recentOutcomes[saved.ID]
 		if !hasOutcome {
@@ -94,6 +98,16 @@ func (t *deadlineTracker) resolveMessage(id string, outcomeDeadline time.Time) b
 	return wasPending
 }
 
+// postponeDeadline sets the local deadline of a message, if it is tracked.
+func (t *deadlineTracker) postponeDeadline(id string, deadline time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if tracked, isPending := t.pending[id]; isPending {
+		tracked.deadline = deadline
+		t.pending[id] = tracked
+	}
+}
+
 // listOverdue returns a failure notice for each pending message whose deadline has passed.
 func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 	t.mutex.Lock()
@@ -118,8 +132,12 @@ func (f *Follower) reportOverdue() {
 		if isReachable {
 			ctx, cancel := context.WithTimeout(f.running, statusProbeTimeout)
 			name, _ := f.getCurrentName(notice.Account)
-			_, err := f.opener.client.Account(name, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
+			status, err := f.opener.client.Account(name, f.tokens[notice.Account]).GetMessageStatus(ctx, notice.ID)
 			cancel()
+			if err == nil && status.State == StatePending {
+				f.deadlines.postponeDeadline(notice.ID, time.Now().Add(pendingProbeInterval))
+				continue
+			}
 			hasOutcome = err == nil || hasCode(err, CodeNotFound)
 			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others
 		}

@@ -52,7 +52,7 @@ func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
 				w.runFor(58 * time.Second)
 				sender.home.clockSkew = skew
 				sender.home.start()
-				expectBetween(t, "time to the deadline", sender.getStatus(saved.ID).Deadline.Sub(sender.home.readClock(w.now)), 208*time.Second, 210*time.Second)
+				expectEqual(t, "deadline", sender.getStatus(saved.ID).Deadline, saved.Deadline)
 				w.runFor(200 * time.Second)
 				expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
 				w.runFor(10 * time.Second)
@@ -82,7 +82,8 @@ func TestDeadlineThatARebootHasConvertedSurvivesLaterRestarts(t *testing.T) {
 		expectEqual(t, "compaction of the converted expiry", home.log.Start() >= rebootEnd, compactionSlack == 256)
 		home.clockSkew = -40 * time.Second
 		home.restart()
-		deadline := sender.getStatus(saved.ID).Deadline.Sub(home.readClock(w.now))
+		expectEqual(t, "deadline", sender.getStatus(saved.ID).Deadline, saved.Deadline)
+		deadline := saved.Deadline.Sub(home.readClock(w.now)) + home.clockSkew
 		expectBetween(t, "time to the deadline", deadline, 200*time.Second, 210*time.Second)
 		w.runFor(deadline - 10*time.Second)
 		expectEqual(t, "state 10 s before the deadline", sender.getStatus(saved.ID).State, message.StatePending)

@@ -92,7 +92,8 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
 		remaining = min(remaining, m.chooseRemainingTime(uncorrected, corrected))
 	}
-	imported.Deadline, imported.ClockOffset = wall.Add(remaining).UnixMicro(), offset
+	imported.SetDeadlines(wall.Add(remaining).UnixMicro(), imported.GetAnnouncedDeadline())
+	imported.ClockOffset = offset
 	if imported.BootExpiry = (clock.BootTime{}); remaining > m.limits.getNoticeMargin() {
 		imported.BootExpiry = m.boot.ConvertToBootTime(now.Add(remaining - m.limits.getNoticeMargin()))
 	}

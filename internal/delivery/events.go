@@ -172,7 +172,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
 	})
 	if stored.Type == record.TypeFailed || stored.Type == record.TypeSettled {
-		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.Deadline).UTC()
+		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
 	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {
 		page.Events[len(page.Events)-1].RetryUntil = r.getRetryEnd(stored.Deadline)

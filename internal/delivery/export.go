@@ -223,7 +223,9 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 	case section == sectionMessages && index < uint64(len(progress.messages)):
 		retained := progress.messages[index]
 		err = m.snapshots.emitMessage(retained, func(exported *record.Record) {
-			exported.Event.Deadline, exported.Event.ClockOffset = m.restateDeadline(now, retained)
+			deadline, offset := m.restateDeadline(now, retained)
+			exported.Event.SetDeadlines(deadline, retained.announcedDeadline)
+			exported.Event.ClockOffset = offset
 			emit(exported)
 		})
 	case section == sectionEvents && index < uint64(len(entries)):

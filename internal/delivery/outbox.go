@@ -26,12 +26,13 @@ type outgoing struct {
 	conversation *conversation // nil unless the message is pending or unsettled
 	older, newer *outgoing     // in outbox.byAge
 	protocol.Descriptor
-	recipient  identity.AccountID
-	epoch      uint64
-	deadline   int64          // Unix microseconds
-	position   store.Position // of the record with the content
-	savedEnd   store.Position // the send is committed once Log.Committed reaches it
-	outcomeEnd store.Position // outcome is committed once Log.Committed reaches it
+	recipient         identity.AccountID
+	epoch             uint64
+	deadline          int64          // Unix microseconds
+	announcedDeadline int64          // see record.Event.GetAnnouncedDeadline
+	position          store.Position // of the record with the content
+	savedEnd          store.Position // the send is committed once Log.Committed reaches it
+	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
 	firstSentAt, sentAt clock.Instant
@@ -71,7 +72,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
 		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
-		expiresAt: o.boot.ConvertToInstant(event.BootExpiry),
+		announcedDeadline: event.GetAnnouncedDeadline(), expiresAt: o.boot.ConvertToInstant(event.BootExpiry),
 	}
 	return created
 }
@@ -85,7 +86,7 @@ func (m *outgoing) isCommitted(committed store.Position) bool { return m.savedEn
 func (m *outgoing) getCharge() int64 { return computeCharge(int(m.size)) }
 
 func (m *outgoing) summarize() history.Entry {
-	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.deadline, Account: m.sender.index, Attempts: m.attempts}
+	return history.Entry{ID: m.ID, Epoch: m.epoch, Deadline: m.announcedDeadline, Account: m.sender.index, Attempts: m.attempts}
 }
 
 // outbox indexes the messages of all hosted senders, and records their outcomes.

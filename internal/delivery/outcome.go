@@ -13,8 +13,9 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	event := record.Event{
 		Roles: record.RoleMailbox | record.RoleState, Type: eventType, Stamp: o.events.allocateSequence(c.sender),
 		Descriptor: resolved.Descriptor, Peer: resolved.recipient, PeerHandle: c.recipientHandle,
-		Epoch: resolved.epoch, Deadline: resolved.deadline, Attempts: resolved.attempts,
+		Epoch: resolved.epoch, Attempts: resolved.attempts,
 	}
+	event.SetDeadlines(resolved.deadline, resolved.announcedDeadline)
 	if eventType != record.TypeDelivered {
 		event.Outcome = resolved.outcome
 	}

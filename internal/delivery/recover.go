@@ -196,7 +196,7 @@ func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.E
 func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *record.Event, position store.Position) {
 	resolved := r.outbox.findMessage(sender, event.ID)
 	if event.Type == record.TypeDelivered || event.Outcome == record.OutcomeYes {
-		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.Deadline, Account: sender.index, Attempts: event.Attempts}
+		entry := history.Entry{ID: event.ID, Epoch: event.Epoch, Deadline: event.GetAnnouncedDeadline(), Account: sender.index, Attempts: event.Attempts}
 		r.outbox.history.Add(now, entry, position)
 		if resolved != nil {
 			r.outbox.forgetMessage(resolved)

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
@@ -48,6 +50,8 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		return saved, message.RefuseTemporarily(message.CodeNotReady, "%v", err)
 	}
 	event := record.Event{Roles: record.RoleState, Peer: failed.recipient, Content: stored.Content}
+	// Clients order a message's sends by deadline, a browser in whole milliseconds, and the clock may have been set back.
+	event.AnnouncedDeadline = failed.announcedDeadline + time.Millisecond.Microseconds()
 	snapshot := s.epochs.active.Snapshot
 	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry
 	mayHaveArrived := failed.outcome == record.OutcomeUnknown

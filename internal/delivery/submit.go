@@ -192,13 +192,15 @@ func (e *environment) deriveKeyPrefix(sender *account, idempotencyKey string) (i
 }
 
 // saveMessage pins a message to the active epoch, appends it to the log and queues it. The caller
-// has set the event's Roles, ID, Peer and Content, and for a retry what it keeps of the Descriptor.
+// has set the event's Roles, ID, Peer and Content, and for a retry what it keeps of the Descriptor and the lowest AnnouncedDeadline.
 func (s *submitter) saveMessage(now clock.Instant, sender *account, event *record.Event, handle string, arrival arrivalKind, isInSecondShare bool) *outgoing {
 	conversation := s.scheduler.openConversation(sender, event.Peer)
 	conversation.recipientHandle = append(conversation.recipientHandle[:0], handle...)
 	savedAt := s.wall(now).UnixMicro()
 	event.Type, event.Epoch, event.PeerHandle = record.TypeSent, s.epochs.active.Number, conversation.recipientHandle
-	event.Deadline, event.ClockOffset = savedAt+s.limits.MessageTimeout.Microseconds(), s.measureClockOffset(now)
+	deadline := savedAt + s.limits.MessageTimeout.Microseconds()
+	event.SetDeadlines(deadline, max(deadline, event.AnnouncedDeadline))
+	event.ClockOffset = s.measureClockOffset(now)
 	event.BootExpiry = s.boot.ConvertToBootTime(now.Add(s.limits.getLifetime()))
 	event.Sequence = s.events.allocateSequence(sender)
 	event.Stamp, event.Lineage = event.Sequence, sender.home.Lineage

@@ -162,8 +162,9 @@ func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) pro
 	event := record.Event{
 		Roles: record.RoleMailbox, Type: record.TypeFailed, Outcome: record.OutcomeUnknown, Reason: record.ReasonNoAnswer,
 		Stamp: n.events.allocateSequence(pending.sender), Descriptor: pending.Descriptor, Peer: pending.recipient,
-		Epoch: pending.epoch, Deadline: pending.deadline, Attempts: pending.attempts,
+		Epoch: pending.epoch, Attempts: pending.attempts,
 	}
+	event.SetDeadlines(pending.deadline, pending.announcedDeadline)
 	if pending.HasAutoRetry {
 		event.Roles |= record.RoleOverdue
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -23,8 +24,11 @@ const (
 	roleLimit
 )
 
-// flagBootExpiry shares the byte of the Roles, and announces an Event.BootExpiry.
-const flagBootExpiry = 0x80
+// These flags share the byte of the Roles, and mark the presence of the Event's field of that name.
+const (
+	flagAnnouncedDeadline = 0x40
+	flagBootExpiry        = 0x80
+)
 
 // Type is the stored form of a message.EventType.
 type Type uint8
@@ -108,21 +112,36 @@ type Event struct {
 	Stamp     protocol.Sequence // orders the event in the mailbox
 	LostStamp protocol.Sequence // RoleLate: its Stamp before the data loss
 	protocol.Descriptor
-	Peer        identity.AccountID
-	PeerHandle  []byte // in Epoch; empty if it is not known
-	Epoch       uint64
-	Floor       protocol.Sequence // TypeMessage
-	Hops        uint32            // TypeMessage
-	Deadline    int64             // other types: Unix microseconds
-	ClockOffset clock.Offset      // TypeSent: of the clock that Deadline refers to
-	BootExpiry  clock.BootTime    // when a pending message fails; a pending TypeSettled only replaces this
-	Attempts    uint32            // other types
-	Content     []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
+	Peer              identity.AccountID
+	PeerHandle        []byte // in Epoch; empty if it is not known
+	Epoch             uint64
+	Floor             protocol.Sequence // TypeMessage
+	Hops              uint32            // TypeMessage
+	Deadline          int64             // other types: Unix microseconds
+	AnnouncedDeadline int64             // other types: see GetAnnouncedDeadline; 0 if it equals Deadline
+	ClockOffset       clock.Offset      // TypeSent: of the clock that Deadline refers to
+	BootExpiry        clock.BootTime    // when a pending message fails; a pending TypeSettled only replaces this
+	Attempts          uint32            // other types
+	Content           []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
+}
+
+// GetAnnouncedDeadline returns the deadline in the send's 202. Clients identify a send by it, so it never
+// changes, whereas Deadline is converted to the clock of each relay that takes the message over.
+func (e *Event) GetAnnouncedDeadline() int64 { return cmp.Or(e.AnnouncedDeadline, e.Deadline) }
+
+// SetDeadlines sets Deadline and the result of GetAnnouncedDeadline.
+func (e *Event) SetDeadlines(deadline, announced int64) {
+	if e.Deadline, e.AnnouncedDeadline = deadline, announced; announced == deadline {
+		e.AnnouncedDeadline = 0
+	}
 }
 
 // Append appends the record of an event of account.
 func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	flags := byte(e.Roles)
+	if e.AnnouncedDeadline != 0 {
+		flags |= flagAnnouncedDeadline
+	}
 	if e.BootExpiry.BootID != 0 {
 		flags |= flagBootExpiry
 	}
@@ -140,6 +159,9 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	if flags&flagBootExpiry != 0 {
 		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint32(buffer, e.BootExpiry.BootID), e.BootExpiry.Milliseconds)
 	}
+	if flags&flagAnnouncedDeadline != 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.AnnouncedDeadline))
+	}
 	if e.Roles&RoleLate != 0 {
 		buffer = e.LostStamp.Append(buffer)
 	}
@@ -151,11 +173,12 @@ func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == Ty
 
 func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	flags := reader.Uint8()
-	if Roles(flags&^flagBootExpiry) >= roleLimit {
+	roles := Roles(flags &^ (flagAnnouncedDeadline | flagBootExpiry))
+	if roles >= roleLimit {
 		reader.Fail()
 	}
 	*e = Event{
-		Roles: Roles(flags &^ flagBootExpiry), Type: readEnum(reader, typeLimit),
+		Roles: roles, Type: readEnum(reader, typeLimit),
 		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
 		Stamp: protocol.ReadSequence(reader),
 	}
@@ -176,6 +199,9 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	}
 	if flags&flagBootExpiry != 0 {
 		e.BootExpiry = clock.BootTime{BootID: reader.Uint32(), Milliseconds: reader.Uvarint()}
+	}
+	if flags&flagAnnouncedDeadline != 0 {
+		e.AnnouncedDeadline = int64(reader.Uint64())
 	}
 	if e.Roles&RoleLate != 0 {
 		e.LostStamp = protocol.ReadSequence(reader)

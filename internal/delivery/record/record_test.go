@@ -27,7 +27,7 @@ func listTestRecords() []Record {
 			Epoch: 5, Floor: sequence, Hops: 2, Content: protocol.AppendContent(nil, &message.Content{Body: []byte("body")}),
 		}},
 		{Kind: KindEvent, Account: account, Event: Event{
-			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, Attempts: 9,
+			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, AnnouncedDeadline: 7, Attempts: 9,
 		}},
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
