@@ -149,9 +149,32 @@ func TestFloodedMailboxIsNamedAndStopsNobodyElse(t *testing.T) {
 	}
 }
 
+const shortMessageTimeout = 40 * time.Second
+
+func startClusterWithShortTimeout(t *testing.T, relayCount int) *testCluster {
+	return startClusterWithOptions(t, relayCount, cluster.Options{Limits: []string{"delivery.message_timeout=" + shortMessageTimeout.String()}})
+}
+
+// expectConvertedDeadline waits for the notice of a message with auto-retry. Its retry_until shows the deadline on the
+// clock of the sender's relay, which is offset ahead of the one that saved it.
+func expectConvertedDeadline(t *testing.T, sender *client.Account, saved client.Saved, offset time.Duration) {
+	t.Helper()
+	var status client.MessageStatus
+	apitest.WaitUntil(t, "the message has its notice", func() bool {
+		status, _ = sender.GetMessageStatus(t.Context(), saved.ID)
+		return status.State == client.StateFailed
+	})
+	if lead := time.Until(saved.Deadline); lead > shortMessageTimeout/2 { // the limit for a starved relay
+		t.Errorf("the notice came %v before the deadline, expected at most %v", lead, shortMessageTimeout/2)
+	}
+	if expected := saved.Deadline.Add(offset + 7*24*time.Hour); !status.Deadline.Equal(saved.Deadline) || status.RetryUntil.Sub(expected).Abs() > 2*time.Second {
+		t.Errorf("the status is %+v, expected the deadline %v and retry_until %v", status, saved.Deadline, expected)
+	}
+}
+
 func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
 	const newHome, skew = 7, 48 * time.Hour
-	c := startCluster(t, 9)
+	c := startClusterWithShortTimeout(t, 9)
 	for index, offset := range map[int]time.Duration{3: time.Hour, 4: -time.Hour, 5: 90 * time.Second, newHome: skew} {
 		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
 		c.restartRelay(index)
@@ -159,16 +182,13 @@ func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
 	c.restartRelay(0) // so that it measures those clocks too
 	c.setLimit(newHome, "process", "accounts_per_shard", 4)
 	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits"})
+	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: true})
 	c.moveAccount("alice", 0, newHome)
-	status, err := c.Processes[newHome].Client.Account("alice", c.Processes[0].Accounts["alice"]).GetMessageStatus(t.Context(), saved.ID)
-	if err != nil || status.State != client.StatePending || status.Deadline.Sub(saved.Deadline.Add(skew)).Abs() > 2*time.Second {
-		t.Errorf("the status is %+v with error %v, expected pending until %v plus %v", status, err, saved.Deadline, skew)
-	}
+	expectConvertedDeadline(t, c.Processes[newHome].Client.Account("alice", c.Processes[0].Accounts["alice"]), saved, skew)
 }
 
 func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
-	c := startCluster(t, 5)
+	c := startClusterWithShortTimeout(t, 5)
 	setClock := func(index int, offset time.Duration) {
 		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
 		c.restartRelay(index)
@@ -176,16 +196,12 @@ func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
 	}
 	setClock(3, 8*time.Minute)
 	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits"})
+	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: true})
 	c.moveAccount("alice", 0, 3)
 	moved := c.Processes[3].Client.Account("alice", c.Processes[0].Accounts["alice"])
-	for _, offset := range []time.Duration{8 * time.Minute, -90 * time.Second} {
-		setClock(3, offset)
-		status, err := moved.GetMessageStatus(t.Context(), saved.ID)
-		if err != nil || status.State != client.StatePending || status.Deadline.Sub(saved.Deadline.Add(offset)).Abs() > 2*time.Second {
-			t.Errorf("with a clock offset of %v, the status is %+v with error %v, expected pending until %v plus that offset", offset, status, err, saved.Deadline)
-		}
-	}
+	setClock(3, 8*time.Minute)
+	setClock(3, -90*time.Second)
+	expectConvertedDeadline(t, moved, saved, -90*time.Second)
 }
 
 func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
