@@ -85,8 +85,16 @@ func (r *record) getAdoptionTime() clock.Instant {
 	return min(r.adoptedHereAt, r.adoptedByPeersAt)
 }
 
-// removesAt returns when the record may be removed, unless it is active or busy.
-func (r *record) removesAt() clock.Instant { return max(r.expiresAt, r.pinnedUntil) }
+// getRemovalTime returns when r may be removed, unless it is active or busy. After a start, a stepped
+// calendar here or on the first peer can make its retention seem over. So it stays until the messages
+// from before the start have expired, unless a later epoch needs its slot.
+func (m *Manager) getRemovalTime(r *record) clock.Instant {
+	removesAt, newest := max(r.expiresAt, r.pinnedUntil), m.records[len(m.records)-1]
+	if newest.manifest.Number-r.manifest.Number >= uint64(m.config.Limits.MaxEpochs) {
+		return removesAt
+	}
+	return max(removesAt, m.startedAt.Add(m.config.Limits.MessageLifetime.Duration))
+}
 
 // updateExpiries follows a change of the records or of an adoption time.
 func (m *Manager) updateExpiries(now clock.Instant) {

@@ -132,7 +132,7 @@ func (m *Manager) activateEpoch(now clock.Instant, r *record) {
 func (m *Manager) removeExpired(now clock.Instant) {
 	var removed []*Epoch
 	m.records = slices.DeleteFunc(m.records, func(r *record) bool {
-		expired := r != m.active && !r.busy && m.isDue(now, r.removesAt())
+		expired := r != m.active && !r.busy && m.isDue(now, m.getRemovalTime(r))
 		if expired && r.epoch != nil {
 			removed = append(removed, r.epoch)
 		}

@@ -55,8 +55,6 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		if r := m.findRecord(saved.manifest.Number); r != nil {
 			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
 			r.activatesAt = min(r.activatesAt, r.adoptedHereAt) // whatever the calendar says now
-			// A stepped calendar, here or on the first peer, can make the retention seem over.
-			r.pinnedUntil = now.Add(m.config.Limits.MessageLifetime.Duration)
 		}
 	}
 	m.updateExpiries(now)
