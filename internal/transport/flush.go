@@ -55,6 +55,13 @@ func (s *session) canSendFrames() bool {
 	return s.sender != nil && (s.sender.unreliable.getSize() > 0 || s.canSendStream(streamControl) || s.canSendStream(streamBulk))
 }
 
+func (s *session) getHeldFlag() packetFlags {
+	if s.holders == 0 {
+		return 0
+	}
+	return flagHeld
+}
+
 // sendPacket builds and seals one datagram in the output buffer. It reports whether another
 // follows, in which case this one is padded to FullDatagramSize.
 func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore bool) {
@@ -63,10 +70,7 @@ func (t *Transport) sendPacket(now clock.Instant, s *session, to path) (hasMore 
 	datagram := t.beginDatagram(kindData, s.remoteIndex)
 	packet := datagram[dataHeaderSize : dataHeaderSize+1]
 
-	var flags packetFlags
-	if s.holders != 0 {
-		flags |= flagHeld
-	}
+	flags := s.getHeldFlag()
 	if s.ackAt != 0 {
 		ack := s.makeAcknowledgement(now)
 		flags |= ack.getFlags()
