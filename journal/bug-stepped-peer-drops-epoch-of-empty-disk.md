@@ -1,0 +1,7 @@
+# A peer's stepped clock dropped the epoch of a relay with an empty disk
+
+- **Found by** an independent test of [the fix for dropped epochs](bug-clock-step-drops-retained-epoch.md).
+- **Symptom.** A restored message stayed at `epoch_unavailable` and blocked its pair, although all four peers held its epoch.
+- **Cause.** Only epochs from the saved state were pinned, and a relay with an empty data directory has none.
+- **Fix.** The pin depends on the time since the start, wherever the manifest came from.
+- **Test.** `scenarios/stepped-peer-drops-epoch-of-empty-disk`, which fails without the fix.

@@ -1,0 +1,7 @@
+# Two submissions in one second stopped publishing
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** One user submitted the records of two relays within a second. Each passed the documented check, and the full import then stopped.
+- **Cause.** The check imported the new record alone, so it could not see a tie in `submitted`.
+- **Fix.** The documented check includes the account's earlier records, so the second submission is rejected. The import still refuses a tie: choosing by row order could bring back a replaced key.
+- **Test.** `scenarios/tied-enrolments-stop-publishing` follows the documented steps.
