@@ -87,12 +87,12 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 }
 
 func (a *account) holdsPartialImport() bool {
-	return a != nil && a.home.Phase == record.PhaseImporting && a.getState().usage.Sum() > 0
+	return a.home.Phase == record.PhaseImporting && a.getState().usage.Sum() > 0
 }
 
 // AbortImport deletes the data of an unfinished import. The export stays importable.
 func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
-	if owner := m.accounts.byID.Get(id); m.isRecovered() && owner.holdsPartialImport() {
+	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseImporting {
 		m.hosting.discardAccount(now, owner)
 	}
 }
@@ -164,6 +164,15 @@ func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func
 	m.hosting.markChanged(now, owner)
 	owner.home.MoveCounter++
 	m.resumeAccount(now, owner, done)
+}
+
+// AbandonExport is CancelExport for a destination that the caller knows has not imported the export, and never will.
+// The account skips that export's move counter.
+func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID, done func(error)) {
+	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
+		owner.home.MoveCounter++
+	}
+	m.CancelExport(now, id, done)
 }
 
 // resumeAccount activates an account with the data that this log holds of it.

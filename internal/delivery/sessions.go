@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"errors"
+
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -24,7 +26,11 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	}
 	id, found := s.epochs.resolveName(handle)
 	if owner := s.accounts.byID.Get(id); found && owner != nil && owner.acceptsToken(token) {
-		return message.Session{Account: id, Token: token}, s.checkServed(owner)
+		session, err := message.Session{Account: id, Token: token}, s.checkServed(owner)
+		if errors.Is(err, errOtherShard) { // a failure notice is readable during a move between shards
+			_, _, err = s.checkReader(session)
+		}
+		return session, err
 	}
 	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
 	switch {

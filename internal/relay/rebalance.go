@@ -20,6 +20,15 @@ import (
 // piece of its export in flight.
 const moveBatchSize = 128
 
+const (
+	// A batch takes no further account once it has moveBatchBytes.
+	moveBatchBytes = 16 << 20
+	// maxFailedBatches consecutive failures end a rebalance.
+	maxFailedBatches = 10
+)
+
+var errNoTargetRoom = errors.New("no other shard has room for a copy of an account; free disk space, or raise replica.max_log_bytes")
+
 // shardMove takes an account from one shard of this relay to another. It is an ordinary export and
 // import, so the source's log records it, and it is finished after any crash or restore.
 // The target is never the first shard, whose ID an operator's export names to cancel a move.
@@ -33,6 +42,7 @@ func (a *administration) Rebalance(context.Context) error {
 	if len(a.relay.listShards()) == 1 {
 		return message.Refuse(message.CodeConflict, "the relay has one shard; limits.process sets accounts_per_shard and max_shards")
 	}
+	a.rebalanceError.Store(nil)
 	a.isRebalancing.Store(true)
 	a.relay.requestMaintenance()
 	return nil
@@ -42,9 +52,11 @@ func (a *administration) Rebalance(context.Context) error {
 func (a *administration) describeBalance() string {
 	counts := a.relay.placement.listAccountCounts(len(a.relay.listShards()))
 	largest, total := slices.Max(counts), a.relay.placement.countAccounts()
-	switch {
-	case a.isRebalancing.Load():
+	switch isRebalancing, failure := a.isRebalancing.Load(), a.rebalanceError.Load(); {
+	case isRebalancing:
 		return "Accounts are being moved between shards."
+	case failure != nil:
+		return fmt.Sprintf("The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", *failure)
 	case largest > 2*a.relay.limits.Process.AccountsPerShard && 2*largest*len(counts) > 3*total:
 		return fmt.Sprintf("Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)
 	}
@@ -75,10 +87,36 @@ func (a *administration) moveAccounts(ctx context.Context) (hasMore bool, err er
 	if slices.ContainsFunc(a.relay.listShards(), func(s *shard) bool { return !s.isRegistered.Load() }) {
 		return false, nil // no account may precede its shard's entry in the registry
 	}
-	if len(placement.listMoves()) == 0 && a.planMoves() == 0 {
+	hasMore, err = a.moveBatch(ctx)
+	if err == nil {
+		a.failedBatchCount = 0
+	} else if a.failedBatchCount++; a.failedBatchCount >= maxFailedBatches && a.isRebalancing.Load() {
+		a.failedBatchCount = 0
+		a.rebalanceError.Store(new(err))
 		a.isRebalancing.Store(false)
-		a.relay.logger.Info("finished moving accounts between shards")
-		return false, nil
+	}
+	return hasMore, err
+}
+
+// moveBatch finishes the listed moves, or else plans and does new ones. The caller holds changeMutex.
+func (a *administration) moveBatch(ctx context.Context) (hasMore bool, err error) {
+	placement := &a.relay.placement
+	if len(placement.listMoves()) == 0 {
+		moves, err := a.planMoves()
+		if err == nil {
+			err = a.checkMoveShards(ctx, moves)
+		}
+		if err != nil {
+			return false, err
+		}
+		if len(moves) == 0 {
+			a.isRebalancing.Store(false)
+			a.relay.logger.Info("finished moving accounts between shards")
+			return false, nil
+		}
+		for _, move := range moves {
+			placement.addMove(move)
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(moveBatchSize)
@@ -94,24 +132,46 @@ func (a *administration) moveAccounts(ctx context.Context) (hasMore bool, err er
 	return true, group.Wait()
 }
 
-// planMoves adds moves from the shard with the most accounts to those with the fewest, and returns their number.
-func (a *administration) planMoves() (moveCount int) {
+// checkMoveShards returns an error unless every shard of moves can commit.
+func (a *administration) checkMoveShards(ctx context.Context, moves []shardMove) error {
+	var group errgroup.Group
+	for _, s := range a.relay.listShards() {
+		if slices.ContainsFunc(moves, func(move shardMove) bool { return int(move.source) == s.index || int(move.target) == s.index }) {
+			group.Go(func() error { return a.relay.checkCommits(ctx, s) })
+		}
+	}
+	return group.Wait()
+}
+
+// planMoves returns moves from the shard with the most accounts to those with the fewest. The shards share a disk,
+// so each target must have room for the batch so far.
+func (a *administration) planMoves() (moves []shardMove, err error) {
 	shards := a.relay.listShards()
 	counts := a.relay.placement.listAccountCounts(len(shards))
 	source := slices.Index(counts, slices.Max(counts))
 	candidates := a.relay.placement.sampleAccounts(uint8(source), 4*moveBatchSize)
 	shards[source].query(func(n *node.Node) { candidates = slices.DeleteFunc(candidates, n.Delivery.IsRetired) })
-	for _, id := range candidates[:min(len(candidates), moveBatchSize)] {
+	var batchBytes int64
+	for _, id := range candidates {
 		target := 1 + slices.Index(counts[1:], slices.Min(counts[1:]))
-		if counts[source]-counts[target] < 2 {
+		if counts[source]-counts[target] < 2 || len(moves) == moveBatchSize || batchBytes >= moveBatchBytes {
 			break
+		}
+		var storedBytes, roomBytes int64
+		shards[source].query(func(n *node.Node) { storedBytes = n.Delivery.GetStoredBytes(id) })
+		shards[target].query(func(n *node.Node) { roomBytes = n.Delivery.GetImportRoom() })
+		if batchBytes+storedBytes > roomBytes {
+			err = errNoTargetRoom
+			continue
 		}
 		counts[source]--
 		counts[target]++
-		a.relay.placement.addMove(shardMove{id, uint8(source), uint8(target)})
-		moveCount++
+		moves, batchBytes = append(moves, shardMove{id, uint8(source), uint8(target)}), batchBytes+storedBytes
 	}
-	return moveCount
+	if len(moves) == 0 {
+		return nil, err
+	}
+	return moves, nil
 }
 
 // moveAccount can be repeated after a failure at any step. The source keeps the account's data until
@@ -144,12 +204,31 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 			"account", move.id, "source", move.source, "target", move.target, "error", err)
 		return nil
 	} else if err != nil {
-		return err
+		return errors.Join(err, a.abandonMove(ctx, source, target, move.id, export))
 	}
 	if err := a.storeHosting(target, move.id); err != nil {
 		return err
 	}
 	return api.AwaitCommit(ctx, source, discardExport)
+}
+
+// abandonMove serves an account from source again, unless target may have activated it.
+func (a *administration) abandonMove(ctx context.Context, source, target *shard, id identity.AccountID, export message.Export) error {
+	var mayHaveImported bool
+	target.query(func(n *node.Node) { mayHaveImported = !n.IsRecovered() || n.Delivery.MayHaveImported(id, export) })
+	if mayHaveImported || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	target.abortImport(id)
+	err := api.AwaitCommit(ctx, source, func(now clock.Instant, _ message.Service, done func(error)) {
+		source.node.Delivery.AbandonExport(now, id, done)
+		source.node.AnnounceAccount(now, id)
+	})
+	a.relay.placement.removeMove(id)
+	if err != nil { // the next start updates the account store from the log
+		return err
+	}
+	return a.storeHosting(source, id)
 }
 
 // copyAccount returns nil once target has committed the import of an account that source has exported.
