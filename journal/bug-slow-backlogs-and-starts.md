@@ -1,16 +1,13 @@
 # Slow backlogs, and relays that wait for departed peers
 
-Three open outages. Each was shown on real processes with the default settings, and its control passed. None loses a message or
+Three outages. Each was shown on real processes with the default settings, and its control passed. None loses a message or
 gives a wrong answer, and the fault model of `docs/promises.md` or the flow control's probe intervals state each.
 
 - **Found by** the runs at full size and the simulator, and confirmed by scripts.
 
 ## A backlog waits after its recipient is back
 
-- **Symptom.** With 71 absent recipients, and both ring neighbours of one restarted, its message arrived 91 to 94 s after its relay had returned, in four runs. Without the restarts it took 2 s. At full size the last message took 224 s.
-- **Cause.** Watches live in the two neighbours' memory, so no hint comes. A relay with many absent destinations probes each only every 2 minutes.
-- **Fix.** None was tried. The message arrives or fails with a notice in time. Faster probes would exceed the bound of `TestAbsentDestinationsAreProbedSlowly`, which protects a network with a tenth of its relays offline. Watches that survive a restart would need transit relays to write to disk.
-- **Test.** `scenarios/backlog-waits-after-lost-hint`, an expected failure.
+[Fixed since](bug-backlog-waits-after-lost-hint.md).
 
 ## A start waits for relays that have left
 

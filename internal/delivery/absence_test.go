@@ -55,6 +55,25 @@ func TestAbsentDestinationsAreProbedSlowly(t *testing.T) {
 	expectBetween(t, "attempts in 4 minutes", w.requestCount, 6*absentDestinationCount, 8*absentDestinationCount)
 }
 
+// Each return is that of one destination alone, and no hint announces it.
+func TestPresenceCheckReplacesALostHintWithin30Seconds(t *testing.T) {
+	for returnAt := 5 * time.Second; returnAt <= 235*time.Second; returnAt += 10 * time.Second {
+		var returning graph.Index
+		hasReturned, checkCount := false, 0
+		w := sendToReportedDestinations(t, func(request forward.Request) bool { return !hasReturned || request.Target != returning })
+		returning, _ = w.epochs[0].Snapshot.FindHandle(w.users[1].handle)
+		w.isPresent = func(target graph.Index) bool {
+			checkCount++
+			return hasReturned && target == returning
+		}
+		w.runFor(returnAt)
+		expectBetween(t, "presence checks", checkCount, 0, absentDestinationCount*int(returnAt/(25*time.Second)))
+		hasReturned = true
+		w.runFor(27 * time.Second)
+		expectEqual(t, "deliveries after a return at "+returnAt.String(), w.relays[0].getCount("messages_delivered"), 1)
+	}
+}
+
 func TestNewMessagesRarelyProbeAnAbsentDestination(t *testing.T) {
 	w := sendToReportedDestinations(t, func(forward.Request) bool { return true })
 	w.runFor(30 * time.Second)

@@ -83,6 +83,8 @@ func (r *directRelay) Send(now clock.Instant, request forward.Request) bool {
 	return true
 }
 
+func (r *directRelay) CheckPresence(clock.Instant, *epoch.Epoch, graph.Index) {}
+
 func (r *directRelay) Reply(now clock.Instant, path forward.ReturnPath, payload []byte) {
 	r.peer.HandleReply(now, binary.LittleEndian.Uint64([]byte(path)), payload)
 }

@@ -54,6 +54,7 @@ func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
 // sendRequests sends the requests that flow control grants.
 func (d *dispatcher) sendRequests(now clock.Instant) {
 	for step := 0; step < stepsPerAdvance && d.scheduler.flow.Deadline() <= now; step++ {
+		d.sendPresenceCheck(now)
 		grant, isGranted := d.scheduler.flow.Next(now)
 		if !isGranted {
 			continue
@@ -67,6 +68,17 @@ func (d *dispatcher) sendRequests(now clock.Instant) {
 		case requestNone:
 		}
 		d.scheduler.scheduleConversation(now, c)
+	}
+}
+
+// sendPresenceCheck sends one presence check, if any is due.
+func (d *dispatcher) sendPresenceCheck(now clock.Instant) {
+	waiting, active := d.scheduler.flow.TakePresenceCheck(now), d.epochs.active
+	if waiting == nil || active == nil {
+		return
+	}
+	if index, isListed := active.Snapshot.FindID(d.scheduler.findByToken(waiting.Token()).destination.id); isListed {
+		d.transmitter.network.CheckPresence(now, active, index)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
+	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
 )
@@ -34,6 +35,7 @@ type world struct {
 
 	latency, jitter, replicaDelay time.Duration
 	lossRate, duplicationRate     float64
+	isPresent                     func(graph.Index) bool // answers presence checks; nil drops them
 	dropRequest                   func(forward.Request) bool
 	knowsClockOffsets             bool
 	dropReplies                   bool
@@ -217,6 +219,12 @@ func (r *testRelay) Send(_ clock.Instant, request forward.Request) bool {
 }
 
 // Reply implements forward.Sender.
+func (r *testRelay) CheckPresence(_ clock.Instant, held *epoch.Epoch, target graph.Index) {
+	if w := r.world; w.isPresent != nil && w.isPresent(target) {
+		w.transmit(func() { r.engine.HandleRouteChange(w.now, held, target) })
+	}
+}
+
 func (r *testRelay) Reply(_ clock.Instant, path forward.ReturnPath, payload []byte) {
 	w, origin, copied := r.world, r.world.relays[path[0]], slices.Clone(payload)
 	if w.dropReplies {

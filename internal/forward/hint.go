@@ -20,6 +20,8 @@ const (
 	maxSentHints = 5000
 	// The window of unanswered hints grows by half in each round trip, or shrinks by a quarter with congestion.
 	initialHintWindow = 32
+	// hintTokenBit is set in the token of a hint, and clear in that of a presence check.
+	hintTokenBit uint64 = 1 << 32
 )
 
 // hint tells the relay that hosts sender that target may have a route again. It is routed by
@@ -91,17 +93,21 @@ func (s *hintSender) sendDueHints(now clock.Instant) {
 
 func (s *hintSender) sendHint(now clock.Instant, next hint) {
 	f, isRepeat := s.forwarder, next.attemptCount > 0
-	next.token = (f.config.Random.Uint64()|1)<<32 | uint64(s.firstNumber+uint32(s.sent.Len()))
+	next.token = f.config.Random.Uint64()<<32 | hintTokenBit | uint64(s.firstNumber+uint32(s.sent.Len()))
 	next.sentAt, next.attemptCount = now, next.attemptCount+1
 	s.sent.PushBack(next)
 	s.flightCount++
 	if held := f.findEpoch(next.epochTag); held == nil || !f.Send(now, Request{
 		Service: ServiceHint, Epoch: held, Target: next.sender, Token: next.token,
 		Unreliable: !isRepeat, VaryPath: isRepeat, Variation: uint16(next.attemptCount),
-		Payload: binary.LittleEndian.AppendUint32(nil, uint32(next.target)),
+		Payload: encodeHint(next.target),
 	}) {
 		s.finishAttempt(now, next.token, false)
 	}
+}
+
+func encodeHint(target graph.Index) []byte {
+	return binary.LittleEndian.AppendUint32(nil, uint32(target))
 }
 
 func (s *hintSender) finishAttempt(now clock.Instant, token uint64, isAcknowledged bool) {
@@ -134,6 +140,10 @@ func (s *hintSender) HandleRequest(now clock.Instant, arrival Arrival) {
 
 // HandleReply implements Handler.
 func (s *hintSender) HandleReply(now clock.Instant, token uint64, _ []byte) {
+	if token&hintTokenBit == 0 {
+		s.forwarder.handlePresenceReply(now, token)
+		return
+	}
 	s.finishAttempt(now, token, true)
 }
 

@@ -101,4 +101,6 @@ type Sender interface {
 	Send(now clock.Instant, request Request) bool
 	// Reply returns payload to the origin of a request, without acknowledgement.
 	Reply(now clock.Instant, path ReturnPath, payload []byte)
+	// CheckPresence asks whether target has a route. If its relay answers, Config.HandleRouteChange is called.
+	CheckPresence(now clock.Instant, held *epoch.Epoch, target graph.Index)
 }

@@ -150,15 +150,16 @@ type Grant struct {
 	isUrgent bool
 }
 
-// Deadline returns when Next has a result or other work to do.
+// Deadline returns when Next or TakePresenceCheck has a result or other work to do.
 func (c *Controller) Deadline() clock.Instant {
+	timerAt := min(c.outages.timers.Deadline(), c.outages.presence.getDeadline())
 	switch {
 	case !c.urgent.isEmpty():
 		return 0
 	case !c.ready.isEmpty() && c.window.hasRoom():
-		return min(c.pausedUntil, c.outages.timers.Deadline())
+		return min(c.pausedUntil, timerAt)
 	}
-	return c.outages.timers.Deadline()
+	return timerAt
 }
 
 // Next does a constant amount of the work that is due, and may dequeue a flow that can send one

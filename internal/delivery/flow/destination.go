@@ -66,6 +66,7 @@ type outage struct {
 	deflection        deflectionSchedule
 	hintedFlow        *Flow       // has used the return hint, and the next probe is for another flow
 	timer             clock.Timer // runs until probeAt while Destination.queue is not empty
+	presenceTimer     clock.Timer // runs in StateAbsent; see presenceSchedule
 	index             int         // in outageSet.destinations
 }
 

@@ -44,6 +44,7 @@ type outageSet struct {
 	destinations  []*Destination
 	counts        [stateCount]int // except of StateOpen
 	timers        clock.TimerHeap[*Destination]
+	presence      presenceSchedule
 	auditHalvings int
 	cursor        int // in destinations; see probeOthers
 }
@@ -63,6 +64,7 @@ func (s *outageSet) setState(d *Destination, state State) {
 		s.destinations = s.destinations[:lastIndex]
 		s.timers.StopTimer(&d.outage.timer)
 	}
+	s.presence.timers.StopTimer(&d.outage.presenceTimer)
 	s.counts[d.state]--
 	s.counts[state]++
 	d.state = state
@@ -132,6 +134,7 @@ func (c *Controller) scheduleProbe(d *Destination) {
 		interval = c.AddJitter(interval)
 	}
 	d.outage.probeAt = d.outage.probedAt.Add(max(interval, minProbeInterval))
+	c.schedulePresenceCheck(d, d.outage.probedAt)
 }
 
 func (c *Controller) isLongOutage(now clock.Instant, d *Destination) bool {
