@@ -53,6 +53,7 @@ type accountState struct {
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position
+	purgePosition    store.Position // of the latest purge in this run; the events before it are deleted
 
 	sending           senderState
 	usage             quota.Usage

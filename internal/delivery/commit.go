@@ -43,6 +43,9 @@ type publication struct {
 	receiptID    message.ID    // if the event reports that message as delivered
 }
 
+// isPurged reports whether the event was deleted with its account. Its stamp says nothing about a later mailbox.
+func (p *publication) isPurged() bool { return p.position < p.owner.state.purgePosition }
+
 var errCommitTimeout = message.RefuseTemporarily(message.CodeUnavailable,
 	"the write was not committed in time and its outcome is unknown; repeat the same request")
 
@@ -83,9 +86,11 @@ func (l *eventLog) revealNotices(now, cutoff clock.Instant) {
 			q.overdueAt = min(q.overdueAt, notice.overdueAt)
 			continue
 		}
-		if box := &notice.owner.state.mailbox; notice.receiptID.IsZero() {
+		switch box := &notice.owner.state.mailbox; {
+		case notice.isPurged():
+		case notice.receiptID.IsZero():
 			box.Visible.Notices.RaiseTo(notice.stamp)
-		} else if _, isStored := box.FindEntry(notice.stamp); isStored { // unless the account was deleted
+		default:
 			box.RevealReceipt(notice.stamp, l.allocateSequence(notice.owner))
 			l.wakeUps.noteEvent(now, notice.owner, notice.stamp)
 		}
@@ -144,7 +149,9 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 			e.prefetchPublications(&queues.publications, committed)
 		}
 		published := queues.publications.PopFront()
-		published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
+		if !published.isPurged() {
+			published.owner.state.mailbox.Visible.Events.RaiseTo(published.stamp)
+		}
 		queues.markUnnotified(published.owner)
 		if published.conversation != nil {
 			e.scheduler.closeIfFinished(now, published.conversation)

@@ -161,6 +161,7 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 	if a.home.Phase != record.PhaseActive {
 		state.departures = append(state.departures, record.Departure{Lineage: a.home.Lineage, MoveCounter: a.home.MoveCounter})
 		state.departures = state.departures[max(0, len(state.departures)-record.MaxDepartures):]
+		state.mailbox.Visible = mailbox.Cursor{} // the new stamps may be lower
 	} else { // its mailbox stays, so its stamps must go on rising
 		moveCounter = max(moveCounter, a.home.MoveCounter)
 	}
@@ -294,7 +295,7 @@ func (h *hosting) deleteAccountData(now clock.Instant, owner *account) {
 	for _, entry := range owner.state.mailbox.Entries() {
 		h.events.chargeEntry(owner, entry, -1)
 	}
-	h.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
+	owner.state.purgePosition = h.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
 	h.purgeAccount(owner)
 }
 
