@@ -83,6 +83,12 @@ func (o *outbox) dropResolved(now clock.Instant, c *conversation) {
 	c.failedInQueueCount, c.noticedCount, c.firstLostIndex = 0, 0, 0
 }
 
+func (o *outbox) cancelMessage(now clock.Instant, pending *outgoing) {
+	c := pending.conversation
+	o.abandonMessage(now, c, c.findPending(pending.Sequence), record.ReasonCancelled)
+	o.scheduler.markReady(c)
+}
+
 // Cancel implements message.Service.
 func (e *Engine) Cancel(now clock.Instant, session message.Session, id message.ID, done func(error)) {
 	sender, err := e.checkSession(session)
@@ -94,9 +100,7 @@ func (e *Engine) Cancel(now clock.Instant, session message.Session, id message.I
 		return
 	}
 	if cancelled := e.outbox.findMessage(sender, id); cancelled != nil && cancelled.isPending() {
-		c := cancelled.conversation
-		e.outbox.abandonMessage(now, c, c.findPending(cancelled.Sequence), record.ReasonCancelled)
-		e.scheduler.markReady(c)
+		e.outbox.cancelMessage(now, cancelled)
 	} else if receipt, isUncommitted := e.events.commits.findUncommittedReceipt(sender, id); isUncommitted { // so that its status is final
 		e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, receipt.position+1)
 		e.log.ScheduleCommit(now)

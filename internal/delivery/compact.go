@@ -269,9 +269,7 @@ func (c *compactor) compactMessage(retained *outgoing, emit emitRecord) error {
 	if err := c.snapshots.emitMessage(retained, emit); err != nil {
 		return err
 	}
-	retained.position = c.lastPosition
-	c.outbox.byAge.remove(retained)
-	c.outbox.byAge.pushNewest(retained)
+	c.outbox.relocateMessage(retained, c.lastPosition)
 	c.budget -= readCost
 	return nil
 }

@@ -133,10 +133,10 @@ func (l *lossHandler) handleAccountRecord(now clock.Instant, owner *account, lat
 	}
 }
 
-// isAbsorbable reports whether event is a received message, a pending send or a receipt.
+// isAbsorbable reports whether event is a received message, a pending send, a receipt or a cancellation.
 func isAbsorbable(event *record.Event) bool {
 	isPendingSend := event.Type == record.TypeSent && event.Roles&record.RoleState != 0 && event.Outcome == record.OutcomePending
-	return isPendingSend || event.Type == record.TypeMessage || event.Type == record.TypeDelivered
+	return isPendingSend || event.Type == record.TypeMessage || isReceipt(event) || isCancellation(event)
 }
 
 // absorbStranded takes a record from a former home of owner, which is this log unless isFromOtherLog.
@@ -163,7 +163,9 @@ type absorption struct {
 
 func (l *lossHandler) absorbEvent(now clock.Instant, owner *account, event *record.Event, how absorption) {
 	switch state, stamp := owner.getState(), event.Stamp; {
-	case event.Type == record.TypeDelivered:
+	case isCancellation(event):
+		l.absorbCancellation(now, owner, event)
+	case isReceipt(event):
 		if failed := l.outbox.findMessage(owner, event.ID); failed != nil && failed.conversation != nil {
 			l.outbox.settleMessage(now, failed.conversation, &protocol.Answer{ID: event.ID, Sequence: failed.Sequence, Verdict: protocol.VerdictDelivered})
 		}
@@ -206,15 +208,4 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 		l.receiver.acceptMessage(now, recipient, pair, event)
 		l.counters.lateRecords.Increment()
 	}
-}
-
-func (l *lossHandler) absorbSent(now clock.Instant, sender *account, event *record.Event) {
-	if _, found, _ := l.outbox.findSaved(sender, event.ID); found { // after a read error, a second notice is harmless
-		return
-	}
-	event.Roles, event.Outcome, event.Reason = record.RoleState, record.OutcomeUnknown, record.ReasonDataLoss
-	failed := l.outbox.createMessage(sender, event, l.events.appendEvent(now, sender, event, 0, nil))
-	l.outbox.retainMessage(failed)
-	l.outbox.reportFailure(now, l.scheduler.openConversation(sender, event.Peer), failed)
-	l.counters.lateRecords.Increment()
 }

@@ -75,7 +75,18 @@ func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handove
 	for _, event := range events {
 		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 	}
+	h.strandCancellations(now, owner)
 	return err
+}
+
+// strandCancellations keeps the later home from attempting an inherited send that was cancelled here.
+func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
+	for _, retained := range h.outbox.listOwnMessages(owner) {
+		if retained.reason == record.ReasonCancelled {
+			event := record.Event{Type: record.TypeFailed, Outcome: retained.outcome, Reason: retained.reason, Descriptor: retained.Descriptor, Deadline: retained.announcedDeadline}
+			h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
+		}
+	}
 }
 
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
@@ -95,8 +106,11 @@ func (q *strandedQueue) strandRevocation(now clock.Instant, owner *account, hash
 
 // takeStranded absorbs a record from a former home of owner, unless the account has inherited it.
 func (f *forwarder) takeStranded(now clock.Instant, owner *account, late *record.Record, isFromOtherLog bool) {
-	if late.Event.Reason != reasonInherited || owner.getState().moveState.Loss != (record.Loss{}) {
+	if late.Event.Reason == reasonInherited {
+		if owner.getState().moveState.Loss == (record.Loss{}) {
+			return
+		}
 		late.Event.Reason = record.ReasonNone
-		f.losses.absorbStranded(now, owner, late, isFromOtherLog)
 	}
+	f.losses.absorbStranded(now, owner, late, isFromOtherLog)
 }

@@ -164,6 +164,13 @@ func (o *outbox) retainMessage(added *outgoing) {
 	}
 }
 
+// relocateMessage records that a copy of retained has been appended at position.
+func (o *outbox) relocateMessage(retained *outgoing, position store.Position) {
+	retained.position = position
+	o.byAge.remove(retained)
+	o.byAge.pushNewest(retained)
+}
+
 // forgetMessage removes a retained message that is in no conversation's queue.
 func (o *outbox) forgetMessage(removed *outgoing) {
 	o.messages.Delete(o.history.GetKey(removed.sender.index, removed.ID))

@@ -88,7 +88,7 @@ func (q *strandedQueue) appendStranded(now clock.Instant, owner *account, append
 func (q *strandedQueue) strandRecord(now clock.Instant, owner *account, stranded *record.Record) {
 	stranded.Account = owner.id
 	state := owner.getState().getStranded()
-	if stranded.Kind == record.KindEvent {
+	if stranded.Kind == record.KindEvent && !isCancellation(&stranded.Event) {
 		// The event comes out of order, so a data_loss event precedes it, unless the account took this one with it.
 		if moveState := owner.state.moveState; state.notice.IsZero() {
 			if state.notice = moveState.Loss.Stamp; state.notice.IsZero() || moveState.NotifiedGeneration < q.log.DataLossGeneration() {
