@@ -90,6 +90,8 @@ type HeldLog struct {
 	Endpoint string `json:"endpoint"`
 	Linked   bool   `json:"linked"` // whether the owner is connected
 	Bytes    uint64 `json:"bytes"`  // of disk space
+	// Stalled means that the owner is connected, but does not answer or has not resumed its writes to this copy.
+	Stalled bool `json:"stalled,omitempty"`
 }
 
 // Peer is one link of a relay.

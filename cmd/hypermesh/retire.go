@@ -26,6 +26,7 @@ type retireOptions struct {
 	move            client.Move
 	outputDirectory string
 	importTimeout   time.Duration
+	abandonsLogs    bool
 }
 
 type retirement struct {
@@ -37,7 +38,7 @@ func newRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire [--to RELAY --out DIRECTORY]",
 		Short: "Move all accounts away, and confirm that the relay can stop for good",
-		Long: `Succeed only if the relay hosts no account, so that it can be stopped for good.
+		Long: `Succeed only if the relay hosts no account and holds no log of an absent relay, so that it can be stopped for good.
 
 With --to and --out, first export every account to a file in that directory, wait until another relay
 answers for it, and only then delete it here. Import the files on the new relay at once: a message
@@ -53,11 +54,15 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 	flags.BoolVar(&options.move.Redirect, "redirect", false, "replace the destination of all earlier exports, if that relay confirms that it never imported them")
 	flags.BoolVar(&options.move.Force, "force", false, forceRedirectUsage)
 	flags.DurationVar(&options.importTimeout, "timeout", 10*time.Minute, "how long to wait for the imports")
+	flags.BoolVar(&options.abandonsLogs, "abandon-logs", false, "succeed although absent relays may need this relay's copies of their logs")
 	command.MarkFlagsRequiredTogether("to", "out")
 	command.RunE = runAdminCall(addConnectionFlags(command), func(ctx context.Context, admin *client.Admin, _ []string) (retirement, error) {
 		result, err := retireRelay(ctx, admin, options, command.ErrOrStderr())
 		if err == nil {
-			err = waitForResidualAccounts(ctx, admin)
+			err = waitForStatus(ctx, admin, checkResidualAccounts)
+		}
+		if err == nil && !options.abandonsLogs {
+			err = waitForStatus(ctx, admin, checkHeldLogs)
 		}
 		return result, err
 	}, func(output io.Writer, result retirement) {
@@ -141,17 +146,40 @@ func discardImportedAccounts(ctx context.Context, admin *client.Admin, timeout t
 	}
 }
 
-// waitForResidualAccounts returns nil once the log has no message of an account that the list of accounts lacks.
-func waitForResidualAccounts(ctx context.Context, admin *client.Admin) error {
+// waitForStatus returns nil once check does, or its error after residualTimeout.
+func waitForStatus(ctx context.Context, admin *client.Admin, check func(client.RelayStatus) error) error {
 	for deadline := time.Now().Add(residualTimeout); ; time.Sleep(importPollInterval) {
 		status, err := admin.GetStatus(ctx)
-		if err != nil || status.ResidualAccounts == 0 {
+		if err != nil {
 			return err
 		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("the log still has messages of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
+		if err := check(status); err == nil || time.Now().After(deadline) {
+			return err
 		}
 	}
+}
+
+// checkResidualAccounts fails if the log has a message of an account that the list of accounts lacks.
+func checkResidualAccounts(status client.RelayStatus) error {
+	if status.ResidualAccounts == 0 {
+		return nil
+	}
+	return fmt.Errorf("the log still has messages of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
+}
+
+// checkHeldLogs fails if the owner of a held log may have lost its own copy.
+func checkHeldLogs(status client.RelayStatus) error {
+	var owners []string
+	for _, held := range status.HeldLogs {
+		if !held.Linked || held.Stalled {
+			owners = append(owners, abbreviateID(held.RelayID)+" at "+held.Endpoint)
+		}
+	}
+	if len(owners) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the relay hosts no account, but may have the only copy of the logs of relays that are offline or recovering: %s; "+
+		"keep it running until they are back, or pass --abandon-logs if they have left for good", strings.Join(owners, ", "))
 }
 
 func isConflict(err error) bool {

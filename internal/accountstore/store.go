@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"sync"
 
@@ -58,6 +60,21 @@ func (s *Store) Get(id identity.AccountID) (Record, error) {
 		return Record{}, ErrNotFound
 	}
 	return s.readRecord(number)
+}
+
+// List returns all records. Unlike Read, it does not take a damaged last frame for a torn append.
+func (s *Store) List() ([]Record, error) {
+	s.mutex.Lock()
+	end := s.index.end
+	s.mutex.Unlock()
+	read, err := readContents(io.NewSectionReader(s.file, 0, math.MaxInt64), end)
+	if err == nil && read.end < end {
+		err = fmt.Errorf("the record at offset %d is damaged; restart the relay, which restores it from the log", read.end)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.file.Name(), err)
+	}
+	return read.records, nil
 }
 
 // FindHandle returns the records whose Handle is handle. It scans 16 bytes for each account.

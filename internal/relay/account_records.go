@@ -58,17 +58,17 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount,
 
 // ListAccountsOffline returns the accounts in a keys directory, without their state.
 func ListAccountsOffline(directory config.Directory) ([]client.HostedAccount, error) {
-	return describeRecords(directory, describeRecord)
+	records, err := accountstore.Read(directory)
+	return describeRecords(records, describeRecord), err
 }
 
-func describeRecords(directory config.Directory, describe func(accountstore.Record) client.HostedAccount) ([]client.HostedAccount, error) {
-	records, err := accountstore.Read(directory)
+func describeRecords(records []accountstore.Record, describe func(accountstore.Record) client.HostedAccount) []client.HostedAccount {
 	accounts := make([]client.HostedAccount, len(records))
 	for index, record := range records {
 		accounts[index] = describe(record)
 	}
 	slices.SortFunc(accounts, func(a, b client.HostedAccount) int { return cmp.Compare(a.Account, b.Account) })
-	return accounts, err
+	return accounts
 }
 
 // normalizeNewAccount validates account, and spells its handle as "graph import" does.

@@ -140,7 +140,8 @@ func (a *administration) inspectAccount(record accountstore.Record) (account cli
 }
 
 func (a *administration) ListAccounts(context.Context) ([]client.HostedAccount, error) {
-	return describeRecords(a.relay.directory, a.describeAccount)
+	records, err := a.relay.accounts.List()
+	return describeRecords(records, a.describeAccount), err
 }
 
 func (a *administration) hostAccount(record accountstore.Record) {

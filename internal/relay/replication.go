@@ -35,7 +35,8 @@ func (s *shard) addReplication(status *client.RelayStatus) (problems []string) {
 	}
 	for _, held := range replication.Held {
 		status.HeldLogs = append(status.HeldLogs, client.HeldLog{
-			RelayID: held.Owner.String(), Endpoint: held.Endpoint.String(), Linked: held.IsLinked, Bytes: uint64(held.AllocatedBytes),
+			RelayID: held.Owner.String(), Endpoint: held.Endpoint.String(), Linked: held.IsLinked,
+			Stalled: held.IsLinked && !held.IsStreaming, Bytes: uint64(held.AllocatedBytes),
 		})
 	}
 	if !replication.Healthy {

@@ -42,6 +42,7 @@ type HeldStatus struct {
 	Owner          identity.RelayID `json:"owner"`
 	Endpoint       netip.AddrPort   `json:"endpoint"`
 	IsLinked       bool             `json:"linked"`
+	IsStreaming    bool             `json:"streaming"`
 	AllocatedBytes int64            `json:"allocated_bytes"`
 }
 
@@ -153,7 +154,7 @@ func (o *owner) listWarnings() (warnings []string) {
 func (s *service) describeHeldLogs() (held []HeldStatus) {
 	for _, h := range s.held {
 		if !h.metadata.isRetired {
-			held = append(held, HeldStatus{h.ownerID, h.metadata.ownerEndpoint, h.peer != link.NoPeer, h.log.AllocatedBytes()})
+			held = append(held, HeldStatus{h.ownerID, h.metadata.ownerEndpoint, h.peer != link.NoPeer, h.streamID != 0 && !s.Links.Info(h.peer).Silent, h.log.AllocatedBytes()})
 		}
 	}
 	slices.SortStableFunc(held, func(a, b HeldStatus) int { return cmp.Compare(b.AllocatedBytes, a.AllocatedBytes) })
