@@ -306,7 +306,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 		switch {
 		case err == nil:
 			f.subscribeLocked(service, command.Account, session, message.Cursor(command.Cursor))
-		case message.HasCode(err, message.CodeNotReady) || f.gate.requestRenewalLocked() != 0:
+		case message.HasCode(err, message.CodeNotReady) || !f.gate.admitDenialLocked():
 			return false
 		default:
 			f.enqueueFailureLocked(command.Account, err)

@@ -64,7 +64,7 @@ type subscription struct {
 	failure  error // ends the subscription when the feed reports it
 	isQueued bool
 	isEnded  bool
-	// awaitedRenewal is not 0 while the feed's leaseGate holds the subscription.
+	// awaitedRenewal is the one until which the feed's leaseGate holds the subscription.
 	awaitedRenewal uint64
 	// omittedCount counts the events filtered out since the client last got a cursor.
 	// Only the goroutine that encodes events accesses it.
@@ -172,6 +172,9 @@ func (f *feed) endLocked(service message.Service, source *subscription) {
 		return
 	}
 	source.isEnded = true
+	if f.gate != nil {
+		delete(f.gate.held, source)
+	}
 	delete(f.subscriptions, source.handle)
 	service.Unwatch(source.session, source)
 }

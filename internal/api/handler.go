@@ -59,7 +59,7 @@ func (h *Handler) listRoutes() []route {
 		{remove, "/v1/accounts/{account}/blocks/{handle}", h.requireAccount(h.setBlocked)},
 
 		{post, "/v1/streams/messages", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveSendStream))},
-		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.attemptRenewal(h.serveEventStream)))},
+		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveEventStream))},
 		{post, "/v1/acks", h.requireAccountFor(batchRequest, h.acknowledgeBatch)},
 
 		{get, "/v1/addresses/{handle}", h.getAddress},

@@ -23,9 +23,9 @@ type Leases interface {
 	HasLease(shardIndex int) bool
 	// RenewLease returns nil once a replica has confirmed the shard's state, and otherwise a *message.Refusal.
 	RenewLease(shardIndex int) error
-	// AwaitReadBarrier returns nil once a replica has confirmed the shard's state or all have proved unreachable,
-	// and otherwise a *message.Refusal. It writes nothing.
-	AwaitReadBarrier(ctx context.Context, shardIndex int) error
+	// AwaitReadBarrier reports whether the shard has a lease, and a replica has confirmed its state or all have
+	// proved unreachable. It writes nothing, and returns a *message.Refusal only if a later state is known.
+	AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirmed bool, err error)
 }
 
 // readAccountName returns the account that the path or the query names, or "".
@@ -43,18 +43,13 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 	if h.leases == nil {
 		return handle
 	}
-	return func(w http.ResponseWriter, r *http.Request) (err error) {
+	return func(w http.ResponseWriter, r *http.Request) error {
 		name := readAccountName(r)
 		if name == "" {
 			return handle(w, r)
 		}
 		shardIndex := h.findShard(name).index
-		hasLease := h.leases.HasLease(shardIndex)
-		if !hasLease {
-			hasLease, err = h.admitWithoutLease(r, shardIndex)
-		} else if r.Method == http.MethodGet || r.Method == http.MethodHead {
-			err = h.leases.AwaitReadBarrier(r.Context(), shardIndex)
-		}
+		hasLease, err := h.admitRequest(r, shardIndex)
 		if err == nil {
 			err = handle(w, r)
 			if isDenial(err) || err != nil && !hasLease {
@@ -68,21 +63,64 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 	}
 }
 
-// admitWithoutLease returns the refusal of r, if it has one. A failure notice is due within 5 minutes also on a relay
-// that cannot commit, so an account's events need no lease while one of them is such a notice.
-func (h *Handler) admitWithoutLease(r *http.Request, shardIndex int) (isRenewed bool, err error) {
-	switch r.Pattern {
-	case "POST /v1/accounts/{account}/events/tickets", "POST /v1/streams/events":
-		return false, nil // the rule applies to the ticket's reads, and to each subscription
-	case "GET /v1/accounts/{account}/events", "GET /v1/accounts/{account}/socket":
-		err = h.renewLeaseForRead(shardIndex)
-		if err != nil && h.isReadingFailure(r) {
-			return false, nil
-		}
-	default:
-		err = h.leases.RenewLease(shardIndex)
+// admitRequest returns the refusal of r, if it has one.
+func (h *Handler) admitRequest(r *http.Request, shardIndex int) (isConfirmed bool, err error) {
+	switch {
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		return h.admitRead(r.Context(), shardIndex, func() bool { return h.isReadingFailure(r) })
+	case r.Pattern == "POST /v1/streams/events": // leaseGate admits each subscription
+		return h.leases.AwaitReadBarrier(r.Context(), shardIndex)
+	case h.leases.HasLease(shardIndex):
+		return true, nil
+	case r.Pattern == "POST /v1/accounts/{account}/events/tickets": // admitRead applies to the ticket's reads
+		return false, nil
+	}
+	err = h.leases.RenewLease(shardIndex)
+	return err == nil, err
+}
+
+// admitRead refuses a read unless the read barrier or a renewal passes, or hasFailure. A failure notice is due
+// within 5 minutes also on a relay that reaches no replica.
+func (h *Handler) admitRead(ctx context.Context, shardIndex int, hasFailure func() bool) (isConfirmed bool, err error) {
+	if isConfirmed, err = h.leases.AwaitReadBarrier(ctx, shardIndex); isConfirmed || err != nil || hasFailure() {
+		return isConfirmed, err
+	}
+	if err = h.renewLeaseForRead(shardIndex); err != nil && hasFailure() {
+		return false, nil
 	}
 	return err == nil, err
+}
+
+// requireLeaseOfToken is requireLease for a read that names its account only by the token.
+func (h *Handler) requireLeaseOfToken(handle handlerFunc) handlerFunc {
+	if h.leases == nil {
+		return handle
+	}
+	return func(w http.ResponseWriter, r *http.Request) error {
+		token, err := hashBearerToken(r)
+		if err != nil {
+			return err
+		}
+		for index := range h.backend.ShardCount() {
+			findFailure := func() (bool, error) {
+				return queryService(h.getShard(index), func(service message.Service) (bool, error) {
+					session, _, err := service.IdentifyToken(token)
+					return err == nil && service.HasFailureAfter(session, ""), err
+				})
+			}
+			if _, err := findFailure(); isDenial(err) {
+				continue
+			}
+			if _, err := h.admitRead(r.Context(), index, func() bool { hasFailure, _ := findFailure(); return hasFailure }); err != nil {
+				return err
+			}
+		}
+		err = handle(w, r)
+		for index := 0; index < h.backend.ShardCount() && isDenial(err); index++ {
+			err = cmp.Or(h.leases.RenewLease(index), err)
+		}
+		return err
+	}
 }
 
 // renewLeaseForRead is RenewLease with maxReadRenewalWait as its timeout.
@@ -97,7 +135,7 @@ func (h *Handler) renewLeaseForRead(shardIndex int) error {
 	}
 }
 
-// isReadingFailure reports whether the events that r would read include a failure notice.
+// isReadingFailure reports whether a failure notice follows the cursor of r, or else its token's last acknowledgement.
 func (h *Handler) isReadingFailure(r *http.Request) (hasFailure bool) {
 	account, err := h.authenticateReader(r)
 	if err != nil && !isExportedOwner(account, err) {
@@ -112,17 +150,6 @@ func (h *Handler) isReadingFailure(r *http.Request) (hasFailure bool) {
 
 func (f typeFilter) leadsToFailure(service message.Service, session message.Session, after message.Cursor) bool {
 	return f.acceptsType(message.EventFailed) && service.HasFailureAfter(session, after)
-}
-
-// attemptRenewal precedes a stream whose lines can be denials. A restored relay stops during the attempt,
-// while one that only lacks a replica goes on to serve what it has.
-func (h *Handler) attemptRenewal(handle accountHandlerFunc) accountHandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request, opener caller) error {
-		if h.leases != nil {
-			_ = h.renewLeaseForRead(opener.shard.index)
-		}
-		return handle(w, r, opener)
-	}
 }
 
 // isDenial reports whether err says that the relay does not know a token, a cursor or a message. A client

@@ -18,7 +18,7 @@ const relayTagLength = 16
 func (h *Handler) listOwnerRoutes() []route {
 	const accountPath = "/v1/accounts/{account}"
 	routes := []route{
-		{http.MethodGet, "/v1/whoami", h.identifyToken},
+		{http.MethodGet, "/v1/whoami", h.requireLeaseOfToken(h.identifyToken)},
 		{http.MethodGet, accountPath + "/tokens", h.requireAccount(listDevices)},
 		{http.MethodPost, accountPath + "/tokens", h.requireAccount(createDevice)},
 		{http.MethodPut, accountPath + "/tokens/{token_id}", h.requireAccount(renameDevice)},

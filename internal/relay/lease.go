@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/replica"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -75,13 +77,13 @@ func (r *Relay) RenewLease(shardIndex int) error {
 }
 
 // AwaitReadBarrier implements api.Leases.
-func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) error {
+func (r *Relay) AwaitReadBarrier(ctx context.Context, shardIndex int) (isConfirmed bool, err error) {
 	s := r.listShards()[shardIndex]
-	err := api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
+	err = api.AwaitCommit(ctx, s, func(now clock.Instant, _ message.Service, done func(error)) {
 		s.node.Replicator.AwaitReadBarrier(now, done)
 	})
-	if err != nil {
-		return api.ErrUnconfirmed
+	if errors.Is(err, replica.ErrOvertaken) {
+		return false, api.ErrUnconfirmed
 	}
-	return nil
+	return err == nil && r.HasLease(shardIndex), nil
 }
