@@ -6,5 +6,5 @@
 - **Fix.** The record of a send also has its expiry on the machine's monotonic clock, with a hash of the boot ID. A start on the same boot uses that, whatever the calendar and the peers say. An import writes it too.
 - **What failed.** Trusting that clock alone delayed the notice when the uptime had stopped, as in a saved virtual machine; an independent test of the fix found it. A deadline that the peers confirm, and that has not passed, now wins if it is earlier (`scenarios/restored-uptime-delays-notice`).
 - **Cost.** About 9 bytes in the record of each send. Earlier programs cannot read such a record.
-- **Still open: a reboot.** No clock of the machine then spans the outage. Without two peers that have the right time, a short outage with a right clock looks exactly like a longer one with a clock that was set back. Only failing every pending message at once is always in time, and that would drop the messages of each small network at each reboot. So the calendar clock decides. Its reading is [recorded](bug-restart-after-reboot-trusts-calendar.md) for the later starts of that boot.
-- **Test.** `scenarios/clock-step-delays-notice`, which fails at 748df51, and `TestDeadlineSurvivesAnyClockUntilAReboot`. `scenarios/clock-step-across-reboot-delays-notice` is an expected failure. Half of the simulator's clock steps now end in a power loss, so that they still test the conversion through the peers.
+- **A reboot.** No clock of the machine then spans the outage, so [a peer's does](bug-clock-step-across-reboot-delays-notice.md). The result is [recorded](bug-restart-after-reboot-trusts-calendar.md) for the later starts of that boot.
+- **Test.** `scenarios/clock-step-delays-notice`, which fails at 748df51, and `TestDeadlineSurvivesAnyClockUntilAReboot`. Half of the simulator's clock steps now end in a power loss, so that they still test the conversion through the peers.

@@ -96,6 +96,7 @@ func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 		Offload:            func(work func(), done func(clock.Instant)) { work(); done(1) },
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return 0 },
 		MeasureClockOffset: func(clock.Instant) clock.Offset { return 0 },
+		MeasureClockStep:   func(clock.Instant, clock.Offset) (time.Duration, bool) { return 0, false },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)

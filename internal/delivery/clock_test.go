@@ -62,6 +62,34 @@ func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
 	}
 }
 
+func TestOnePeerKeepsTheDeadlineWhenTheClockGoesBack(t *testing.T) {
+	for _, skew := range []time.Duration{0, -40 * time.Second} {
+		for _, isMoved := range []bool{false, true} {
+			t.Run(fmt.Sprint(skew, isMoved), func(t *testing.T) {
+				w, sender, recipient := newPair(t, nil)
+				recipient.home.crash()
+				saved := sender.send(recipient, "a")
+				w.runFor(time.Second)
+				if isMoved {
+					moveCounter, pieces := sender.exportPieces()
+					w.runFor(59 * time.Second)
+					w.relays[2].clockSkew = skew
+					w.check(sender.importPieces(w.relays[2], moveCounter, pieces))
+				} else {
+					sender.home.crash()
+					w.runFor(59 * time.Second)
+					sender.home.clockSkew = skew
+					sender.home.start()
+				}
+				w.runFor(200 * time.Second)
+				expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
+				w.runFor(10 * time.Second)
+				expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+			})
+		}
+	}
+}
+
 func TestDeadlineThatARebootHasConvertedSurvivesLaterRestarts(t *testing.T) {
 	for _, compactionSlack := range []int64{1 << 20, 256} {
 		w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })

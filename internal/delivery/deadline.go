@@ -27,8 +27,8 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 		stored.expiresAt = min(max(stored.expiresAt, now), now.Add(e.limits.getLifetime()))
 		return
 	}
-	offset := e.measureClockOffset(now)
-	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(stored.clockOffset).Microseconds(), offset
+	offset, storedOffset := e.measureClockOffset(now), stored.clockOffset
+	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(storedOffset).Microseconds(), offset
 	if stored.isOverdue {
 		stored.expiresAt = e.computeRetryExpiry(now, stored)
 		return
@@ -37,9 +37,26 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	// The margin covers the error of two offsets.
 	if remaining < 0 || remaining > e.limits.MessageTimeout.Duration+e.limits.getNoticeMargin() {
 		remaining = 0
+	} else if !offset.IsKnown() || !storedOffset.IsKnown() {
+		remaining = e.boundRemainingTime(now, remaining, storedOffset)
 	}
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
 }
+
+// boundRemainingTime shortens remaining, which the calendar clock shows, by as much as that clock has gone back since it had storedOffset.
+func (e *environment) boundRemainingTime(now clock.Instant, remaining time.Duration, storedOffset clock.Offset) time.Duration {
+	if storedOffset == 0 { // an earlier version has saved it
+		return remaining
+	}
+	if step, isMeasured := e.measureClockStep(now, storedOffset); isMeasured && remaining+step > 0 {
+		return min(remaining, remaining+step)
+	}
+	return min(remaining, e.getGracePeriod())
+}
+
+// getGracePeriod returns the remaining time of a message whose deadline may have passed. If it has not, the notice
+// is still within 5 minutes, with the default timeout.
+func (e *environment) getGracePeriod() time.Duration { return 5 * e.limits.getNoticeMargin() }
 
 // appendExpiry records the expiry that a message of another boot has been given, for the later starts of this boot.
 func (o *outbox) appendExpiry(now clock.Instant, restored *outgoing) {
@@ -53,12 +70,19 @@ func (o *outbox) appendExpiry(now clock.Instant, restored *outgoing) {
 }
 
 // computeConfirmedExpiry returns the expiry by the peers' clocks, because a virtual machine's own clocks stop while it
-// is saved. It returns clock.Never if an offset is unknown, or if that deadline has passed: then either the peers are
+// is saved. It returns clock.Never if no peer has answered, or if that deadline has passed: then either the peers are
 // wrong, or the relay was down and the deadline was the notice.
 func (e *environment) computeConfirmedExpiry(now clock.Instant, stored *outgoing) clock.Instant {
 	offset := e.measureClockOffset(now)
 	remaining := time.UnixMicro(stored.deadline).Add(offset.Sub(stored.clockOffset)).Sub(e.wall(now))
-	if !offset.IsKnown() || !stored.clockOffset.IsKnown() || remaining <= 0 {
+	if !offset.IsKnown() || !stored.clockOffset.IsKnown() {
+		step, isMeasured := e.measureClockStep(now, stored.clockOffset)
+		if !isMeasured {
+			return clock.Never
+		}
+		remaining += max(0, step) // time counts only if it has passed on both this clock and the peer's
+	}
+	if remaining <= 0 {
 		return clock.Never
 	}
 	return now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
@@ -91,6 +115,9 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 		remaining = min(remaining, corrected)
 	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
 		remaining = min(remaining, m.chooseRemainingTime(uncorrected, corrected))
+		if uncorrected > 0 && offset != 0 { // a new shard may have no peer yet
+			remaining = min(remaining, m.boundRemainingTime(now, uncorrected, imported.ClockOffset))
+		}
 	}
 	imported.SetDeadlines(wall.Add(remaining).UnixMicro(), imported.GetAnnouncedDeadline())
 	imported.ClockOffset = offset
@@ -101,7 +128,7 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 
 // chooseRemainingTime decides between two readings of an unconfirmed clock. The earlier deadline keeps the notice
 // in time. One that has passed is no reason to fail at once: if it is right, the account had no home then, and the
-// deadline was the notice. So the message gets at least what is left of 5 minutes after the default timeout.
+// deadline was the notice. So the message gets the grace period.
 func (e *environment) chooseRemainingTime(first, second time.Duration) time.Duration {
 	switch {
 	case min(first, second) > 0:
@@ -109,5 +136,5 @@ func (e *environment) chooseRemainingTime(first, second time.Duration) time.Dura
 	case max(first, second) > 0:
 		return max(first, second)
 	}
-	return 5 * e.limits.getNoticeMargin()
+	return e.getGracePeriod()
 }

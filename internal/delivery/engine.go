@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/counter"
@@ -79,6 +80,8 @@ type Dependencies struct {
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
 	MeasureClockOffset func(clock.Instant) clock.Offset
+	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
+	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
@@ -99,6 +102,7 @@ type environment struct {
 	wall               clock.Wall
 	boot               clock.Boot
 	measureClockOffset func(clock.Instant) clock.Offset
+	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
 	logger             *slog.Logger
 	recoveredAt        clock.Instant // 0 until Recover has succeeded
 	limits             Limits
@@ -164,7 +168,8 @@ var (
 func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
-		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, measureClockOffset: dependencies.MeasureClockOffset,
+		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
+		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	shared.epochs.mayBeOutdated = dependencies.MayEpochBeOutdated

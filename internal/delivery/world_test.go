@@ -253,9 +253,15 @@ func (r *testRelay) readClock(now clock.Instant) time.Time {
 
 func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
 	if !r.world.knowsClockOffsets {
-		return 0
+		return clock.NewUnconfirmedOffset(r.clockSkew)
 	}
 	return clock.NewOffset(r.clockSkew)
+}
+
+// measureClockStep compares with one peer whose clock is right.
+func (r *testRelay) measureClockStep(_ clock.Instant, stored clock.Offset) (time.Duration, bool) {
+	_, ahead := stored.GetReference()
+	return r.clockSkew - ahead, stored != 0
 }
 
 func (r *testRelay) startWithoutRecovery() {
@@ -270,6 +276,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
+		MeasureClockStep:   r.measureClockStep,
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		MayEpochBeOutdated: func() bool { return r.isOutdated },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return r.refusal },

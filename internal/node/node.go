@@ -203,7 +203,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		MeasureClockOffset: n.Clock.MeasureOffset,
+		MeasureClockOffset: n.Clock.MeasureReferencedOffset,
+		MeasureClockStep:   n.Clock.MeasureStep,
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,

@@ -33,14 +33,18 @@ const querySize, answerSize = 1, 9
 type sample struct {
 	endpoint netip.AddrPort // the shards of one relay share it, and count once
 	origin   time.Time
+	peer     link.Peer
+	tag      clock.PeerTag
+	isAbsent bool
 }
 
 // Clock is a state machine without I/O. It is not safe for concurrent use.
 type Clock struct {
-	links   link.Links
-	local   clock.Wall
-	queries map[link.Peer]clock.Instant // unanswered
-	samples []sample                    // oldest first
+	links     link.Links
+	local     clock.Wall
+	queries   map[link.Peer]clock.Instant // unanswered
+	samples   []sample                    // oldest first
+	reference sample                      // see step.go
 
 	// consensus is the origin of the peers' clocks, or zero if they disagree.
 	consensus    time.Time
@@ -138,10 +142,15 @@ func (c *Clock) HandlePeerUp(now clock.Instant, peer link.Peer) {
 }
 
 // HandlePeerSilent implements link.Handler.
-func (c *Clock) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
+func (c *Clock) HandlePeerSilent(_ clock.Instant, peer link.Peer, isSilent bool) {
+	c.setAbsent(peer, isSilent)
+}
 
 // HandlePeerDown implements link.Handler.
-func (c *Clock) HandlePeerDown(_ clock.Instant, peer link.Peer) { delete(c.queries, peer) }
+func (c *Clock) HandlePeerDown(_ clock.Instant, peer link.Peer) {
+	delete(c.queries, peer)
+	c.setAbsent(peer, true)
+}
 
 // HandleFrame implements link.Handler.
 func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
@@ -153,8 +162,10 @@ func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 		delete(c.queries, peer)
 		if roundTrip := now.Sub(queriedAt); roundTrip <= tolerance {
 			reading := time.UnixMicro(int64(binary.LittleEndian.Uint64(frame[querySize:])))
-			c.addSample(sample{c.links.Info(peer).Endpoint, reading.Add(roundTrip/2 - time.Duration(now))})
+			endpoint := c.links.Info(peer).Endpoint
+			c.addSample(sample{endpoint: endpoint, origin: reading.Add(roundTrip/2 - time.Duration(now)), peer: peer, tag: computeTag(endpoint)})
 			c.consensus = c.findConsensus(c.local(now).Add(-time.Duration(now)))
+			c.chooseReference()
 			if c.MeasureOffset(now) == clock.NewOffset(0) {
 				c.settleAt = clock.Never
 			}

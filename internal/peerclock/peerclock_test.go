@@ -81,3 +81,26 @@ func TestOwnStepIsSeenAtOnceAndACommonOneAfterAQuery(t *testing.T) {
 		t.Errorf("offset after a new query is %v (known: %t), expected 0s", actual.Duration(), actual.IsKnown())
 	}
 }
+
+func TestStepIsMeasuredWithoutAConsensus(t *testing.T) {
+	const minute = time.Minute
+	for _, c := range []struct {
+		before, after []time.Duration
+		expected      time.Duration
+	}{
+		{[]time.Duration{0, 0}, []time.Duration{-minute, 0}, -minute},
+		{[]time.Duration{minute, 0}, []time.Duration{0, 0}, -minute},
+		{[]time.Duration{0, minute, 2 * minute, -minute}, []time.Duration{0, minute, 2 * minute, -minute}, 0},
+		{[]time.Duration{0, -minute, -2 * minute, -3 * minute}, []time.Duration{-minute, -minute, -2 * minute, -3 * minute}, -minute},
+		{[]time.Duration{0, 0, 0}, []time.Duration{-minute, -minute, 0}, -minute},
+	} {
+		t.Run(fmt.Sprint(c.before, c.after), func(t *testing.T) {
+			network, _, former := startStar(c.before...)
+			stored := former.MeasureReferencedOffset(network.Now())
+			network, _, present := startStar(c.after...)
+			if step, isMeasured := present.MeasureStep(network.Now(), stored); !isMeasured || step.Round(time.Second) != c.expected {
+				t.Errorf("step is %v (measured: %t), expected %v", step, isMeasured, c.expected)
+			}
+		})
+	}
+}
