@@ -151,6 +151,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 			Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: []byte(from.senderHandle),
 			Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
 		})
+		r.markPossibleRepetition(now, from, attempt)
 		return protocol.VerdictDelivered
 	}
 	return verdict

@@ -201,6 +201,7 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
+	case recipient.state.hasArrivedSinceLoss(&event.Descriptor):
 	case how.isAcknowledged:
 		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
 	default:

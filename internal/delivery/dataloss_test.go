@@ -158,3 +158,16 @@ func TestReadsBeforeASecondLossDoNotHideTheFirstTail(t *testing.T) {
 	recipient.home.receiveLateTail(append(first, recipient.home.loseTail(0)...))
 	recipient.expectBodies("unread")
 }
+
+func TestLateTailOmitsAMessageThatItsSenderHasRepeated(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	sender.deliverEach(recipient, "repeated")
+	tail := recipient.home.loseTail(0)
+	w.dropReplies = false
+	w.runFor(time.Minute)
+	sender.deliverEach(recipient, "later")
+	recipient.home.restart()
+	recipient.home.receiveLateTail(tail)
+	recipient.expectBodies("repeated", "later")
+}

@@ -95,7 +95,13 @@ func (s *settings) saveToken(now clock.Instant, owner *account, token record.Tok
 // appendToken changes a token, and frees the events that all tokens have acknowledged.
 func (s *settings) appendToken(now clock.Instant, owner *account, token record.Token, urgent bool) store.Position {
 	s.setToken(owner, token)
+	incarnationEnds := owner.state.mailbox.ListIncarnationEnds()
 	s.freeAcknowledged(owner)
+	for _, end := range incarnationEnds { // in a late tail, Freed counts only for its own incarnation
+		if end.Less(owner.state.mailbox.Freed) {
+			s.events.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: end}, false)
+		}
+	}
 	return s.events.appendSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token, Freed: owner.state.mailbox.Freed}, urgent)
 }
 

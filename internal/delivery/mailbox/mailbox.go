@@ -5,6 +5,7 @@ package mailbox
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 
@@ -116,6 +117,15 @@ func (m *Mailbox) FindEntry(stamp protocol.Sequence) (entry Entry, found bool) {
 		return entry, false
 	}
 	return following[0], following[0].Stamp == stamp
+}
+
+// ListIncarnationEnds returns the stamp of each event that precedes one of another incarnation.
+func (m *Mailbox) ListIncarnationEnds() (ends []protocol.Sequence) {
+	for entries := m.entries; len(entries) > 0 && entries[0].Stamp.Incarnation != entries[len(entries)-1].Stamp.Incarnation; {
+		later := m.GetEntriesAfter(protocol.Sequence{Incarnation: entries[0].Stamp.Incarnation, Counter: math.MaxUint64})
+		ends, entries = append(ends, entries[len(entries)-len(later)-1].Stamp), later
+	}
+	return ends
 }
 
 // FreeThrough deletes the events up to stamp, and calls release for each.

@@ -1,0 +1,46 @@
+package delivery
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/blake3"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+// A sender without a receipt repeats a message that is in the lost records. Its pair forgets that arrival with the
+// next floor, long before the late tail may turn up. So the arrival is marked among the account's absorbed stamps.
+
+const (
+	maxArrivalMarks = 1 << 14 // for each account
+	// maxFirstAttemptAge tells a new message from one whose sender has restarted, and counts its attempts anew.
+	maxFirstAttemptAge = 10 * time.Second
+)
+
+// deriveArrivalMark returns a stamp of incarnation 0, which no event has.
+func deriveArrivalMark(descriptor *protocol.Descriptor) protocol.Sequence {
+	digest := blake3.Sum256(append(descriptor.Origin.Append(nil), descriptor.ID[:]...))
+	return protocol.Sequence{Counter: binary.LittleEndian.Uint64(digest[:])}
+}
+
+func (r *receiver) markPossibleRepetition(now clock.Instant, from *source, accepted *protocol.Message) {
+	state := from.recipient.state
+	isNew := accepted.Attempt == 1 && !accepted.IsRetry()
+	if state.moveState.Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) ||
+		isNew && r.wall(now).Sub(time.UnixMicro(accepted.SavedAt.UnixMicro)) < maxFirstAttemptAge {
+		return
+	}
+	markCount, _ := slices.BinarySearchFunc(state.absorbed, protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)
+	if mark := deriveArrivalMark(&accepted.Descriptor); markCount < maxArrivalMarks && state.markAbsorbed(mark) {
+		r.events.appendSetting(now, from.recipient, &record.Record{Kind: record.KindAbsorbed, Absorbed: []protocol.Sequence{mark}}, true)
+	}
+}
+
+func (s *accountState) hasArrivedSinceLoss(descriptor *protocol.Descriptor) bool {
+	_, found := slices.BinarySearchFunc(s.absorbed, deriveArrivalMark(descriptor), protocol.Sequence.Compare)
+	return found
+}
