@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -38,18 +39,10 @@ func normalizeName(name string) string {
 
 func (p pair) getForm() pairForm { return pairForm{isAccountID(p.from), isAccountID(p.to)} }
 
+// lookupResult maps IDs to handles. An ID that the relay does not list maps to itself.
 type lookupResult struct {
-	handles         map[string]string // by ID or handle; empty for a name that the relay does not list
-	hasUnlistedName bool
-	err             error
-}
-
-// mayBeOneAccount counts an unlisted handle as that of any ID, since the relay's next epoch can list it.
-func (r lookupResult) mayBeOneAccount(name, other string) bool {
-	if isAccountID(name) {
-		name, other = other, name
-	}
-	return name == other || !isAccountID(name) && isAccountID(other) && (r.handles[name] == "" || r.handles[other] == name)
+	handles map[string]string
+	err     error
 }
 
 // translatePair returns key with handles for its IDs.
@@ -64,7 +57,6 @@ type queueIndex struct {
 
 	unassigned   deque.Deque[*PendingMessage] // the messages without a queue, which follow all others
 	lookups      chan lookupResult            // nil unless a lookup runs
-	handles      map[string]string            // of the last lookup
 	lookupError  error
 	nextLookupAt time.Time
 	lookupDelays backoff
@@ -113,7 +105,7 @@ func (l *sendLoop) assignMessages(ctx context.Context) {
 	}
 }
 
-// startLookup asks about every ID in the queues and the unassigned messages, and every handle that is not known to be listed.
+// startLookup asks for the handle of every ID in the queues and the unassigned messages.
 func (l *sendLoop) startLookup(ctx context.Context) {
 	names := map[string]bool{}
 	for key := range l.queuesByName {
@@ -122,13 +114,14 @@ func (l *sendLoop) startLookup(ctx context.Context) {
 	for pending := range l.unassigned.Iter() {
 		names[pending.key.from], names[pending.key.to], pending.precedesLookup = true, true, true
 	}
-	results, previousHandles := make(chan lookupResult, 1), l.handles
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return !isAccountID(name) })
+	results := make(chan lookupResult, 1)
 	l.lookups = results
-	go func() { results <- l.opener.client.lookUpHandles(ctx, names, previousHandles) }()
+	go func() { results <- l.opener.client.lookUpHandles(ctx, names) }()
 }
 
 func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
-	l.lookups, l.handles, l.lookupError = nil, result.handles, result.err
+	l.lookups, l.lookupError = nil, result.err
 	if result.err == nil && l.assignByHandles(result) {
 		l.lookupDelays = backoff{}
 	} else {
@@ -137,8 +130,8 @@ func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	l.assignMessages(ctx)
 }
 
-// assignByHandles assigns the messages that precede the lookup. It returns false at one whose pair may get two
-// queues, because a handle is unlisted or has passed to another account. That message must wait until one of them is empty.
+// assignByHandles assigns the messages that precede the lookup. It returns false at one whose pair has two
+// queues, because a handle has passed to another account. That message must wait until one of them is empty.
 func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	queuesByHandles, isAmbiguous := map[pair]*pairQueue{}, map[pair]bool{}
 	for key, queue := range l.queuesByName {
@@ -150,7 +143,7 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	}
 	for l.unassigned.Len() > 0 && l.unassigned.Front().precedesLookup {
 		key := result.translatePair(l.unassigned.Front().key)
-		if isAmbiguous[key] || result.hasUnlistedName && l.mayHaveOtherQueue(result, l.unassigned.Front().key, queuesByHandles[key]) {
+		if isAmbiguous[key] {
 			return false
 		}
 		queuesByHandles[key] = l.assignFirstMessage(queuesByHandles[key])
@@ -158,45 +151,25 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	return true
 }
 
-// mayHaveOtherQueue reports whether a queue other than own may hold messages of the accounts that key names.
-func (l *sendLoop) mayHaveOtherQueue(result lookupResult, key pair, own *pairQueue) bool {
-	for other, queue := range l.queuesByName {
-		if queue != own && result.mayBeOneAccount(key.from, other.from) && result.mayBeOneAccount(key.to, other.to) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Client) lookUpHandles(ctx context.Context, names map[string]bool, previousHandles map[string]string) lookupResult {
+func (c *Client) lookUpHandles(ctx context.Context, ids map[string]bool) lookupResult {
 	var mutex sync.Mutex
-	result := lookupResult{handles: make(map[string]string, len(names))}
+	handles := make(map[string]string, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
-	for name := range names {
-		group.Go(func() (err error) {
-			handle := previousHandles[name]
-			if handle != name {
-				handle, err = c.lookUpHandle(ctx, name)
+	for id := range ids {
+		group.Go(func() error {
+			address, err := c.GetAddress(ctx, id)
+			if isPermanent(err) { // a send to it is refused too
+				address.Account, err = id, nil
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			result.handles[name], result.hasUnlistedName = handle, result.hasUnlistedName || handle == ""
+			handles[id] = address.Account
 			return err
 		})
 	}
-	result.err = group.Wait()
-	return result
-}
-
-// lookUpHandle returns no handle and no error if the relay refuses name for good.
-func (c *Client) lookUpHandle(ctx context.Context, name string) (string, error) {
-	address, err := c.GetAddress(ctx, name)
-	switch {
-	case isPermanent(err):
-		return "", nil
-	case isAccountID(name):
-		return address.Account, err
+	if err := group.Wait(); err != nil {
+		return lookupResult{err: err}
 	}
-	return name, err
+	return lookupResult{handles: handles}
 }

@@ -65,7 +65,8 @@ func (s schema) detectLayout(rows, comments []line) (layout, error) {
 			names := trySplit(row.text, separator)
 			// A title such as "follows from May to June" contains column names too.
 			isSentence := separator == whitespace && index+1 < len(rows) && len(trySplit(rows[index+1].text, separator)) != len(names)
-			if isSentence || !s.isHeader(names) {
+			isUnsplit := len(names) == 1 && bytes.ContainsAny(names[0], ",;|") // such as ",account", which has an unnamed column
+			if isSentence || isUnsplit || !s.isHeader(names) {
 				continue
 			}
 			if s.positions != nil {
