@@ -53,7 +53,7 @@ func (c Client) DownloadDelta(ctx context.Context, target graph.Hash, bases []gr
 }
 
 // PublishEpoch hands a manifest to the relay. If delta is nil and the relay lacks the snapshot, the
-// result is ErrNoSnapshot and nothing is published.
+// result is ErrNoSnapshot and nothing is published, except the manifest of a handover.
 func (c Client) PublishEpoch(ctx context.Context, manifest *epoch.SignedManifest, delta io.Reader) error {
 	header := http.Header{manifestHeader: {base64.StdEncoding.EncodeToString(manifest.AppendEncoding(nil))}}
 	return c.exchange(ctx, call{method: http.MethodPost, path: epochsPath, header: header, body: delta, timeout: publicationTimeout})

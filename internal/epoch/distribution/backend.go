@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,12 +63,16 @@ func (b backend) openDelta(target graph.Hash, bases []graph.Hash) (*os.File, err
 	return delta, translateError(err)
 }
 
-// PublishEpoch spreads a manifest only after this relay can serve its snapshot.
+// PublishEpoch spreads a manifest only after this relay can serve its snapshot. A handover spreads
+// without one, since every later epoch needs that manifest and its snapshot may be lost.
 func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader) error {
 	if err := b.submitManifest(manifest, b.manager.CheckManifest); err != nil {
 		return err
 	}
 	err := b.cache.VerifySnapshot(b.ctx, manifest.Snapshot)
+	if errors.Is(err, cache.ErrNoSnapshot) && transfer == nil && !manifest.Successors.IsZero() {
+		return cmp.Or(b.spreadManifest(manifest), bulk.ErrNoSnapshot)
+	}
 	if errors.Is(err, cache.ErrNoSnapshot) && transfer != nil {
 		// No cache lock is held here: a slow client must not block a download from peers.
 		err = b.cache.StoreTransfer(b.ctx, manifest.SnapshotReference(), transfer)
@@ -83,7 +88,11 @@ func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader
 		return translateError(err)
 	}
 	defer base.Close()
-	err = b.submitManifest(manifest, func(now clock.Instant, manifest *epoch.SignedManifest) error {
+	return b.spreadManifest(manifest)
+}
+
+func (b backend) spreadManifest(manifest *epoch.SignedManifest) error {
+	err := b.submitManifest(manifest, func(now clock.Instant, manifest *epoch.SignedManifest) error {
 		defer b.manager.SaveChangedState(now)
 		return b.manager.Publish(now, manifest)
 	})

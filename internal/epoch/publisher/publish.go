@@ -40,6 +40,8 @@ func (p Publication) Publish(ctx context.Context, endpoints []string) (string, e
 		err := client.PublishEpoch(ctx, p.Manifest, nil)
 		if errors.Is(err, bulk.ErrNoSnapshot) && p.Snapshot != nil {
 			err = p.uploadSnapshot(ctx, client)
+		} else if errors.Is(err, bulk.ErrNoSnapshot) && !p.Manifest.Successors.IsZero() {
+			err = fmt.Errorf("%w; the handover needs none, so the successors can publish now", err)
 		}
 		if err == nil {
 			return endpoint, nil
