@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -57,6 +56,7 @@ type queueIndex struct {
 
 	unassigned   deque.Deque[*PendingMessage] // the messages without a queue, which follow all others
 	lookups      chan lookupResult            // nil unless a lookup runs
+	checkedNames map[string]bool              // of the last lookup, unless it failed
 	lookupError  error
 	nextLookupAt time.Time
 	lookupDelays backoff
@@ -114,14 +114,31 @@ func (l *sendLoop) startLookup(ctx context.Context) {
 	for pending := range l.unassigned.Iter() {
 		names[pending.key.from], names[pending.key.to], pending.precedesLookup = true, true, true
 	}
-	maps.DeleteFunc(names, func(name string, _ bool) bool { return !isAccountID(name) })
+	var ids, newHandles []string
+	for name := range names {
+		if isAccountID(name) {
+			ids = append(ids, name)
+		} else if !l.checkedNames[name] {
+			newHandles = append(newHandles, name)
+		}
+	}
 	results := make(chan lookupResult, 1)
-	l.lookups = results
-	go func() { results <- l.opener.client.lookUpHandles(ctx, names) }()
+	l.lookups, l.checkedNames = results, names
+	go func() {
+		// A relay that is late for a rename would give an ID's former handle. It refuses the new one until it has caught up.
+		result := l.opener.client.lookUpHandles(ctx, newHandles)
+		if result.err == nil {
+			result = l.opener.client.lookUpHandles(ctx, ids)
+		}
+		results <- result
+	}()
 }
 
 func (l *sendLoop) handleLookup(ctx context.Context, result lookupResult) {
 	l.lookups, l.lookupError = nil, result.err
+	if result.err != nil {
+		l.checkedNames = nil
+	}
 	if result.err == nil && l.assignByHandles(result) {
 		l.lookupDelays = backoff{}
 	} else {
@@ -151,12 +168,12 @@ func (l *sendLoop) assignByHandles(result lookupResult) bool {
 	return true
 }
 
-func (c *Client) lookUpHandles(ctx context.Context, ids map[string]bool) lookupResult {
+func (c *Client) lookUpHandles(ctx context.Context, ids []string) lookupResult {
 	var mutex sync.Mutex
 	handles := make(map[string]string, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
-	for id := range ids {
+	for _, id := range ids {
 		group.Go(func() error {
 			address, err := c.GetAddress(ctx, id)
 			if isPermanent(err) { // a send to it is refused too

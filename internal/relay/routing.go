@@ -25,6 +25,9 @@ func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 		return nil, 0, s.node.CheckReady(s.readClock())
 	}
 	index, found := active.Snapshot.FindName(handle)
+	if !found && s.node.Epochs.MayBeOutdated() {
+		return nil, 0, message.RefuseTemporarily(message.CodeNotReady, "epoch %d has no account %q, and the network may use a later one", active.Number, handle)
+	}
 	if !found {
 		return nil, 0, message.Refuse(message.CodeNotFound, "epoch %d has no account %q", active.Number, handle)
 	}
