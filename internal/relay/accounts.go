@@ -80,6 +80,7 @@ func (a *administration) findListedID(name string, find func(*graph.Snapshot, st
 // findRecord resolves a hexadecimal ID, a handle of the active epoch, or else the handle at creation
 // of an account that the active epoch does not list. A former handle names no account.
 func (a *administration) findRecord(name string) (accountstore.Record, error) {
+	settlementError := a.relay.checkSettled() // before the search, which a restore can overtake
 	id, isListed := a.findListedID(name, (*graph.Snapshot).FindName)
 	candidates := []identity.AccountID{id}
 	if parsed, isID := identity.ParseAccountID(name); isID { // also of an account that no epoch lists
@@ -100,6 +101,9 @@ func (a *administration) findRecord(name string) (accountstore.Record, error) {
 	case err != nil:
 		return accountstore.Record{}, err
 	case len(records) == 0:
+		if settlementError != nil && !a.relay.isFirstStart() {
+			return accountstore.Record{}, settlementError
+		}
 		return accountstore.Record{}, message.Refuse(message.CodeNotFound, "this relay holds no key of account %.80q", name)
 	case len(records) > 1:
 		return accountstore.Record{}, message.Refuse(message.CodeConflict, "%d accounts were created as %q; name one by its ID", len(records), name)
