@@ -3,5 +3,5 @@
 - **Found by** an independent test of [the fix for renames](bug-rename-splits-sender-queue.md).
 - **Symptom.** Six messages to a new handle and its ID in turn arrived as 1 3 5 0 2 4.
 - **Cause.** The relay gave the ID's former handle, so the pair had two queues. The new handle got a temporary refusal, and the ID's queue overtook it.
-- **Fix.** A lookup also asks whether each handle is listed. An unlisted one may be any ID's, so a message in the other form waits until its queue is empty. A `Sender` that mixes the forms makes one more request for each new handle.
+- **Fix.** A lookup asks about each new handle before the IDs, and a late relay refuses an unlisted name with 503, as it does a send. [The first fix](bug-unknown-handle-stalls-sender.md) stalled other pairs. A `Sender` that mixes the forms makes one more request for each new handle.
 - **Test.** `scenarios/late-relay-splits-sender-queue`, which fails without the fix.
