@@ -25,6 +25,7 @@ func (m *outgoing) countDueEvents() uint8 {
 // chargeMessage adds a pending or failed message to the quotas if sign is 1, and removes it if sign is -1.
 func (o *outbox) chargeMessage(retained *outgoing, sign int) {
 	o.recordBytes += int64(sign) * int64(retained.size)
+	o.dueEventCount += sign * int(retained.dueEventCount)
 	o.addCharge(retained, int64(sign)*(retained.getCharge()+int64(retained.dueEventCount)*outcomeEventCharge))
 }
 
@@ -32,6 +33,7 @@ func (o *outbox) chargeMessage(retained *outgoing, sign int) {
 func (o *outbox) releaseDueEvents(changed *outgoing) {
 	if count := changed.countDueEvents(); changed.isRetained && count != changed.dueEventCount {
 		o.addCharge(changed, (int64(count)-int64(changed.dueEventCount))*outcomeEventCharge)
+		o.dueEventCount += int(count) - int(changed.dueEventCount)
 		changed.dueEventCount = count
 	}
 }

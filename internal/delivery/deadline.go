@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -58,15 +59,51 @@ func (e *environment) boundRemainingTime(now clock.Instant, remaining time.Durat
 // is still within 5 minutes, with the default timeout.
 func (e *environment) getGracePeriod() time.Duration { return 5 * e.limits.getNoticeMargin() }
 
-// appendExpiry records the expiry that a message of another boot has been given, for the later starts of this boot.
-func (o *outbox) appendExpiry(now clock.Instant, restored *outgoing) {
-	if o.boot.ID == 0 || restored.isOverdue || restored.expiresAt <= now {
+// listUnconvertedMessages returns the pending messages whose expiry is of another boot.
+func (o *outbox) listUnconvertedMessages() []*outgoing {
+	return o.listMessages(func(stored *outgoing) bool { return stored.isPending() && !stored.isOverdue && stored.expiresAt == 0 })
+}
+
+// appendClock records what restoreExpiry has measured for messages, so that the later starts of this boot convert
+// them alike. It is one record for any number of them, because the disk may be full.
+func (o *outbox) appendClock(now clock.Instant, messages []*outgoing) {
+	if o.boot.ID == 0 || len(messages) == 0 {
 		return
 	}
-	o.events.appendEvent(now, restored.sender, &record.Event{
-		Roles: record.RoleState, Type: record.TypeSettled, Outcome: record.OutcomePending,
-		Descriptor: restored.Descriptor, BootExpiry: o.boot.ConvertToBootTime(restored.expiresAt),
-	}, 0, nil)
+	reading := &record.Clock{BootTime: o.boot.ConvertToBootTime(now), UnixMicro: o.wall(now).UnixMicro(), Offset: o.measureClockOffset(now)}
+	isMeasured := map[clock.Offset]bool{0: true}
+	for _, stored := range messages {
+		if isMeasured[stored.clockOffset] || len(reading.Steps) == record.MaxClockSteps {
+			continue
+		}
+		isMeasured[stored.clockOffset] = true
+		if ahead, found := o.measureClockStep(now, stored.clockOffset); found {
+			reading.Steps = append(reading.Steps, record.ClockStep{StoredOffset: stored.clockOffset, Ahead: ahead})
+		}
+	}
+	o.events.appendRecord(now, &record.Record{Kind: record.KindClock, Clock: reading}, true)
+	// No conversation resumes these, and compaction must copy them with their expiry.
+	o.applyClock(reading, slices.DeleteFunc(messages, func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
+}
+
+// applyClock gives messages the expiry that they had at reading, if that is of this boot and preceded the expiry.
+func (e *environment) applyClock(reading *record.Clock, messages []*outgoing) {
+	readAt := e.boot.ConvertToInstant(reading.BootTime)
+	if readAt == 0 {
+		return
+	}
+	recorded := environment{
+		limits:             e.limits,
+		wall:               func(clock.Instant) time.Time { return time.UnixMicro(reading.UnixMicro) },
+		measureClockOffset: func(clock.Instant) clock.Offset { return reading.Offset },
+		measureClockStep:   func(_ clock.Instant, stored clock.Offset) (time.Duration, bool) { return reading.FindStep(stored) },
+	}
+	for _, stored := range messages {
+		converted := *stored
+		if recorded.restoreExpiry(readAt, &converted); converted.expiresAt > readAt {
+			stored.expiresAt = converted.expiresAt
+		}
+	}
 }
 
 // computeConfirmedExpiry returns the expiry by the peers' clocks, because a virtual machine's own clocks stop while it

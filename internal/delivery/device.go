@@ -123,7 +123,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 	if err == nil && len(devices) >= s.limits.TokensPerAccount {
 		err = newTokenLimitError(session.Account, s.limits.TokensPerAccount)
 	}
-	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name)); err != nil {
+	if err = cmp.Or(err, s.sessions.CheckUnrestricted(session), checkDeviceName(added.Name), s.storage.CheckSettingRoom()); err != nil {
 		done(err)
 		return
 	}
@@ -145,7 +145,7 @@ func (s *settings) findOwnDevice(session message.Session, tokenID string) (found
 // RenameDevice implements message.OwnerService.
 func (s *settings) RenameDevice(now clock.Instant, session message.Session, tokenID, name string, done func(error)) {
 	found, _, err := s.findOwnDevice(session, tokenID)
-	if err = cmp.Or(err, checkDeviceName(name)); err != nil {
+	if err = cmp.Or(err, checkDeviceName(name), s.storage.CheckSettingRoom()); err != nil {
 		done(err)
 		return
 	}

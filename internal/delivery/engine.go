@@ -54,6 +54,10 @@ type Log interface {
 	GetCopyRoom(before store.Position) int64
 	// ReserveCopyRoom has HasRoom leave byteCount bytes for copies, in place of any earlier reservation.
 	ReserveCopyRoom(byteCount int64)
+	// ReserveDueRoom keeps disk space for future notices and acknowledgements, in place of any earlier reservation.
+	ReserveDueRoom(noticeBytes, ackBytes int64)
+	// GetSpareRoom returns how many bytes the disk can take and still leave room for those notices and for starts.
+	GetSpareRoom() int64
 	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.
 	IsAllocating() bool
 	// GetDueTrim returns a position before which all records should be compacted, however many are live, or 0.
@@ -204,6 +208,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
+	e.reserveDueRoom()
 	e.compactor.advanceCompaction(now)
 	e.loader.startJob()
 	e.scheduler.expiries.dueAt = e.scheduler.getDeadline()

@@ -238,6 +238,9 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 	token := owner.getToken(session.Token)
 	cursor.RaiseTo(token.Acknowledged)
 	if cursor != token.Acknowledged {
+		if r.log.GetSpareRoom() <= 0 {
+			return errDiskFull
+		}
 		token.Acknowledged = cursor
 		r.events.countMissedDays(now, owner, token)
 		r.events.commits.acknowledgedEnd = r.settings.appendToken(now, owner, token, false) + 1

@@ -105,6 +105,7 @@ type outbox struct {
 	secondShares  secondShares
 
 	failedCount, unsettledCount, overdueCount int
+	dueEventCount                             int // of all messages
 	recordBytes                               int64
 
 	// uncommittedSendsUntil ends the period in which a client may repeat an idempotency key that

@@ -50,8 +50,10 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
+	e.outbox.appendClock(now, e.outbox.listUnconvertedMessages())
 	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
 	e.reportDataLoss(now)
+	e.reserveDueRoom()
 	e.compactor.checkCompaction(now)
 	return nil
 }
@@ -112,6 +114,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
 	case record.KindShard:
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
+	case record.KindClock:
+		r.applyClock(applied.Clock, r.outbox.listUnconvertedMessages())
 	case record.KindTick:
 		r.applyTick(now)
 	case record.KindHistory, record.KindAgedHistory:
@@ -206,7 +210,7 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 	if resolved == nil || resolved.Sequence != event.Sequence {
 		return
 	}
-	if event.Outcome == record.OutcomePending { // see appendExpiry
+	if event.Outcome == record.OutcomePending { // the predecessor of record.KindClock
 		resolved.expiresAt = r.boot.ConvertToInstant(event.BootExpiry)
 		return
 	}
@@ -225,14 +229,11 @@ func (r *replayer) resumeMessages(now clock.Instant, messages []*outgoing) {
 	var later *outgoing
 	for _, stored := range slices.Backward(messages) {
 		if stored.isPending() {
-			isFromOtherBoot := stored.expiresAt == 0
 			r.restoreExpiry(now, stored)
 			if later != nil && later.sender == stored.sender && later.isOverdue == stored.isOverdue {
 				stored.expiresAt = min(stored.expiresAt, later.expiresAt)
 			}
-			if later = stored; isFromOtherBoot {
-				r.outbox.appendExpiry(now, stored)
-			}
+			later = stored
 		}
 	}
 	for _, stored := range messages {

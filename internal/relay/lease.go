@@ -66,7 +66,11 @@ func (r *Relay) RenewLease(shardIndex int) error {
 	defer l.renewalMutex.Unlock()
 	if l.renewalCount.CompareAndSwap(earlierCount, earlierCount+1) {
 		l.renewalError = api.AwaitCommit(r.running, s, func(now clock.Instant, _ message.Service, done func(error)) {
-			l.extend(now, now, s.node) // notes a pause before the record is appended
+			l.extend(now, now, s.node)                                                           // notes a pause before the record is appended
+			if err := s.node.Delivery.CheckSettingRoom(); err != nil && r.HasLease(shardIndex) { // any client can cause a denial
+				done(err)
+				return
+			}
 			s.node.CommitBarrier(now, done)
 		})
 	}

@@ -68,6 +68,8 @@ type owner struct {
 	areReplicasFull  bool
 	capacity         replicaCapacity
 	copyBytes        int64 // see Log.ReserveCopyRoom
+	noticeBytes      int64 // see Log.ReserveDueRoom
+	ackBytes         int64 // likewise
 
 	expectedAt     clock.Instant // of the next advance
 	failoverDelay  failoverDelay

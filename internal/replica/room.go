@@ -7,10 +7,10 @@ import (
 
 // The log is one queue: a record that the disk or the primary cannot take stops every later commit, and so
 // the trim that would make space for it. Each kind of record therefore leaves room for the more important ones:
-// new messages for the copies of a compaction, and those for notices and acknowledgements.
+// new messages for the copies of a compaction, those and settings for acknowledgements, and those for notices and starts.
 
-// getReserveBytes returns the room that is kept for notices and acknowledgements. It is half of what a
-// log keeps allocated.
+// getReserveBytes returns the room that is kept for settings and starts. It is half of what a
+// log keeps allocated besides the room of Log.ReserveDueRoom.
 func (e *environment) getReserveBytes() int64 { return e.Limits.MinSegmentBytes / 4 }
 
 func (o *owner) handleRoom(peer link.Peer, id requestID, room roomFrame) {
@@ -22,16 +22,16 @@ func (o *owner) handleRoom(peer link.Peer, id requestID, room roomFrame) {
 	}
 }
 
-// getRoom returns how many more bytes could be committed, if keptBytes of the local disk stay free.
+// getRoom returns how many more bytes could be committed, besides the due records, if keptBytes of the local disk stay free.
 func (o *owner) getRoom(keptBytes int64) int64 {
-	roomEnd := int64(o.log.End()) + o.log.GetRoom(o.log.GetFreeBytes()) - keptBytes
+	roomEnd := int64(o.log.End()) + o.log.GetRoom(o.log.GetFreeBytes()) - keptBytes - o.ackBytes
 	if primary := o.findRemoteByID(o.membership.primary); primary != nil && primary.stream.room.end != 0 {
 		roomEnd = min(roomEnd, int64(primary.stream.room.end))
 	}
-	return roomEnd - int64((*Log)(o).End())
+	return roomEnd - int64((*Log)(o).End()) - o.noticeBytes
 }
 
-// subtractReserve returns the part of roomBytes that is not kept for notices and acknowledgements.
+// subtractReserve returns the part of roomBytes that messages and copies may use.
 func (o *owner) subtractReserve(roomBytes int64) int64 {
 	return roomBytes - max(roomBytes/4, o.getReserveBytes())
 }
@@ -60,3 +60,18 @@ func (l *Log) ReserveCopyRoom(byteCount int64) { l.copyBytes = byteCount }
 
 // IsAllocating reports whether copies must wait for a segment. Only its creation proves that the disk has space.
 func (l *Log) IsAllocating() bool { return l.log.IsAllocating() }
+
+// ReserveDueRoom keeps disk space allocated for the notices and acknowledgements that the log's records
+// will cause, in place of any earlier reservation.
+func (l *Log) ReserveDueRoom(noticeBytes, ackBytes int64) {
+	l.noticeBytes, l.ackBytes = noticeBytes, ackBytes
+	l.log.SetReserve(noticeBytes + ackBytes)
+}
+
+// GetSpareRoom returns how many bytes the local disk can take and still leave room for the due notices and for starts.
+func (l *Log) GetSpareRoom() int64 {
+	if l.log.HasRoom() {
+		return int64(store.MaxPosition)
+	}
+	return l.log.GetRoom(l.log.GetFreeBytes()) - int64(l.End()-l.log.End()) - l.noticeBytes - l.getReserveBytes()/4
+}

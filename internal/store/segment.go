@@ -37,24 +37,32 @@ func (s *segment) closeFile() {
 	}
 }
 
-// allocator keeps at least half a segment allocated beyond the log's end. That space hides the
+// allocator keeps at least half a segment and reserveBytes allocated beyond the log's end. That space hides the
 // latency of creating files, and is the reserve when another process fills the disk.
 type allocator struct {
-	nextNumber  uint64
-	segmentSize int64
-	allocatedAt clock.Instant // zero unless the time since then shows the write rate
-	backlogEnd  Position      // see ExpectBacklog
-	checkAt     clock.Instant // of the free space, by the next write
-	isEnabled   bool          // a record was appended since Open or Reset
-	freeBytes   int64         // as last measured
-	isBlocked   bool          // by a full disk, until the next retry
-	hasFailed   bool          // the last attempt, although the disk may show free bytes: it can lack inodes or quota
-	isLow       bool
+	nextNumber   uint64
+	segmentSize  int64
+	reserveBytes int64
+	allocatedAt  clock.Instant // zero unless the time since then shows the write rate
+	backlogEnd   Position      // see ExpectBacklog
+	checkAt      clock.Instant // of the free space, by the next write
+	isEnabled    bool          // a record was appended since Open or Reset
+	freeBytes    int64         // as last measured
+	isBlocked    bool          // by a full disk, until the next retry
+	hasFailed    bool          // the last attempt, although the disk may show free bytes: it can lack inodes or quota
+	isLow        bool
 }
 
 // ExpectBacklog announces that the records up to end are being copied from another log. The speed
 // of that says nothing about later writes, so it does not enlarge the segments.
 func (l *Log) ExpectBacklog(end Position) { l.allocator.backlogEnd = end }
+
+// SetReserve keeps byteCount more bytes allocated beyond the log's end, in place of any earlier value.
+func (l *Log) SetReserve(byteCount int64) {
+	if l.allocator.reserveBytes = byteCount; l.err == nil && l.needsSegment() {
+		l.requestAdvance()
+	}
+}
 
 // AllocatedBytes returns the disk space of the log's segments.
 func (l *Log) AllocatedBytes() int64 {
@@ -112,7 +120,7 @@ func (l *Log) discardSegments(from, to int) {
 }
 
 func (l *Log) lacksReserve() bool {
-	return l.allocator.isEnabled && l.getAllocatedEnd() < l.end+Position(l.allocator.segmentSize/2)
+	return l.allocator.isEnabled && l.getAllocatedEnd() < l.end+Position(l.allocator.segmentSize/2+l.allocator.reserveBytes)
 }
 
 func (l *Log) needsSegment() bool {

@@ -157,7 +157,7 @@ func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(e.ClockOffset))
 	}
 	if flags&flagBootExpiry != 0 {
-		buffer = binary.AppendUvarint(binary.LittleEndian.AppendUint32(buffer, e.BootExpiry.BootID), e.BootExpiry.Milliseconds)
+		buffer = appendBootTime(buffer, e.BootExpiry)
 	}
 	if flags&flagAnnouncedDeadline != 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(e.AnnouncedDeadline))
@@ -198,7 +198,7 @@ func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 		e.ClockOffset = clock.Offset(reader.Uvarint())
 	}
 	if flags&flagBootExpiry != 0 {
-		e.BootExpiry = clock.BootTime{BootID: reader.Uint32(), Milliseconds: reader.Uvarint()}
+		e.BootExpiry = readBootTime(reader)
 	}
 	if flags&flagAnnouncedDeadline != 0 {
 		e.AnnouncedDeadline = int64(reader.Uint64())

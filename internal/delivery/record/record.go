@@ -54,6 +54,7 @@ const (
 	KindStranded                  // Stranded
 	KindForwardingKey             // ForwardingKey
 	KindReleased                  // Peer, Released
+	KindClock                     // Clock
 	kindLimit
 )
 
@@ -84,7 +85,7 @@ type HistoryEntry struct {
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
-	Account identity.AccountID // zero in the kinds of history, KindTick and KindShard
+	Account identity.AccountID // zero in the kinds of history, KindTick, KindShard and KindClock
 	Event   Event
 	Peer    identity.AccountID
 	Pair    dedup.State
@@ -107,6 +108,7 @@ type Record struct {
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
 	Released           Released
+	Clock              *Clock
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
@@ -167,6 +169,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = append(append(buffer, r.ForwardingKey.PublicKey[:]...), r.ForwardingKey.PairKey[:]...)
 	case KindReleased:
 		buffer = r.Released.append(append(buffer, r.Peer[:]...))
+	case KindClock:
+		buffer = r.Clock.append(buffer)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
@@ -235,6 +239,8 @@ func (r *Record) Decode(data []byte) error {
 	case KindReleased:
 		reader.Fill(r.Peer[:])
 		r.Released = readReleased(&reader)
+	case KindClock:
+		r.Clock = readClock(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:

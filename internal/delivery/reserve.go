@@ -1,0 +1,33 @@
+package delivery
+
+import "mosaiccommons.example/hypermesh/internal/message"
+
+// Another process can fill the disk at any time. So the log keeps space allocated for what its records will
+// cause: each event that a message's outcome still needs, and one acknowledgement for each event.
+
+const (
+	noticeSize = recordOverhead + outcomeEventCharge - chargeOverhead
+	ackSize    = recordOverhead + 88
+	// maxReservedAcks bounds the reserve of large mailboxes, whose clients acknowledge many events at once.
+	maxReservedAcks = 1 << 17
+)
+
+var errDiskFull = message.RefuseTemporarily(message.CodeNotReady, "the relay's disk is full")
+
+func (s *storage) getDueAckBytes() int64 {
+	return int64(min(s.inbox.eventCount+s.outbox.dueEventCount, maxReservedAcks)) * ackSize
+}
+
+func (s *storage) reserveDueRoom() {
+	if s.isRecovered() {
+		s.log.ReserveDueRoom(int64(s.outbox.dueEventCount)*noticeSize, s.getDueAckBytes())
+	}
+}
+
+// CheckSettingRoom refuses a record that clients can cause without limit, if it would use the reserve.
+func (s *storage) CheckSettingRoom() error {
+	if s.isRecovered() && s.log.GetSpareRoom() <= s.getDueAckBytes() {
+		return errDiskFull
+	}
+	return nil
+}
