@@ -37,6 +37,8 @@ type Error struct {
 	RetryAfterMillis int64  `json:"retry_after_ms,omitzero"`
 	// MovedTo is the start of the ID of the relay that the account has moved to, if that is the cause.
 	MovedTo string `json:"moved_to,omitzero"`
+	// NoticesFor is the ID of that account while a poll of its events on this relay may still return a failure notice.
+	NoticesFor string `json:"notices_for,omitzero"`
 }
 
 // ErrorResponse is the body of every response with a status of 400 or more.

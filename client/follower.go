@@ -51,6 +51,7 @@ type Follower struct {
 	background   sync.WaitGroup
 
 	accountsByToken map[string]string // the inverse of tokens
+	pollSlots       chan struct{}     // see pollEvents
 	currentOpener   atomic.Pointer[Account]
 	hasConnected    atomic.Bool
 	identifiedNames sync.Map // by account
@@ -60,6 +61,11 @@ type Follower struct {
 	processed      map[string]processedCursor // by account, the cursor whose acknowledgement is not yet confirmed
 	processedCount int                        // of events since the last flush
 	flushDue       chan struct{}
+}
+
+type followedPosition struct {
+	AccountCursor
+	isInitial bool // Cursor is the relay's form of "after the last acknowledgement", which the caller has not seen
 }
 
 // eventSequence orders cursors, which are opaque. It is shared, so that it also orders those of successive Followers.
@@ -75,6 +81,7 @@ func (a *Account) Follow(options FollowOptions) *Follower {
 	f := &Follower{
 		opener: a, types: slices.Clone(options.Types), onRetry: options.OnRetry, events: make(chan Event, eventBufferSize),
 		tokens: map[string]string{}, accountsByToken: map[string]string{}, processed: map[string]processedCursor{}, flushDue: make(chan struct{}, 1),
+		pollSlots: make(chan struct{}, maxConcurrentLookups),
 	}
 	f.currentOpener.Store(a)
 	if len(options.Accounts) == 0 {
@@ -96,7 +103,7 @@ func (a *Account) Follow(options FollowOptions) *Follower {
 
 // groupAccounts sets f.tokens, and splits accounts into groups whose subscriptions fit in one finite
 // request. Each group maps a handle to its position. The last entry of a handle counts.
-func (f *Follower) groupAccounts(accounts []AccountCursor) (groups []map[string]*AccountCursor) {
+func (f *Follower) groupAccounts(accounts []AccountCursor) (groups []map[string]*followedPosition) {
 	var line []byte
 	groupSize := maxBatchBodySize
 	for _, position := range slices.Backward(accounts) {
@@ -107,10 +114,10 @@ func (f *Follower) groupAccounts(accounts []AccountCursor) (groups []map[string]
 		f.accountsByToken[f.tokens[position.Account]] = position.Account
 		position.Token = f.tokens[position.Account] // the opener can change
 		if groupSize >= maxBatchBodySize {
-			groups, groupSize = append(groups, map[string]*AccountCursor{}), 0
+			groups, groupSize = append(groups, map[string]*followedPosition{}), 0
 		}
 		line = appendLine(line[:0], &StreamCommand{OperationSubscribe, AccountCursor{Account: position.Account, Token: position.Token}})
-		groups[len(groups)-1][position.Account] = &position
+		groups[len(groups)-1][position.Account] = &followedPosition{AccountCursor: position}
 		groupSize += len(line) + maxCursorMemberSize
 	}
 	return groups
@@ -125,6 +132,9 @@ func (f *Follower) acceptsType(eventType EventType) bool {
 //   - EventError, when one account cannot be followed any longer;
 //   - EventFailed with ReasonRelayUnreachable and no cursor, for a message that this Client sent
 //     while the Follower was open, if its deadline passes while the relay is down.
+//
+// If an exported account has pending sends, its error follows their failure notices, or the import.
+// OnRetry gets it at once.
 //
 // An error other than that of ctx is final.
 func (f *Follower) Next(ctx context.Context) (Event, error) {
@@ -174,11 +184,14 @@ func (f *Follower) Close() error {
 
 // streamEvents reconnects until an error is permanent, which stops the Follower, or no account of
 // the group remains.
-func (f *Follower) streamEvents(positions map[string]*AccountCursor) {
+func (f *Follower) streamEvents(positions map[string]*followedPosition) {
 	var retries backoff
 	for isFirstFailure := true; ; isFirstFailure = false {
 		startedAt := time.Now()
 		err := f.readStream(positions)
+		if isMoveRefusal(err) && f.deadlines != nil && len(positions) > 0 {
+			err = f.handleMovedOpener(positions)
+		}
 		if err == nil {
 			return
 		}
@@ -197,12 +210,15 @@ func (f *Follower) streamEvents(positions map[string]*AccountCursor) {
 	}
 }
 
-// readStream returns nil if positions has become empty.
-func (f *Follower) readStream(positions map[string]*AccountCursor) error {
-	types := f.types
+func (f *Follower) listRequestedTypes() []EventType {
 	if f.deadlines != nil && !f.acceptsType(EventDelivered) {
-		types = append(slices.Clone(types), EventDelivered)
+		return append(slices.Clone(f.types), EventDelivered)
 	}
+	return f.types
+}
+
+// readStream returns nil if positions has become empty.
+func (f *Follower) readStream(positions map[string]*followedPosition) error {
 	var body []byte
 	accountsByFinalName := map[string]string{}
 	for account, position := range positions {
@@ -214,7 +230,7 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 	}
 	var connection *duplex
 	err := f.callAsOpener(f.running, func(opener *Account) (err error) {
-		r := opener.newEventStreamRequest(types)
+		r := opener.newEventStreamRequest(f.listRequestedTypes())
 		r.query.Set("initial_cursor", "true") // see identifyAccounts
 		connection, err = opener.client.openBatch(f.running, r, body)
 		return err
@@ -225,38 +241,55 @@ func (f *Follower) readStream(positions map[string]*AccountCursor) error {
 	stream := EventStream{connection}
 	defer stream.Close()
 	var refusedAccounts []string // which may have been renamed
+	isReconnecting := false
 	for event := (Event{}); err == nil && len(positions) > 0; {
 		if err = stream.Receive(&event); err != nil {
 			// After a revocation the next connection needs another opener. The abort below can cut a line short.
-			if isCredentialRefusal(err) || len(refusedAccounts) > 0 {
+			if isCredentialRefusal(err) || isReconnecting {
 				err = io.EOF
 			}
 			break
 		}
 		account, isFinal := accountsByFinalName[event.Account]
 		event.Account = cmp.Or(account, event.Account)
-		if position := positions[event.Account]; isFinal || position == nil || position.Cursor == "" || !mayBeRenamed(event.Error) {
+		switch position := positions[event.Account]; {
+		case position != nil && position.isInitial && event.Error != nil && event.Error.Code == CodeCursorExpired:
+			position.Cursor, position.isInitial = "", false // another reader has acknowledged with this token
+		case position != nil && !isFinal && position.Cursor != "" && mayBeRenamed(event.Error):
+			refusedAccounts = append(refusedAccounts, position.Account)
+		default:
 			err = f.handleEvent(event, positions)
-		} else if refusedAccounts = append(refusedAccounts, position.Account); len(refusedAccounts) == 1 {
+			continue
+		}
+		if !isReconnecting {
+			isReconnecting = true
 			time.AfterFunc(renameCollectionTime, func() { connection.abort(io.EOF) })
 		}
 	}
 	return cmp.Or(f.identifyAccounts(f.running, refusedAccounts), err)
 }
 
-func (f *Follower) handleEvent(event Event, positions map[string]*AccountCursor) error {
+func (f *Follower) handleEvent(event Event, positions map[string]*followedPosition) error {
 	if event.Error != nil {
 		if event.Error.IsTemporary() {
 			return event.Error
 		}
+		position := positions[event.Account]
 		delete(positions, event.Account)
+		if refusal := *event.Error; refusal.NoticesFor != "" && f.deadlines != nil && position != nil {
+			if f.onRetry != nil {
+				f.onRetry(event.Error)
+			}
+			f.background.Go(func() { f.followNotices(position, refusal) })
+			return nil
+		}
 		f.endedAccounts.Store(strings.Clone(event.Account), nil)
 		if f.accountCount.Add(-1) == 0 {
 			return event.Error
 		}
 	} else if position := positions[event.Account]; position != nil {
-		isInitialCursor := position.Cursor == "" && event.Type == EventCheckpoint
-		if position.Cursor = strings.Clone(event.Cursor); isInitialCursor {
+		position.isInitial = position.Cursor == "" && event.Type == EventCheckpoint
+		if position.Cursor = strings.Clone(event.Cursor); position.isInitial {
 			return nil
 		}
 	}

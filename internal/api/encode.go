@@ -84,7 +84,8 @@ func appendRefused(output []byte, index uint64, refusal *client.Error) []byte {
 	if refusal.RetryAfterMillis != 0 {
 		output = strconv.AppendInt(append(output, `,"retry_after_ms":`...), refusal.RetryAfterMillis, 10)
 	}
-	return append(appendOptionalString(output, `,"moved_to":`, refusal.MovedTo), '}')
+	output = appendOptionalString(output, `,"moved_to":`, refusal.MovedTo)
+	return append(appendOptionalString(output, `,"notices_for":`, refusal.NoticesFor), '}')
 }
 
 // appendValue appends an infrequent line by reflection.

@@ -753,6 +753,7 @@ components:
         status: {type: integer, format: int64}
         retry_after_ms: {type: integer, format: int64}
         moved_to: {type: string, description: The start of the ID of the relay that the account has moved to.}
+        notices_for: {type: string, description: "That account's ID, while a poll of its events on this relay may still return a failed event."}
     Identity:
       type: object
       required: [account, id, token_id]

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -67,6 +68,9 @@ func (h *Handler) reportError(err error) *client.Error {
 	}
 	if refusal.MovedTo != 0 {
 		reported.MovedTo = refusal.MovedTo.String()
+	}
+	if refusal.NoticesFor != (identity.AccountID{}) {
+		reported.NoticesFor = refusal.NoticesFor.String()
 	}
 	if reported.IsTemporary() && reported.RetryAfterMillis <= 0 {
 		reported.RetryAfterMillis = defaultRetryAfter.Milliseconds()

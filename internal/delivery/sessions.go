@@ -60,16 +60,20 @@ func (s *sessions) checkSession(session message.Session) (*account, error) {
 }
 
 func (s *sessions) checkServed(owner *account) error {
-	if !owner.isServed() {
-		return s.refuseAccount(owner.id, message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id))
+	if owner.isServed() {
+		return nil
 	}
-	return nil
+	refusal := s.refuseAccount(owner.id, message.Refuse(message.CodeForbidden, "this relay is not the home of account %s", owner.id))
+	if refusal.MovedTo != 0 && owner.state.transit != nil {
+		refusal.NoticesFor = owner.id
+	}
+	return refusal
 }
 
 var errOtherShard = message.RefuseTemporarily(message.CodeNotReady, "the account may be on another shard of the relay")
 
 // refuseAccount returns refusal, unless another attempt may reach the account, or it has moved to another relay.
-func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal) error {
+func (s *sessions) refuseAccount(id identity.AccountID, refusal *message.Refusal) *message.Refusal {
 	if s.isOnOtherShard != nil && s.isOnOtherShard(id) {
 		return errOtherShard
 	}

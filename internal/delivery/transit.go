@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -177,6 +179,9 @@ func (n *transitNotifier) appendNotice(now clock.Instant, pending *outgoing) pro
 func (s *sessions) checkReader(session message.Session) (owner *account, refusal, err error) {
 	owner, err = s.checkSession(session)
 	if err != nil && owner != nil && owner.state.transit != nil && !owner.state.transit.latestNotice.IsZero() {
+		if moved, isRefusal := errors.AsType[*message.Refusal](err); isRefusal && moved.MovedTo != 0 && len(owner.state.transit.due) == 0 {
+			moved.NoticesFor = identity.AccountID{}
+		}
 		return owner, err, nil
 	}
 	return owner, nil, err

@@ -32,8 +32,9 @@ const (
 type Refusal struct {
 	Code       Code
 	Detail     string
-	RetryAfter time.Duration     // positive if the same request can succeed later
-	MovedTo    identity.RelayTag // the account's new home, if that is the cause; otherwise 0
+	RetryAfter time.Duration      // positive if the same request can succeed later
+	MovedTo    identity.RelayTag  // the account's new home, if that is the cause; otherwise 0
+	NoticesFor identity.AccountID // the moved account, while this relay may have a failure notice for it; otherwise zero
 }
 
 // Refuse returns a Refusal with a formatted Detail.

@@ -13,8 +13,8 @@ export const isTemporary = ({ status }) => !(status < 500) || status === 429;
 
 const createUnreachableError = (cause) => new Error("The relay cannot be reached. Check your connection.", { cause });
 
-function createRefusalError({ code, message, status, retry_after_ms }) {
-  return Object.assign(new Error(`The relay answered: ${message}.`), { code, status, retryAfterMillis: retry_after_ms });
+function createRefusalError({ code, message, status, retry_after_ms, notices_for }) {
+  return Object.assign(new Error(`The relay answered: ${message}.`), { code, status, retryAfterMillis: retry_after_ms, mayGiveNotice: Boolean(notices_for) });
 }
 
 // Returns a successful response. A refusal is thrown as an Error with the relay's code and status.
@@ -79,7 +79,7 @@ export class Account {
       } else if (error.code === "cursor_expired" && position.cursor) {
         this.restartEvents();
         handleGap();
-      } else if (isTemporary(error)) {
+      } else if (isTemporary(error) || error.mayGiveNotice) { // the old home of an exported account may
         handleConnection(error);
         await sleep(reconnectDelayMillis);
       } else {

@@ -23,7 +23,7 @@ async function followAccount(account) {
     await account.followEvents({
       handleEvents: (events) => conversations?.handleEvents(events),
       handleGap: () => conversations?.handleGap(),
-      handleConnection: (error) => setProblem("stream", error && "reconnecting"),
+      handleConnection: (error) => setProblem("stream", error && (error.mayGiveNotice ? "account moved" : "reconnecting")),
     });
   } catch (error) {
     setProblem("session", "not receiving");
