@@ -93,8 +93,8 @@ func (h *hosting) applyListings(now clock.Instant) {
 		if owner.home.Phase == record.PhaseSuperseded {
 			h.superseded = append(h.superseded, owner)
 		}
-		// No import resumes after a start. After a data loss, a late tail can hold its end.
-		if owner.holdsPartialImport() && h.log.DataLossGeneration() == 0 {
+		// No import resumes after a start. One with keys is complete and listed, and after a data loss a late tail can hold its end.
+		if owner.holdsPartialImport() && len(owner.keys) == 0 && h.log.DataLossGeneration() == 0 {
 			h.deleteAccountData(now, owner)
 		}
 	}

@@ -3,6 +3,8 @@ package endtoend
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -160,6 +162,18 @@ func TestImportIsRepeatedAfterCrashBeforeActivation(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	c.writeFile("pieces.export", string(export[:len(export)-endFrameSize]))
 	c.expectFailure("truncated", "account import pieces.export --relay 2")
+	// A failed import is purged, so the relay must crash during one that still waits for its end frame.
+	target, token := c.Processes[2], c.findHome("bob").Accounts["bob"]
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	go func() {
+		_, _ = target.Client.Admin(target.AdminToken).ImportAccount(t.Context(), io.MultiReader(bytes.NewReader(export[:len(export)-endFrameSize]), reader))
+	}()
+	apitest.WaitUntil(t, "the imported token is committed", func() bool {
+		_, err := target.Client.Account("bob", token).ListBlocked(t.Context())
+		refusal, isRefusal := errors.AsType[*client.Error](err)
+		return isRefusal && refusal.Code == client.CodeForbidden
+	})
 	c.killRelay(2)
 	header, err := exportfile.ReadHeader(bytes.NewReader(export))
 	apitest.RequireNoError(t, err)
