@@ -20,6 +20,8 @@ const (
 	attemptTimeout = 15 * time.Second // more than the relay's commit timeout
 	minRetryDelay  = 50 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
+	// maxRetryAfter caps Error.RetryAfter, because the cause of a refusal can end earlier.
+	maxRetryAfter = 10 * time.Second
 )
 
 // SendError reports that a relay did not confirm a message.
@@ -97,7 +99,7 @@ func (b *backoff) computeDelay(cause error) time.Duration {
 	b.limit = min(max(2*b.limit, minRetryDelay), maxRetryDelay)
 	delay := b.limit / 2
 	if refusal, ok := errors.AsType[*Error](cause); ok {
-		delay = max(delay, refusal.RetryAfter())
+		delay = max(delay, min(refusal.RetryAfter(), maxRetryAfter))
 	}
 	return delay + rand.N(b.limit/2)
 }
