@@ -34,13 +34,13 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 	if err := message.validate(); err != nil {
 		return Saved{}, err
 	}
-	return a.saveMessage(ctx, "/messages", message, message.To)
+	return a.saveMessage(ctx, "/messages", message, &message)
 }
 
-func (a *Account) saveMessage(ctx context.Context, subpath string, input any, recipient string) (Saved, error) {
+func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {
 	saved, err := callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, subpath), input)
 	if err == nil {
-		a.client.trackMessage(a.credential, recipient, saved)
+		a.client.trackMessage(a.credential, message, saved)
 	}
 	return saved, err
 }
@@ -53,7 +53,7 @@ func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatu
 // RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
 func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
 	a.client.forgetOutcome(a.credential, id)
-	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, "")
+	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, &Message{})
 }
 
 // CancelMessage stops the attempts of a pending or automatically retried message, and returns its status

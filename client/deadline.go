@@ -8,8 +8,13 @@ import (
 )
 
 // ReasonRelayUnreachable is the reason of a failed event that a Follower raises itself. When the
-// relay returns, its own delivered or failed event for the message follows.
+// relay returns, its own delivered or failed event for the message follows. The event has RetryUntil if this
+// Client sent the message with AutoRetry. Even without it, the relay may still deliver the message.
 const ReasonRelayUnreachable = "relay_unreachable"
+
+// DefaultAutoRetryPeriod is how long after its deadline a relay tries a message with AutoRetry, unless its operator
+// has changed that. It gives the RetryUntil of a failure with ReasonRelayUnreachable.
+const DefaultAutoRetryPeriod = 7 * 24 * time.Hour
 
 const (
 	statusProbeTimeout = 5 * time.Second
@@ -24,6 +29,7 @@ type trackedMessage struct {
 	pair
 	deadline      time.Time // on the local clock
 	relayDeadline time.Time // as in Saved
+	hasAutoRetry  bool
 }
 
 // deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID.
@@ -46,7 +52,7 @@ func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 }
 
 // trackMessage tells the sender's Followers about a saved message.
-func (c *Client) trackMessage(sender Credential, to string, saved Saved) {
+func (c *Client) trackMessage(sender Credential, message *Message, saved Saved) {
 	deadline := time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
 	c.updateTrackers(sender, func(t *deadlineTracker, account string) {
 		outcomeDeadline, hasOutcome := t.recentOutcomes[saved.ID]
@@ -54,7 +60,7 @@ func (c *Client) trackMessage(sender Credential, to string, saved Saved) {
 			outcomeDeadline, hasOutcome = t.olderOutcomes[saved.ID]
 		}
 		if !hasOutcome || precedesSend(outcomeDeadline, saved.Deadline) {
-			t.pending[saved.ID] = trackedMessage{pair{account, to}, deadline, saved.Deadline}
+			t.pending[saved.ID] = trackedMessage{pair{account, message.To}, deadline, saved.Deadline, message.AutoRetry}
 		}
 	})
 }
@@ -114,10 +120,14 @@ func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 	defer t.mutex.Unlock()
 	for id, tracked := range t.pending {
 		if now.After(tracked.deadline) {
-			notices = append(notices, Event{
+			notice := Event{
 				Type: EventFailed, Account: tracked.from, ID: id, To: tracked.to, Reason: ReasonRelayUnreachable, Delivery: DeliveryUnknown,
 				Deadline: tracked.relayDeadline,
-			})
+			}
+			if tracked.hasAutoRetry {
+				notice.RetryUntil = notice.Deadline.Add(DefaultAutoRetryPeriod)
+			}
+			notices = append(notices, notice)
 		}
 	}
 	return notices

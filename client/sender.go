@@ -36,14 +36,15 @@ type PendingMessage struct {
 	precedesLookup bool // it was enqueued before the latest lookup began
 }
 
-// NewSender returns a Sender whose stream this account opens. It connects on first use.
+// NewSender returns a Sender whose stream this account opens. It connects on first use. If the relay
+// refuses this account, the token of a pending message opens the stream.
 func (a *Account) NewSender() *Sender {
 	ctx, stop := context.WithCancel(context.Background())
 	sender := &Sender{
 		opener: a, window: make(chan struct{}, maxPendingMessages),
 		enqueued: make(chan *PendingMessage), stopped: make(chan struct{}), stop: stop,
 	}
-	go (&sendLoop{Sender: sender, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}).run(ctx)
+	go (&sendLoop{Sender: sender, currentOpener: a, queueIndex: newQueueIndex(), queues: map[*pairQueue]bool{}}).run(ctx)
 	return sender
 }
 

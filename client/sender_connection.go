@@ -30,27 +30,62 @@ func (l *sendLoop) connect(ctx context.Context) {
 	}
 }
 
-// callAsOpener repeats open under the ID of the opener's token if the relay refuses the opener's handle, so that
-// its rename does not fail other accounts' messages. That changes no sender: each line names its own.
-func (l *sendLoop) callAsOpener(ctx context.Context, open func(opener *Account) error) error {
-	err := open(cmp.Or(l.openerByID, l.opener))
-	if refusal, _ := errors.AsType[*Error](err); l.openerByID != nil || !mayBeRenamed(refusal) {
-		return err
+func (l *sendLoop) getToken(pending *PendingMessage) string {
+	return cmp.Or(pending.request.Token, l.opener.credential.Token)
+}
+
+// groupByToken returns the incomplete messages of all queues.
+func (l *sendLoop) groupByToken() map[string][]*PendingMessage {
+	groups := map[string][]*PendingMessage{}
+	for queue := range l.queues {
+		for pending := range queue.messages.Iter() {
+			if token := l.getToken(pending); !pending.isComplete {
+				groups[token] = append(groups[token], pending)
+			}
+		}
 	}
-	identity, err := l.opener.client.Identify(ctx, l.opener.credential.Token)
-	if err != nil {
-		return err
+	return groups
+}
+
+// replaceOpener follows the refusal of currentOpener with cause. It takes the first valid token of a pending message, with
+// its account's ID, and fails the messages of each refused token. That changes no sender: each line names its own.
+func (l *sendLoop) replaceOpener(ctx context.Context, cause error) {
+	candidateCount := 0
+	for token, messages := range l.groupByToken() {
+		if candidateCount++; candidateCount > maxOpenerCandidates {
+			return
+		}
+		identity, err := l.opener.client.Identify(ctx, token)
+		if err == nil && l.currentOpener.credential != (Credential{identity.ID, token}) {
+			l.currentOpener, l.reconnects = l.opener.client.Account(identity.ID, token), backoff{}
+			return
+		}
+		if err = cmp.Or(err, cause); !isPermanent(err) {
+			return
+		}
+		l.reconnects = backoff{}
+		for _, pending := range messages {
+			pending.failure.Cause = err
+			l.completeMessage(pending)
+		}
 	}
-	l.openerByID = l.opener.client.Account(identity.ID, l.opener.credential.Token)
-	return open(l.openerByID)
+}
+
+// handleOpenError ends an attempt to connect that has failed with cause.
+func (l *sendLoop) handleOpenError(ctx context.Context, cause error) {
+	for l.unanswered.Len() > 0 {
+		if pending := l.unanswered.PopFront(); !isCredentialRefusal(cause) {
+			pending.failure.recordAttempt(cause)
+		}
+	}
+	if isCredentialRefusal(cause) {
+		l.replaceOpener(ctx, cause)
+	}
+	l.disconnect(cause)
 }
 
 func (l *sendLoop) openSocket(ctx context.Context) {
-	var socket *Socket
-	err := l.callAsOpener(ctx, func(opener *Account) (err error) {
-		socket, err = opener.OpenSocket(ctx, SocketOptions{SendOnly: true})
-		return err
-	})
+	socket, err := l.currentOpener.OpenSocket(ctx, SocketOptions{SendOnly: true})
 	refusal, isRefusal := errors.AsType[*Error](err)
 	switch {
 	case err == nil:
@@ -59,7 +94,7 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 	case isRefusal && (refusal.Code == CodeUpgradeRequired || refusal.Code == CodeInternal && refusal.Status < http.StatusInternalServerError):
 		l.usesBatches = true // the second case is a proxy's own refusal
 	default:
-		l.disconnect(err)
+		l.handleOpenError(ctx, err)
 	}
 }
 
@@ -81,19 +116,12 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	if len(body) == 0 {
 		return
 	}
-	var connection *duplex
-	err := l.callAsOpener(ctx, func(opener *Account) (err error) {
-		connection, err = opener.client.openBatch(ctx, opener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
-		return err
-	})
-	if err == nil {
-		l.receiveResults(connection)
+	connection, err := l.opener.client.openBatch(ctx, l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
+	if err != nil {
+		l.handleOpenError(ctx, err)
 		return
 	}
-	for l.unanswered.Len() > 0 {
-		l.unanswered.PopFront().failure.recordAttempt(err)
-	}
-	l.disconnect(err)
+	l.receiveResults(connection)
 }
 
 // receiveResults makes connection the current one.
@@ -122,6 +150,9 @@ func (l *sendLoop) disconnect(cause error) {
 	l.connection, l.results = nil, nil
 	if !isBatchComplete {
 		l.connectionError, l.reconnectAt = cause, time.Now().Add(l.reconnects.computeDelay(cause))
+	}
+	if isCredentialRefusal(cause) {
+		l.connectionError = nil // it concerns only the token of currentOpener
 	}
 	for l.unanswered.Len() > 0 {
 		if pending := l.unanswered.PopFront(); !pending.isComplete {

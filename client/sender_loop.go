@@ -37,7 +37,7 @@ type sendLoop struct {
 	queues map[*pairQueue]bool
 
 	connection      *duplex  // nil while disconnected
-	openerByID      *Account // nil until the relay refuses the handle of opener
+	currentOpener   *Account // opener, until the relay refuses it
 	usesBatches     bool
 	results         chan receivedResult
 	unanswered      deque.Deque[*PendingMessage] // in the order of their lines
@@ -87,6 +87,9 @@ func (l *sendLoop) hasSocket() bool { return l.connection != nil && !l.usesBatch
 
 func (l *sendLoop) addUnanswered(pending *PendingMessage) {
 	pending.request.Resume = pending.queue.unansweredCount == 0
+	if l.currentOpener != l.opener {
+		pending.request.Token = l.getToken(pending) // a line without one would use that of currentOpener
+	}
 	pending.queue.unansweredCount++
 	l.unanswered.PushBack(pending)
 }
@@ -113,7 +116,7 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
-		l.opener.client.trackMessage(Credential{pending.request.From, cmp.Or(pending.request.Token, l.opener.credential.Token)}, pending.request.To, pending.saved)
+		l.opener.client.trackMessage(Credential{pending.request.From, l.getToken(pending)}, &pending.request.Message, pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordAttempt(refusal)

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -25,11 +24,11 @@ type SocketRequest struct {
 	SendRequest
 }
 
-// SocketEvent is one response line of a Socket: an event or, with Type EventResult, a send's result.
+// SocketEvent is one response line of a Socket: an event or, with Type EventResult, a send's result,
+// which has the ID, Epoch and Deadline of Saved, or an Error.
 type SocketEvent struct {
 	Event
-	Index    uint64    `json:"index,omitzero"`    // result: counts the socket's sends from 0
-	Deadline time.Time `json:"deadline,omitzero"` // result
+	Index uint64 `json:"index,omitzero"` // result: counts the socket's sends from 0
 }
 
 // SocketOptions selects the events of a Socket.

@@ -96,16 +96,55 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
 	status := client.MessageStatus{State: client.StatePending}
-	if status.Saved, err = account.Send(ctx, o.message); err == nil && o.wait {
-		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
-	}
-	switch err = printOutcome(command, status, err, writeMessageStatus); {
-	case err != nil || status.State != client.StateFailed:
+	switch status.Saved, err = account.Send(ctx, o.message); {
+	case err != nil:
 		return err
-	case !status.RetryUntil.IsZero():
-		return fmt.Errorf("the message has not arrived yet: %s; the relay goes on trying until %s", status.Reason, status.RetryUntil.Local().Format(time.DateTime))
+	case o.wait:
+		status, err = waitForOutcome(command.Context(), account, status, command.ErrOrStderr())
+	case o.message.IdempotencyKey != "": // an earlier run may have saved it
+		status, err = o.fetchStatus(command.Context(), account, status.ID)
 	}
-	return fmt.Errorf("the message failed: %s (delivery: %s)", status.Reason, status.Delivery)
+	if status.State == client.StateFailed && status.Reason == client.ReasonRelayUnreachable && o.message.AutoRetry {
+		status.RetryUntil = status.Deadline.Add(client.DefaultAutoRetryPeriod)
+	}
+	if !o.wait && (status.State != client.StateFailed || !status.RetryUntil.IsZero()) {
+		return printOutcome(command, status, err, writeSaved)
+	}
+	if err = printOutcome(command, status, err, writeMessageStatus); err != nil || status.State != client.StateFailed {
+		return err
+	}
+	return errors.New(describeFailure(status))
+}
+
+// fetchStatus retries for o.timeout.
+func (o *sendOptions) fetchStatus(ctx context.Context, account *client.Account, id string) (client.MessageStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, o.timeout)
+	defer cancel()
+	for {
+		status, err := account.GetMessageStatus(ctx, id)
+		if err == nil {
+			return status, nil
+		}
+		if isFinalRefusal(err) || !clock.Sleep(ctx, maxStatusPollInterval) {
+			return status, wrapStatusError(id, err)
+		}
+	}
+}
+
+func isFinalRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	return isRefusal && !refusal.IsTemporary()
+}
+
+func wrapStatusError(id string, cause error) error {
+	return fmt.Errorf("message %s is saved, but its status is unavailable: %w", id, cause)
+}
+
+func describeFailure(status client.MessageStatus) string {
+	if !status.RetryUntil.IsZero() {
+		return fmt.Sprintf("the message has not arrived yet: %s; the relay goes on trying until %s", status.Reason, status.RetryUntil.Local().Format(time.DateTime))
+	}
+	return fmt.Sprintf("the message failed: %s (delivery: %s)", status.Reason, status.Delivery)
 }
 
 func newCancelCommand() *cobra.Command {
@@ -123,6 +162,9 @@ func newCancelCommand() *cobra.Command {
 			return err
 		}
 		status, err := account.CancelMessage(command.Context(), arguments[0])
+		if status.State == client.StateFailed {
+			fmt.Fprintln(command.ErrOrStderr(), cli.EscapeText(describeFailure(status)))
+		}
 		return printOutcome(command, status, err, writeMessageStatus)
 	}
 	return command
@@ -136,11 +178,11 @@ func waitForOutcome(ctx context.Context, account *client.Account, status client.
 			return status, fmt.Errorf("interrupted; message %s is saved and still pending", status.ID)
 		}
 		latest, err := account.GetMessageStatus(ctx, status.ID)
-		switch refusal, isRefusal := errors.AsType[*client.Error](err); {
+		switch {
 		case err == nil:
 			status = latest
-		case isRefusal && !refusal.IsTemporary():
-			return status, fmt.Errorf("message %s is saved, but its status is unavailable: %w", status.ID, err)
+		case isFinalRefusal(err):
+			return status, wrapStatusError(status.ID, err)
 		case time.Now().After(status.Deadline):
 			status.State, status.Reason, status.Delivery = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown
 		default:
@@ -154,10 +196,14 @@ func waitForOutcome(ctx context.Context, account *client.Account, status client.
 	return status, nil
 }
 
+func writeSaved(output io.Writer, status client.MessageStatus) {
+	fmt.Fprintln(output, cli.EscapeText("saved "+status.ID))
+}
+
 func writeMessageStatus(output io.Writer, status client.MessageStatus) {
-	state := string(status.State)
 	if status.State == client.StatePending {
-		state = "saved"
+		writeSaved(output, status)
+		return
 	}
-	fmt.Fprintln(output, cli.EscapeText(state+" "+status.ID))
+	fmt.Fprintln(output, cli.EscapeText(string(status.State)+" "+status.ID))
 }

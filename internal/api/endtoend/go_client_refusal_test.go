@@ -1,0 +1,56 @@
+package endtoend
+
+import (
+	"errors"
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+)
+
+func TestSenderOutlivesTheRevocationOrExportOfItsOpener(t *testing.T) {
+	for _, proxy := range []string{"none", "nginx"} {
+		for _, expectedCode := range []client.Code{client.CodeUnauthorized, client.CodeForbidden} {
+			t.Run(proxy+"/"+string(expectedCode), func(t *testing.T) {
+				c := startRenameCluster(t)
+				relay := c.Processes[1].Client
+				if proxy != "none" {
+					_, relay = startProxy(t, proxy, c.Processes[1].APIURL)
+				}
+				owner := relay.Account("sam", c.sam.Token)
+				device, err := owner.CreateDevice(t.Context(), client.NewDevice{Name: "server"})
+				apitest.RequireNoError(t, err)
+				sender := relay.Account("sam", device.Token).NewSender()
+				defer sender.Close()
+				enqueueFrom := func(from, token, body string) *client.PendingMessage {
+					pending, err := sender.Enqueue(t.Context(), client.SendRequest{From: from, Token: token, Message: client.Message{To: "alice", Body: body}})
+					apitest.RequireNoError(t, err)
+					return pending
+				}
+				_, err = enqueueFrom("tom", c.tom.Token, "before").Wait(t.Context())
+				apitest.RequireNoError(t, err)
+				if expectedCode == client.CodeUnauthorized {
+					apitest.RequireNoError(t, owner.RevokeDevice(t.Context(), device.ID))
+				} else {
+					c.runCommand("account export --relay 1 sam --out sam.export --to", c.getRelayID(2))
+				}
+				c.restartRelay(1)
+				expectRefusal := func(pending *client.PendingMessage) {
+					t.Helper()
+					_, err := pending.Wait(t.Context())
+					if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Code != expectedCode {
+						t.Errorf("the error is %v, expected code %s", err, expectedCode)
+					}
+				}
+				for _, body := range []string{"first", "second"} {
+					expectRefusal(enqueueFrom("", "", "from the opener"))
+					withoutToken := enqueueFrom("tom", "", "with the token of the opener")
+					_, err = enqueueFrom("tom", c.tom.Token, body).Wait(t.Context())
+					apitest.RequireNoError(t, err)
+					expectRefusal(withoutToken)
+				}
+				c.expectBodies("alice", "before", "first", "second")
+			})
+		}
+	}
+}
