@@ -56,6 +56,22 @@ func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestOverdueBacklogDrainsAfterAKeyRotation(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.isCutOff = true
+	var bodies []string
+	for number := range 200 {
+		bodies = append(bodies, fmt.Sprint(number))
+		sender.sendWithAutoRetry(recipient, bodies[number])
+		w.runFor(time.Second)
+	}
+	w.runFor(10 * time.Minute)
+	recipient.rotateKey()
+	recipient.home.isCutOff = false
+	w.runFor(30 * time.Second)
+	recipient.expectBodies(bodies...)
+}
+
 func TestMessageForARotatedKeyWaitsUntilItsDeadline(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	w.dropReplies = true

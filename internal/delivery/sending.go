@@ -24,7 +24,7 @@ func (e *Engine) buildSendingSide(dependencies Dependencies) {
 	e.dispatcher = &dispatcher{
 		environment: shared, events: e.events, scheduler: e.scheduler, outbox: e.outbox,
 		transmitter: &transmitter{
-			environment: shared, events: e.events, scheduler: e.scheduler, accounts: &e.accounts,
+			environment: shared, events: e.events, scheduler: e.scheduler, accounts: &e.accounts, outbox: e.outbox,
 			network: dependencies.Sender, sealer: e.sealer, keyring: e.keyring,
 		},
 	}

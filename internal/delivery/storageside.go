@@ -42,7 +42,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder, hosting: e.hosting}
 	e.receiver.receiveTransfer, e.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
 
-	// The sending side calls back into two of them.
+	// The sending side calls back into three of them.
 	e.submitter.checkStorage = e.checkStorage
-	e.dispatcher.transmitter.local = e.receiver
+	e.dispatcher.transmitter.local, e.dispatcher.transmitter.snapshots = e.receiver, snapshots
 }

@@ -14,6 +14,8 @@ import (
 // transmitter seals a conversation's requests and opens its replies, or hands the requests to a local recipient.
 type transmitter struct {
 	*environment
+	outbox    *outbox
+	snapshots *snapshotter
 	events    *eventLog
 	scheduler *scheduler
 	accounts  *accountTable
@@ -108,13 +110,13 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if t.startLoad(c, sent) {
 		return sendAwaited
 	}
+	if sent.isOverdue && sent.isKeyUnbound && t.rebindMessages(now, c, index, protocol.NewKeyTag(pinned.Snapshot.PublicKey(c.channel.binding.Recipient))) {
+		return sendAwaited
+	}
 	stored, err := t.events.readEvent(sent.position)
 	if err != nil {
 		c.reason = record.ReasonStorageError
 		return sendBlocked
-	}
-	if sent.isOverdue && sent.isKeyUnbound {
-		sent.RecipientKey = protocol.NewKeyTag(pinned.Snapshot.PublicKey(c.channel.binding.Recipient))
 	}
 	sent.attempts++
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
