@@ -210,7 +210,7 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 			if expired.conversation != nil {
 				o.abandonSettlement(now, expired)
 			}
-			if expired.expiresAt > now && expired.outcome == record.OutcomeUnknown { // it may have arrived, so its key must stay
+			if expired.expiresAt > now { // its idempotency key must stay
 				entry := expired.summarize()
 				entry.Attempts = history.StatusDropped
 				o.history.Add(now, entry, expired.position)
