@@ -62,6 +62,25 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 	}
 }
 
+// This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
+// The first 2 s show that even in a run that makes up for them. See journal/bug-overload-test-fails.md.
+func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
+	skipUnlessFull(t)
+	const duration = 10 * time.Second
+	overload := scenario{relayCPUs: *overloadCPUs}
+	capacity := measureCapacity(t, overload)
+	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
+	var startShare, windowShare float64
+	overload.runScript(t, func(m *mesh) {
+		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
+	})
+	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
+	if min(startShare, windowShare) >= 0.5 { // no error, because other work on the relays' core lowers the measured capacity
+		t.Skip("the bug did not show; if that repeats on an idle machine, update the README's known issues")
+	}
+	t.Log("expected failure: expected at least half of the capacity")
+}
+
 func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
 	t.Parallel()
 	burst := scenario{
