@@ -1,7 +1,19 @@
 # Goodput dips at the start of an overload
 
-- **Found by** `TestThreeTimesTheSustainableLoad -full`, which needs half of the capacity in every 10 s. It failed 10 of 13 runs in [overload-admission.md](overload-admission.md), and 3 of 3 later ones.
-- **Symptom.** In the two later runs whose core was least contended, the first 10 s had 35% and 45% of the capacity, and every other window at least 52%. The third ran at a load average of 200 on 32 cores, and missed five windows. In all three, every saved message was delivered once and in order.
-- **Cause**, as [measured earlier](overload-goodput.md). The capacity is measured with cached keys. The overload starts with none, so key agreements and refusals take much of the first seconds.
-- **Fix.** None; the bug is open. The attempts are in those two files, and no further one was made: the only machine at hand had a load that changed the measured capacity twofold between runs.
-- **Test.** The test is unchanged. It is no expected failure in CI, because it passes in some runs and needs an idle core. The simulator gives computing no time, so it cannot show the cause.
+- **Found by** `TestThreeTimesTheSustainableLoad -full`, which needs half of the capacity in every 10 s. It failed 10 of 13 runs in [overload-admission.md](overload-admission.md), then 3 of 3, and 2 of the latest 5.
+- **Symptom.** In the latest 15 runs of the first 10 s, they had 46 to 71% of the capacity, and under half in two. The first 2 s had at most 27%. Every saved message was delivered once and in order. All runs were on 32 cores with a load average of about 20 to 175.
+- **Cause.** The capacity is measured with cached keys and few refusals. At 36,000 sends a second, the relays admit about 7,500 messages before their first refusal, and no pair has a key yet. They deliver under 100 in the first second, and need two more for the rest. The first 10 s have about 25,000 key agreements of 50 µs. In a CPU profile, reading and judging sends, of which over four fifths are refused, takes about a third of the core.
+- **Fix.** None; the bug is open. These were tried, after those of [overload-goodput.md](overload-goodput.md). Variants ran side by side.
+
+| Variant | Deliveries a second in the first 10 s at 36,000 sends, 5 runs | Share of the capacity in the test's first 10 s |
+|---|---|---|
+| Unchanged | 3,139 to 5,656 | 46 to 71%, 15 runs |
+| `GOGC` of 200 from the start | 2,917 to 5,857 | |
+| Half the limit for new pairs | 2,961 to 5,855 | |
+| That, and 2 s of work instead of 1.5 for cached pairs during congestion | | 51 to 62% in five runs, 104% in one |
+| Congestion does not halve the limit for cached pairs | 3,634 to 7,179 | 56 to 64%, 3 runs |
+| That, and half the limit for new pairs | 3,826 to 7,435 | 56 to 79%, 9 runs |
+
+The last is the one to pursue. It was not kept: it doubles the standing queue, fails `TestLastingOverloadHalvesTheLimitsWhileLinksAreCongested`, and leaves the first 2 s at under 20%. Nine passes also prove little where the unchanged code passes 13 of 15.
+
+- **Test.** `TestThreeTimesTheSustainableLoad` is unchanged. CI runs its first 10 s as `TestOverloadStartsBelowHalfOfTheCapacity`, an expected failure that also checks every promise. It showed the dip in 10 of 10 runs, two of them on 2 cores. A run without the dip is skipped and not failed, because other work can lower the measured capacity. A deterministic version in the simulator, with the profile's costs, was dropped: its first 10 s were no worse than the later ones.

@@ -15,3 +15,18 @@
 
 - **Test.** `TestSaturatedMachineRecovers` has 8 of 120 relays again, with the limits on recovery that were set for the smaller mesh. With a long queue, its datagrams rise 1.98 to 2.06 times. That case has the limit of 2.3 that it had at this size, and the smaller mesh still runs every case, that one with the later limit of 2. `TestHintsForASessionThatTimedOutBackOff` covers the hints.
 - **Still open: a spare capacity of 1.5.** The promises hold and no message fails, but three cases have not recovered after 60 s, and starvation takes 32 s. In some seeds a correct relay is banned for a minute. At 2.5 times, the largest load that remains is the senders' repeated requests, about two for each new message. Longer intervals between them [broke the limit on recovery from outages](local-health.md). `TestSaturatedMachineWithLittleSpareCapacityRecoversLate` runs the four cases as expected failures.
+
+These were then tried at 1.5 times, with one seed. Each figure is the recovery in seconds, and 60 means none before the trace ended.
+
+| Variant | Delay (limit 25) | Loss (25) | Stall (50) | Starvation (2) |
+|---|---|---|---|---|
+| Unchanged | 60 | 60 | 60 | 32 |
+| A recipient reports "queued" once an answer has waited 400 ms | 60 | 60 | 60 | 31 |
+| 1. A request times out only after 15 s | 60 | 60 | 60 | 22 |
+| 2. A congested relay commits every 400 ms | 60 | 60 | 60 | 26 |
+| 3. A congested relay fails over only after 15 s | 60 | 60 | 60 | 30 |
+| 4. The overlay suspects a peer only after 15 s | 60 | 60 | 60 | 0.7 |
+| 2 to 4 | 46 | 27 | 60 | 1.3 |
+| 1 to 4 | 26 | 45 | 60 | 0.2 |
+
+So no single reaction sustains the overload. With retries, failovers and ring repairs all delayed beyond the fault, three cases still miss their limits, and every real failure would cost 15 s. None was kept.
