@@ -10,6 +10,7 @@
 
 **A stopped relay** that has run now refuses without `--force`. That breaks a documented use, and one test passes the flag after it has seen the refusal. Starting the relay for the command was rejected: an old copy of its directory would fence the one that runs elsewhere.
 
-**Open.** A relay that has never had a replica still confirms from one disk. It has no second one, so only a refusal could help. That would stop every documented first start, where accounts precede the relay, to protect a key that no message has used yet; and the guide asks for the first backup only after that point.
+**A relay that has never had a replica** has no second disk, so only a refusal helps. It was first exempt, on the wrong assumption that the guides create accounts before the first start; they do not, and a network launches without any key.
+It now waits up to 10 s for a replica and then refuses, and before its first start it needs `--force`. That breaks scripts which create accounts on a lone or new relay. One test and the scenarios' set-up pass the flag.
 
-**Test.** `scenarios/created-account-lost-with-disk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.
+**Test.** `scenarios/created-account-lost-with-disk`, `stopped-relay-confirms-key-from-one-disk` and `key-before-first-replica-is-on-one-disk`.
