@@ -35,6 +35,16 @@ func isTotalLabel(text []byte) bool {
 // rowCountFooter matches the last line of a database client's output.
 var rowCountFooter = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
 
+// isRuler reports whether a row is what sqlcmd, sqlite3 or Markdown put below a header.
+func isRuler(text []byte) bool {
+	return bytes.ContainsAny(text, "-=") && len(bytes.Trim(text, "-=:+"+string(separators))) == 0
+}
+
+// mayFollowHeader reports whether the line before lineNumber is a header, or may be one with unknown names.
+func (l *layout) mayFollowHeader(lineNumber int) bool {
+	return lineNumber == l.firstDataLine || l.mayHideHeader && lineNumber == l.firstDataLine+1
+}
+
 func newPlaceholderError(handle []byte) error {
 	return fmt.Errorf("%q looks like a missing value, a flag or a total, not a handle; "+
 		"delete the row, check the columns, or list that account in the accounts file", handle)
