@@ -134,12 +134,16 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	home := a.relay.chooseShard(header.ID)
 	// The offset of the clock converts the imported deadlines. A shard that has just started needs a second to measure it.
 	home.waitUntil(ctx, func(n *node.Node) bool { return n.Clock.IsSettled() || !n.IsRecovered() })
-	var isCancellation bool
+	var holdsExport bool
 	home.query(func(n *node.Node) {
-		isCancellation = header.IsCancellation && n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
+		holdsExport = n.Delivery.HoldsExport(header.ID, header.GetExport(), header.Destination)
 	})
-	if isCancellation {
+	switch {
+	case holdsExport && header.IsCancellation:
 		return a.cancelMove(ctx, home, header, export)
+	case holdsExport: // an earlier version's cancellation cannot be told from another home's export
+		return client.HostedAccount{}, message.Refuse(message.CodeConflict, "account %.80q is exported to this relay itself, and the file is from an earlier version or another relay; "+
+			"if this relay wrote it, repeat that export and import the new file, and otherwise first discard the account here with force", header.Handle)
 	}
 	if err := a.relay.checkReplacedKeys(home, header); err != nil {
 		return client.HostedAccount{}, err
