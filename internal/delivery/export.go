@@ -100,6 +100,9 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
 		m.hosting.setMoveState(now, owner, redirected)
 		owner.home.MoveCounter++
+		if move.IsForced {
+			m.skipUnconfirmedMoveCounters(owner)
+		}
 	default:
 		return nil, message.Refuse(message.CodeConflict,
 			"the account is already exported to relay %s; if that relay has not imported it and never will, use redirect", owner.home.Destination)
@@ -119,6 +122,13 @@ func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) {
 		skipped.Loss.ResumedAt = protocol.NewIncarnation(owner.home.MoveCounter, 0)
 		m.hosting.setMoveState(now, owner, skipped)
 	}
+}
+
+// skipUnconfirmedMoveCounters passes the counters that the earlier destination of a forced redirect can reach by its own
+// moves and a data loss. The count is random in case that home forces a redirect too, and never exhausts the counter.
+func (m *mover) skipUnconfirmedMoveCounters(owner *account) {
+	remainingCount := protocol.MaxMoveCounter - min(owner.home.MoveCounter, protocol.MaxMoveCounter)
+	owner.home.MoveCounter += min(2*lostMoveCount+m.random.Uint32N(2*lostMoveCount), remainingCount/lostMoveCount)
 }
 
 func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase) {
