@@ -96,12 +96,25 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 
 // isInGap reports whether the relay may lack the record of a message's arrival.
 func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
-	mayPrecedeCreation := subject.RecipientKey == 0 && from.recipient.home.Lineage != 0 && subject.SavedAt.Epoch < from.epochNumber
-	if mayPrecedeCreation { // an earlier version has saved it, so only its epoch can name the key
-		saved := r.epochs.findByNumber(subject.SavedAt.Epoch)
-		mayPrecedeCreation = saved == nil || from.recipient.locate(saved).key == nil
+	mayPrecede, _ := r.mayPrecedeCreation(from, subject)
+	return mayPrecede || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
+}
+
+// mayPrecedeCreation is isCreatedAfter for a message of an earlier version, which has no RecipientKey. Only the
+// epoch of SavedAt can name that key, so the result is not certain once the epoch is dropped.
+func (r *receiver) mayPrecedeCreation(from *source, subject *protocol.Descriptor) (mayPrecede, isCertain bool) {
+	if subject.RecipientKey != 0 || from.recipient.home.Lineage == 0 || subject.SavedAt.Epoch >= from.epochNumber {
+		return false, true
 	}
-	return mayPrecedeCreation || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
+	saved := r.epochs.findByNumber(subject.SavedAt.Epoch)
+	return saved == nil || from.recipient.locate(saved).key == nil, saved != nil
+}
+
+// mayRepeatFormerArrival reports whether to refuse a message of an earlier version. Automatic retries ordinarily outlast
+// their epoch, and that version has promised to deliver them under a new key too, so only certainty refuses one.
+func (r *receiver) mayRepeatFormerArrival(from *source, subject *protocol.Descriptor) bool {
+	mayPrecede, isCertain := r.mayPrecedeCreation(from, subject)
+	return mayPrecede && (isCertain || !subject.HasAutoRetry)
 }
 
 // isCreatedAfter reports whether a message may have arrived under a key that the account has lost.
@@ -126,6 +139,9 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		r.counters.barred.Increment()
 	case !pair.Watermark.Less(attempt.Sequence):
 		r.counters.duplicate.Increment()
+	case verdict == 0 && r.mayRepeatFormerArrival(from, &attempt.Descriptor):
+		r.counters.forgotten.Increment()
+		return protocol.VerdictLost
 	case pair.Watermark.Less(attempt.Previous):
 		return r.holdEarly(now, from, pair, attempt)
 	case !r.hasRoomForPair(now, pair, attempt.Floor):
