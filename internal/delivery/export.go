@@ -100,7 +100,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
 		m.hosting.setMoveState(now, owner, redirected)
 		owner.home.MoveCounter++
-		if move.IsForced {
+		if !move.IsCancellation {
 			m.skipUnconfirmedMoveCounters(owner)
 		}
 	default:
@@ -127,8 +127,20 @@ func (m *mover) skipLostMoveCounters(now clock.Instant, owner *account) {
 // skipUnconfirmedMoveCounters passes the counters that the earlier destination of a forced redirect can reach by its own
 // moves and a data loss. The count is random in case that home forces a redirect too, and never exhausts the counter.
 func (m *mover) skipUnconfirmedMoveCounters(owner *account) {
+	if !owner.getState().moveState.Loss.HasForcedRedirect {
+		return
+	}
 	remainingCount := protocol.MaxMoveCounter - min(owner.home.MoveCounter, protocol.MaxMoveCounter)
 	owner.home.MoveCounter += min(2*lostMoveCount+m.random.Uint32N(2*lostMoveCount), remainingCount/lostMoveCount)
+}
+
+// FinishCancellation is CancelExport after a move with IsCancellation. It skips counters only now, so that
+// until then a later export from the earlier destination can be imported instead.
+func (m *mover) FinishCancellation(now clock.Instant, id identity.AccountID, done func(error)) {
+	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
+		m.skipUnconfirmedMoveCounters(owner)
+	}
+	m.CancelExport(now, id, done)
 }
 
 func (h *hosting) setPhase(now clock.Instant, owner *account, phase record.Phase) {

@@ -16,6 +16,8 @@ type Move struct {
 	Redirect bool
 	// IsForced marks a Redirect whose earlier destination may have imported the account.
 	IsForced bool
+	// IsCancellation marks a move whose Destination is this relay, which will resume from its own data.
+	IsCancellation bool
 	// IsLocal marks a move between shards of one relay, which keeps its Restriction and push subscriptions.
 	IsLocal bool
 }

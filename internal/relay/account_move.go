@@ -50,7 +50,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	err = exportfile.WriteHeader(output, exportfile.Header{
 		Network: a.relay.network.ID(), ID: record.ID, Handle: a.describeAccount(record).Account,
 		Seeds: exportfile.ListSeeds(record.Keys), Lineage: export.Lineage, MoveCounter: export.MoveCounter, Destination: move.Destination,
-		RenunciationCount: renunciationCount, IsCancellation: move.Destination == a.relay.primary.relayID.Tag(),
+		RenunciationCount: renunciationCount, IsCancellation: move.IsCancellation,
 	})
 	for offset, isLast := uint64(0), false; err == nil && !isLast; {
 		var piece []byte
@@ -107,6 +107,7 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 	if requested.Force && !requested.Redirect {
 		return move, replaced, message.Refuse(message.CodeInvalid, "force is valid only with redirect")
 	}
+	move.IsCancellation = move.Destination == a.relay.primary.relayID.Tag()
 	home := a.relay.getShard(record)
 	replaced = home.findExport(record.ID)
 	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described) == nil {
@@ -194,7 +195,7 @@ func (a *administration) cancelMove(ctx context.Context, home *shard, header exp
 		return client.HostedAccount{}, message.Refuse(message.CodeInvalid, "%v", err)
 	}
 	err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
-		home.node.Delivery.CancelExport(now, header.ID, done)
+		home.node.Delivery.FinishCancellation(now, header.ID, done)
 		home.node.AnnounceAccount(now, header.ID)
 	})
 	if err == nil { // after a crash, the next start updates the account store from the log
