@@ -17,6 +17,8 @@ const (
 	// maxAcceptedPerPair limits the IDs that one pair makes the recipient remember. An honest
 	// sender reaches it only if its own commits stall.
 	maxAcceptedPerPair = 1 << 16
+	// maxTombstonesPerPair leaves most of maxAcceptedPerPair to the pending messages that precede the tombstones.
+	maxTombstonesPerPair = maxAcceptedPerPair / 4
 	// sweepSlotsPerPair is the work done for each new pair. At most 1/8 of the table is expired.
 	sweepSlotsPerPair  = 8
 	sweepSlotsWhenFull = 64
@@ -237,7 +239,7 @@ func (r *receiver) appendPairChange(now clock.Instant, kind record.Kind, pair *d
 }
 
 // receiveCancels reports the outcome of each message, and first bars those that could still arrive.
-func (r *receiver) receiveCancels(now clock.Instant, from *source, cancels []protocol.Descriptor) {
+func (r *receiver) receiveCancels(now clock.Instant, from *source, kind protocol.Kind, cancels []protocol.Descriptor) {
 	pair := r.openPair(now, from)
 	if pair == nil {
 		return
@@ -250,7 +252,14 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, cancels []pro
 			break
 		}
 		if verdict == 0 {
-			r.changePair(now, pair, cancelled, dedup.State{Watermark: cancelled.Sequence})
+			change := dedup.State{Watermark: cancelled.Sequence}
+			if kind == protocol.KindSelectiveCancel {
+				if len(pair.Accepted) >= maxTombstonesPerPair || !r.hasRoomForPair(now, pair, pair.Floor) {
+					break
+				}
+				change = dedup.State{Accepted: []dedup.Accepted{dedup.NewTombstone(cancelled)}}
+			}
+			r.changePair(now, pair, cancelled, change)
 			verdict = protocol.VerdictBarred
 		}
 		r.sendVerdict(now, from, pair, cancelled, 0, verdict)

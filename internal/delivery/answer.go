@@ -138,5 +138,8 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 		d.scheduler.applyDeferral(now, c, record.ReasonRecipientBusy)
 	case protocol.VerdictFull:
 		d.scheduler.applyDeferral(now, c, record.ReasonMailboxFull)
+		if index == 0 {
+			d.sendSelectiveCancels(now, c)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 )
 
 const (
@@ -120,7 +121,7 @@ func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.
 	if c.countCancellable() == 0 {
 		return
 	}
-	result := d.transmitter.transmitCancels(now, c)
+	result := d.transmitter.transmitCancels(now, c, protocol.KindCancel, c.unsettled[:c.countCancellable()])
 	if result == sendAwaited {
 		return
 	}

@@ -126,8 +126,8 @@ func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.S
 		r.answerKeyQuery(now, from, &request.KeyQuery)
 	case request.Kind == protocol.KindTransfer:
 		r.receiveTransfer(now, from, &request.Transfer)
-	case request.Kind == protocol.KindCancel:
-		r.receiveCancels(now, from, request.Cancels)
+	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
+		r.receiveCancels(now, from, request.Kind, request.Cancels)
 	default:
 		r.learnSenderHome(now, from, &request.Message)
 		r.receiveMessage(now, from, &request.Message)

@@ -15,6 +15,8 @@ const (
 	maxCancelInterval = 5 * time.Minute
 	// maxFinalRequests is the number of unanswered cancel requests, after Limits.Retention, that end a settlement.
 	maxFinalRequests = 3
+	// maxSelectiveRequests bounds the selective cancel requests that follow one answer.
+	maxSelectiveRequests = 8
 )
 
 // settlement is the state of a conversation's cancel requests, which settle unknown outcomes.
@@ -54,6 +56,17 @@ func (o *outbox) stopSettling(failed *outgoing) {
 // destinations spaces its requests as it does its probes, but at most triples that time.
 func computeCancelInterval(age time.Duration, destinationCount int) time.Duration {
 	return max(min(age/4, maxCancelInterval), min(2*age, time.Duration(destinationCount)*flow.ProbeSpacing))
+}
+
+// sendSelectiveCancels settles the messages behind a pending one that a full mailbox has just refused. Each refusal
+// repeats the requests, so they have no timeout, which would count against a recipient of an earlier version.
+func (d *dispatcher) sendSelectiveCancels(now clock.Instant, c *conversation) {
+	blocked := c.unsettled[c.countCancellable():]
+	for batch := range slices.Chunk(blocked[:min(len(blocked), maxSelectiveRequests*protocol.MaxCancels)], protocol.MaxCancels) {
+		if d.transmitter.transmitCancels(now, c, protocol.KindSelectiveCancel, batch) != sendStarted {
+			return
+		}
+	}
 }
 
 // abandonSettlements forgets the messages whose final cancel requests had no answer. Time alone ends no

@@ -32,7 +32,7 @@ type transmitter struct {
 // localReceiver is the receiving side of the same relay.
 type localReceiver interface {
 	receiveMessage(now clock.Instant, from *source, attempt *protocol.Message)
-	receiveCancels(now clock.Instant, from *source, cancels []protocol.Descriptor)
+	receiveCancels(now clock.Instant, from *source, kind protocol.Kind, cancels []protocol.Descriptor)
 }
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -229,15 +229,16 @@ func (t *transmitter) chooseCancelEpoch(c *conversation) *epoch.Epoch {
 	return cmp.Or(latest, active)
 }
 
-func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendResult {
+// transmitCancels sends one request of kind, about the first protocol.MaxCancels of unsettled.
+func (t *transmitter) transmitCancels(now clock.Instant, c *conversation, kind protocol.Kind, unsettled []*outgoing) sendResult {
 	chosen := t.chooseCancelEpoch(c)
 	if result := t.openChannel(now, c, chosen); result != sendStarted {
 		return result
 	}
-	cancels := make([]protocol.Descriptor, min(c.countCancellable(), protocol.MaxCancels))
+	cancels := make([]protocol.Descriptor, min(len(unsettled), protocol.MaxCancels))
 	for index := range cancels {
 		// A restart can activate an older epoch for a while, in which the recipient rejects the request.
-		cancels[index] = c.unsettled[index].Descriptor
+		cancels[index] = unsettled[index].Descriptor
 		if cancels[index].SavedAt.Epoch > chosen.Number {
 			return sendBlocked
 		}
@@ -245,11 +246,11 @@ func (t *transmitter) transmitCancels(now clock.Instant, c *conversation) sendRe
 	t.counters.cancels.Increment()
 	if c.channel.local != nil {
 		t.source = source{recipient: c.channel.local, sender: c.sender.id, epochNumber: chosen.Number, route: replyRoute{local: c}}
-		t.local.receiveCancels(now, &t.source, cancels)
+		t.local.receiveCancels(now, &t.source, kind, cancels)
 		return sendStarted
 	}
-	t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], cancels)
-	if !t.sendRequest(now, c, chosen, c.unsettled[0], c.settlement.requestCount > 0) {
+	t.buffers.plaintext = protocol.AppendCancels(t.buffers.plaintext[:0], kind, cancels)
+	if !t.sendRequest(now, c, chosen, unsettled[0], c.settlement.requestCount > 0) {
 		return sendRejected
 	}
 	return sendStarted

@@ -31,6 +31,7 @@ type State struct {
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
 	// the sender may have crashed before it committed those, and its client may send them again.
+	// Some entries are tombstones; see NewTombstone.
 	Accepted []Accepted
 }
 

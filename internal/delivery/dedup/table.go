@@ -161,7 +161,7 @@ func (p *Pair) Classify(descriptor *protocol.Descriptor, horizon protocol.Timest
 		return protocol.VerdictDelivered
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
-	case !p.Watermark.Less(descriptor.Sequence):
+	case !p.Watermark.Less(descriptor.Sequence) || p.hasTombstone(descriptor):
 		return protocol.VerdictBarred
 	}
 	return 0

@@ -43,7 +43,7 @@ func TestDecodeRejectsInconsistentMessages(t *testing.T) {
 			t.Errorf("%s: Decode returned no error", name)
 		}
 	}
-	if request.Decode(AppendCancels(nil, slices.Repeat([]Descriptor{testDescriptor}, MaxCancels+1)), 5) == nil {
+	if request.Decode(AppendCancels(nil, KindCancel, slices.Repeat([]Descriptor{testDescriptor}, MaxCancels+1)), 5) == nil {
 		t.Error("Decode accepted more than MaxCancels cancels")
 	}
 }
@@ -54,7 +54,8 @@ func FuzzRequest(f *testing.F) {
 	seed.Forgery = &Forgery{Sequence{9, 9}, Timestamp{5, 1}}
 	f.Add(seed.Append(nil))
 	f.Add((&KeyQuery{ID: seed.ID, Sequence: seed.Sequence}).Append(nil))
-	f.Add(AppendCancels(nil, []Descriptor{testDescriptor, testDescriptor}))
+	f.Add(AppendCancels(nil, KindSelectiveCancel, []Descriptor{testDescriptor}))
+	f.Add(AppendCancels(nil, KindCancel, []Descriptor{testDescriptor, testDescriptor}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
 		if first.Decode(data, 5) != nil {
@@ -62,8 +63,8 @@ func FuzzRequest(f *testing.F) {
 		}
 		encoded := first.Message.Append(nil)
 		switch first.Kind {
-		case KindCancel:
-			encoded = AppendCancels(nil, first.Cancels)
+		case KindCancel, KindSelectiveCancel:
+			encoded = AppendCancels(nil, first.Kind, first.Cancels)
 		case KindKeyQuery:
 			encoded = first.KeyQuery.Append(nil)
 		}

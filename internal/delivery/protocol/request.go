@@ -22,6 +22,7 @@ const (
 	KindKeyQuery
 	kindRewindingMessage // the encoding of KindMessage if Message.Forgery is set
 	KindTransfer
+	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
 )
 
 // Message is one attempt to deliver a message.
@@ -52,9 +53,9 @@ func (m *Message) Append(buffer []byte) []byte {
 	return append(m.Home.Append(binary.AppendUvarint(buffer, uint64(m.Attempt))), m.Content...)
 }
 
-// AppendCancels appends a request to bar each message that has not arrived yet.
-func AppendCancels(buffer []byte, cancels []Descriptor) []byte {
-	buffer = append(buffer, byte(KindCancel))
+// AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
+func AppendCancels(buffer []byte, kind Kind, cancels []Descriptor) []byte {
+	buffer = append(buffer, byte(kind))
 	for index := range cancels {
 		buffer = cancels[index].Append(buffer)
 	}
@@ -126,7 +127,7 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		reader.Fill(r.KeyQuery.ID[:])
 		r.KeyQuery.Sequence = ReadSequence(&reader)
 		reader.Fill(r.KeyQuery.Key[:])
-	case KindCancel:
+	case KindCancel, KindSelectiveCancel:
 		for more := true; more; more = reader.Len() > 0 && len(r.Cancels) < MaxCancels {
 			r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 		}
