@@ -111,6 +111,7 @@ type PeerList struct {
 // Address is an account's position in the hyperbolic disk in one epoch.
 type Address struct {
 	Account string  `json:"account"`
+	ID      string  `json:"id,omitzero"` // of Account
 	Epoch   uint64  `json:"epoch"`
 	Radius  float64 `json:"radius"`
 	Angle   float64 `json:"angle"` // radians

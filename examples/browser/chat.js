@@ -1,5 +1,7 @@
 const { connection, message } = document.forms;
 const retryDelayMillis = 2000;
+const requestTimeoutMillis = 15000;
+const idsWithOutcome = new Set();
 let settings;
 let previousSend = Promise.resolve();
 
@@ -17,7 +19,7 @@ const isTemporary = ({ status }) => !(status < 500) || status === 429; // no sta
 
 async function callRelay(method, subpath, body) {
   const headers = { Authorization: `Bearer ${settings.token}`, "Content-Type": "application/json" };
-  const result = await (await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body) })).json();
+  const result = await (await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(requestTimeoutMillis) })).json();
   if (result.error) throw result.error;
   return result;
 }
@@ -26,8 +28,9 @@ async function callRelay(method, subpath, body) {
 async function followEvents() {
   for (let after = ""; ;) {
     try {
-      const page = await callRelay("GET", `/events?${new URLSearchParams({ after, wait: "30s" })}`);
+      const page = await callRelay("GET", `/events?${new URLSearchParams({ after, wait: "10s" })}`);
       for (const event of page.events) logEntry(`${event.type} ${event.from ?? event.to ?? ""} ${event.reason ?? ""}`.trim(), event.body);
+      for (const { type, id } of page.events) if (type === "delivered" || type === "failed") idsWithOutcome.add(id);
       after = page.cursor; // once events are stored, post this cursor to /events/ack
     } catch (error) {
       logEntry(`error: ${error.message}`);
@@ -38,11 +41,16 @@ async function followEvents() {
   }
 }
 
+// A relay that is down gives no notice, so the passed deadline stands for it.
+function watchDeadline({ id, deadline }, { to, body }) {
+  setTimeout(() => idsWithOutcome.delete(id) || logEntry(`failed ${to}: no outcome by the deadline, so it may still arrive`, body), Date.parse(deadline) - Date.now());
+}
+
 // Every attempt has the same idempotency key, so the recipient sees the message once.
 async function sendMessage({ to, body }) {
   const request = { to, body, idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join("-") };
   for (const deadline = Date.now() + 60000; ;) {
-    const error = await callRelay("POST", "/messages", request).then(() => null, (cause) => cause);
+    const error = await callRelay("POST", "/messages", request).then((saved) => watchDeadline(saved, request), (cause) => cause);
     if (!error) return;
     if (!isTemporary(error) || Date.now() > deadline) return logEntry(`error: no confirmation for the message to ${to}: ${error.message}`, body);
     await new Promise((resolve) => setTimeout(resolve, retryDelayMillis));

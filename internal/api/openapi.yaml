@@ -954,6 +954,7 @@ components:
       required: [account, epoch, radius, angle]
       properties:
         account: {type: string}
+        id: {type: string, description: "The ID of account."}
         epoch: {type: integer, format: int64}
         radius: {type: number, format: double}
         angle: {type: number, format: double, description: "Radians."}
@@ -964,6 +965,7 @@ components:
       properties:
         relay_id: {type: string, description: "Empty if this relay's reply was lost."}
         account: {type: string}
+        id: {type: string, description: "The ID of account."}
         epoch: {type: integer, format: int64}
         radius: {type: number, format: double}
         angle: {type: number, format: double, description: "Radians."}
@@ -983,6 +985,7 @@ components:
       required: [account, epoch, radius, angle, kind, relay_id]
       properties:
         account: {type: string}
+        id: {type: string, description: "The ID of account."}
         epoch: {type: integer, format: int64}
         radius: {type: number, format: double}
         angle: {type: number, format: double, description: "Radians."}

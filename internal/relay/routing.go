@@ -37,7 +37,7 @@ func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 func describeAddress(held *epoch.Epoch, account graph.Index) client.Address {
 	address := held.Addresses.Address(account)
 	return client.Address{
-		Account: held.Snapshot.GetName(account), Epoch: held.Number,
+		Account: held.Snapshot.GetName(account), ID: held.Snapshot.ID(account).String(), Epoch: held.Number,
 		Radius: address.Radius.Float64(), Angle: address.Angle.Float64(),
 	}
 }
@@ -141,26 +141,28 @@ func (s *shard) describeTrace(target client.Address, trace forward.Trace) client
 		described.Epoch = target.Epoch
 		if hop.Distance != geometry.MaxDistance {
 			described.Radius, described.Angle = hop.Address.Radius.Float64(), hop.Address.Angle.Float64()
-			described.Account, described.RemainingDistance = s.findHandleAt(target.Epoch, hop.Address), hop.Distance.Float64()
+			described.Account, described.ID = s.findHandleAt(target.Epoch, hop.Address)
+			described.RemainingDistance = hop.Distance.Float64()
 		}
 		result.Hops = append(append(result.Hops, make([]client.Hop, hop.Index-len(result.Hops))...), described)
 	}
 	return result
 }
 
-// findHandleAt returns the account at address, or "" if there is none or the epoch is no longer active.
-func (s *shard) findHandleAt(epochNumber uint64, address geometry.Address) string {
+// findHandleAt returns the handle and ID of the account at address, or "" if there is none or the epoch is no longer active.
+func (s *shard) findHandleAt(epochNumber uint64, address geometry.Address) (handle, id string) {
 	active := s.node.Epochs.Active()
 	if active == nil || active.Number != epochNumber {
-		return ""
+		return "", ""
 	}
 	rank, found := sort.Find(active.Addresses.Len(), func(rank int) int {
 		return cmp.Compare(address.Angle, active.Addresses.Address(active.Addresses.AccountAtRank(rank)).Angle)
 	})
 	if !found {
-		return ""
+		return "", ""
 	}
-	return active.Snapshot.GetName(active.Addresses.AccountAtRank(rank))
+	described := describeAddress(active, active.Addresses.AccountAtRank(rank))
+	return described.Account, described.ID
 }
 
 func convertToMillis(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

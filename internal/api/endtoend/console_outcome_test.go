@@ -77,3 +77,26 @@ func TestConsoleDoesNotCountAnAutomaticRetryAsFailed(t *testing.T) {
 	page.waitForText(".outgoing", "trying until")
 	page.expectValue(countsNoFailureExpression, true)
 }
+
+func TestConsoleGivesANoticeWhileItsRelayIsDown(t *testing.T) {
+	c := startCluster(t, 4)
+	homeIndex, bobIndex := c.findHome("alice").Index, c.findHome("bob").Index
+	c.killRelay(bobIndex)
+	c.runCommand("send --timeout 1m --from alice --to bob from another device")
+	page := c.openConsole()
+	page.submitForm("#composer", "urgent")
+	page.clickElement("#composer input")
+	page.submitForm("#composer", "automatic")
+	page.waitForExpression(`[...document.querySelectorAll(".pending")].filter((status) => status.textContent === "pending").length === 3`)
+	c.killRelay(homeIndex)
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText("#alert", "relay unreachable")
+	page.waitForText(".outgoing:has(.failed)", "from another device")
+	page.waitForText(".outgoing:has(.failed)", "urgent")
+	page.waitForText(".outgoing:last-child", "trying until")
+
+	// The deadlines have not passed on the relay's clock, so it delivers all three.
+	c.restartRelay(bobIndex)
+	c.restartRelay(homeIndex)
+	page.waitForExpression(`document.querySelectorAll(".delivered").length === 3 && ` + countsNoFailureExpression)
+}

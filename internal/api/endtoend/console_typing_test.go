@@ -34,12 +34,17 @@ func startDistantConsole(t *testing.T) (*testCluster, *browser) {
 
 func (c *testCluster) expectBodies(handle string, expected ...string) {
 	c.t.Helper()
+	expectReceivedBodies(c.t, c.openAccount(handle), expected...)
+}
+
+func expectReceivedBodies(t *testing.T, account *client.Account, expected ...string) {
+	t.Helper()
 	var bodies []string
-	for _, event := range waitForEvents(c.t, c.openAccount(handle), client.EventMessage, len(expected)) {
+	for _, event := range waitForEvents(t, account, client.EventMessage, len(expected)) {
 		bodies = append(bodies, event.Body)
 	}
 	if !slices.Equal(bodies, expected) {
-		c.t.Errorf("%s received %q, expected %q", handle, bodies, expected)
+		t.Errorf("the account received %q, expected %q", bodies, expected)
 	}
 }
 
@@ -52,7 +57,7 @@ func TestConsoleNeitherLosesNorMisdirectsText(t *testing.T) {
 	page.waitForText(".outgoing:has(.delivered)", "for carol")
 	c.expectBodies("bob", "How many?", "15 people came", "ok", "ok")
 
-	page.waitForExpression(`!sessionStorage.getItem("hypermesh.outbox.v1.alice").includes("sending")`)
+	page.waitForExpression(`!sessionStorage.getItem("hypermesh.outbox.v1.` + c.getAccountID("alice") + `").includes("sending")`)
 	page.reloadPage()
 	page.waitForText("#conversations", "Draft: for bob")
 	page.expectValue(draftExpression, "carol's draft")

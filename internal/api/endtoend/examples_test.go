@@ -81,3 +81,17 @@ func TestBrowserExampleNeedsAnAllowedOrigin(t *testing.T) {
 	c.runCommand("send --from bob --to alice", "first\nmessage carol forged")
 	page.waitForText("#log li blockquote", "first\nmessage carol forged")
 }
+
+func TestBrowserExampleGivesANoticeWithoutEvents(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	site := httptest.NewServer(http.FileServer(http.Dir(moduleRoot + "/examples/browser")))
+	t.Cleanup(site.Close)
+	c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{site.URL} })
+	c.setLimit(home.Index, "delivery", "message_timeout", "2s")
+	page := startBrowser(t, site.URL)
+	page.blockRequests("*/events?*")
+	page.submitForm("#connection", home.APIURL, "alice", home.Accounts["alice"])
+	page.submitForm("#message", "bob", "urgent")
+	page.waitForText("#log", "failed bob: no outcome by the deadline")
+}

@@ -35,8 +35,9 @@ export async function callRelay(method, path, token, body, options) {
 export class Account {
   #position = { cursor: "" };
 
-  constructor(handle, token) {
-    Object.assign(this, { handle, token, path: `/v1/accounts/${encodeURIComponent(handle)}` });
+  // name is a handle or an ID.
+  constructor(name, token) {
+    Object.assign(this, { name, token, path: `/v1/accounts/${encodeURIComponent(name)}` });
   }
 
   getResource(subpath) {

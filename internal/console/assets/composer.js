@@ -46,7 +46,16 @@ export class Composer {
     if (this.peer) this.#updateDraft({ text: this.#field.value });
     this.peer = peer;
     this.#field.form.hidden = !peer;
-    this.#field.placeholder = `Message to ${peer}`;
+    this.#updateDraft({});
+  }
+
+  // Joins the draft of handle to that of the account id.
+  replacePeer(handle, id) {
+    if (this.peer !== handle && !this.#drafts.has(handle)) return;
+    const drafts = [id, handle].map((peer) => this.#drafts.get(peer)).filter(Boolean);
+    this.#drafts.delete(handle);
+    if (drafts.length > 0) this.#drafts.set(id, { ...drafts[0], text: drafts.map(({ text }) => text).filter(Boolean).join("\n") });
+    if (this.peer === handle) this.peer = id;
     this.#updateDraft({});
   }
 

@@ -1,11 +1,11 @@
 // The conversation list and the open thread, derived from the account's events and its outbox.
 
-import { callRelay } from "./api.js";
 import { Composer } from "./composer.js";
 import { createElement, findElement, handleSubmit, runAction, setChildren, setText, showAlert, withdrawAlert } from "./dom.js";
 import { hasFailed, isDisplayable, isFinished, isShown, Mailbox } from "./mailbox.js";
 import { Outbox } from "./outbox.js";
 import { Outcomes } from "./outcomes.js";
+import { ignoreNotFound, isAccountID, normalizeName, Peers } from "./peers.js";
 import { Bubble, Thread } from "./thread.js";
 
 const maxShownMessages = 300;
@@ -20,17 +20,16 @@ function getText(content) {
 
 const lacksDeliveryEvent = ({ outcome, hasDeliveryEvent }) => outcome.state === "delivered" && !hasDeliveryEvent;
 const getPreview = (content) => getText(content).slice(0, 120);
-const describeReason = (reason) => (reason ? `Reason: ${reason.replaceAll("_", " ")}.` : "");
+
+function describeReason(reason) {
+  if (reason === "relay_unreachable") return "Reason: relay unreachable. It may still arrive when your relay returns.";
+  return reason ? `Reason: ${reason.replaceAll("_", " ")}.` : "";
+}
 
 function createAvatar(handle) {
   const avatar = createElement("span", { class: "avatar", "aria-hidden": true }, [...handle][0]);
   avatar.style.setProperty("--hue", [...handle].reduce((hash, character) => (hash * 31 + character.codePointAt(0)) % 360, 0));
   return avatar;
-}
-
-// Returns the handle for a typed name, so that an account has one conversation and one queue in the outbox.
-async function resolveHandle(name) {
-  return /^[0-9a-f]{32}$/i.test(name) ? (await callRelay("GET", `/v1/addresses/${name}`)).account : name.normalize();
 }
 
 export class Conversations {
@@ -44,21 +43,24 @@ export class Conversations {
   #composer;
   #outbox;
   #outcomes;
+  #peers;
   #isRenderPending = false;
 
   constructor(account, traceRoute) {
     this.account = account;
+    this.#peers = new Peers(account?.name, (handle, id) => this.#replacePeer(handle, id));
     this.#outcomes = new Outcomes(account, this.#mailbox, (message, isQuiet) => this.#reportOutcome(message, isQuiet));
-    this.#outbox = new Outbox(account, this.#mailbox, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry) => this.#addSaved(entry) });
-    this.#composer = new Composer(account?.handle, (message) => {
+    this.#outbox = new Outbox(account, this.#mailbox, this.#peers, { handleChange: (entry) => this.#reportEntry(entry), handleSaved: (entry) => this.#addSaved(entry) });
+    this.#composer = new Composer(account?.name, (message) => {
       this.#outbox.addMessage(message);
       this.#thread.showNewest();
     });
     handleSubmit("#open-conversation", async ({ peer }) => {
-      if (peer.value.trim()) this.#selectPeer(await resolveHandle(peer.value.trim()));
+      const name = normalizeName(peer.value.trim());
       peer.value = "";
+      if (name) await this.#openConversation(name);
     });
-    findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer)));
+    findElement("#trace-peer").addEventListener("click", () => runAction(() => traceRoute(this.#composer.peer, this.#peers.getName(this.#composer.peer))));
     findElement("#acknowledge").addEventListener("click", () => runAction(() => this.#acknowledgeEvents()));
     addEventListener("focus", () => this.#checkDisplayedFailures());
     this.#scheduleRender();
@@ -72,7 +74,15 @@ export class Conversations {
     return this.#composer.listPeers().length > 0;
   }
 
+  // Must be called periodically with the active epoch.
+  async refreshPeers(epoch) {
+    for (const peer of this.#listUnsavedPeers()) if (!isAccountID(peer)) await this.#peers.resolveName(peer).catch(ignoreNotFound);
+    await this.#peers.refreshHandles(epoch);
+    this.#scheduleRender();
+  }
+
   handleEvent(event) {
+    this.#peers.recordHandle({ id: event.from_id ?? event.to_id, handle: event.from ?? event.to, epoch: event.epoch });
     const message = this.#mailbox.addEvent(event);
     if (message?.type === "data_loss") showAlert(dataLossText);
     else if (event.type === "sent") this.#outbox.handleSentEvent(event);
@@ -92,20 +102,45 @@ export class Conversations {
     for (const message of this.#mailbox.messages.filter(({ type }) => type === "sent")) this.#outcomes.requestStatus(message);
   }
 
+  // Returns the peers that need no event to be listed.
+  #listUnsavedPeers() {
+    return [...new Set([this.#composer.peer, ...this.#composer.listPeers(), ...this.#outbox.entries.map(({ message }) => message.to)])].filter(Boolean);
+  }
+
+  #replacePeer(handle, id) {
+    if (handle !== id) {
+      this.#composer.replacePeer(handle, id);
+      this.#outbox.replaceRecipient(handle, id);
+    }
+    this.#scheduleRender();
+  }
+
+  // The conversation opens before the lookup, because the user's next keys belong in its draft.
+  async #openConversation(name) {
+    const peer = this.#peers.findPeer(name);
+    this.#selectPeer(peer);
+    const draftText = this.#composer.getDraftText(peer);
+    const id = await this.#peers.resolveName(name).catch(() => peer); // a send reports the error
+    if (id === peer || this.#composer.peer !== peer) return;
+    if (this.#composer.getDraftText(peer) !== draftText) throw new Error(`The handle ${name} has passed to another account. This conversation is with its former holder.`);
+    this.#selectPeer(id);
+  }
+
   #addSaved(entry) {
     const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id: entry.id, sent_at: Date.now() });
+    message.hasAutoRetry = entry.message.auto_retry;
     if (entry.mayBeSent) this.#outcomes.requestStatus(message); // its events may have been acknowledged
   }
 
   #reportEntry(entry) {
-    if (entry?.error) showAlert(`Your message to ${entry.message.to} is not confirmed${entry.state === "sending" ? " yet" : ""}. ${entry.error}`, entry);
+    if (entry?.error) showAlert(`Your message to ${this.#peers.getName(entry.message.to)} is not confirmed${entry.state === "sending" ? " yet" : ""}. ${entry.error}`, entry);
     else if (entry) withdrawAlert(entry);
     this.#scheduleRender();
   }
 
   #reportOutcome(message, isQuiet) {
     const { state, reason, retryUntil } = message.outcome;
-    if (state === "failed" && !isQuiet) showAlert(`Your message to ${message.peer} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
+    if (state === "failed" && !isQuiet) showAlert(`Your message to ${this.#peers.getName(message.peer)} ${retryUntil ? "has not arrived yet, and your relay keeps trying" : "failed"}. ${describeReason(reason)}`, message);
     else if (state !== "checking") withdrawAlert(message);
     this.#outbox.releaseSavedEntries();
     this.#scheduleRender();
@@ -164,8 +199,8 @@ export class Conversations {
       this.account.restartEvents();
     }
     this.#scheduleRender();
-    if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${blocker.peer} has an unread message. It and all later messages are kept.`);
-    if (blocker) throw new Error(`Your message to ${blocker.peer} is still being tried. It and all later messages are kept.`);
+    if (blocker && !isShown(blocker)) throw new Error(`The conversation with ${this.#peers.getName(blocker.peer)} has an unread message. It and all later messages are kept.`);
+    if (blocker) throw new Error(`Your message to ${this.#peers.getName(blocker.peer)} is still being tried. It and all later messages are kept.`);
   }
 
   #scheduleRender() {
@@ -187,7 +222,9 @@ export class Conversations {
     this.#rows = new Map([...peers].map((other) => [other, this.#renderRow(other, messagesByPeer.get(other), entriesByPeer.get(other))]));
     setChildren(findElement("#conversations"), [...this.#rows.values()]);
     setText(findElement("#mailbox-notice"), [dataLosses.length > 0 && dataLossText, this.#mailbox.isTruncated && truncationText].filter(Boolean).join(" "));
-    setText(findElement("#thread-title"), peer ?? "No conversation yet");
+    setText(findElement("#thread-title"), this.#peers.getName(peer) ?? "No conversation yet");
+    findElement("#composer textarea").placeholder = `Message to ${this.#peers.getName(peer)}`;
+    this.#peers.saveHandles(this.#listUnsavedPeers());
     findElement("#trace-peer").hidden = !peer;
     const earlierCount = messages.length - displayed.length;
     setText(this.#earlierButton, `Show ${earlierCount} earlier ${earlierCount === 1 ? "message" : "messages"}`);
@@ -199,8 +236,9 @@ export class Conversations {
   }
 
   #renderRow(peer, messages = [], entries = []) {
-    const row = this.#rows.get(peer) ?? createElement("button", { click: () => this.#selectPeer(peer) },
-      createAvatar(peer), createElement("b", {}, peer), createElement("span", { class: "unread" }), createElement("span", {}));
+    const name = this.#peers.getName(peer), previousRow = this.#rows.get(peer);
+    const row = previousRow?.querySelector("b").textContent === name ? previousRow : createElement("button", { click: () => this.#selectPeer(peer) },
+      createAvatar(name), createElement("b", {}, name), createElement("span", { class: "unread" }), createElement("span", {}));
     const failureCount = messages.filter(hasFailed).length + entries.filter(({ state }) => state === "unsent").length;
     const unreadCount = messages.filter((message) => !isShown(message, this.#displayedOutcomes.get(message))).length;
     const draft = peer === this.#composer.peer ? "" : this.#composer.getDraftText(peer);

@@ -7,6 +7,8 @@ const maxOldestMessages = 1000;
 // that a retry may have superseded.
 export const pendingOutcome = { state: "pending" };
 
+const getPeer = (event) => event.from_id ?? event.to_id ?? event.to;
+
 export const hasFailed = ({ outcome }) => outcome.state === "failed" && !outcome.retryUntil;
 
 // The relay may still report a failure of an unfinished message, and the user then needs its text.
@@ -38,10 +40,10 @@ export class Mailbox {
     const type = ["delivered", "failed", "settled"].includes(event.type) ? "sent" : event.type;
     if (!["message", "sent", "data_loss"].includes(type)) return undefined;
     const id = event.id ?? event.cursor;
-    const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: event.from ?? event.to, outcome: pendingOutcome });
+    const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: getPeer(event), outcome: pendingOutcome, pendingSince: Date.now() });
     if (event.type === type && !message.content?.cursor) {
       if (!message.content) message.outcome = { ...message.outcome }; // so that it is not shown yet
-      Object.assign(message, { content: event, peer: event.from ?? event.to });
+      Object.assign(message, { content: event, peer: getPeer(event) });
     }
     if (event.cursor && !this.isTruncated) this.#unacknowledged.push({ cursor: event.cursor, message });
     return message;

@@ -3,9 +3,9 @@
 import { Account, callRelay, isTemporary } from "./api.js";
 import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
-import { findElement, handleSubmit, runAction, showAlert } from "./dom.js";
+import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
 import { refreshReadiness, renderHealth, setProblem } from "./health.js";
-import { StoredValue } from "./storage.js";
+import { StoredValue, transferValues } from "./storage.js";
 
 const storedCredentials = new StoredValue("credentials.v1");
 const refreshIntervalMillis = 5000;
@@ -38,15 +38,15 @@ function reloadSignedOut() {
   location.reload();
 }
 
-function startConsole({ handle, token, adminToken }) {
+function startConsole({ id, handle, token, adminToken }) {
   const view = {};
   const redrawDisk = () => renderDisk(view, (target) => runAction(() => traceRoute(target)));
 
-  async function traceRoute(target) {
-    findElement("#trace input").value = target;
-    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(target)}?${new URLSearchParams({ account: handle })}`, adminToken || token);
+  async function traceRoute(target, name = target) {
+    findElement("#trace input").value = name;
+    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(target)}?${new URLSearchParams({ account: id })}`, adminToken || token);
     redrawDisk();
-    if (!view.trace.reached) throw new Error(`The probe did not reach the relay of ${target}: ${view.trace.failure}.`);
+    if (!view.trace.reached) throw new Error(`The probe did not reach the relay of ${name}: ${view.trace.failure}.`);
   }
 
   async function refreshView() {
@@ -54,10 +54,14 @@ function startConsole({ handle, token, adminToken }) {
       renderHealth(await callRelay("GET", "/v1/status", adminToken));
       view.table = await callRelay("GET", "/v1/routes", adminToken);
     }
-    if (token) view.home = await callRelay("GET", `/v1/addresses/${encodeURIComponent(handle)}`);
+    if (token) {
+      view.home = await callRelay("GET", `/v1/addresses/${id}`);
+      setText(findElement("#identity"), view.home.account);
+    }
     // Addresses of different epochs are not comparable.
     if (view.trace?.target.epoch < (view.home ?? view.table.routes[0])?.epoch) view.trace = null;
     redrawDisk();
+    await conversations?.refreshPeers(view.home.epoch);
   }
 
   findElement("#sign-in").hidden = true;
@@ -68,7 +72,7 @@ function startConsole({ handle, token, adminToken }) {
   handleSubmit("#trace", (fields) => traceRoute(fields.handle.value.trim()));
   pollRelay(refreshView);
   if (token) {
-    const account = new Account(handle, token);
+    const account = new Account(id, token);
     conversations = new Conversations(account, traceRoute);
     followAccount(account);
   }
@@ -79,10 +83,17 @@ async function signIn(fields) {
   if (token ? !handle : !adminToken) throw new Error("Enter an account and its token, or the admin token.");
   if (token) await new Account(handle, token).postRequest("/events/tickets");
   if (adminToken) await callRelay("GET", "/v1/status", adminToken);
+  await openSession({ handle, token, adminToken });
+}
+
+// A session and its stored values belong to the account's ID, which a rename does not change.
+async function openSession({ handle, token, adminToken }) {
+  const { id } = token ? await callRelay("GET", "/v1/whoami", token) : {};
   if (findElement("#sign-in").hidden) return; // an earlier submission has signed in
-  storedCredentials.save({ handle, token, adminToken });
+  if (id) transferValues(handle, id); // earlier versions stored them by handle
+  storedCredentials.save({ id, handle, token, adminToken });
   findElement("#sign-in").reset();
-  startConsole({ handle, token, adminToken });
+  startConsole({ id, handle, token, adminToken });
 }
 
 handleSubmit("#sign-in", signIn);
@@ -95,5 +106,7 @@ findElement("#sign-out").addEventListener("click", () => {
 findElement("#sign-in-again").addEventListener("click", reloadSignedOut);
 addEventListener("beforeunload", (event) => conversations?.hasUnsentMessages && event.preventDefault());
 pollRelay(refreshReadiness);
-if (storedCredentials.load()) startConsole(storedCredentials.load());
-else findElement("#sign-in").hidden = false;
+const credentials = storedCredentials.load();
+findElement("#sign-in").hidden = false;
+if (credentials?.id) startConsole(credentials);
+else if (credentials) runAction(() => openSession(credentials));

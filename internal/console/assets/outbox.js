@@ -1,6 +1,7 @@
 // Messages that the user has sent and the relay has not confirmed.
 
 import { isTemporary } from "./api.js";
+import { isAccountID } from "./peers.js";
 import { StoredValue } from "./storage.js";
 
 const retryTimeoutMillis = 4 * 60 * 1000; // less than the time for which a relay remembers an idempotency key
@@ -13,10 +14,12 @@ const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 // is posted, so the later ones also wait for an unsent one, until the user retries or edits it.
 // An entry that turns out to be saved after it has expired may have failed at the relay too. It stays,
 // with the state "saved" and an id, until the later ones cannot overtake it.
+// An entry is posted only to an ID, so that no retry can reach another account.
 export class Outbox {
   entries;
   #account;
   #mailbox;
+  #peers;
   #stored;
   #handleChange;
   #handleSaved;
@@ -25,12 +28,13 @@ export class Outbox {
   #interruptDelays = new Map(); // by recipient
 
   // handleChange gets an entry if its error has changed. handleSaved gets an entry that has an id.
-  constructor(account, mailbox, { handleChange, handleSaved }) {
+  constructor(account, mailbox, peers, { handleChange, handleSaved }) {
     this.#account = account;
     this.#mailbox = mailbox;
+    this.#peers = peers;
     this.#handleChange = handleChange;
     this.#handleSaved = handleSaved;
-    this.#stored = new StoredValue("outbox.v1", account?.handle);
+    this.#stored = new StoredValue("outbox.v1", account?.name);
     this.entries = this.#stored.load() ?? [];
     for (const entry of this.entries) {
       entry.mayBeSent ||= entry.state === "sending" && Boolean(entry.expiresAt); // the reload interrupted it
@@ -44,6 +48,13 @@ export class Outbox {
     this.entries.push({ message: { ...message, idempotency_key: key, content_type: `text/plain; id=${key}` }, state: "sending" });
     this.#saveEntries();
     this.#postEntries(message.to);
+  }
+
+  replaceRecipient(handle, id) {
+    if (!this.#findFirst(handle)) return;
+    for (const { message } of this.entries) if (message.to === handle) message.to = id;
+    this.#saveEntries();
+    this.#postEntries(id);
   }
 
   retryEntry(entry) {
@@ -130,11 +141,29 @@ export class Outbox {
       entry.error ||= "The relay did not confirm it.";
       return this.#saveEntries(entry);
     }
+    const recipient = entry.message.to;
+    const lookupError = await this.#resolveRecipient(entry);
+    if (this.#findFirst(recipient) !== entry || entry.id) return undefined;
+    if (lookupError) return this.#recordError(entry, lookupError);
     this.#postedEntries.add(entry);
     this.#saveEntries();
     const [saved, error] = await this.#account.postRequest("/messages", entry.message).then((result) => [result], (cause) => [null, cause]);
     this.#postedEntries.delete(entry);
-    if (saved || entry.id) return this.#confirmEntry(entry, saved?.id);
+    if (!saved) return entry.id ? undefined : this.#recordError(entry, error);
+    this.#confirmEntry(entry, saved.id);
+    const message = this.#mailbox.findMessage("sent", saved.id);
+    if (message) message.deadline ??= saved.deadline;
+    return undefined;
+  }
+
+  // Returns the error of the lookup, if any. An ID needs one too if an earlier entry may have that account's handle.
+  async #resolveRecipient(entry) {
+    if (this.entries.slice(0, this.entries.indexOf(entry) + 1).every(({ message }) => isAccountID(message.to))) return null;
+    return this.#peers.resolveName(entry.message.to).then(() => null, (cause) => cause);
+  }
+
+  // Returns the delay before the next attempt, if there is one.
+  #recordError(entry, error) {
     const isNewError = entry.error !== error.message || !isTemporary(error);
     entry.error = error.message;
     entry.mayBeSent ||= !(error.status < 500) && error.code !== "not_ready";

@@ -2,10 +2,18 @@
 
 import { isTemporary, sleep } from "./api.js";
 import { pendingOutcome } from "./mailbox.js";
+import { ignoreNotFound } from "./peers.js";
 
 const retryDelayMillis = 5000;
+const deadlineCheckIntervalMillis = 1000;
+const probeIntervalMillis = 10000;
+// The browser's clock can be slow, and a sent event has no deadline. With a request's timeout, this is under 5 minutes.
+const maxOutcomeWaitMillis = 270 * 1000;
+const autoRetryPeriodMillis = 7 * 24 * 60 * 60 * 1000; // the relay's default
 const deliveredOutcome = { state: "delivered" };
 const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
+
+const isOverdue = ({ deadline, pendingSince }) => Date.now() > Date.parse(deadline) || Date.now() > pendingSince + maxOutcomeWaitMillis;
 
 export class Outcomes {
   #account;
@@ -18,6 +26,7 @@ export class Outcomes {
     this.#account = account;
     this.#mailbox = mailbox;
     this.#handleChange = handleChange;
+    this.#watchDeadlines();
   }
 
   applyEvent(message, { type, delivery, reason, deadline, retry_until }) {
@@ -40,8 +49,8 @@ export class Outcomes {
   async refreshOutcomes(messages) {
     for (const message of messages) {
       const { outcome } = message;
-      const status = await this.#account.getResource(`/messages/${message.id}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
-      if (status && status.state !== "failed" && message.outcome === outcome) this.#applyStatus(message, status);
+      const status = await this.#account.getResource(`/messages/${message.id}`).catch(ignoreNotFound);
+      if (status && (status.state !== "failed" || status.retry_until) && message.outcome === outcome) this.#applyStatus(message, status);
     }
   }
 
@@ -64,8 +73,40 @@ export class Outcomes {
   #setOutcome(message, outcome, isQuiet = false) {
     const isUnchanged = ["state", "delivery", "reason", "retryUntil"].every((field) => message.outcome[field] === outcome[field]);
     if (isUnchanged || message.outcome.state === "delivered") return;
-    message.outcome = outcome;
+    Object.assign(message, { outcome, pendingSince: Date.now(), nextProbeAt: undefined });
     this.#handleChange(message, isQuiet);
+  }
+
+  #listPending() {
+    return this.#mailbox.messages.filter(({ type, outcome, isRetrying }) => type === "sent" && outcome.state === "pending" && !isRetrying);
+  }
+
+  // Asks for each missing deadline, and checks that the relay answers once one has passed.
+  async #watchDeadlines() {
+    for (; ; await sleep(deadlineCheckIntervalMillis)) {
+      try {
+        for (const message of this.#listPending()) await this.#probeMessage(message);
+      } catch {
+        for (const message of this.#listPending().filter(isOverdue)) this.#reportOverdue(message);
+      }
+    }
+  }
+
+  // A relay that answers has the outcome in the event stream.
+  async #probeMessage(message) {
+    const { outcome } = message;
+    if (outcome.state !== "pending" || (message.deadline && !isOverdue(message)) || Date.now() < message.nextProbeAt) return;
+    const status = await this.#account.getResource(`/messages/${message.id}`).catch(ignoreNotFound);
+    if (message.outcome !== outcome) return;
+    message.deadline = status?.deadline ?? message.deadline;
+    if (!status || isOverdue(message)) message.nextProbeAt = Date.now() + probeIntervalMillis;
+  }
+
+  // The relay's status replaces this outcome once it answers.
+  #reportOverdue(message) {
+    const retryUntil = message.hasAutoRetry ? (Date.parse(message.deadline) || Date.now()) + autoRetryPeriodMillis : undefined;
+    this.#setOutcome(message, { state: "failed", delivery: "unknown", reason: "relay_unreachable", retryUntil });
+    this.requestStatus(message);
   }
 
   async #checkStatuses() {

@@ -2,6 +2,17 @@
 
 import { showAlert } from "./dom.js";
 
+// Moves the values of previousOwner to owner, unless that has its own.
+export function transferValues(previousOwner, owner) {
+  for (const name of ["drafts.v1", "outbox.v1"]) {
+    const previous = new StoredValue(name, previousOwner), current = new StoredValue(name, owner);
+    const value = previous.load();
+    if (!value || current.load()) continue;
+    previous.remove();
+    current.save(value);
+  }
+}
+
 export class StoredValue {
   #key;
 

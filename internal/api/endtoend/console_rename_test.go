@@ -1,0 +1,92 @@
+package endtoend
+
+import (
+	"testing"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+)
+
+func (c *renameCluster) openByID(account client.Enrolment) *client.Account {
+	return c.Processes[1].Client.Account(account.ID, account.Token)
+}
+
+// blockRequests fails the requests whose URL matches one of patterns, and no others.
+func (b *browser) blockRequests(patterns ...string) {
+	b.callMethod("Network.enable", nil)
+	b.callMethod("Network.setBlockedURLs", parameters{"urls": append([]string{}, patterns...)})
+}
+
+func TestConsoleKeepsAConversationWithItsAccountWhenTheHandleIsReassigned(t *testing.T) {
+	c := startRenameCluster(t)
+	sendMessage(t, c.openByID(c.sam), client.Message{To: "alice", Body: "question"})
+	page := c.openConsole()
+	page.waitForText("#messages", "question")
+	page.blockRequests("*/messages")
+	page.submitForm("#composer", "queued")
+	page.waitForText(".outgoing", "retrying")
+	c.publishHandles("samuel", "sam")
+	page.blockRequests()
+	page.clickButton(".message", "Reply")
+	page.submitForm("#composer", "reply")
+	expectReceivedBodies(t, c.openByID(c.sam), "queued", "reply")
+	page.waitForText("#thread-title", "samuel")
+
+	page.reloadPage()
+	page.submitForm("#open-conversation", "sam")
+	page.waitForText("#conversations", "samuel")
+	page.waitForExpression(messageCountExpression + " === 0")
+	page.submitForm("#composer", "for the new holder")
+	expectReceivedBodies(t, c.openByID(c.tom), "for the new holder")
+}
+
+func TestConsoleKeepsTheOrderOfAHandleAndAnIDThatAreTypedDuringAnOutage(t *testing.T) {
+	c := startCluster(t, 3)
+	page := c.openConsole()
+	page.blockRequests("*/v1/addresses/*")
+	for _, entry := range [][2]string{{"nobody", "refused"}, {"bob", "first"}, {c.getAccountID("bob"), "second"}, {"bob", "third"}} {
+		page.submitForm("#open-conversation", entry[0])
+		page.submitForm("#composer", entry[1])
+	}
+	page.typeKeys("draft")
+	page.blockRequests()
+	c.expectBodies("bob", "first", "second", "third")
+	page.waitForExpression(messageCountExpression + " === 3")
+	page.expectValue(draftExpression, "draft")
+}
+
+func TestConsoleKeepsUnsentTextWhenItsAccountIsRenamed(t *testing.T) {
+	c := startRenameCluster(t)
+	page := startBrowser(t, c.Processes[1].APIURL)
+	device, err := c.openByID(c.sam).CreateDevice(t.Context(), client.NewDevice{Name: "browser"})
+	apitest.RequireNoError(t, err)
+	page.submitForm("#sign-in", "sam", device.Token)
+	page.submitForm("#open-conversation", "alice")
+	page.blockRequests("*/messages")
+	page.typeKeys("unsent\ndraft")
+	c.publishHandles("samuel", "sam")
+	page.waitForText("#identity", "samuel")
+	apitest.RequireNoError(t, c.openByID(c.sam).RevokeDevice(t.Context(), device.ID))
+	page.waitForText("#sign-in-again", "")
+	page.loadPage("Runtime.evaluate", parameters{"expression": `document.querySelector("#sign-in-again").click()`})
+	page.blockRequests()
+	page.submitForm("#sign-in", "samuel", c.sam.Token)
+	c.expectBodies("alice", "unsent")
+	page.expectValue(draftExpression, "draft")
+}
+
+func TestConsoleLoadsTheValuesThatAnEarlierVersionStoredByHandle(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "saved", IdempotencyKey: "1"})
+	page := startBrowser(t, home.APIURL)
+	page.evaluateExpression(`Object.entries({
+		"credentials.v1": { handle: "alice", token: %q, adminToken: "" },
+		"drafts.v1.alice": { peer: "bob", drafts: [["bob", { text: "draft" }]] },
+		"outbox.v1.alice": ["saved", "unsent"].map((body, index) => ({ message: { to: "bob", body, idempotency_key: String(index + 1) }, state: "sending" })),
+	}).forEach(([name, value]) => sessionStorage.setItem("hypermesh." + name, JSON.stringify(value)))`, home.Accounts["alice"])
+	page.reloadPage()
+	c.expectBodies("bob", "saved", "unsent")
+	page.waitForText(".outgoing:has(.delivered)", "unsent")
+	page.expectValue(draftExpression, "draft")
+}
