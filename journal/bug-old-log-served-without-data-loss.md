@@ -1,6 +1,6 @@
 # An old log was served without `data_loss`
 
-**Found by** the third independent check. In one run 1,393 messages were repeated ([details](confirmed-failovers.md)). An independent test of the first fixes led to the last four rows. One case is open.
+**Found by** the third independent check. In one run 1,393 messages were repeated ([details](confirmed-failovers.md)). Independent tests of the fixes led to the last five rows. One case is open.
 
 | Case | Cause | Fix | Test in `scenarios/` |
 |---|---|---|---|
@@ -12,6 +12,7 @@
 | The membership lacks the lost relay's ID | With under ten peers, the search for witnesses kept postponing the save of a first token. A token from before the stamp's creation has no ID. | The save is not postponed, and the token is sent again | `erased-primary-serves-old-log-without-token` |
 | Regressions: a move, a reboot or a restore waited for ever beside relays that had new disks | Every new data directory counted as one that may hide a membership | A witness whose version marks or statement show nothing later does not count. A clean shutdown is no failure, and tolerates up to four new disks. | `two-machine-changes-need-data-loss`, `recovered-witnesses-block-start` |
 | The keys are restored, and the primary is rolled back in place while its own log is idle | The volatile mark covered only a relay's own log | The version marks and each held log have one too. A relay that finds its own log outdated reports its copies as incomplete. | `rolled-back-primary-serves-old-log` |
+| A regression: a relay with a full keys disk blocked its peer's start | It withheld reports until it could write its marks | It deletes the marks and reports. Its ID is then that of its two stamps. | `full-keys-disk-blocks-peer` |
 
 `internal/replica/rollback_test.go` has the fixed cases in simulation, and checks that no kill looks like a rollback.
 

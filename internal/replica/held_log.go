@@ -197,8 +197,7 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	if !h.isReportDue && !h.hasEndedTransfers || !h.log.IsManifestSaved() || isSyncing {
 		return
 	}
-	// Without space for the mark, the copy can be read but gets no stream.
-	if !h.versionMarks.ensureMark(h.ownerID, h.metadata.version) && (!h.versionMarks.isDiskFull || h.streamID != 0) {
+	if !h.versionMarks.ensureMark(h.ownerID, h.metadata.version) {
 		return
 	}
 	current := report{state: copyIncomplete, sealedMembership: h.metadata.sealedMembership, extent: h.log.getExtent()}

@@ -125,12 +125,12 @@ func (m *versionMarks) setMark(added versionMark) {
 	m.evictMarks()
 }
 
-// ensureMark has the mark of ownerID raised to stored, and reports whether that is synced.
+// ensureMark has the mark of ownerID raised to stored, and reports whether stored may be reported.
 func (m *versionMarks) ensureMark(ownerID identity.RelayID, stored version) bool {
 	if m.marks.findMark(ownerID).version.isBefore(stored) {
 		m.setMark(versionMark{ownerID: ownerID, version: stored})
 	}
-	return !m.synced.findMark(ownerID).version.isBefore(stored)
+	return m.isDiskFull || !m.synced.findMark(ownerID).version.isBefore(stored)
 }
 
 // markLost records that the data directory may lack what this relay has reported to ownerID, up to at least stored.
@@ -156,7 +156,7 @@ func (m *versionMarks) getDeadline() clock.Instant {
 	return m.writeAt
 }
 
-// writeRegister also calls done if the disk is full.
+// writeRegister deletes the register if the disk is full. Reports then go on, and no start trusts incomplete marks.
 func (m *versionMarks) writeRegister(done func(now clock.Instant)) {
 	written := slices.Clone(m.marks)
 	m.isWriting, m.writeAt, m.registerID = true, clock.Never, m.register.CreationID()
@@ -166,6 +166,7 @@ func (m *versionMarks) writeRegister(done func(now clock.Instant)) {
 		switch {
 		case m.isDiskFull:
 			m.writeAt = now.Add(fullRetryInterval)
+			m.fail(m.register.Delete())
 		case err != nil:
 			m.fail(fmt.Errorf("write %s: %w", versionMarksName, err))
 			return

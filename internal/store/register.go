@@ -102,6 +102,18 @@ func (r *Register) CreationID() uint64 {
 	return r.files[0].Info().CreationID ^ r.files[1].Info().CreationID
 }
 
+// Delete removes both files. The next Write creates them again.
+func (r *Register) Delete() error {
+	r.Close()
+	r.files = [2]disk.File{}
+	for _, name := range r.names {
+		if err := r.directory.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // Close closes the register's files.
 func (r *Register) Close() {
 	for _, file := range r.files {
