@@ -84,10 +84,19 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 		o.requestReview()
 	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
 		o.endRun(mergeMemberships(o.membership, learned), cmp.Or(o.committed, o.recovery.branchStart), fmt.Errorf("%w: this is generation %d, and a replica knows generation %d",
-			ErrSuperseded, o.header.term.getGeneration(), learned.term.getGeneration()))
+			o.classifyLaterTerm(&learned), o.header.term.getGeneration(), learned.term.getGeneration()))
 	case o.isFromOtherBranch(learned.version):
 		o.suspectBranch(now, learned)
 	}
+}
+
+// classifyLaterTerm takes a run that knows nothing of this log's data loss for the lost one, whose clock was fast.
+// If it is a second process after all, this relay's next start fences it.
+func (o *owner) classifyLaterTerm(learned *membership) error {
+	if _, isSuccessor := learned.lineage.findTerm(o.membership.lossTerm); learned.lossTerm < o.membership.lossTerm && !isSuccessor {
+		return ErrGenerationTooLow
+	}
+	return ErrSuperseded
 }
 
 // learnCommitted takes note of what a replica's copy proves to have been committed. That includes

@@ -32,6 +32,9 @@ import (
 // ErrSuperseded reports that another process with this relay's key has started a later generation.
 var ErrSuperseded = errors.New("a later generation of this relay exists")
 
+// ErrGenerationTooLow reports that a run which a data loss has hidden had a higher generation. A restart recovers.
+var ErrGenerationTooLow = errors.New("a run from before the data loss had a higher generation")
+
 // Replicator is the state machine of link.ProtocolReplica. It replicates the relay's own log, and
 // holds copies of other relays' logs. The second role never waits for the first, so that relays
 // which restart together cannot wait for each other.
