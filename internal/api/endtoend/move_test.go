@@ -169,11 +169,14 @@ func TestImportIsRepeatedAfterCrashBeforeActivation(t *testing.T) {
 	go func() {
 		_, _ = target.Client.Admin(target.AdminToken).ImportAccount(t.Context(), io.MultiReader(bytes.NewReader(export[:len(export)-endFrameSize]), reader))
 	}()
-	apitest.WaitUntil(t, "the imported token is committed", func() bool {
+	apitest.WaitUntil(t, "the token is imported", func() bool {
 		_, err := target.Client.Account("bob", token).ListBlocked(t.Context())
 		refusal, isRefusal := errors.AsType[*client.Error](err)
 		return isRefusal && refusal.Code == client.CodeForbidden
 	})
+	if _, err := target.Client.Account("bob", "invalid").ListBlocked(t.Context()); err == nil { // a denial waits for a commit, which includes the piece
+		t.Fatal("an invalid token was accepted")
+	}
 	c.killRelay(2)
 	header, err := exportfile.ReadHeader(bytes.NewReader(export))
 	apitest.RequireNoError(t, err)
