@@ -28,8 +28,8 @@ func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *recor
 		l.appendFinalNotice(now, sender, late)
 	case known.Sequence == late.Sequence:
 	case known.isPending():
-		if hasLaterDeadline {
-			l.raiseAnnouncedDeadline(now, known, late)
+		if hasLaterDeadline && l.outbox.raiseAnnouncedDeadline(now, known, late.GetAnnouncedDeadline()) != nil {
+			l.appendFinalNotice(now, sender, late)
 		}
 		known.mayHaveArrived = true
 	case hasLaterDeadline || known.Sequence.Less(late.Sequence):
@@ -65,19 +65,20 @@ func (l *lossHandler) appendFinalNotice(now clock.Instant, sender *account, late
 	l.counters.lateRecords.Increment()
 }
 
-// raiseAnnouncedDeadline has the outcome of pending, which is still attempted, name the deadline of late.
-func (l *lossHandler) raiseAnnouncedDeadline(now clock.Instant, pending *outgoing, late *record.Event) {
-	err := l.mover.snapshots.emitMessage(pending, func(restated *record.Record) {
-		restated.Event.SetDeadlines(restated.Event.Deadline, late.GetAnnouncedDeadline())
-		l.outbox.relocateMessage(pending, l.events.appendRecord(now, restated, true))
+// raiseAnnouncedDeadline has the outcome of pending, which is still attempted, name the deadline of a later send.
+func (o *outbox) raiseAnnouncedDeadline(now clock.Instant, pending *outgoing, deadline int64) error {
+	snapshots := snapshotter{environment: o.environment, events: o.events}
+	err := snapshots.emitMessage(pending, func(restated *record.Record) {
+		restated.Event.SetDeadlines(restated.Event.Deadline, deadline)
+		o.relocateMessage(pending, o.events.appendRecord(now, restated, true))
 	})
 	if err != nil {
-		l.appendFinalNotice(now, pending.sender, late)
-		return
+		return err
 	}
-	if pending.announcedDeadline = late.GetAnnouncedDeadline(); pending.isOverdue {
-		l.outbox.appendOutcome(now, pending.conversation, pending, record.TypeFailed)
+	if pending.announcedDeadline = deadline; pending.isOverdue {
+		o.appendOutcome(now, pending.conversation, pending, record.TypeFailed)
 	}
+	return nil
 }
 
 func (l *lossHandler) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {

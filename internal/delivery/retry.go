@@ -27,8 +27,12 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		return saved, err
 	}
 	failed := s.outbox.findMessage(sender, id)
-	if failed == nil || failed.isPending() {
+	if failed == nil {
 		return saved, nil
+	}
+	if failed.isPending() {
+		err := s.recordPendingRetry(now, failed)
+		return failed.summarize(), err
 	}
 	recipient, err := s.validateRetry(sender, failed.recipient)
 	if err == nil && failed.SavedAt.Epoch > s.epochs.active.Number {
@@ -64,6 +68,22 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
 	retried.mayHaveArrived, retried.isKeyUnbound = mayHaveArrived, !mayHaveArrived
 	return retried.summarize(), nil
+}
+
+// recordPendingRetry changes nothing unless another home or a lost record may have cancelled pending.
+// It then gets a later deadline, so that such a cancellation does not end it.
+func (s *submitter) recordPendingRetry(now clock.Instant, pending *outgoing) error {
+	if pending.sender.state.moveState.Loss == (record.Loss{}) || pending.sender.isExclusive(pending.Sequence) {
+		return nil
+	}
+	if _, err := s.checkStorage(now, pending.sender, pending.recipient, int(pending.size), false); err != nil {
+		return err
+	}
+	deadline := max(s.wall(now).Add(s.limits.MessageTimeout.Duration).UnixMicro(), pending.announcedDeadline+time.Millisecond.Microseconds())
+	if err := s.outbox.raiseAnnouncedDeadline(now, pending, deadline); err != nil {
+		return message.RefuseTemporarily(message.CodeNotReady, "%v", err)
+	}
+	return nil
 }
 
 func (s *submitter) validateRetry(sender *account, recipient identity.AccountID) (graph.Index, error) {
