@@ -65,6 +65,7 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		done(err)
 		return
 	}
+	storage := m.hosting.settings.storage
 	piece, records, err := record.DecodePiece(encoded)
 	switch {
 	case err != nil:
@@ -73,8 +74,10 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		done(message.Refuse(message.CodeInvalid, "export piece has account %s, move counter %d and offset %#x, expected %s, %d and %#x",
 			piece.Account, piece.MoveCounter, piece.Offset, id, owner.home.MoveCounter, owner.state.move.nextOffset))
 	case !m.log.HasRoom():
+		storage.ReclaimImportRoom(now)
 		done(errStorageFull)
-	case !m.hosting.settings.storage.fitsImport(owner, len(encoded)):
+	case !storage.fitsImport(owner, len(encoded)):
+		storage.ReclaimImportRoom(now)
 		done(errImportTooLarge)
 	default:
 		for index := range records {
@@ -166,13 +169,12 @@ func (m *mover) CancelExport(now clock.Instant, id identity.AccountID, done func
 	m.resumeAccount(now, owner, done)
 }
 
-// AbandonExport is CancelExport for a destination that the caller knows has not imported the export, and never will.
-// The account skips that export's move counter.
-func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID, done func(error)) {
+// AbandonExport serves an exported account again. The caller knows that the destination has not imported it. The move
+// counter stays, because a restore may undo this and finish the move, whose stamps must follow any that are issued meanwhile.
+func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID) {
 	if owner := m.accounts.byID.Get(id); owner != nil && owner.home.Phase == record.PhaseExported {
-		owner.home.MoveCounter++
+		m.resumeAccount(now, owner, func(error) {})
 	}
-	m.CancelExport(now, id, done)
 }
 
 // resumeAccount activates an account with the data that this log holds of it.

@@ -19,7 +19,7 @@ const smallMessageSize = 1 << 10
 var (
 	errStorageFull    = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage is full or behind")
 	errImportTooLarge = message.RefuseTemporarily(message.CodeOverloaded, "the relay's storage has no room for this account; "+
-		"free disk space, raise replica.max_log_bytes or delivery.total_mailbox_bytes, or redirect the export")
+		"if its replicas are the limit, it now looks for larger ones, so repeat this; otherwise free disk space, raise replica.max_log_bytes or delivery.total_mailbox_bytes, or redirect the export")
 	errOwnEvents = message.RefuseTemporarily(message.CodeOverloaded, "this account has too many unacknowledged events; acknowledge them with each of its tokens")
 	errOwnShare  = message.RefuseTemporarily(message.CodeOverloaded, "this account's recent and undelivered messages fill its share of the relay's storage")
 )
@@ -56,6 +56,9 @@ func (s *storage) GetImportRoom() int64 {
 	}
 	return s.getTotalLimit() - s.inbox.ledger.Total().Sum()
 }
+
+// ReclaimImportRoom must follow a refusal for lack of GetImportRoom. The log then compacts, and looks for larger replicas.
+func (s *storage) ReclaimImportRoom(now clock.Instant) { s.reclaimSpace(now) }
 
 // fitsImport reports whether an import of owner may go on with a piece of pieceSize bytes. An account of any size
 // fits within the total limit, and beyond that only one that its reserve could hold.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -67,7 +68,7 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 func (a *administration) beginExport(ctx context.Context, id identity.AccountID, move message.Move, replaced renunciation.Subject) (accountstore.Record, message.Export, error) {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	record, err := a.findRecord(id.String())
+	record, err := a.findStationaryRecord(id.String())
 	if err != nil {
 		return record, message.Export{}, err
 	}
@@ -129,7 +130,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
-	if err := a.relay.checkNotRenounced(header); err != nil {
+	if err := cmp.Or(a.relay.checkNotRenounced(header), a.checkNotMoving(header.ID)); err != nil {
 		return client.HostedAccount{}, err
 	}
 	home := a.relay.chooseShard(header.ID)
@@ -295,7 +296,7 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 	}
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	current, err := a.findRecord(record.ID.String())
+	current, err := a.findStationaryRecord(record.ID.String())
 	if err != nil {
 		return err
 	}
@@ -357,7 +358,7 @@ type removal func(engine *delivery.Engine, now clock.Instant, id identity.Accoun
 func (a *administration) deleteAccount(ctx context.Context, account string, remove removal) error {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
-	record, err := a.findRecord(account)
+	record, err := a.findStationaryRecord(account)
 	if err != nil {
 		return err
 	}

@@ -162,6 +162,7 @@ func (a *administration) planMoves() (moves []shardMove, err error) {
 		shards[target].query(func(n *node.Node) { roomBytes = n.Delivery.GetImportRoom() })
 		if batchBytes+storedBytes > roomBytes {
 			err = errNoTargetRoom
+			shards[target].run(shards[target].node.Delivery.ReclaimImportRoom)
 			continue
 		}
 		counts[source]--
@@ -204,7 +205,10 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 			"account", move.id, "source", move.source, "target", move.target, "error", err)
 		return nil
 	} else if err != nil {
-		return errors.Join(err, a.abandonMove(ctx, source, target, move.id, export))
+		if ctx.Err() == nil {
+			a.abandonMove(source, target, move.id, export)
+		}
+		return err
 	}
 	if err := a.storeHosting(target, move.id); err != nil {
 		return err
@@ -213,22 +217,38 @@ func (a *administration) moveAccount(ctx context.Context, move shardMove) error 
 }
 
 // abandonMove serves an account from source again, unless target may have activated it.
-func (a *administration) abandonMove(ctx context.Context, source, target *shard, id identity.AccountID, export message.Export) error {
+func (a *administration) abandonMove(source, target *shard, id identity.AccountID, export message.Export) {
 	var mayHaveImported bool
 	target.query(func(n *node.Node) { mayHaveImported = !n.IsRecovered() || n.Delivery.MayHaveImported(id, export) })
-	if mayHaveImported || ctx.Err() != nil {
-		return ctx.Err()
+	if mayHaveImported {
+		return
 	}
 	target.abortImport(id)
-	err := api.AwaitCommit(ctx, source, func(now clock.Instant, _ message.Service, done func(error)) {
-		source.node.Delivery.AbandonExport(now, id, done)
+	source.run(func(now clock.Instant) {
+		source.node.Delivery.AbandonExport(now, id)
 		source.node.AnnounceAccount(now, id)
 	})
 	a.relay.placement.removeMove(id)
-	if err != nil { // the next start updates the account store from the log
-		return err
+}
+
+// checkNotMoving refuses a command for an account whose shard the account store may not name. The caller holds changeMutex,
+// so a listed move is one that has failed, or that a start has found.
+func (a *administration) checkNotMoving(id identity.AccountID) error {
+	index, isPlaced := a.relay.placement.findByID(id)
+	stored, err := a.relay.accounts.Get(id)
+	if isPlaced && err == nil && stored.Shard != index || slices.ContainsFunc(a.relay.placement.listMoves(), func(move shardMove) bool { return move.id == id }) {
+		return message.RefuseTemporarily(message.CodeNotReady, "account %s has not finished its move between shards; if this lasts, the relay's log says why", id)
 	}
-	return a.storeHosting(source, id)
+	return nil
+}
+
+// findStationaryRecord is findRecord and checkNotMoving.
+func (a *administration) findStationaryRecord(name string) (accountstore.Record, error) {
+	record, err := a.findRecord(name)
+	if err != nil {
+		return record, err
+	}
+	return record, a.checkNotMoving(record.ID)
 }
 
 // copyAccount returns nil once target has committed the import of an account that source has exported.
