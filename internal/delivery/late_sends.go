@@ -83,7 +83,8 @@ func (o *outbox) raiseAnnouncedDeadline(now clock.Instant, pending *outgoing, de
 
 func (l *lossHandler) absorbCancellation(now clock.Instant, sender *account, late *record.Event) {
 	known := l.outbox.findMessage(sender, late.ID)
-	if known != nil && known.isPending() && known.announcedDeadline <= late.GetAnnouncedDeadline() {
+	// Two homes' clocks can differ, so both orders must agree.
+	if known != nil && known.isPending() && !late.Sequence.Less(known.Sequence) && known.announcedDeadline <= late.GetAnnouncedDeadline() {
 		l.outbox.cancelMessage(now, known)
 	}
 }
