@@ -10,7 +10,6 @@
 
 **A stopped relay** that has run now refuses without `--force`. That breaks a documented use, and one test passes the flag after it has seen the refusal. Starting the relay for the command was rejected: an old copy of its directory would fence the one that runs elsewhere.
 
-**A relay that has never had a replica** has no second disk, so only a refusal helps. It was first exempt, on the wrong assumption that the guides create accounts before the first start; they do not, and a network launches without any key.
-It now waits up to 10 s for a replica and then refuses, and before its first start it needs `--force`. That breaks scripts which create accounts on a lone or new relay. One test and the scenarios' set-up pass the flag.
+**Open.** A relay that has never had a replica still confirms from one disk. It has no second one, so only a refusal could help. It was built in 424045d, passed the script, and was reverted. The released manual lets `account create` precede the first start, and a network's first relay has no peer, so the refusal broke such set-up scripts. It protected only a key that no message had used, on a relay whose first backup the guide asks for after that point.
 
-**Test.** `scenarios/created-account-lost-with-disk`, `stopped-relay-confirms-key-from-one-disk` and `key-before-first-replica-is-on-one-disk`.
+**Test.** `scenarios/created-account-lost-with-disk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.

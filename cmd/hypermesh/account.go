@@ -38,14 +38,14 @@ func newAccountCreateCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create HANDLE",
 		Short: "Generate an account's key and first token",
-		Long: `Generate an account's key and first token, on a running relay that has a replica. The account
+		Long: `Generate an account's key and first token, on a running relay or before its first start. The account
 can send and receive once the publishers have put its enrolment record into an epoch.`,
 		Example: `  hypermesh account create carol
   hypermesh account create carol --id 1048576   # where the publishing network has its own identifiers`,
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&account.ExternalID, "id", "", "the publishing network's immutable `identifier` (default: from the running relay's epoch, else the handle)")
-	force := command.Flags().Bool("force", false, "create it on a stopped relay, although the key is then on one disk until the relay has started and has a replica")
+	force := command.Flags().Bool("force", false, "create it on a stopped relay that has run, although the key is then on one disk until the next start")
 	createOnline := runAdminCall(connection, func(ctx context.Context, admin *client.Admin, _ []string) (client.Enrolment, error) {
 		return admin.CreateAccount(ctx, account)
 	}, writeEnrolment)

@@ -59,6 +59,10 @@ func (r *Relay) checkCommits(ctx context.Context, home *shard) error {
 
 // commitEnrolment returns the result of command once the keys that it names are committed.
 func (a settledAdministration) commitEnrolment(ctx context.Context, command func() (client.Enrolment, error)) (client.Enrolment, error) {
+	a.relay.primary.waitUntil(ctx, func(n *node.Node) bool { return !n.Replicator.IsVerifying() })
+	if a.relay.isFirstStart() {
+		return command()
+	}
 	if err := a.relay.waitUntilSettled(ctx); err != nil {
 		return client.Enrolment{}, err
 	}

@@ -19,10 +19,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // CreateAccountOffline adds an account to a stopped relay. It returns config.ErrLocked if the relay runs.
-// It refuses unless force is set, because no replica would get the key, and the relay's log may know the account.
+// Unless force is set, it refuses a relay that has a replicated log, which may know the account and would not get its key.
 func CreateAccountOffline(directory config.Directory, account client.NewAccount, force bool) (client.Enrolment, error) {
 	account, err := normalizeNewAccount(account)
 	if err != nil {
@@ -33,7 +34,10 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount,
 		return client.Enrolment{}, err
 	}
 	defer lock.Close()
-	if !force {
+	switch hasLog, err := replica.HasBegunTerm(string(directory)); {
+	case err != nil:
+		return client.Enrolment{}, err
+	case hasLog && !force:
 		return client.Enrolment{}, errors.New("the relay is stopped, so the key would be on this disk only, and its log may already have the account; start the relay first, or add --force")
 	}
 	if _, err := EnsureKey(directory); err != nil {

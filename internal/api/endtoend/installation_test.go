@@ -37,7 +37,7 @@ func TestCopyOfANewDirectoryStartsWithoutTheOperator(t *testing.T) {
 func TestCopyOfANewDirectoryWithAnAccountNeedsAConfirmation(t *testing.T) {
 	c := startCluster(t, 3)
 	c.updateSettings(2, func(settings *config.Settings) { settings.Limits = []byte(`{"replica": {"discovery_timeout": "1s"}}`) })
-	c.installCopy(2, "account create --force newcomer")
+	c.installCopy(2, "account create newcomer")
 	c.waitForStatus(2, "hypermesh confirm-first-start")
 	c.runCommand("confirm-first-start --dir", string(c.Processes[2].KeysDirectory))
 	c.waitForStatus(2, "The relay is ready.")
