@@ -6,7 +6,8 @@ import (
 )
 
 // Offset is how far a relay's calendar clock is ahead of its peers', to the second. It is 0 if no peer has answered.
-// Its low 32 bits hold the seconds. Above them are unconfirmedFlag and the PeerTag of its reference.
+// Its low 32 bits hold the seconds. Above them are unconfirmedFlag, the PeerTag of its reference, and the seconds by
+// which the fastest peer led the reference.
 type Offset uint64
 
 // PeerTag abbreviates the peer that an Offset was measured against. 0 stands for all peers.
@@ -15,6 +16,8 @@ type PeerTag uint16
 const (
 	unconfirmedFlag Offset = 1 << 32
 	referenceShift         = 33
+	leadShift              = 49
+	maxLeadSeconds         = 1<<(64-leadShift) - 1
 )
 
 // NewOffset returns the Offset that is nearest to ahead.
@@ -28,6 +31,14 @@ func NewUnconfirmedOffset(ahead time.Duration) Offset { return NewOffset(ahead) 
 
 // AddReference returns o, which must have no reference, with that of tag.
 func (o Offset) AddReference(tag PeerTag) Offset { return o | Offset(tag)<<referenceShift }
+
+// AddLead returns o, which must have no lead, with that of the fastest peer over the reference.
+func (o Offset) AddLead(lead time.Duration) Offset {
+	return o | Offset(min(max(lead.Round(time.Second)/time.Second, 0), maxLeadSeconds))<<leadShift
+}
+
+// GetLead returns what AddLead has stored.
+func (o Offset) GetLead() time.Duration { return time.Duration(o>>leadShift) * time.Second }
 
 // GetReference returns the reference of o, which must not be 0, and how far the clock was ahead of it.
 func (o Offset) GetReference() (tag PeerTag, ahead time.Duration) {

@@ -93,6 +93,7 @@ func TestStepIsMeasuredWithoutAConsensus(t *testing.T) {
 		{[]time.Duration{0, minute, 2 * minute, -minute}, []time.Duration{0, minute, 2 * minute, -minute}, 0},
 		{[]time.Duration{0, -minute, -2 * minute, -3 * minute}, []time.Duration{-minute, -minute, -2 * minute, -3 * minute}, -minute},
 		{[]time.Duration{0, 0, 0}, []time.Duration{-minute, -minute, 0}, -minute},
+		{[]time.Duration{0, 2 * minute, -minute, -minute}, []time.Duration{0, 2 * minute}, 0}, // the reference is missing
 	} {
 		t.Run(fmt.Sprint(c.before, c.after), func(t *testing.T) {
 			network, _, former := startStar(c.before...)

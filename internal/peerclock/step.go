@@ -52,7 +52,15 @@ func (c *Clock) MeasureReferencedOffset(now clock.Instant) clock.Offset {
 	if !offset.IsKnown() && len(c.samples) > 0 {
 		offset = clock.NewUnconfirmedOffset(c.local(now).Sub(c.reference.origin.Add(time.Duration(now))))
 	}
-	return offset.AddReference(c.reference.tag)
+	if c.reference.tag == 0 {
+		return offset
+	}
+	return offset.AddReference(c.reference.tag).AddLead(c.findFastest().origin.Sub(c.reference.origin))
+}
+
+// findFastest needs at least one sample.
+func (c *Clock) findFastest() sample {
+	return slices.MaxFunc(c.samples, func(a, b sample) int { return a.origin.Compare(b.origin) })
 }
 
 // MeasureStep returns how far the local clock is ahead of the one that had the offset stored. If the reference has
@@ -63,10 +71,10 @@ func (c *Clock) MeasureStep(now clock.Instant, stored clock.Offset) (step time.D
 	}
 	tag, ahead := stored.GetReference()
 	steadyOrigin := c.local(now).Add(-time.Duration(now) - ahead) // of the reference, if there was no step
-	compared := slices.MaxFunc(c.samples, func(a, b sample) int { return a.origin.Compare(b.origin) })
+	compared := c.findFastest()
 	if index := slices.IndexFunc(c.samples, func(candidate sample) bool { return candidate.tag == tag }); index >= 0 {
 		compared = c.samples[index]
-	} else if tag != 0 && c.countAgreeing(steadyOrigin) > 0 {
+	} else if tag != 0 && c.countAgreeing(steadyOrigin)+c.countAgreeing(steadyOrigin.Add(stored.GetLead())) > 0 {
 		return 0, true
 	}
 	if isAgreeing(compared.origin, steadyOrigin) {
