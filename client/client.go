@@ -168,6 +168,9 @@ func decodeRefusal(r request, response *http.Response) *Error {
 	var decoded ErrorResponse
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&decoded) != nil || decoded.Error == nil {
 		decoded.Error = &Error{Code: CodeInternal, Message: fmt.Sprintf("%s %s returned %s without a relay error", r.method, r.path, response.Status)}
+		if response.StatusCode == http.StatusInternalServerError {
+			decoded.Error.Code = CodeUnavailable
+		}
 	}
 	decoded.Error.Status = response.StatusCode
 	return decoded.Error

@@ -26,7 +26,7 @@ const (
 	CodePredecessorRefused Code = "predecessor_refused" // 429; see SendRequest.Resume
 	CodeInternal           Code = "internal"            // 500
 	CodeNotReady           Code = "not_ready"           // 503; the request had no effect
-	CodeUnavailable        Code = "unavailable"         // 503; the request may still take effect
+	CodeUnavailable        Code = "unavailable"         // 503, or a proxy's 500; the request may still take effect
 )
 
 // Error is a relay's refusal of a request. After a 4xx Status, nothing was or will be sent.
@@ -50,7 +50,7 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (%d %s)", e.Message, e.S
 
 // IsTemporary reports whether the same request can succeed later.
 func (e *Error) IsTemporary() bool {
-	return e.Status == http.StatusTooManyRequests || (e.Status >= http.StatusBadGateway && e.Status <= http.StatusGatewayTimeout)
+	return e.Status == http.StatusTooManyRequests || e.Status >= http.StatusBadGateway || e.Code == CodeUnavailable
 }
 
 // RetryAfter returns the delay that the relay requested, or 0.

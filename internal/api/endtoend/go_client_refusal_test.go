@@ -2,6 +2,12 @@ package endtoend
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"sync"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -52,5 +58,34 @@ func TestSenderOutlivesTheRevocationOrExportOfItsOpener(t *testing.T) {
 				c.expectBodies("alice", "before", "first", "second")
 			})
 		}
+	}
+}
+
+func TestClientRetriesAfterTheServerErrorOfAProxy(t *testing.T) {
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	target, err := url.Parse(home.APIURL)
+	apitest.RequireNoError(t, err)
+	for _, status := range []int{http.StatusInternalServerError, 521} {
+		t.Run(strconv.Itoa(status), func(t *testing.T) {
+			var failedPaths sync.Map
+			forwarder := httputil.NewSingleHostReverseProxy(target)
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if _, hasFailed := failedPaths.LoadOrStore(r.URL.Path, true); !hasFailed {
+					http.Error(w, "the upstream server is down", status)
+					return
+				}
+				forwarder.ServeHTTP(w, r)
+			}))
+			defer proxy.Close()
+			relay, err := client.New(proxy.URL, client.Options{})
+			apitest.RequireNoError(t, err)
+			alice := relay.Account("alice", home.Accounts["alice"])
+			follower := alice.Follow(client.FollowOptions{})
+			defer follower.Close()
+			saved, err := alice.Send(t.Context(), client.Message{To: "bob"})
+			apitest.RequireNoError(t, err)
+			receiveEvent(t, follower, func(event client.Event) bool { return event.Type == client.EventDelivered && event.ID == saved.ID })
+		})
 	}
 }
