@@ -1,10 +1,12 @@
 package endtoend
 
 import (
+	"errors"
 	"testing"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
 )
 
 const countsNoFailureExpression = `document.querySelector("#conversations .warning") === null`
@@ -99,4 +101,32 @@ func TestConsoleGivesANoticeWhileItsRelayIsDown(t *testing.T) {
 	c.restartRelay(bobIndex)
 	c.restartRelay(homeIndex)
 	page.waitForExpression(`document.querySelectorAll(".delivered").length === 3 && ` + countsNoFailureExpression)
+}
+
+func TestConsoleShowsBothMessagesOfAKeyThatIsReusedAfterItsExpiry(t *testing.T) {
+	c := startCluster(t, 3)
+	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
+	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "10s")
+	alice, daily := c.openAccount("alice"), client.Message{To: "alice", Body: "daily", IdempotencyKey: "reminder"}
+	first, err := alice.Send(t.Context(), daily)
+	apitest.RequireNoError(t, err)
+	// Keys expire by whole chunks, and only on a relay with traffic.
+	sender := alice.NewSender()
+	defer sender.Close()
+	for range history.ChunkSize {
+		enqueueMessage(t, sender, "bob", "filler")
+	}
+	apitest.WaitUntil(t, "the key has expired", func() bool {
+		_, err := enqueueMessage(t, sender, "bob", "filler").Wait(t.Context())
+		apitest.RequireNoError(t, err)
+		_, err = alice.GetMessageStatus(t.Context(), first.ID)
+		refusal, isRefusal := errors.AsType[*client.Error](err)
+		return isRefusal && refusal.Code == client.CodeNotFound
+	})
+	sendMessage(t, alice, daily)
+	c.runCommand("send --from alice --to alice last")
+	c.expectBodies("alice", "daily", "daily", "last")
+	page := c.openConsole()
+	page.waitForText(".message:not(.outgoing)", "last")
+	page.expectValue(messageCountExpression, 6.0)
 }

@@ -40,6 +40,7 @@ export class Mailbox {
     const type = ["delivered", "failed", "settled"].includes(event.type) ? "sent" : event.type;
     if (!["message", "sent", "data_loss"].includes(type)) return undefined;
     const id = event.id ?? event.cursor;
+    if (event.type === type && event.cursor) this.#selectSend(event);
     const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: getPeer(event), outcome: pendingOutcome, pendingSince: Date.now() });
     if (event.type === type && !message.content?.cursor) {
       if (!message.content) message.outcome = { ...message.outcome }; // so that it is not shown yet
@@ -65,7 +66,9 @@ export class Mailbox {
     const acknowledged = this.#unacknowledged.splice(0, this.#unacknowledged.findLastIndex((entry) => entry.cursor === cursor) + 1);
     const candidates = new Set(this.isTruncated ? acknowledged.map(({ message }) => message) : this.messages);
     for (const { message } of this.#unacknowledged) candidates.delete(message);
-    this.messages = this.messages.filter((message) => !(candidates.has(message) && isClearable(message) && this.#messagesByKey.delete(`${message.type} ${message.id}`)));
+    const isRemoved = (message) => candidates.has(message) && isClearable(message);
+    for (const message of this.messages.filter(isRemoved)) this.#removeKey(message);
+    this.messages = this.messages.filter((message) => !isRemoved(message));
   }
 
   get needsReload() {
@@ -78,11 +81,24 @@ export class Mailbox {
     this.forgetCursors();
   }
 
+  // An expired idempotency key gives a new message with equal content the same id. From here on, id means the one of sent_at.
+  #selectSend({ type, id, sent_at }) {
+    const current = this.findMessage(type, id);
+    if (!current?.content?.cursor || current.content.sent_at === sent_at || (type === "sent" && current.outcome.state === "pending")) return;
+    const known = this.messages.find((message) => message.type === type && message.id === id && message.content?.sent_at === sent_at);
+    if (known) this.#messagesByKey.set(`${type} ${id}`, known);
+    else this.#removeKey(current);
+  }
+
+  #removeKey(message) {
+    if (this.findMessage(message.type, message.id) === message) this.#messagesByKey.delete(`${message.type} ${message.id}`);
+  }
+
   #addMessage(message) {
     this.#messagesByKey.set(`${message.type} ${message.id}`, message);
     if (this.messages.push(message) <= maxOldestMessages + maxNewestMessages) return message;
     const [dropped] = this.messages.splice(maxOldestMessages, 1);
-    this.#messagesByKey.delete(`${dropped.type} ${dropped.id}`);
+    this.#removeKey(dropped);
     const index = this.#unacknowledged.findIndex((entry) => entry.message === dropped);
     if (index >= 0) this.#unacknowledged.length = index;
     this.isTruncated = true;
