@@ -250,7 +250,7 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
 	if s != nil && s.state == stateOpen && !t.canSendTo(s.advertised) && from == (path{endpoint: s.advertised}) { // see testLostFamily
-		t.sendFullSizePing(now, s, from)
+		t.requestEchoes(s, from)
 		return
 	}
 	if s == nil || s.state != stateDialing {

@@ -130,6 +130,7 @@ func (t *Transport) probeLink(now clock.Instant, s *session) {
 	s.pendingFlags |= flagPing
 	if s.sender != nil {
 		s.sender.queueProbe()
+		t.suspectDatagramSize(now, s)
 	}
 }
 

@@ -29,6 +29,10 @@ type path struct {
 
 func (p path) isDirect() bool { return p.client == 0 && !p.isViaGateway }
 
+func (p path) isDirectUDP() bool {
+	return p.isDirect() && !p.isStream && p.endpoint != link.SiblingEndpoint
+}
+
 // countGateways returns 0, 1 or 2.
 func (p path) countGateways() (count uint8) {
 	if p.client != 0 {
@@ -101,6 +105,9 @@ func (s *session) hasFreshDirectPath(now clock.Instant) bool {
 
 // followPath takes the path of the peer's latest authenticated datagram.
 func (t *Transport) followPath(now clock.Instant, s *session, from path) {
+	if t.awaitsFullSizeEcho(from) {
+		return
+	}
 	s.gatewayCounts.received = from.countGateways()
 	t.noteForwarding(now, from)
 	// A gateway reports the peer's source, which is the best guess until a direct path is known.
@@ -119,7 +126,7 @@ func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
 	s.directAt, s.isStream, s.indirectCount, s.directTrialCount = now, from.isStream, 0, 0
 	s.isStreamAccepted = from.isStream && t.streams.IsAccepted(from.endpoint)
-	if !from.isStream && from.endpoint != link.SiblingEndpoint {
+	if from.isDirectUDP() {
 		t.recordWorkingFamily(now, from.endpoint)
 	}
 }

@@ -20,14 +20,18 @@ func (t *Transport) handlePathTimeout(now clock.Instant, endpoint netip.AddrPort
 	case endpoint == link.SiblingEndpoint || now < t.resumingUntil:
 	case t.canSendTo(endpoint):
 		if now.Sub(t.familyHeardAt[family]) >= pathFailureTimeout {
-			t.workingFamilies, t.lostFamilies = t.workingFamilies&^family, t.lostFamilies|family
-			t.dialer.hasAbandoned = true
-			t.scheduleTunnelCheck(now)
+			t.markFamilyLost(now, family)
 		}
 	case t.hasWorkingGateway() && now.Sub(t.tunnel.forwardedAt) >= pathFailureTimeout:
 		t.tunnel.isStalled = true
 		t.scheduleTunnelCheck(now)
 	}
+}
+
+func (t *Transport) markFamilyLost(now clock.Instant, family families) {
+	t.workingFamilies, t.lostFamilies = t.workingFamilies&^family, t.lostFamilies|family
+	t.dialer.hasAbandoned = true
+	t.scheduleTunnelCheck(now)
 }
 
 // recordWorkingFamily follows an authenticated UDP datagram that came straight from endpoint.
@@ -40,7 +44,7 @@ func (t *Transport) recordWorkingFamily(now clock.Instant, endpoint netip.AddrPo
 	}
 }
 
-// testLostFamily sends a peer a hello in a lost family, which no link may use any more. Its answer leads to sendFullSizePing.
+// testLostFamily sends a peer a hello in a lost family, which no link may use any more. Its answer leads to sendEcho.
 func (t *Transport) testLostFamily(now clock.Instant) {
 	state, untested := &t.tunnel, t.lostFamilies
 	if t.usesStreams() { // the relay may have started during the outage
@@ -59,17 +63,6 @@ func (t *Transport) testLostFamily(now clock.Instant) {
 		}
 	}
 	state.checkAt = min(state.checkAt, state.nextHelloAt)
-}
-
-// sendFullSizePing tests a path that has passed a hello, since a filter may pass only small datagrams.
-// The peer acknowledges on that path, which restores its family.
-func (t *Transport) sendFullSizePing(now clock.Instant, s *session, to path) {
-	s.sentNumber++
-	datagram := t.beginDatagram(kindData, s.remoteIndex)[:dataHeaderSize]
-	datagram = padWithZeros(append(datagram, byte(s.getHeldFlag()|flagPing)), dataHeaderSize+maxPacketSize)
-	t.commitDatagram(to, t.ciphers.seal(&s.keys.send, s.sentNumber, datagram))
-	t.awaitAcknowledgement(s, packetStamp{s.sentNumber, now}, true) // a probe takes the peer back to the usual path
-	t.scheduleLink(s)
 }
 
 // mayRegainUDP reports whether this probe is to try UDP, which worked before an outage.

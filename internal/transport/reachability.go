@@ -19,6 +19,8 @@ func (t *Transport) GetReachability() (reachability Reachability) {
 		reachability.Gateway = t.GetOwnEndpoint()
 	}
 	switch {
+	case t.sizeTests[familyIPv4].isFiltered && !t.isDialable():
+		reachability.Obstacle = "its network drops UDP datagrams of 1,200 bytes"
 	case t.usesStreams():
 		reachability.Obstacle = "no UDP datagram has arrived, so it uses TCP"
 	case t.lostFamilies == familyIPv4 && !t.isDialable():

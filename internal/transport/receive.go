@@ -32,7 +32,7 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 	if s.state == stateUnconfirmed {
 		t.confirmSession(now, s)
 	}
-	if s.state != stateOpen {
+	if s.state != stateOpen || t.handleEcho(now, s, from, packet) {
 		return
 	}
 	reader := wire.NewReader(packet)
@@ -41,6 +41,7 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 	if number == s.replay.highest {
 		s.isHeldByPeer, s.wasPinged = flags&flagHeld != 0, flags&flagPing != 0
 		t.followPath(now, s, from)
+		t.retestFilter(now, s, from)
 	}
 	t.handlePacket(packetStamp{number, now}, s, flags, &reader)
 }

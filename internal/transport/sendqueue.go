@@ -24,6 +24,9 @@ type sendQueue struct {
 	segmentHead int
 	flightBytes int // in segments with state segmentInFlight
 	lostCount   int // of segments with state segmentLost
+
+	stalledOffset uint64        // ackedOffset at the latest timeout
+	stalledAt     clock.Instant // of the first timeout at stalledOffset
 }
 
 type segmentState uint8

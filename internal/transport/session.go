@@ -184,7 +184,7 @@ func (t *Transport) openLink(now clock.Instant, s *session, used path, roundTrip
 	s.roundTrip = newRoundTripEstimator(roundTrip)
 	s.isSibling = t.instance.isSibling(s.relay)
 	s.updateAdvertised()
-	if used.isDirect() {
+	if used.isDirect() && !t.isFiltered(used) {
 		t.recordDirectPath(now, s, used)
 	}
 	t.noteForwarding(now, used)

@@ -44,6 +44,7 @@ type Transport struct {
 	workingFamilies families // in which a direct datagram has been authenticated
 	lostFamilies    families // which have worked, and then stopped
 	familyHeardAt   [familyIPv6 + 1]clock.Instant
+	sizeTests       [familyIPv6 + 1]sizeTest
 	tunnel          tunnel
 	clientCount     int // of links with roleClient
 	admitTransit    func(now clock.Instant, size int) bool
@@ -176,6 +177,8 @@ func (t *Transport) Advance(now clock.Instant) {
 	if t.tunnel.checkAt <= now {
 		t.checkTunnel(now)
 	}
+	t.runSizeTest(now, familyIPv4)
+	t.runSizeTest(now, familyIPv6)
 	t.startQueuedHandshakes(now)
 	t.agreements.startSteps(now)
 	for i := 0; i < len(t.flushQueue); i++ { // HandlePeerDown can extend the queue
@@ -198,7 +201,7 @@ func (t *Transport) Deadline() clock.Instant {
 	if len(t.flushQueue) > 0 || t.agreements.isDue() {
 		return 0
 	}
-	return min(t.timers.Deadline(), t.getDialDeadline(), t.tunnel.checkAt)
+	return min(t.timers.Deadline(), t.getDialDeadline(), t.tunnel.checkAt, t.getSizeTestDeadline(familyIPv4), t.getSizeTestDeadline(familyIPv6))
 }
 
 // CloseAll sends what the congestion windows allow, tells every peer that its link is closed and

@@ -176,5 +176,7 @@ func (t *Transport) handleTunnelRefusal(now clock.Instant, s *session, reader *w
 
 // usesStreams reports whether the relay falls back to TCP: a handshake or link has failed, and UDP does not work.
 func (t *Transport) usesStreams() bool {
-	return t.streams != nil && t.workingFamilies == 0 && t.dialer.hasAbandoned && !t.own.configured.IsValid()
+	return t.workingFamilies == 0 && t.dialer.hasAbandoned && t.canUseStreams()
 }
+
+func (t *Transport) canUseStreams() bool { return t.streams != nil && !t.own.configured.IsValid() }
