@@ -50,6 +50,12 @@ func (b *browser) acknowledgeEvents() {
 	b.waitForExpression(`isAcknowledged`)
 }
 
+// waitForBody matches a whole message. In the thread's text, "34" and its time "9:02" would match "349".
+func (b *browser) waitForBody(body string) {
+	b.t.Helper()
+	b.waitForExpression(fmt.Sprintf(`[...document.querySelectorAll(".content p")].some((text) => text.textContent === %q)`, body))
+}
+
 // sendNumbers sends the bodies "0" to count-1 to alice, and waits for their arrival.
 func (c *testCluster) sendNumbers(from string, count int) {
 	sender := c.openAccount(from).NewSender()
@@ -72,7 +78,7 @@ func TestConsoleAcknowledgesOnlyShownMessages(t *testing.T) {
 	c := startCluster(t, 3)
 	page := c.openConsole()
 	c.sendNumbers("bob", 350)
-	page.waitForText("#messages", "349")
+	page.waitForBody("349")
 	page.acknowledgeEvents()
 	c.expectMessageCount(350)
 	page.waitForText("#conversations", "50 unread")
@@ -99,7 +105,7 @@ func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) 
 	page := c.openConsole()
 	page.evaluateExpression(`window.shownBodies = new Set()`)
 	for _, remainingCount := range []int{messageCount - 1000, 0} {
-		page.waitForText("#messages", strconv.Itoa(messageCount-1))
+		page.waitForBody(strconv.Itoa(messageCount-1))
 		page.evaluateExpression(`document.querySelector("#show-earlier")?.click();
 			for (const text of document.querySelectorAll(".content p")) shownBodies.add(text.textContent)`)
 		page.acknowledgeEvents()
