@@ -53,6 +53,7 @@ type Follower struct {
 	accountsByToken map[string]string // the inverse of tokens
 	pollSlots       chan struct{}     // see pollEvents
 	currentOpener   atomic.Pointer[Account]
+	resumptionCount atomic.Int64 // see maxResumedStreams
 	hasConnected    atomic.Bool
 	identifiedNames sync.Map // by account
 	endedAccounts   sync.Map // its keys are those whose subscription has failed

@@ -13,7 +13,10 @@ import (
 const (
 	noticePollInterval = time.Second
 	// oldHomeTimeout ends the polls of an old home that does not answer, because it may have been retired.
-	oldHomeTimeout = 20 * time.Second
+	// Every deadline has passed by then.
+	oldHomeTimeout = 5 * time.Minute
+	// maxResumedStreams accounts get a stream each after a cancelled move. A relay limits streams, so the others stay on polls.
+	maxResumedStreams = 16
 )
 
 func isMoveRefusal(err error) bool {
@@ -49,21 +52,21 @@ func (f *Follower) identifyToken(token string) (Identity, error) {
 // followNotices polls the events of an exported account while a notice may follow, and then reports its refusal.
 func (f *Follower) followNotices(position *followedPosition, refusal Error) {
 	positions := map[string]*followedPosition{position.Account: position}
-	for answeredAt := time.Now(); refusal.NoticesFor != ""; {
+	for answeredAt, isHome := time.Now(), false; refusal.NoticesFor != ""; {
 		page, isServed, err := f.pollEvents(refusal.NoticesFor, position)
 		if latest, isRefusal := errors.AsType[*Error](err); isRefusal && !latest.IsTemporary() {
-			refusal, answeredAt = *latest, time.Now()
+			refusal, answeredAt, isHome = *latest, time.Now(), false
 		} else if err == nil {
 			for _, event := range page.Events {
 				if event.Account = position.Account; f.handleEvent(event, positions) != nil {
 					return
 				}
 			}
-			position.Cursor, answeredAt = page.Cursor, time.Now()
-		} else if time.Since(answeredAt) > oldHomeTimeout {
+			position.Cursor, answeredAt, isHome = page.Cursor, time.Now(), isHome || isServed
+		} else if !isHome && time.Since(answeredAt) > oldHomeTimeout {
 			refusal.NoticesFor = ""
 		}
-		if isServed { // the move was cancelled
+		if isServed && f.resumptionCount.Add(1) <= maxResumedStreams { // the move was cancelled
 			f.streamEvents(positions)
 			return
 		}
