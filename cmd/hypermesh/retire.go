@@ -131,7 +131,7 @@ func discardImportedAccounts(ctx context.Context, admin *client.Admin, timeout t
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %s, no other relay answers for %s; import the files and repeat this command. "+
-				"No relay answers for an account that is not enrolled yet: after its import, run \"hypermesh account discard --force\"", timeout, formatHandles(accounts))
+				"No relay answers for an account that is not enrolled yet, or whose key was replaced: after its import, run \"hypermesh account discard --force\"", timeout, formatHandles(accounts))
 		}
 		for _, account := range accounts {
 			err := admin.DiscardAccount(ctx, account.ID, false)

@@ -385,14 +385,21 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 }
 
 // confirmNewHome returns nil once a home with a higher move counter has answered under the account's key, which an
-// outdated home cannot. If the active epoch lists a key that this relay lacks, any home will do: none that it knows of has that key.
+// outdated home cannot. If the active epoch lists a key that this relay lacks, the account may have been created again instead
+// of imported. Any home's answer then suffices, but only for a copy without messages.
 func (a *administration) confirmNewHome(ctx context.Context, record accountstore.Record) *message.Refusal {
 	probing, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
 	for home := a.relay.getShard(record); probing.Err() == nil; clock.Sleep(probing, conditionPollInterval) {
-		var hasAnswered, canProbe bool
-		home.run(func(now clock.Instant) { hasAnswered, canProbe = home.node.Delivery.ProbeNewHome(now, record.ID) })
+		var hasAnswered, canProbe, hasMessages bool
+		home.run(func(now clock.Instant) {
+			hasAnswered, canProbe = home.node.Delivery.ProbeNewHome(now, record.ID)
+			hasMessages = home.node.Delivery.HasMessages(record.ID)
+		})
 		switch {
+		case !canProbe && hasMessages:
+			return message.Refuse(message.CodeConflict, "account %.80q has messages here, and no home can prove their import, because the active epoch lists none of its keys; "+
+				"once its export is imported, use force", a.describeAccount(record).Account)
 		case !canProbe:
 			return a.findNewHome(ctx, a.describeAccount(record))
 		case hasAnswered:
