@@ -105,7 +105,7 @@ func TestConsoleShowsEveryMessageOfALargeMailboxBeforeItsDeletion(t *testing.T) 
 	page := c.openConsole()
 	page.evaluateExpression(`window.shownBodies = new Set()`)
 	for _, remainingCount := range []int{messageCount - 1000, 0} {
-		page.waitForBody(strconv.Itoa(messageCount-1))
+		page.waitForBody(strconv.Itoa(messageCount - 1))
 		page.evaluateExpression(`document.querySelector("#show-earlier")?.click();
 			for (const text of document.querySelectorAll(".content p")) shownBodies.add(text.textContent)`)
 		page.acknowledgeEvents()

@@ -75,8 +75,8 @@ func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
-	if min(startShare, windowShare) >= 0.5 { // no error, because other work on the relays' core lowers the measured capacity
-		t.Skip("the bug did not show; if that repeats on an idle machine, update the README's known issues")
+	if min(startShare, windowShare) >= 0.5 {
+		t.Fatal("expected a failure, but the bug did not show; if the relays' core was idle, update the README's known issues")
 	}
 	t.Log("expected failure: expected at least half of the capacity")
 }
