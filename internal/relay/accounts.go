@@ -96,6 +96,9 @@ func (a *administration) findRecord(name string) (accountstore.Record, error) {
 	if !isListed {
 		records, err = a.relay.accounts.FindHandle(norm.NFC.String(name))
 	}
+	if !isListed && err == nil && len(records) == 0 { // an account that returned from the log has its ID as its handle
+		records, err = a.relay.accounts.FindHandle(identity.DeriveAccountID(norm.NFC.String(name)).String())
+	}
 	records = slices.DeleteFunc(records, func(record accountstore.Record) bool { return a.describeAccount(record).Account != record.Handle })
 	switch {
 	case err != nil:
