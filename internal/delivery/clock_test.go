@@ -32,12 +32,21 @@ func TestDeadlineSurvivesAnyClockWithAKnownOffset(t *testing.T) {
 	}
 }
 
-// No peer tells the relay that its clock has stepped.
+// runInBothClockModes runs test on a new pair with each value of world.hasNoClockSamples.
+func runInBothClockModes(t *testing.T, name string, test func(t *testing.T, w *world, sender, recipient *user)) {
+	for _, hasNoClockSamples := range []bool{false, true} {
+		t.Run(fmt.Sprintf("%s hasNoClockSamples=%t", name, hasNoClockSamples), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			w.hasNoClockSamples = hasNoClockSamples
+			test(t, w, sender, recipient)
+		})
+	}
+}
+
 func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
 	for _, skew := range []time.Duration{-50 * 365 * 24 * time.Hour, -90 * time.Second, -30 * time.Second, 90 * time.Second, time.Hour} {
 		for _, isMoved := range []bool{false, true} {
-			t.Run(fmt.Sprint(skew, isMoved), func(t *testing.T) {
-				w, sender, recipient := newPair(t, nil)
+			runInBothClockModes(t, fmt.Sprint(skew, isMoved), func(t *testing.T, w *world, sender, recipient *user) {
 				for index, relay := range w.relays {
 					relay.setBootID(uint32(index + 1))
 				}
@@ -53,10 +62,10 @@ func TestDeadlineSurvivesAnyClockUntilAReboot(t *testing.T) {
 				sender.home.clockSkew = skew
 				sender.home.start()
 				expectEqual(t, "deadline", sender.getStatus(saved.ID).Deadline, saved.Deadline)
-				w.runFor(200 * time.Second)
-				expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
-				w.runFor(10 * time.Second)
-				expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+				w.runFor(204 * time.Second)
+				expectEqual(t, "state after 264 s", sender.getStatus(saved.ID).State, message.StatePending)
+				w.runFor(time.Second)
+				expectEqual(t, "state after 265 s", sender.getStatus(saved.ID).State, message.StateFailed)
 			})
 		}
 	}
@@ -91,8 +100,12 @@ func TestOnePeerKeepsTheDeadlineWhenTheClockGoesBack(t *testing.T) {
 }
 
 func TestDeadlineThatARebootHasConvertedSurvivesLaterRestarts(t *testing.T) {
-	for _, compactionSlack := range []int64{1 << 20, 256} {
-		w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })
+	for _, c := range []struct {
+		compactionSlack   int64
+		hasNoClockSamples bool
+	}{{1 << 20, false}, {256, false}, {1 << 20, true}, {256, true}} {
+		w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = c.compactionSlack })
+		w.hasNoClockSamples = c.hasNoClockSamples
 		home := sender.home
 		home.setBootID(1)
 		recipient.home.crash()
@@ -107,23 +120,22 @@ func TestDeadlineThatARebootHasConvertedSurvivesLaterRestarts(t *testing.T) {
 			sender.readNewEvents()
 			sender.acknowledge()
 		}
-		expectEqual(t, "compaction of the converted expiry", home.log.Start() >= rebootEnd, compactionSlack == 256)
+		expectEqual(t, "compaction of the converted expiry", home.log.Start() >= rebootEnd, c.compactionSlack == 256)
 		home.clockSkew = -40 * time.Second
 		home.restart()
 		expectEqual(t, "deadline", sender.getStatus(saved.ID).Deadline, saved.Deadline)
 		deadline := saved.Deadline.Sub(home.readClock(w.now)) + home.clockSkew
 		expectBetween(t, "time to the deadline", deadline, 200*time.Second, 210*time.Second)
-		w.runFor(deadline - 10*time.Second)
-		expectEqual(t, "state 10 s before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
-		w.runFor(10 * time.Second)
-		expectEqual(t, "state at the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
+		w.runFor(deadline - 6*time.Second)
+		expectEqual(t, "state 6 s before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
+		w.runFor(2 * time.Second)
+		expectEqual(t, "state 4 s before the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
 	}
 }
 
 func TestMoveToASlowerClockWithAnUnknownOffsetDoesNotDelayTheNotice(t *testing.T) {
 	for _, c := range []struct{ oldStep, newSkew time.Duration }{{0, -90 * time.Second}, {0, -24 * time.Hour}, {-time.Hour, -time.Hour}, {time.Hour, time.Hour}} {
-		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			w, sender, recipient := newPair(t, nil)
+		runInBothClockModes(t, fmt.Sprintf("%+v", c), func(t *testing.T, w *world, sender, recipient *user) {
 			recipient.home.crash()
 			saved := sender.send(recipient, "a")
 			w.runFor(100 * time.Second)
@@ -153,8 +165,7 @@ func TestMoveWithAnUnknownOffsetFailsNoMessageAtOnce(t *testing.T) {
 		{newSkew: skew, isOldKnown: true, lifetime: 20 * time.Second},
 		{newSkew: skew, lifetime: 20 * time.Second},
 	} {
-		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			w, sender, recipient := newPair(t, nil)
+		runInBothClockModes(t, fmt.Sprintf("%+v", c), func(t *testing.T, w *world, sender, recipient *user) {
 			recipient.home.crash()
 			sender.home.clockSkew, w.relays[2].clockSkew, w.knowsClockOffsets = c.oldSkew, c.newSkew, c.isOldKnown
 			saved := sender.send(recipient, "a")
@@ -173,8 +184,7 @@ func TestMoveWithAnUnknownOffsetFailsNoMessageAtOnce(t *testing.T) {
 
 func TestDataLossRejectsNoMessageWhateverTheClocks(t *testing.T) {
 	for _, skew := range []time.Duration{0, 5 * time.Minute, -5 * time.Minute} {
-		t.Run(skew.String(), func(t *testing.T) {
-			w, sender, recipient := newPair(t, nil)
+		runInBothClockModes(t, skew.String(), func(t *testing.T, w *world, sender, recipient *user) {
 			affected := recipient.home
 			affected.crash()
 			failed := sender.send(recipient, "failed")

@@ -33,6 +33,28 @@ func TestMessagesForADeletedKeyDoNotBlockThePair(t *testing.T) {
 	}
 }
 
+// The second message is transmitted before the outage is known, so its sender cannot rule out a lost receipt.
+func TestTransmittedRetryForADeletedKeyDoesNotBlockThePair(t *testing.T) {
+	for newHome := range 3 { // the sender's relay, the former home, another
+		t.Run(fmt.Sprint(newHome), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			recipient.deleteAccount()
+			sender.send(recipient, "plain")
+			retried := sender.sendWithAutoRetry(recipient, "retried")
+			w.runFor(time.Minute)
+			recipient.createAgain(w.relays[newHome])
+			sender.send(recipient, "new")
+			w.runFor(10 * time.Second)
+			recipient.expectBodies("new")
+			sender.expectEvents("sent plain", "sent retried", "sent new",
+				"failed key_unusable unknown", "failed key_unusable unknown", "failed forgotten unknown", "settled forgotten unknown", "delivered")
+			status := sender.getStatus(retried.ID)
+			expectEqual(t, "reason", status.Reason, "forgotten")
+			expectEqual(t, "retry_until", status.RetryUntil, time.Time{})
+		})
+	}
+}
+
 func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 	for _, newHome := range []int{0, 2} { // the former home would still know the pair
 		t.Run(fmt.Sprint(newHome), func(t *testing.T) {
@@ -54,6 +76,25 @@ func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 			expectEqual(t, "retry_until", status.RetryUntil, time.Time{})
 		})
 	}
+}
+
+// The log has no record of an attempt, so these messages replay like ones that were never transmitted.
+func TestRestartOfTheSenderAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	w.dropReplies = true
+	sender.sendWithAutoRetry(recipient, "first")
+	sender.sendWithAutoRetry(recipient, "second")
+	w.runFor(30 * time.Second)
+	recipient.expectBodies("first", "second")
+	recipient.deleteAccount()
+	w.dropReplies = false
+	sender.home.crash()
+	w.runFor(10 * time.Minute)
+	recipient.createAgain(w.relays[2])
+	sender.home.start()
+	sender.send(recipient, "new")
+	w.runFor(time.Minute)
+	recipient.expectBodies("new")
 }
 
 func TestOverdueBacklogDrainsAfterAKeyRotation(t *testing.T) {

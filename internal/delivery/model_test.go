@@ -83,7 +83,7 @@ func TestPromisesHoldWithRegressionSeeds(t *testing.T) {
 }
 
 func TestSameSeedGivesSameLog(t *testing.T) {
-	first, second := runModel(t, 7, 0), runModel(t, 7, 0)
+	first, second := runModel(t, 7, 0, false), runModel(t, 7, 0, false)
 	for index, relay := range first.relays {
 		if !slices.EqualFunc(relay.log.records, second.relays[index].log.records, bytes.Equal) {
 			t.Fatalf("the logs of relay %d differ between two runs of one seed", index)
@@ -92,12 +92,14 @@ func TestSameSeedGivesSameLog(t *testing.T) {
 }
 
 func checkModelSeed(t *testing.T, seed uint64) {
-	runModel(t, seed, 0)
-	runModel(t, seed, 2)
+	for _, hasNoClockSamples := range []bool{false, true} {
+		runModel(t, seed, 0, hasNoClockSamples)
+		runModel(t, seed, 2, hasNoClockSamples)
+	}
 }
 
 // runModel gives stableBootCount relays one boot ID for the whole run. The others reboot at every start.
-func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
+func runModel(t *testing.T, seed uint64, stableBootCount uint32, hasNoClockSamples bool) *model {
 	m := &model{byID: map[message.ID]*trackedMessage{}, lastReceived: map[[2]*user]int{}, lastTurn: map[[2]*user]int{}}
 	m.usesAutoRetry = seed >= firstAutoRetrySeed
 	m.world = newWorld(t, seed, 3, 3+int(seed%4), func(limits *delivery.Limits) {
@@ -106,6 +108,7 @@ func runModel(t *testing.T, seed uint64, stableBootCount uint32) *model {
 			limits.WindowBytes, limits.EarlyBytes, limits.MailboxBytes = 4<<10, 4<<10, 400<<10
 		}
 	})
+	m.hasNoClockSamples = hasNoClockSamples
 	for index := range stableBootCount {
 		m.relays[index].setBootID(index + 1)
 	}

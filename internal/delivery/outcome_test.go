@@ -69,18 +69,19 @@ func TestCancelledMessageStaysBarredAfterARestart(t *testing.T) {
 
 func TestDeadlineSurvivesRestartAndClockStep(t *testing.T) {
 	for _, step := range []time.Duration{0, 10 * time.Minute, -10 * time.Minute} {
-		w, sender, recipient := newPair(t, nil)
-		recipient.home.crash()
-		saved := sender.send(recipient, "a")
-		w.runFor(100 * time.Second)
-		sender.home.clockSkew = step
-		sender.home.restart()
-		w.runFor(100 * time.Second)
-		if step == 0 {
-			expectEqual(t, "state before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
-		}
-		w.runFor(70 * time.Second)
-		expectEqual(t, "state at the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
+		runInBothClockModes(t, step.String(), func(t *testing.T, w *world, sender, recipient *user) {
+			recipient.home.crash()
+			saved := sender.send(recipient, "a")
+			w.runFor(100 * time.Second)
+			sender.home.clockSkew = step
+			sender.home.restart()
+			w.runFor(100 * time.Second)
+			if step == 0 {
+				expectEqual(t, "state before the deadline", sender.getStatus(saved.ID).State, message.StatePending)
+			}
+			w.runFor(70 * time.Second)
+			expectEqual(t, "state at the deadline", sender.getStatus(saved.ID).State, message.StateFailed)
+		})
 	}
 }
 

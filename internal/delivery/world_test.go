@@ -38,6 +38,7 @@ type world struct {
 	isPresent                     func(graph.Index) bool // answers presence checks; nil drops them
 	dropRequest                   func(forward.Request) bool
 	knowsClockOffsets             bool
+	hasNoClockSamples             bool // unless knowsClockOffsets, no peer has answered; otherwise one has
 	dropReplies                   bool
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
@@ -253,6 +254,9 @@ func (r *testRelay) readClock(now clock.Instant) time.Time {
 
 func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
 	if !r.world.knowsClockOffsets {
+		if r.world.hasNoClockSamples {
+			return 0
+		}
 		return clock.NewUnconfirmedOffset(r.clockSkew)
 	}
 	return clock.NewOffset(r.clockSkew)
@@ -261,7 +265,7 @@ func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
 // measureClockStep compares with one peer whose clock is right.
 func (r *testRelay) measureClockStep(_ clock.Instant, stored clock.Offset) (time.Duration, bool) {
 	_, ahead := stored.GetReference()
-	return r.clockSkew - ahead, stored != 0
+	return r.clockSkew - ahead, stored != 0 && (r.world.knowsClockOffsets || !r.world.hasNoClockSamples)
 }
 
 func (r *testRelay) startWithoutRecovery() {

@@ -60,18 +60,33 @@ func (a *changingAccount) createOnRelay(index int) {
 	a.publishEpoch()
 }
 
+// countProbes returns how many requests alice's relay has sent during a known outage.
+func (a *changingAccount) countProbes() uint64 {
+	home := a.findHome("alice")
+	status, err := home.Client.Admin(home.AdminToken).GetStatus(a.t.Context())
+	apitest.RequireNoError(a.t, err)
+	return status.Counters["delivery_probes"]
+}
+
+// deleteAndCreate expects an automatic retry to be refused if it was transmitted for the deleted key, and otherwise to arrive.
 func (a *changingAccount) deleteAndCreate() {
 	a.runOnRelay(a.home, "account delete --yes", a.handle)
-	sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "for the deleted key"})
-	retried := sendMessage(a.t, a.openAccount("alice"), client.Message{To: a.handle, Body: "retried", AutoRetry: true})
+	alice, probeCount := a.openAccount("alice"), a.countProbes()
+	sendMessage(a.t, alice, client.Message{To: a.handle, Body: "for the deleted key"})
+	early := sendMessage(a.t, alice, client.Message{To: a.handle, Body: "early", AutoRetry: true})
+	apitest.WaitUntil(a.t, "only the oldest message is transmitted", func() bool { return a.countProbes() > probeCount })
+	sendMessage(a.t, alice, client.Message{To: a.handle, Body: "retried", AutoRetry: true})
+	status, err := alice.GetMessageStatus(a.t.Context(), early.ID)
+	apitest.RequireNoError(a.t, err)
 	a.createOnRelay(1 + a.random.IntN(len(a.Processes)-1))
-	// It may be refused only if an attempt for the deleted key has preceded the one for the new key.
-	apitest.WaitUntil(a.t, "the automatic retry is delivered, or refused as a possible duplicate", func() bool {
-		status, err := a.openAccount("alice").GetMessageStatus(a.t.Context(), retried.ID)
-		if err == nil && status.State == client.StateDelivered {
-			a.inbox = []string{"retried"}
-		}
-		return len(a.inbox) > 0 || err == nil && status.Reason == "forgotten" && status.Attempts > 1 && status.RetryUntil.IsZero()
+	if status.Attempts == 0 {
+		a.inbox = []string{"early", "retried"}
+		return
+	}
+	a.inbox = []string{"retried"}
+	apitest.WaitUntil(a.t, "the transmitted message is refused as a possible duplicate", func() bool {
+		status, err := alice.GetMessageStatus(a.t.Context(), early.ID)
+		return err == nil && status.Reason == "forgotten" && status.RetryUntil.IsZero()
 	})
 }
 

@@ -164,8 +164,8 @@ func expectConvertedDeadline(t *testing.T, sender *client.Account, saved client.
 		status, _ = sender.GetMessageStatus(t.Context(), saved.ID)
 		return status.State == client.StateFailed
 	})
-	if lead := time.Until(saved.Deadline); lead > shortMessageTimeout/2 { // the limit for a starved relay
-		t.Errorf("the notice came %v before the deadline, expected at most %v", lead, shortMessageTimeout/2)
+	if lead := time.Until(saved.Deadline); lead < 0 || lead > shortMessageTimeout/2 { // the limit for a starved relay
+		t.Errorf("the notice came %v before the deadline, expected 0 to %v", lead, shortMessageTimeout/2)
 	}
 	if expected := saved.Deadline.Add(offset + 7*24*time.Hour); !status.Deadline.Equal(saved.Deadline) || status.RetryUntil.Sub(expected).Abs() > 2*time.Second {
 		t.Errorf("the status is %+v, expected the deadline %v and retry_until %v", status, saved.Deadline, expected)
@@ -188,6 +188,15 @@ func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
 }
 
 func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
+	checkDeadlineAfterMoveAndRestarts(t, 8*time.Minute, -90*time.Second)
+}
+
+func TestDeadlineSurvivesAMoveAndARestartWithAFastClock(t *testing.T) {
+	checkDeadlineAfterMoveAndRestarts(t, 8*time.Minute)
+}
+
+// checkDeadlineAfterMoveAndRestarts restarts the new home once with each of clockOffsets.
+func checkDeadlineAfterMoveAndRestarts(t *testing.T, clockOffsets ...time.Duration) {
 	c := startClusterWithShortTimeout(t, 5)
 	setClock := func(index int, offset time.Duration) {
 		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
@@ -199,9 +208,10 @@ func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
 	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: true})
 	c.moveAccount("alice", 0, 3)
 	moved := c.Processes[3].Client.Account("alice", c.Processes[0].Accounts["alice"])
-	setClock(3, 8*time.Minute)
-	setClock(3, -90*time.Second)
-	expectConvertedDeadline(t, moved, saved, -90*time.Second)
+	for _, offset := range clockOffsets {
+		setClock(3, offset)
+	}
+	expectConvertedDeadline(t, moved, saved, clockOffsets[len(clockOffsets)-1])
 }
 
 func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
