@@ -60,11 +60,16 @@ func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) erro
 }
 
 // callAsOpener repeats request with another opener if the relay refuses one that it has accepted before.
+// A relay that cannot commit refuses an unknown token with CodeNotReady, and still serves reads to a valid one.
 func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Account) error) error {
 	opener := f.currentOpener.Load()
 	err := request(opener)
-	if isCredentialRefusal(err) && f.hasConnected.Load() {
-		replacement, searchError := f.findOpener(ctx, opener.credential)
+	if isUnconfirmed := hasCode(err, CodeNotReady); (isUnconfirmed || isCredentialRefusal(err)) && f.hasConnected.Load() {
+		tokens := f.listOtherTokens(opener.credential.Token)
+		if !isUnconfirmed { // its account may have been renamed
+			tokens = slices.Insert(tokens, 0, opener.credential.Token)
+		}
+		replacement, searchError := f.findOpener(ctx, tokens)
 		if replacement == nil {
 			return cmp.Or(searchError, err)
 		}
@@ -77,25 +82,32 @@ func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Accoun
 	return err
 }
 
-// findOpener returns nil if no token that it tries is valid, and the error if the relay cannot tell yet.
-func (f *Follower) findOpener(ctx context.Context, refused Credential) (*Account, error) {
-	tokens := []string{refused.Token}
+// listOtherTokens returns a sample of the tokens of the accounts that are still followed.
+func (f *Follower) listOtherTokens(refusedToken string) (tokens []string) {
 	for account, token := range f.tokens {
-		if _, isEnded := f.endedAccounts.Load(account); !isEnded && !slices.Contains(tokens, token) {
+		if _, isEnded := f.endedAccounts.Load(account); !isEnded && token != refusedToken && !slices.Contains(tokens, token) {
 			tokens = append(tokens, token)
 		}
-		if len(tokens) == maxOpenerCandidates {
+		if len(tokens) == maxOpenerCandidates-1 {
 			break
 		}
 	}
+	return tokens
+}
+
+// findOpener returns nil if none of tokens is valid, and the error if the relay cannot tell yet.
+func (f *Follower) findOpener(ctx context.Context, tokens []string) (*Account, error) {
+	var temporaryRefusal error
 	for _, token := range tokens {
 		identity, err := f.opener.client.Identify(ctx, token)
 		switch {
 		case err == nil:
 			return f.opener.client.Account(identity.ID, token), nil
+		case hasCode(err, CodeNotReady):
+			temporaryRefusal = err
 		case !isPermanent(err):
 			return nil, err
 		}
 	}
-	return nil, nil
+	return nil, temporaryRefusal
 }
