@@ -51,9 +51,17 @@ func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 	return !outcomeDeadline.IsZero() && outcomeDeadline.Before(sendDeadline)
 }
 
+// ConvertDeadline returns saved.Deadline on the local clock, but at most 290 s from now. If the relay
+// is unreachable then, that is the message's failure notice.
+func (a *Account) ConvertDeadline(saved Saved) time.Time { return a.client.convertDeadline(saved) }
+
+func (c *Client) convertDeadline(saved Saved) time.Time {
+	return time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
+}
+
 // trackMessage tells the sender's Followers about a saved message.
 func (c *Client) trackMessage(sender Credential, message *Message, saved Saved) {
-	deadline := time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
+	deadline := c.convertDeadline(saved)
 	c.updateTrackers(sender, func(t *deadlineTracker, account string) {
 		outcomeDeadline, hasOutcome := t.recentOutcomes[saved.ID]
 		if !hasOutcome {

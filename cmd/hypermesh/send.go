@@ -17,7 +17,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 )
 
-const maxStatusPollInterval = time.Second
+const (
+	maxStatusPollInterval = time.Second
+	// finalStatusTimeout is how long a status request may outlast the deadline. The notice is then within 5 minutes.
+	finalStatusTimeout = 9 * time.Second
+)
 
 type sendOptions struct {
 	connection *connectionFlags
@@ -172,18 +176,22 @@ func newCancelCommand() *cobra.Command {
 
 // waitForOutcome polls until the message is no longer pending, and writes to progress why it waits.
 func waitForOutcome(ctx context.Context, account *client.Account, status client.MessageStatus, progress io.Writer) (client.MessageStatus, error) {
-	reportedReason := ""
+	reportedReason, deadline := "", account.ConvertDeadline(status.Saved)
 	for interval := 5 * time.Millisecond; status.State == client.StatePending; interval = min(2*interval, maxStatusPollInterval) {
 		if !clock.Sleep(ctx, interval) {
 			return status, fmt.Errorf("interrupted; message %s is saved and still pending", status.ID)
 		}
-		latest, err := account.GetMessageStatus(ctx, status.ID)
+		polling, cancel := context.WithTimeout(ctx, max(0, time.Until(deadline))+finalStatusTimeout)
+		latest, err := account.GetMessageStatus(polling, status.ID)
+		cancel()
 		switch {
 		case err == nil:
-			status = latest
+			if status = latest; time.Now().After(deadline) { // the relay may have a longer message_timeout
+				deadline = account.ConvertDeadline(status.Saved)
+			}
 		case isFinalRefusal(err):
 			return status, wrapStatusError(status.ID, err)
-		case time.Now().After(status.Deadline):
+		case time.Now().After(deadline):
 			status.State, status.Reason, status.Delivery = client.StateFailed, client.ReasonRelayUnreachable, client.DeliveryUnknown
 		default:
 			status.Reason = client.ReasonRelayUnreachable

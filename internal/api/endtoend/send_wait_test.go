@@ -1,0 +1,53 @@
+package endtoend
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/cluster"
+	"mosaiccommons.example/hypermesh/internal/config"
+)
+
+func TestSendWaitsUntilTheDeadlineOfARelayWithAWrongClock(t *testing.T) {
+	const messageTimeout = 20 * time.Second
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			c := startClusterWithOptions(t, 4, cluster.Options{Limits: []string{"delivery.message_timeout=" + messageTimeout.String()}})
+			home := c.findHome("alice")
+			apitest.RequireNoError(t, home.UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
+			c.restartRelay(home.Index)
+			target, err := url.Parse(home.APIURL)
+			apitest.RequireNoError(t, err)
+			forwarder := httputil.NewSingleHostReverseProxy(target)
+			forwarder.ModifyResponse = func(response *http.Response) error { // ClockOffset does not apply to net/http
+				response.Header.Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
+				return nil
+			}
+			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/messages/") {
+					w.WriteHeader(http.StatusBadGateway)
+					return
+				}
+				forwarder.ServeHTTP(w, r)
+			}))
+			defer proxy.Close()
+
+			var output strings.Builder
+			command := c.newCommand("send --wait --timeout 1m --from alice --to bob text --url", proxy.URL, "--token", home.Accounts["alice"])
+			command.Stderr = &output
+			start := time.Now()
+			apitest.RequireNoError(t, command.Start())
+			defer time.AfterFunc(messageTimeout+time.Minute, func() { _ = command.Process.Kill() }).Stop()
+			if err := command.Wait(); command.ProcessState.ExitCode() != 1 || time.Since(start) < messageTimeout {
+				t.Errorf("the command ended after %v with %v, expected exit status 1 after %v", time.Since(start), err, messageTimeout)
+			}
+			expectText(t, output.String(), "the message failed: relay_unreachable (delivery: unknown)")
+		})
+	}
+}
