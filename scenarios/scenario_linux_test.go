@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,8 +34,8 @@ const upgradePrefix = "upgrade-"
 
 var releaseCommits = []string{"2d12b00", "748df51"}
 
-// readKnownIssues returns that section of the README. A script that it links to is an expected failure.
-func readKnownIssues(t *testing.T) string {
+// isKnownIssue reports whether that section of the README links to a script, which is then an expected failure.
+func isKnownIssue(t *testing.T, name string) bool {
 	t.Helper()
 	readme, err := os.ReadFile("../README.md")
 	if err != nil {
@@ -42,7 +43,7 @@ func readKnownIssues(t *testing.T) string {
 	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	return section
+	return strings.Contains(section, "(scenarios/"+name+")")
 }
 
 func runCommand(t *testing.T, name string, arguments ...string) {
@@ -86,16 +87,34 @@ func runScript(t *testing.T, name, programDirectory string, environment ...strin
 	return command.ProcessState.ExitCode(), output
 }
 
-func runUpgrades(t *testing.T, releasedDirectory, programDirectory string) {
-	names, _ := filepath.Glob(upgradePrefix + "*") // the pattern is valid
+func checkScript(t *testing.T, name, programDirectory string, environment ...string) {
+	isExpectedFailure := isKnownIssue(t, name)
+	exitStatus, output := runScript(t, name, programDirectory, environment...)
+	for attempt := 1; isExpectedFailure && exitStatus != failedStatus && attempt < maxReproductionAttempts; attempt++ {
+		exitStatus, output = runScript(t, name, programDirectory, environment...)
+	}
+	switch {
+	case exitStatus == passedStatus && isExpectedFailure:
+		t.Errorf("expected a failure, but the script passed; remove it from the README's known issues\n%s", output)
+	case exitStatus == failedStatus && isExpectedFailure && strings.Contains(string(output), "FAIL:"):
+		t.Logf("expected failure\n%s", output)
+	case exitStatus != passedStatus:
+		t.Errorf("exit status %d\n%s", exitStatus, output)
+	}
+}
+
+func runUpgrades(t *testing.T, commit, programDirectory string) {
+	releasedDirectory := buildRelease(t, commit)
+	names, _ := filepath.Glob(upgradePrefix + "*")       // the pattern is valid
+	if commit != releaseCommits[len(releaseCommits)-1] { // an open bug may need a feature of the last release
+		names = slices.DeleteFunc(names, func(name string) bool { return isKnownIssue(t, name) })
+	}
 	commands := []string{"upgrade-keeps-accounts MODE=kill SHARDS=1", "upgrade-keeps-accounts MODE=erase", "upgrade-keeps-accounts MODE=restore"}
 	for _, command := range append(commands, names...) {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			words := append(strings.Fields(command), "RELEASED_PROGRAMS="+releasedDirectory)
-			if exitStatus, output := runScript(t, words[0], programDirectory, words[1:]...); exitStatus != passedStatus {
-				t.Errorf("exit status %d\n%s", exitStatus, output)
-			}
+			checkScript(t, words[0], programDirectory, words[1:]...)
 		})
 	}
 }
@@ -108,11 +127,11 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownIssues, programDirectory := readKnownIssues(t), buildPrograms(t, "..")
+	programDirectory := buildPrograms(t, "..")
 	for _, commit := range releaseCommits {
 		t.Run("from-"+commit, func(t *testing.T) {
 			t.Parallel()
-			runUpgrades(t, buildRelease(t, commit), programDirectory)
+			runUpgrades(t, commit, programDirectory)
 		})
 	}
 	for _, entry := range entries {
@@ -122,19 +141,7 @@ func TestScenarios(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			isExpectedFailure := strings.Contains(knownIssues, "(scenarios/"+name+")")
-			exitStatus, output := runScript(t, name, programDirectory)
-			for attempt := 1; isExpectedFailure && exitStatus != failedStatus && attempt < maxReproductionAttempts; attempt++ {
-				exitStatus, output = runScript(t, name, programDirectory)
-			}
-			switch {
-			case exitStatus == passedStatus && isExpectedFailure:
-				t.Errorf("expected a failure, but the script passed; remove it from the README's known issues\n%s", output)
-			case exitStatus == failedStatus && isExpectedFailure && strings.Contains(string(output), "FAIL:"):
-				t.Logf("expected failure\n%s", output)
-			case exitStatus != passedStatus:
-				t.Errorf("exit status %d\n%s", exitStatus, output)
-			}
+			checkScript(t, name, programDirectory)
 		})
 	}
 }

@@ -1,0 +1,27 @@
+"""The set-up of the trials with a message that an earlier release has saved."""
+import mesh
+from record_harness import *
+
+
+def upgrade_and_recreate_recipient(prepare=None, **fields):
+    """Returns the accounts and the ID of a message that user2 has read. The relay of its sender, user1, is stopped."""
+    mesh.PROGRAM = os.path.abspath(os.path.join(os.environ["RELEASED_PROGRAMS"], "hypermesh"))
+    relays, accounts = start_mesh(6, prepare)
+    sender, recipient = accounts[1], accounts[2]
+    require(sender.deliver_message("user2", timeout=60) == "delivered", "the probe was not delivered")
+    recipient.relay.set_conditions(round_trip="2s")
+    message_id = send_until_saved(sender, "user2", "payment", **fields)["id"]
+    require(wait_until(lambda: "payment" in recipient.list_bodies(), 60), "the message did not arrive")
+    sender.relay.stop(signal.SIGKILL)
+    recipient.relay.set_conditions()
+    for relay in relays:
+        if relay.is_running():
+            relay.stop()
+    mesh.PROGRAM = PROGRAM
+    upgraded = [relay.start() for relay in relays if relay is not sender.relay and (IS_CONTROL or relay is not recipient.relay)]
+    require(wait_until(lambda: all(relay.is_ready() for relay in upgraded), 90), "the upgraded relays are not ready")
+    if not IS_CONTROL:
+        accounts[2] = Account(relays[3], "user2")
+        import_graph(accounts)
+        publish_epoch(upgraded)
+    return accounts, message_id
