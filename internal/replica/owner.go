@@ -70,6 +70,7 @@ type owner struct {
 	copyBytes        int64 // see Log.ReserveCopyRoom
 	noticeBytes      int64 // see Log.ReserveDueRoom
 	ackBytes         int64 // likewise
+	deficit          reserveDeficit
 
 	expectedAt     clock.Instant // of the next advance
 	failoverDelay  failoverDelay

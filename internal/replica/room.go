@@ -66,6 +66,29 @@ func (l *Log) IsAllocating() bool { return l.log.IsAllocating() }
 func (l *Log) ReserveDueRoom(noticeBytes, ackBytes int64) {
 	l.noticeBytes, l.ackBytes = noticeBytes, ackBytes
 	l.log.SetReserve(noticeBytes + ackBytes)
+	l.updateDeficit()
+}
+
+// reserveDeficit is the part of the notices' room that acknowledgements may use. A start on a full disk can
+// find no reserve allocated, as after an upgrade. Acknowledgements then get up to a quarter of the room.
+type reserveDeficit struct {
+	byteCount  int64
+	isMeasured bool // this run has tried to allocate the reserve, so byteCount can only fall
+}
+
+func (l *Log) updateDeficit() {
+	roomBytes := max(0, l.getLocalRoom())
+	byteCount := max(0, l.noticeBytes+min(l.ackBytes, roomBytes/4)-roomBytes)
+	if l.deficit.isMeasured {
+		l.deficit.byteCount = min(l.deficit.byteCount, byteCount)
+	} else {
+		l.deficit = reserveDeficit{byteCount, !l.log.IsAllocating()}
+	}
+}
+
+// getLocalRoom returns how many bytes the local disk can take and still leave room for starts.
+func (l *Log) getLocalRoom() int64 {
+	return l.log.GetRoom(l.log.GetFreeBytes()) - int64(l.End()-l.log.End()) - l.getReserveBytes()/4
 }
 
 // GetSpareRoom returns how many bytes the local disk can take and still leave room for the due notices and for starts.
@@ -73,5 +96,5 @@ func (l *Log) GetSpareRoom() int64 {
 	if l.log.HasRoom() {
 		return int64(store.MaxPosition)
 	}
-	return l.log.GetRoom(l.log.GetFreeBytes()) - int64(l.End()-l.log.End()) - l.noticeBytes - l.getReserveBytes()/4
+	return l.getLocalRoom() - l.noticeBytes + l.deficit.byteCount
 }
