@@ -3,6 +3,7 @@
 - **Found by** an independent test of the importers, as a lead.
 - **Symptom.** The output of sqlcmd or `sqlite3 -column`, or a Markdown table, added accounts such as `--------`, with no warning.
 - **Cause.** Every row below the header was data.
-- **Fix.** A row of only hyphens, equals signs, colons and plus signs directly below a header stops the import. Skipping it could drop a real account.
+- **Fix.** A row of only hyphens, equals signs, box-drawing characters, colons and plus signs that is the first below a header stops the import. Skipping it could drop a real account.
 - **Cost.** A first row of such handles must be quoted.
+- **Failed attempt.** The first fix compared line numbers. An independent test defeated it with a blank line, and with a repeated header.
 - **Test.** `scenarios/table-ruler-becomes-account`, which fails without the fix.

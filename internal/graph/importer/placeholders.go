@@ -37,12 +37,16 @@ var rowCountFooter = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
 
 // isRuler reports whether a row is what sqlcmd, sqlite3 or Markdown put below a header.
 func isRuler(text []byte) bool {
-	return bytes.ContainsAny(text, "-=") && len(bytes.Trim(text, "-=:+"+string(separators))) == 0
+	isPadding := func(character rune) bool {
+		return character == ':' || character == '+' || bytes.ContainsRune(separators, character)
+	}
+	rest := bytes.TrimLeftFunc(text, func(character rune) bool { return isLineCharacter(character) || isPadding(character) })
+	return len(rest) == 0 && bytes.ContainsFunc(text, isLineCharacter)
 }
 
-// mayFollowHeader reports whether the line before lineNumber is a header, or may be one with unknown names.
-func (l *layout) mayFollowHeader(lineNumber int) bool {
-	return lineNumber == l.firstDataLine || l.mayHideHeader && lineNumber == l.firstDataLine+1
+// isLineCharacter includes Unicode's Box Drawing block.
+func isLineCharacter(character rune) bool {
+	return character == '-' || character == '=' || character >= '\u2500' && character <= '\u257f'
 }
 
 func newPlaceholderError(handle []byte) error {

@@ -24,6 +24,8 @@ type tableReader struct {
 	// commentedWords maps the first field of each comment such as "#go,alice" to its line number.
 	// If that field turns out to be a handle, the comment was meant as data.
 	commentedWords map[string]int
+	// rowCount counts the data rows so far, and rowCountAtHeader those before the last header.
+	rowCount, rowCountAtHeader int
 }
 
 func newTableReader(input io.Reader, schema schema) (*tableReader, error) {
@@ -100,6 +102,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 		return false, nil
 	}
 	if current.number < r.layout.firstDataLine || bytes.Equal(current.text, r.layout.header) {
+		r.rowCountAtHeader = r.rowCount
 		return false, nil
 	}
 	fields, err := r.splitter.splitFields(current.written)
@@ -107,7 +110,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if !slices.ContainsFunc(fields, hasText) {
 		return false, err
 	}
-	if r.layout.mayFollowHeader(current.number) && isRuler(current.text) {
+	if r.mayFollowHeader() && isRuler(current.text) {
 		return false, fmt.Errorf("%.80q looks like the ruler below a header; delete the row, or quote its handles", current.text)
 	}
 	hasExtraFields := len(fields) > r.layout.fieldCount && slices.ContainsFunc(fields[r.layout.fieldCount:], hasText)
@@ -130,5 +133,11 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 		}
 		r.values[column] = value
 	}
+	r.rowCount++
 	return true, nil
+}
+
+// mayFollowHeader reports whether the previous row is a header, or may be one with unknown names.
+func (r *tableReader) mayFollowHeader() bool {
+	return r.rowCount == r.rowCountAtHeader || r.layout.mayHideHeader && r.rowCount == 1
 }
