@@ -69,7 +69,7 @@ func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle
 	case !found:
 		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
 	case s.storage.CheckSettingRoom() != nil:
-		done(errDiskFull)
+		done(s.storage.CheckSettingRoom())
 	case blocked && owner.state.usage[quota.ClassRetained] >= s.storage.getAllowance():
 		done(errOwnShare)
 	case blocked && len(owner.state.blocked) >= s.limits.BlockedPerAccount && !owner.state.isBlocked(peer):

@@ -12,7 +12,10 @@ const (
 	maxReservedAcks = 1 << 17
 )
 
-var errDiskFull = message.RefuseTemporarily(message.CodeNotReady, "the relay's disk is full")
+var (
+	errDiskFull    = message.RefuseTemporarily(message.CodeNotReady, "the relay's disk is full")
+	errPrimaryFull = message.RefuseTemporarily(message.CodeNotReady, "the relay's primary replica is out of space")
+)
 
 func (s *storage) getDueAckBytes() int64 {
 	return int64(min(s.inbox.eventCount+s.outbox.dueEventCount, maxReservedAcks)) * ackSize
@@ -28,6 +31,9 @@ func (s *storage) reserveDueRoom() {
 func (s *storage) CheckSettingRoom() error {
 	if s.isRecovered() && s.log.GetSpareRoom() <= s.getDueAckBytes() {
 		return errDiskFull
+	}
+	if s.isRecovered() && s.log.IsPrimaryFull() {
+		return errPrimaryFull
 	}
 	return nil
 }

@@ -87,6 +87,10 @@ func (s *service) handleFrame(now clock.Instant, peer link.Peer, kind frameKind,
 		if header, batch := readAppendHeader(reader), readBatch(reader); reader.Finish() == nil {
 			s.handleAppend(now, peer, id, header, batch)
 		}
+	case kindReserve:
+		if byteCount := int64(readPosition(reader)); reader.Finish() == nil {
+			s.handleReserve(peer, id, byteCount)
+		}
 	case kindPing:
 		if f := readPingFrame(reader); reader.Finish() == nil {
 			s.handlePing(now, peer, id, f)

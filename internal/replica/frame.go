@@ -35,6 +35,7 @@ const (
 	kindPing
 	kindPong
 	kindLostVersion
+	kindReserve
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that

@@ -22,6 +22,8 @@ type heldLog struct {
 	wakeAt      clock.Instant
 	// settledTerm is the owner's last term in which the copy was up to date and had space. See service.getRecordLimit.
 	settledTerm term
+	// requestedReserveBytes is the size of the owner's due notices, and reserveBytes the part that is kept allocated.
+	requestedReserveBytes, reserveBytes int64
 }
 
 // ownerSession is the state that ends with the link to the owner.
@@ -101,6 +103,7 @@ func (h *heldLog) configure(now clock.Instant, frame configureFrame, isRetired b
 	if isRetired {
 		h.setVolatileMark(h.markID, 0)
 		h.log.Reset(0)
+		h.requestedReserveBytes = 0
 		m.completeAt, m.isSuffix, h.announcedBytes, h.space = store.MaxPosition, false, 0, spaceAmple
 	}
 	m.version, m.sealedMembership, m.isRetired = frame.version, slices.Clone(frame.sealedMembership), isRetired

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
@@ -22,13 +23,46 @@ func (o *owner) handleRoom(peer link.Peer, id requestID, room roomFrame) {
 	}
 }
 
+// sendReserve tells r the size of the due notices, once that has changed by more than r keeps allocated for settings.
+func (o *owner) sendReserve(now clock.Instant, r *remote) {
+	change := o.noticeBytes - r.stream.reserveBytes
+	if max(change, -change) > o.getReserveBytes() &&
+		o.sendFrame(now, r.peer, appendPosition(beginFrame(o.frame, kindReserve, r.stream.id), store.Position(o.noticeBytes))) {
+		r.stream.reserveBytes = o.noticeBytes
+	}
+}
+
+func (s *service) handleReserve(peer link.Peer, id requestID, byteCount int64) {
+	if h := s.findHeldLog(peer); h != nil && id != 0 && h.streamID == id {
+		h.requestedReserveBytes, h.wakeAt = byteCount, 0
+	} else {
+		s.counters.rejectedStale.Increment()
+	}
+}
+
+// updateReserve allocates at most half of h's room, because the requested size is unverified.
+func (s *service) updateReserve(h *heldLog) {
+	if h.requestedReserveBytes != 0 || h.reserveBytes != 0 {
+		h.reserveBytes = min(h.requestedReserveBytes, s.getRoom(h)/2)
+		h.log.SetReserve(h.reserveBytes)
+	}
+}
+
+// getPrimaryRoom returns how many more bytes the primary can take besides the due notices.
+func (o *owner) getPrimaryRoom() int64 {
+	if primary := o.findRemoteByID(o.membership.primary); primary != nil && primary.stream.room.end != 0 {
+		return int64(primary.stream.room.end) - int64((*Log)(o).End()) - o.noticeBytes
+	}
+	return int64(store.MaxPosition)
+}
+
+// IsPrimaryFull reports whether the primary has room only for notices, acknowledgements and starts.
+func (l *Log) IsPrimaryFull() bool { return (*owner)(l).getPrimaryRoom() < l.getReserveBytes()/2 }
+
 // getRoom returns how many more bytes could be committed, besides the due records, if keptBytes of the local disk stay free.
 func (o *owner) getRoom(keptBytes int64) int64 {
 	roomEnd := int64(o.log.End()) + o.log.GetRoom(o.log.GetFreeBytes()) - keptBytes - o.ackBytes
-	if primary := o.findRemoteByID(o.membership.primary); primary != nil && primary.stream.room.end != 0 {
-		roomEnd = min(roomEnd, int64(primary.stream.room.end))
-	}
-	return roomEnd - int64((*Log)(o).End()) - o.noticeBytes
+	return min(roomEnd-int64((*Log)(o).End())-o.noticeBytes, o.getPrimaryRoom())
 }
 
 // subtractReserve returns the part of roomBytes that messages and copies may use.

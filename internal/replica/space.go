@@ -69,6 +69,9 @@ func (s *service) countAllocatedBytes() (byteCount int64) {
 // getCapacity returns how many bytes of records may be held, beside the allocated space that has none.
 func (s *service) getCapacity() int64 {
 	_, recordBytes := s.measureUsage()
+	for _, h := range s.held {
+		recordBytes += h.reserveBytes // the owner's quotas already count its due notices
+	}
 	return max(0, min(s.Limits.MaxHeldBytes, s.spare.byteCount/2-max(0, s.countAllocatedBytes()-recordBytes)))
 }
 
@@ -139,6 +142,7 @@ func (s *service) buildRoomFrame(h *heldLog) roomFrame {
 
 // reportSpace acknowledges what h has synced, and tells its owner what is left.
 func (s *service) reportSpace(now clock.Instant, h *heldLog) {
+	s.updateReserve(h)
 	level := s.getSpaceLevel(h)
 	if current := h.metadata.version.term; level == spaceAmple && h.log.history.getLastTerm() == current {
 		h.settledTerm = current

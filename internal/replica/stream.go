@@ -33,6 +33,7 @@ type stream struct {
 	throughput   throughputMeter // of acknowledgements
 	space        spaceLevel
 	room         roomFrame // zero unless the member has sent one
+	reserveBytes int64     // as last sent by sendReserve
 }
 
 // getRequiredEnd returns how much of the log a member needs in order to be the primary.
@@ -179,6 +180,7 @@ func (o *owner) advanceStream(now clock.Instant, r *remote, mode streamMode) {
 	for !s.isSuffix() && s.trim != o.log.Start() && s.acknowledged >= s.trimGuard {
 		s.trim, s.stagedTrim, s.trimGuard = s.stagedTrim, o.log.Start(), o.committed
 	}
+	o.sendReserve(now, r)
 	switch {
 	case mode == modeUrgent:
 		for s.requested < o.flushed && o.sendAppend(now, r, urgencyCommit, o.flushed) {
