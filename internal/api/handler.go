@@ -62,6 +62,7 @@ func (h *Handler) listRoutes() []route {
 		{post, "/v1/streams/events", enableFullDuplex(h.requireAccountFor(streamRequest, h.serveEventStream))},
 		{post, "/v1/acks", h.requireAccountFor(batchRequest, h.acknowledgeBatch)},
 
+		{get, "/v1/addresses", h.getAddress},
 		{get, "/v1/addresses/{handle}", h.getAddress},
 		{get, "/v1/traces/{handle}", h.traceRoute},
 

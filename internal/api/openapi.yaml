@@ -382,6 +382,20 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/AcknowledgementResults'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/addresses:
+    get:
+      operationId: findAddress
+      tags: [routing]
+      summary: Like getAddress, also for the handles "." and "..", which a browser removes from a path
+      security: []
+      parameters:
+        - {name: handle, in: query, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: The address.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Address'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/addresses/{handle}:
     parameters: [{$ref: '#/components/parameters/Handle'}]
     get:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -60,7 +61,7 @@ func (h *Handler) listRouteEntries(w http.ResponseWriter, r *http.Request) error
 
 // getAddress needs no token, because anyone can compute an address from the public snapshot.
 func (h *Handler) getAddress(w http.ResponseWriter, r *http.Request) error {
-	address, err := h.backend.GetAddress(r.PathValue("handle"))
+	address, err := h.backend.GetAddress(cmp.Or(r.PathValue("handle"), r.URL.Query().Get("handle")))
 	return writeResult(w, address, err)
 }
 

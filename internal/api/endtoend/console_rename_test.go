@@ -90,3 +90,14 @@ func TestConsoleLoadsTheValuesThatAnEarlierVersionStoredByHandle(t *testing.T) {
 	page.waitForText(".outgoing:has(.delivered)", "unsent")
 	page.expectValue(draftExpression, "draft")
 }
+
+func TestConsoleSendsToHandlesThatAreDotSegments(t *testing.T) {
+	c := startRenameCluster(t)
+	c.publishHandles(".", "..")
+	page := c.openConsole()
+	for handle, account := range map[string]client.Enrolment{".": c.sam, "..": c.tom} {
+		page.submitForm("#open-conversation", handle)
+		page.submitForm("#composer", "text")
+		expectReceivedBodies(t, c.openByID(account), "text")
+	}
+}

@@ -121,6 +121,7 @@ func TestEveryOperationMatchesOpenAPIFile(t *testing.T) {
 		{http.MethodPost, "/v1/streams/events?account=alice", token, `{"op":"subscribe","account":"alice"}`},
 		{http.MethodPost, "/v1/accounts/alice/events/tickets", token, ""},
 		{http.MethodGet, "/v1/routes?limit=5", home.AdminToken, ""},
+		{http.MethodGet, "/v1/addresses?handle=bob", "", ""},
 		{http.MethodGet, "/healthz", "", ""},
 		{http.MethodGet, "/metrics", "", ""},
 	} {

@@ -42,7 +42,8 @@ export class Peers {
 
   // Returns the ID of the account that has name in the active epoch.
   async resolveName(name) {
-    const { id, account: handle, epoch } = await callRelay("GET", `/v1/addresses/${encodeURIComponent(name)}`);
+    const isDotSegment = name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
+    const { id, account: handle, epoch } = await callRelay("GET", `/v1/addresses${isDotSegment ? "?handle=" : "/"}${encodeURIComponent(name)}`);
     this.recordHandle({ id, handle, epoch });
     this.#handleLookup(isAccountID(name) ? handle : name, id);
     return id;
