@@ -102,4 +102,6 @@ type MessageStatus struct {
 	Delivery Delivery `json:"delivery,omitzero"` // set in StateFailed
 	// RetryUntil is set in StateFailed while the relay goes on trying: see Message.AutoRetry.
 	RetryUntil time.Time `json:"retry_until,omitzero"`
+	// AutoRetry is set in StatePending if the message was sent with it.
+	AutoRetry bool `json:"auto_retry,omitzero"`
 }

@@ -77,6 +77,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	return writeResult(w, client.MessageStatus{
 		Saved: convertSaved(status.Saved), State: client.State(status.State),
 		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,
+		AutoRetry: status.AutoRetry,
 	}, err)
 }
 

@@ -856,6 +856,7 @@ components:
         state: {type: string, enum: [pending, delivered, failed]}
         attempts: {type: integer, format: int64}
         reason: {type: string, description: "Why the message is waiting, or why it failed."}
+        auto_retry: {type: boolean, description: "The message is pending, and the relay will go on trying after its deadline."}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         epoch: {type: integer, format: int64}

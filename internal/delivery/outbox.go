@@ -251,6 +251,7 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 		status.Reason = cmp.Or(retained.conversation.getReason(), retained.reason).String()
 	case retained.isPending():
 		status.Reason = cmp.Or(retained.conversation.getReason().String(), "in_flight")
+		status.AutoRetry = retained.HasAutoRetry
 	default:
 		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
 		if retained.outcomeEnd <= o.log.Committed() {

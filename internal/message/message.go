@@ -81,5 +81,6 @@ type Status struct {
 	Reason     string    // why it is waiting or why it failed, as a snake_case code
 	Outcome    Outcome   // set in StateFailed
 	RetryUntil time.Time // set in StateFailed while attempts go on
+	AutoRetry  bool      // set in StatePending if attempts will go on after the deadline
 	Saved
 }

@@ -110,8 +110,18 @@ func TestConsoleShowsBothMessagesOfAKeyThatIsReusedAfterItsExpiry(t *testing.T) 
 	alice, daily := c.openAccount("alice"), client.Message{To: "alice", Body: "daily", IdempotencyKey: "reminder"}
 	first, err := alice.Send(t.Context(), daily)
 	apitest.RequireNoError(t, err)
+	waitForKeyExpiry(t, alice, first.ID)
+	sendMessage(t, alice, daily)
+	c.runCommand("send --from alice --to alice last")
+	c.expectBodies("alice", "daily", "daily", "last")
+	page := c.openConsole()
+	page.waitForText(".message:not(.outgoing)", "last")
+	page.expectValue(messageCountExpression, 6.0)
+}
+
+func waitForKeyExpiry(t *testing.T, account *client.Account, id string) {
 	// Keys expire by whole chunks, and only on a relay with traffic.
-	sender := alice.NewSender()
+	sender := account.NewSender()
 	defer sender.Close()
 	for range history.ChunkSize {
 		enqueueMessage(t, sender, "bob", "filler")
@@ -119,14 +129,47 @@ func TestConsoleShowsBothMessagesOfAKeyThatIsReusedAfterItsExpiry(t *testing.T) 
 	apitest.WaitUntil(t, "the key has expired", func() bool {
 		_, err := enqueueMessage(t, sender, "bob", "filler").Wait(t.Context())
 		apitest.RequireNoError(t, err)
-		_, err = alice.GetMessageStatus(t.Context(), first.ID)
+		_, err = account.GetMessageStatus(t.Context(), id)
 		refusal, isRefusal := errors.AsType[*client.Error](err)
 		return isRefusal && refusal.Code == client.CodeNotFound
 	})
+}
+
+func TestConsoleKeepsTheFailureOfAMessageWhoseKeyIsReused(t *testing.T) {
+	c := startCluster(t, 3)
+	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
+	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "10s")
+	alice, daily := c.openAccount("alice"), client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"}
+	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", true))
+	first, err := alice.Send(t.Context(), daily)
+	apitest.RequireNoError(t, err)
+	waitForKeyExpiry(t, alice, first.ID)
+	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", false))
 	sendMessage(t, alice, daily)
-	c.runCommand("send --from alice --to alice last")
-	c.expectBodies("alice", "daily", "daily", "last")
+	c.expectBodies("carol", "daily")
 	page := c.openConsole()
-	page.waitForText(".message:not(.outgoing)", "last")
-	page.expectValue(messageCountExpression, 6.0)
+	page.waitForText(".outgoing:nth-child(2) .delivered", "delivered")
+	page.waitForText(".outgoing:first-child .failed", "failed")
+	page.expectValue(`document.querySelector("#messages").innerText.includes("Retry")`, false)
+}
+
+func TestConsoleReportsTheAutomaticRetryOfALoadedMessageWhileItsRelayIsDown(t *testing.T) {
+	c := startCluster(t, 4)
+	homeIndex := c.findHome("alice").Index
+	c.killRelay(c.findHome("bob").Index)
+	page := c.openConsole()
+	page.evaluateExpression(`{
+		const decodeBody = Response.prototype.json;
+		Response.prototype.json = async function () {
+			const body = await decodeBody.call(this);
+			window.hasStatus ||= body.state === "pending";
+			return body;
+		};
+	}`)
+	c.runCommand("send --auto-retry --timeout 1m --from alice --to bob from another device")
+	page.waitForExpression(`window.hasStatus`)
+	c.killRelay(homeIndex)
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText("#alert", "keeps trying")
+	page.waitForText(".outgoing", "trying until")
 }

@@ -270,7 +270,7 @@ export class Conversations {
     if (!isOutgoing) return bubble.update({ status: `${content.hops} ${content.hops === 1 ? "hop" : "hops"}`, labels: ["Reply"] });
     if (state !== "failed") return bubble.update({ className: state === "delivered" ? state : "pending", status: state, labels: ["Reply"] });
     if (retryUntil) return bubble.update({ className: "pending", status: `trying until ${new Date(retryUntil).toLocaleString()}`, reason: describeReason(reason), labels: ["Cancel", "Reply"] });
-    return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: describeReason(reason), labels: ["Retry", "Reply"] });
+    return bubble.update({ className: state, status: delivery === "unknown" ? "failed, delivery unknown" : state, reason: describeReason(reason), labels: message.isSuperseded ? ["Reply"] : ["Retry", "Reply"] });
   }
 
   #renderEntry(entry) {

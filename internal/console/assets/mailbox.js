@@ -52,6 +52,7 @@ export class Mailbox {
 
   // Must be called when the stream starts again from the token's last acknowledgement.
   forgetCursors() {
+    for (const message of this.messages) message.reportedFailure = undefined; // a skipped event may be its delivery
     this.#unacknowledged = [];
   }
 
@@ -84,10 +85,17 @@ export class Mailbox {
   // An expired idempotency key gives a new message with equal content the same id. From here on, id means the one of sent_at.
   #selectSend({ type, id, sent_at }) {
     const current = this.findMessage(type, id);
-    if (!current?.content?.cursor || current.content.sent_at === sent_at || (type === "sent" && current.outcome.state === "pending")) return;
+    if (!current?.content?.cursor || current.content.sent_at === sent_at || (type === "sent" && current.outcome.state === "pending" && !current.reportedFailure)) return;
     const known = this.messages.find((message) => message.type === type && message.id === id && message.content?.sent_at === sent_at);
     if (known) this.#messagesByKey.set(`${type} ${id}`, known);
-    else this.#removeKey(current);
+    else this.#supersedeMessage(current);
+  }
+
+  // Only its events give its outcome, because a status that was read before the later sent event can describe that message.
+  #supersedeMessage(message) {
+    this.#removeKey(message);
+    message.isSuperseded = true;
+    if (message.reportedFailure && !message.hasDeliveryEvent) message.outcome = message.reportedFailure;
   }
 
   #removeKey(message) {

@@ -35,6 +35,7 @@ export class Outcomes {
       message.hasDeliveryEvent = true;
       return this.#setOutcome(message, deliveredOutcome);
     }
+    message.reportedFailure = retry_until ? undefined : { state: "failed", delivery, reason: reason ?? message.outcome.reason };
     const isAboutEarlierSend = Date.parse(deadline) < Date.parse(message.deadline);
     if (!isAboutEarlierSend) this.#setOutcome(message, { state: "checking", delivery, reason: reason ?? message.outcome.reason, retryUntil: retry_until });
     this.requestStatus(message); // also for an earlier send, because correcting a clock changes a deadline
@@ -49,7 +50,7 @@ export class Outcomes {
   async refreshOutcomes(messages) {
     for (const message of messages) {
       const { outcome } = message;
-      const status = await this.#account.getResource(`/messages/${message.id}`).catch(ignoreNotFound);
+      const status = await this.#fetchStatus(message).catch(ignoreNotFound);
       if (status && (status.state !== "failed" || status.retry_until) && message.outcome === outcome) this.#applyStatus(message, status);
     }
   }
@@ -67,6 +68,14 @@ export class Outcomes {
       message.isRetrying = false;
       this.requestStatus(message);
     }
+  }
+
+  // The status of a superseded message's id describes the later message.
+  async #fetchStatus(message) {
+    const status = await this.#account.getResource(`/messages/${message.id}`);
+    if (message.isSuperseded) throw Object.assign(new Error(`A later message has the id ${message.id}.`), { code: "not_found", status: 404 });
+    if (status.state === "pending") message.hasAutoRetry = status.auto_retry;
+    return status;
   }
 
   // A delivery is final, even if a restarted relay then reports the message as failed.
@@ -96,7 +105,7 @@ export class Outcomes {
   async #probeMessage(message) {
     const { outcome } = message;
     if (outcome.state !== "pending" || (message.deadline && !isOverdue(message)) || Date.now() < message.nextProbeAt) return;
-    const status = await this.#account.getResource(`/messages/${message.id}`).catch(ignoreNotFound);
+    const status = await this.#fetchStatus(message).catch(ignoreNotFound);
     if (message.outcome !== outcome) return;
     message.deadline = status?.deadline ?? message.deadline;
     if (!status || isOverdue(message)) message.nextProbeAt = Date.now() + probeIntervalMillis;
@@ -121,7 +130,7 @@ export class Outcomes {
     const { outcome } = message;
     message.needsStatus = false;
     if (outcome.state === "delivered") return;
-    const [status, error] = await this.#account.getResource(`/messages/${message.id}`).then((result) => [result], (cause) => [null, cause]);
+    const [status, error] = await this.#fetchStatus(message).then((result) => [result], (cause) => [null, cause]);
     if (error && isTemporary(error)) {
       message.needsStatus = true;
       for (const unchecked of this.#mailbox.messages) this.#acceptFailure(unchecked); // a notice must not wait for the relay
