@@ -35,12 +35,13 @@ type completion struct {
 // publication is an event that becomes visible when its record is committed. A notice also does at
 // overdueAt, because its deadline must hold without a replica.
 type publication struct {
-	position     store.Position
-	owner        *account
-	stamp        protocol.Sequence
-	conversation *conversation // if the event is an outcome, after which the conversation may end
-	overdueAt    clock.Instant // clock.Never unless the event is a notice that has not been shown
-	receiptID    message.ID    // if the event reports that message as delivered
+	position      store.Position
+	owner         *account
+	stamp         protocol.Sequence
+	conversation  *conversation // if the event is an outcome, after which the conversation may end
+	overdueAt     clock.Instant // clock.Never unless the event is a notice that has not been shown
+	receiptID     message.ID    // if the event reports that message as delivered
+	failureReason record.Reason // if the attempts of that message had ended before
 }
 
 // isPurged reports whether the event was deleted with its account. Its stamp says nothing about a later mailbox.
@@ -74,6 +75,13 @@ func (q *commitQueues) setNoticeDeadline(overdueAt clock.Instant) {
 	notice := q.publications.Back()
 	notice.overdueAt, q.overdueAt = overdueAt, min(q.overdueAt, overdueAt)
 	q.publications.Set(q.publications.Len()-1, notice)
+}
+
+// setFailureReason applies to the latest publication.
+func (q *commitQueues) setFailureReason(reason record.Reason) {
+	latest := q.publications.Back()
+	latest.failureReason = reason
+	q.publications.Set(q.publications.Len()-1, latest)
 }
 
 // revealNotices shows the notices that are overdue at cutoff, and their accounts' earlier failures.

@@ -277,6 +277,10 @@ func (o *outbox) describeDelivery(sender *account, status *message.Status) {
 	}
 	// It has had a failure notice.
 	status.State, status.Outcome, status.Reason = message.StateFailed, message.OutcomeUnknown, record.ReasonStorageError.String()
+	if receipt.failureReason != record.ReasonNone {
+		status.Reason = receipt.failureReason.String()
+		return
+	}
 	stored, err := o.events.readEvent(receipt.position)
 	if err != nil {
 		return

@@ -121,5 +121,6 @@ func (o *outbox) settleMessage(now clock.Instant, c *conversation, answer *proto
 		settled.outcome = record.OutcomeNo
 	}
 	o.appendOutcome(now, c, settled, record.TypeSettled)
+	o.events.commits.setFailureReason(settled.reason)
 	o.counters.settled.Increment()
 }
