@@ -21,12 +21,15 @@ const (
 	// Of the tests that random loss of any rate leaves an echo, at most half lack the full-size one.
 	failedTestScore = 4
 	filteredScore   = 20 * failedTestScore
+	// filterLifetime ends a finding that no short echo renews, since the filters may have been those of departed peers.
+	filterLifetime = sizeTestInterval + retryInterval
 )
 
 // sizeTest is the state of one family.
 type sizeTest struct {
 	nextSuspicionAt clock.Instant
 	dueAt           clock.Instant
+	repliedAt       clock.Instant     // of the latest echo
 	peerIndex       int               // of the latest test
 	score           int               // since the latest full-size echo
 	isSuspected     bool              // a full-size datagram may have been lost since the latest test
@@ -106,10 +109,13 @@ func (t *Transport) getSizeTestDeadline(family families) clock.Instant {
 }
 
 func (t *Transport) runSizeTest(now clock.Instant, family families) {
+	test := &t.sizeTests[family]
+	if test.isFiltered && now.Sub(test.repliedAt) > filterLifetime {
+		*test = sizeTest{}
+	}
 	if now < t.getSizeTestDeadline(family) {
 		return
 	}
-	test := &t.sizeTests[family]
 	var tested *session
 	if !t.hasStandingQueue(now) {
 		tested = t.chooseTestedLink(now, family)
@@ -158,7 +164,11 @@ func (t *Transport) handleEcho(now clock.Instant, s *session, from path, packet 
 		return false
 	}
 	family := getFamily(from.endpoint)
-	switch test, kind := &t.sizeTests[family], echoKind(packet[2]); {
+	test, kind := &t.sizeTests[family], echoKind(packet[2])
+	if kind == echoReply {
+		test.repliedAt = now
+	}
+	switch {
 	case !from.isDirectUDP():
 	case kind == echoRequest:
 		t.sendEcho(s, from, echoReply, len(packet))
