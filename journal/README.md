@@ -181,7 +181,10 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 ## Bugs
 
 - [/metrics is public behind a loopback proxy that leaves no trace](bug-metrics-public-behind-proxy.md)
+- [A Follower kept an invalid opener while its relay could not commit](bug-unconfirmed-refusal-stalls-follower.md)
+- [A cancelled message's status said that the relay still retries](bug-cancelled-message-shows-retry-until.md)
 - [A client read `settled: no` after its retry's 202, and the message then arrived](bug-settled-no-after-retry.md)
+- [A client's own failure notice hid the automatic retry](bug-unreachable-notice-hides-automatic-retry.md)
 - [A clock step across a restart moved the deadline](bug-clock-step-delays-notice.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
 - [A co-signer without its ledger signed an epoch twice](bug-cosigner-ignores-missing-ledger.md)
@@ -194,6 +197,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A dead recipient filled its sender's second share once others had shrunk it](bug-dead-recipient-fills-second-share.md)
 - [A deleted account's token opened its replacement after a late tail](bug-late-tail-keeps-deleted-accounts-token.md)
 - [A discard that waited behind an export destroyed the only copy](bug-discard-races-export.md)
+- [A filter of long incoming datagrams ended a working TCP fallback](bug-one-way-filter-ends-tcp-fallback.md)
 - [A finished import was accepted again](bug-finished-import-accepted-again.md)
 - [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
 - [A gateway that could not forward was never replaced](bug-cut-off-gateway-is-never-replaced.md)
@@ -208,33 +212,51 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A late tail took back an account that had moved](bug-late-tail-takes-back-moved-account.md)
 - [A late tail was dropped after its account had moved](bug-late-tail-dropped-after-move.md)
 - [A line that named an ID overtook a refused line that named the handle](bug-handle-and-id-reorder-on-stream.md)
+- [A lost handover could not be published again](bug-archived-handover-cannot-be-published.md)
 - [A message that was read was settled as `no`, and seen twice](bug-unsaved-send-repeated-after-pair-drop.md)
+- [A message waited for minutes after its recipient was back](bug-backlog-waits-after-lost-hint.md)
+- [A message with `delivery: "no"` arrived when its key was repeated](bug-evicted-failure-forgets-key.md)
+- [A mistyped handle stalled every pair of a Go Sender](bug-unknown-handle-stalls-sender.md)
+- [A network that dropped long UDP datagrams stalled a relay's links](bug-lost-large-datagrams-stall-links.md)
 - [A new base got 5 minutes instead of 30](bug-new-base-gets-short-lead-time.md)
 - [A new shard without a replica blocked account commands](bug-new-shard-without-replica-blocks-accounts.md)
 - [A notice in transit rewound its cursor](bug-transit-notice-rewinds-cursor.md)
+- [A notice that overtook the commit woke no device, and lacked `retry_until`](bug-uncommitted-receipt-gives-no-wake-up.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
+- [A peer's stepped clock dropped the epoch of a relay with an empty disk](bug-stepped-peer-drops-epoch-of-empty-disk.md)
 - [A primary with a suffix never got the whole log if it was the only peer](bug-suffix-on-only-peer-stays-partial.md)
+- [A proxy's 500 or 52x was final for the Go client](bug-proxy-error-ends-go-client.md)
 - [A push retry was posted after its token was revoked](bug-push-retry-outlives-revocation.md)
+- [A rebalance without room locked accounts out](bug-rebalance-on-low-disk-locks-accounts.md)
+- [A reboot without the reference peer failed messages early](bug-missing-reference-fails-messages-early.md)
+- [A reboot's expiry records exhausted a full disk's reserve](bug-reboot-exhausts-full-disk-reserve.md)
+- [A recreated recipient refuses automatic retries that never arrived](bug-restart-drops-untransmitted-auto-retries.md)
 - [A redirect needed an existing link](bug-redirect-needs-existing-link.md)
 - [A redirect stranded delivered messages](bug-redirect-strands-delivered-messages.md)
 - [A refused export still moved accounts](bug-refused-export-moves-accounts.md)
 - [A refused redirect barred the account's only export](bug-refused-redirect-bars-import.md)
 - [A relay that started without UDP stayed on TCP](bug-started-without-udp-stays-on-tcp.md)
+- [A relay that was late for a rename split a pair's queue in the Go Sender](bug-late-relay-splits-sender-queue.md)
 - [A relay went on advertising its old address](bug-changed-address-stays-advertised.md)
 - [A relay with a conflicting manifest said that it was ready](bug-conflicting-manifest-looks-ready.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
 - [A relay without UDP recovered late from a short outage](bug-tcp-client-recovers-late-from-short-outage.md)
 - [A relay without a lease refused the reads that would have shown a notice](bug-event-stream-refused-without-lease.md)
 - [A rename split the queue of a pair in the Go Sender](bug-rename-splits-sender-queue.md)
+- [A repeated key is seen twice after both accounts were created again](bug-repeated-key-repeats-after-two-recreations.md)
 - [A repeated key was seen twice after its sender was created again](bug-recreated-account-sees-duplicate.md)
 - [A repetition that added `auto_retry` was silently ignored](bug-repetition-ignores-auto-retry.md)
+- [A rerun of send reported a failed message as pending](bug-send-reports-failed-message-as-pending.md)
 - [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
+- [A restart forgot which key an automatic retry was first sent to](bug-restart-forgets-rebound-key.md)
 - [A restart lost the push wake-up for a failed event](bug-restart-loses-wake-up-for-failed-event.md)
 - [A restart of the old home reopened the mailbox](bug-old-home-restart-reopens-mailbox.md)
 - [A restore at a new address lost a shard](bug-restore-on-new-address-loses-shard.md)
 - [A restored relay created a shard again, empty](bug-restore-recreates-shard-empty.md)
+- [A retry at a superseded home was dropped silently](bug-superseded-home-drops-retry.md)
 - [A retry was seen twice after its recipient was created again](bug-retry-repeats-in-recreated-account.md)
 - [A returning relay blocked a followed account's message](bug-followed-sender-blocked-after-return.md)
+- [A revocation during a restore got a final 404](bug-revocation-during-restore-gets-404.md)
 - [A revoked token kept its streams and locked the owner out](bug-revoked-token-locks-out-owner.md)
 - [A running relay never fell back to TCP](bug-udp-blocked-later-isolates-relay.md)
 - [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
@@ -250,34 +272,59 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A stored cursor skipped the messages of an account that was created again](bug-old-cursor-skips-new-mailbox.md)
 - [A superseded copy on another shard took messages](bug-superseded-shard-copy-takes-messages.md)
 - [A superseded home hid the notice of an expired send](bug-superseded-home-hides-expired-send.md)
+- [A superseded home names a shard instead of a relay](bug-superseded-home-names-shard.md)
 - [A superseded home's blocks were dropped](bug-superseded-home-drops-blocks.md)
 - [A superseded home's pending sends got no notice](bug-superseded-home-gives-no-notice.md)
 - [A superseded home's revocations were dropped](bug-discard-drops-superseded-revocation.md)
+- [A table's ruler was imported as an account](bug-table-ruler-becomes-account.md)
 - [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
+- [After a failed rebalance, `delete` and `retire` acted on the wrong shard](bug-delete-during-failed-rebalance-keeps-account.md)
+- [After a reboot, a restart took the deadline from the calendar clock again](bug-restart-after-reboot-trusts-calendar.md)
+- [After a reload, the console's notice hid an automatic retry](bug-console-hides-automatic-retry-after-reload.md)
 - [After a restart, an old home gave notices before it had asked the new one](bug-restart-skips-probe-of-new-home.md)
 - [After a restore, retire omitted rebalanced accounts](bug-retire-after-restore-omits-account.md)
+- [After a start, expired epochs took every slot](bug-restart-pins-expired-epochs.md)
 - [After congestion, a backlog filled its link](bug-backlog-fills-link-after-congestion.md)
+- [An abandoned move gave out a cursor that a restore invalidated](bug-abandoned-move-expires-cursor.md)
 - [An account created after a failed import was never served](bug-create-after-failed-import-is-unusable.md)
 - [An account returned from a late tail without its tokens](bug-late-tail-restores-account-without-tokens.md)
 - [An account that returned with a late tail got no `data_loss`](bug-late-account-gets-no-data-loss.md)
+- [An account that was created again showed uncommitted events](bug-recreated-account-shows-uncommitted-events.md)
 - [An account's second copy was served once the first had moved](bug-second-copy-is-served-after-move.md)
+- [An answered hello ended a working TCP fallback](bug-hello-ends-working-tcp-fallback.md)
+- [An automatic retry was seen twice after its recipient was created again](bug-auto-retry-repeats-in-recreated-account.md)
+- [An earlier cancellation ended a later retry](bug-late-cancel-overrides-later-retry.md)
 - [An earlier lineage counted as an import](bug-earlier-lineage-counts-as-import.md)
 - [An earlier lineage's data loss broke cursors](bug-stale-loss-breaks-cursors.md)
+- [An earlier lineage's export replaced the live account](bug-import-replaces-recreated-account.md)
+- [An earlier version's cancellation file purged the account](bug-upgrade-cancellation-file-purges-account.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
 - [An export during a restore lacked a rotated key](bug-export-during-restore-lacks-key.md)
+- [An exported account's converted expiry was not recorded](bug-transit-restart-after-reboot-trusts-calendar.md)
+- [An idle Follower ended with `cursor_expired`](bug-initial-cursor-expires-follower.md)
+- [An import adopted another lineage's key](bug-former-home-key-gives-false-no.md)
+- [An import that did not fit stopped the shard's other accounts](bug-failed-import-fills-log.md)
 - [An old log was served without `data_loss`](bug-old-log-served-without-data-loss.md)
+- [An outcome's `deadline` did not tell which send it was about](bug-outcome-names-other-deadline.md)
+- [An unenrolled account was not found by its handle after a restore](bug-restored-account-lacks-handle.md)
+- [An unnamed column corrupted the handles of an accounts file](bug-unnamed-column-corrupts-handles.md)
+- [An upgrade on a full disk refused every acknowledgement](bug-upgrade-on-full-disk-refuses-acks.md)
 - [Anonymous clients kept a new relay from getting the snapshot](bug-anonymous-clients-hold-upload-slots.md)
 - [Anonymous connections kept relays without UDP from joining](bug-anonymous-connections-block-tcp-fallback.md)
 - [Another home's export was imported as a cancellation](bug-returning-export-imported-as-cancellation.md)
+- [Cancelled moves exhausted a Go Follower's streams](bug-cancelled-moves-exhaust-follower-streams.md)
 - [Cancelling a move lifted a suspension](bug-cancelled-move-lifts-suspension.md)
 - [Cancelling a move with a truncated file destroyed the account](bug-truncated-cancel-destroys-account.md)
 - [Clients missed a notice between export and import](bug-clients-miss-notice-in-transit.md)
 - [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
+- [Deleting a failed import left the account without a home](bug-delete-after-failed-import-bars-export.md)
+- [Failure notices exhausted a full disk's reserve](bug-notices-exhaust-full-disk-reserve.md)
 - [Failure notices filled the storage of other accounts](bug-outcome-events-overrun-storage.md)
 - [Fault tests and a checker had been eased](bug-eased-fault-tests.md)
 - [Four statements for clients contradicted others](bug-client-docs-contradict.md)
 - [Goodput dips at the start of an overload](bug-overload-test-fails.md)
 - [No notice came between export and import](bug-no-notice-between-export-and-import.md)
+- [Notices and settings exhausted a full primary's room](bug-notices-exhaust-full-primary.md)
 - [Notices are late on a relay with almost no CPU time](bug-starved-relay-notice-is-late.md)
 - [On a full disk, compaction used up the reserve for acknowledgements](bug-compaction-exhausts-full-disk-reserve.md)
 - [One account came to exist on two shards](bug-create-after-restore-splits-account.md)
@@ -285,6 +332,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
 - [One large message from each of many small accounts filled the log](bug-small-accounts-overrun-storage.md)
 - [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
+- [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
 - [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
 - [Relays behind one router could not deliver to each other](bug-relays-behind-one-router-cannot-deliver.md)
@@ -293,26 +341,42 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
 - [Six simulator seeds failed](bug-failing-simulator-seeds.md)
 - [Slow backlogs, and relays that wait for departed peers](bug-slow-backlogs-and-starts.md)
+- [Small replicas barred an import for good](bug-small-replicas-bar-import.md)
+- [The Event of a SocketEvent had no Deadline](bug-socket-event-lacks-deadline.md)
 - [The Go Follower dropped a renamed account that had had no event](bug-follower-loses-idle-renamed-account.md)
+- [The Go Follower missed a notice while the old home rebooted](bug-follower-ends-during-old-home-restart.md)
 - [The Go Follower raised no notice for a retry](bug-follower-misses-retry-deadline.md)
 - [The Go Follower replaced a cursor with an older one](bug-follower-keeps-older-cursor.md)
 - [The Go Follower silently stopped acknowledging](bug-follower-drops-acks.md)
 - [The Go Sender reordered a pair that was named by handle and by ID](bug-sender-reorders-handle-and-id.md)
+- [The Go client ignored a lifted rate limit](bug-sender-ignores-lifted-rate-limit.md)
 - [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
 - [The console acknowledged messages that it had not shown](bug-console-acknowledges-unshown-messages.md)
 - [The console could not send after a rate limit, or in six tabs](bug-console-cannot-send.md)
+- [The console could not send to the handles `.` and `..`](bug-console-cannot-send-to-dot-handle.md)
 - [The console did not clear a message that it showed as delivered](bug-console-keeps-acknowledged-delivery.md)
+- [The console gave no notice while its relay was down](bug-console-gives-no-notice-while-relay-is-down.md)
 - [The console lost a pending message after an acknowledgement and a reload](bug-console-loses-pending-message.md)
+- [The console lost drafts and unsent messages when its account was renamed](bug-console-rename-drops-unsent-text.md)
 - [The console reordered messages after a long outage](bug-console-reorders-after-outage.md)
+- [The console showed a failed message as delivered after its key was reused](bug-console-shows-failed-send-as-delivered.md)
 - [The console showed a pending message as failed, or one message twice](bug-console-shows-pending-as-failed.md)
+- [The console showed two messages with one ID as one](bug-console-merges-messages-of-reused-key.md)
+- [The console's reply reached the next holder of a handle](bug-console-reply-reaches-other-account.md)
+- [The manual advised storing a token that then filled the mailbox](bug-stored-owner-token-fills-mailbox.md)
 - [The model test missed an outcome at seed 2956](bug-failing-delivery-seed.md)
 - [The rename of a Sender's opener failed the messages of all its accounts](bug-renamed-opener-stops-sender.md)
 - [The repetition of a delivered send was refused after a rename](bug-repeated-key-refused-after-rename.md)
+- [The retry of an earlier version's message was seen twice](bug-upgrade-retry-repeats-in-recreated-account.md)
 - [The test of a saturated machine was eased](bug-saturation-test-was-eased.md)
 - [Two fault tests timed out with -full](bug-full-fault-tests-time-out.md)
+- [Two homes shared a move counter after a forced redirect](bug-forced-redirect-shares-move-counter.md)
+- [Two peers' filters kept a healthy relay off UDP](bug-filtered-peers-disable-udp.md)
+- [Two submissions in one second stopped publishing](bug-tied-enrolments-stop-publishing.md)
 - [Unknown outcomes were dropped without an event](bug-settlement-misses-returned-relay.md)
 - [Unspread epochs kept a restarted relay from activating any](bug-unspread-epochs-block-restart.md)
 - [What hostile peers and publishers can still do](bug-hostile-peers-and-clients.md)
+- [Without a consensus of peers, a clock that went back delayed the notice](bug-clock-step-across-reboot-delays-notice.md)
 - [Without free inodes, sends were admitted again every second](bug-exhausted-inodes-admit-sends.md)
 - [`accept-data-loss` with a wrong clock lowered the generation](bug-wrong-clock-lowers-generation.md)
 - [`account create` trimmed a listed handle](bug-create-trims-listed-handle.md)
@@ -326,6 +390,12 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [`moved_to` named the relay of an earlier lineage](bug-moved-to-names-earlier-lineage.md)
 - [`rebalance` lost push wake-ups](bug-rebalance-loses-wake-up.md)
 - [`retire` ignored a mailbox without its key](bug-retire-omits-keyless-account.md)
+- [`send --wait` compared the relay's deadline with its own clock](bug-send-wait-uses-local-clock.md)
+- [`unknown` stayed unsettled behind a message that waited for a full mailbox](bug-unknown-waits-behind-full-mailbox.md)
 - [`unknown` was never settled behind a waiting automatic retry](bug-unknown-never-settled-behind-auto-retry.md)
+- [cancel printed only "failed" for a message that then arrived](bug-cancel-hides-unknown-delivery.md)
 - [inbox printed a message that was still being tried as a final failure](bug-inbox-hides-automatic-retry.md)
 - [moved_to named the old home's own shard](bug-former-home-names-wrong-relay.md)
+- [retire called the only copy of another relay's log safe to delete](bug-retire-drops-absent-owners-log.md)
+- [retire omitted an account whose record was damaged](bug-retire-omits-account-with-damaged-frame.md)
+- [retire took a recreated account for proof of an import](bug-retire-trusts-recreated-account.md)

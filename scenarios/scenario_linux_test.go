@@ -34,6 +34,9 @@ const upgradePrefix = "upgrade-"
 
 var releaseCommits = []string{"2d12b00", "748df51"}
 
+// lastReleaseScripts need a feature or the wire version of the last release.
+var lastReleaseScripts = []string{"upgrade-auto-retry-repeats", "upgrade-filtered-peers-disable-udp"}
+
 // isKnownIssue reports whether that section of the README links to a script, which is then an expected failure.
 func isKnownIssue(t *testing.T, name string) bool {
 	t.Helper()
@@ -105,9 +108,9 @@ func checkScript(t *testing.T, name, programDirectory string, environment ...str
 
 func runUpgrades(t *testing.T, commit, programDirectory string) {
 	releasedDirectory := buildRelease(t, commit)
-	names, _ := filepath.Glob(upgradePrefix + "*")       // the pattern is valid
-	if commit != releaseCommits[len(releaseCommits)-1] { // an open bug may need a feature of the last release
-		names = slices.DeleteFunc(names, func(name string) bool { return isKnownIssue(t, name) })
+	names, _ := filepath.Glob(upgradePrefix + "*") // the pattern is valid
+	if commit != releaseCommits[len(releaseCommits)-1] {
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(lastReleaseScripts, name) })
 	}
 	commands := []string{"upgrade-keeps-accounts MODE=kill SHARDS=1", "upgrade-keeps-accounts MODE=erase", "upgrade-keeps-accounts MODE=restore"}
 	for _, command := range append(commands, names...) {
