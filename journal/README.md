@@ -278,6 +278,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A superseded home's revocations were dropped](bug-discard-drops-superseded-revocation.md)
 - [A table's ruler was imported as an account](bug-table-ruler-becomes-account.md)
 - [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
+- [Acknowledgements exhaust a full primary's room](bug-acks-exhaust-full-primary.md)
 - [After a failed rebalance, `delete` and `retire` acted on the wrong shard](bug-delete-during-failed-rebalance-keeps-account.md)
 - [After a reboot, a restart took the deadline from the calendar clock again](bug-restart-after-reboot-trusts-calendar.md)
 - [After a reload, the console's notice hid an automatic retry](bug-console-hides-automatic-retry-after-reload.md)
