@@ -134,6 +134,7 @@ func (o *clusterUpOptions) start(command *cobra.Command, launched *cluster.Clust
 	if err := launched.WaitReady(ctx, launched.Processes); err != nil {
 		return err
 	}
+	launched.WaitReplicated(ctx)
 	result := clusterUpResult{
 		Ready: true, Directory: o.Directory, Descriptor: filepath.Join(o.Directory, cluster.DescriptorFile),
 		Relays: len(launched.Processes), Seconds: time.Since(began).Seconds(),

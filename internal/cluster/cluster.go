@@ -25,6 +25,7 @@ const (
 
 	stopTimeout      = 10 * time.Second   // from SIGTERM to SIGKILL
 	responseTimeout  = workload.MaxOffset // outlasts any pause: an abandoned send has no order
+	replicaTimeout   = 15 * time.Second
 	progressInterval = 5 * time.Second
 	parallelism      = 32 // of steps that mostly wait for the disk or for a relay
 )
@@ -141,6 +142,24 @@ func (c *Cluster) WaitReady(ctx context.Context, processes []*Process) error {
 		}
 	})
 	return group.Wait()
+}
+
+// WaitReplicated returns when every relay has two replicas, so that any one relay may fail. A relay that has met only one
+// peer is ready without that, because it does not know the cluster's size. Limits can forbid it, so replicaTimeout is no error.
+func (c *Cluster) WaitReplicated(ctx context.Context) {
+	const replicaCount, pollInterval = 2, 50 * time.Millisecond
+	if len(c.Processes) <= replicaCount {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	for _, process := range c.Processes {
+		for process.countReplicasPerShard(ctx) < replicaCount {
+			if !clock.Sleep(ctx, pollInterval) {
+				return
+			}
+		}
+	}
 }
 
 // Stop ends every relay with signal, kills those that outlast stopTimeout, and calls Release.

@@ -190,3 +190,14 @@ func (r *Relay) UpdateConditions(change func(*config.Conditions)) error {
 	change(&conditions)
 	return r.KeysDirectory.WriteConditions(conditions)
 }
+
+// countReplicasPerShard counts those that are caught up. It returns 0 if the relay does not answer.
+func (p *Process) countReplicasPerShard(ctx context.Context) (count int) {
+	status, _ := p.QueryStatus(ctx)
+	for _, replica := range status.Replicas {
+		if replica.State == "caught_up" {
+			count++
+		}
+	}
+	return count / max(len(status.Shards), 1)
+}

@@ -11,6 +11,9 @@ import (
 // cut off. Most links are idle and never probed, so their state alone cannot show that.
 const isolationTimeout = 5 * time.Second
 
+// secondRelayTimeout limits how long a start's readiness waits for a second replica or witness.
+const secondRelayTimeout = 20 * time.Second
+
 var (
 	refusalDraining    = message.RefuseTemporarily(message.CodeNotReady, "the relay is shutting down")
 	refusalRecovering  = message.RefuseTemporarily(message.CodeNotReady, "the relay is comparing its log with its replicas")
@@ -22,6 +25,7 @@ var (
 	refusalIsolated    = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer")
 	refusalNoReplica   = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer that stores a replica of its log")
 	refusalJoining     = message.RefuseTemporarily(message.CodeNotReady, "the relay is still linking to its ring neighbours")
+	refusalSoleReplica = message.RefuseTemporarily(message.CodeNotReady, "the relay is still adding a peer that can take over from its only replica")
 )
 
 func (n *Node) findRefusal(now clock.Instant) *message.Refusal {
@@ -75,8 +79,21 @@ func (n *Node) CheckReady(now clock.Instant) error {
 		return refusalBehind
 	case !n.Overlay.IsJoined():
 		return refusalJoining
+	case n.awaitsSecondRelay(now):
+		return refusalSoleReplica
 	}
 	return nil
+}
+
+// awaitsSecondRelay is never true again once it was false, so that a new peer does not interrupt readiness.
+func (n *Node) awaitsSecondRelay(now clock.Instant) bool {
+	if n.secondRelayDeadline == 0 {
+		n.secondRelayDeadline = now.Add(secondRelayTimeout)
+	}
+	if now < n.secondRelayDeadline && !n.Replicator.IsEstablishingSecondRelay() {
+		n.secondRelayDeadline = now
+	}
+	return now < n.secondRelayDeadline
 }
 
 // IsRecovered reports whether the log has been compared with its replicas and replayed.

@@ -91,6 +91,7 @@ type Node struct {
 	laterHomes             []delivery.LaterHome // see handleLaterHomes
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
+	secondRelayDeadline    clock.Instant    // zero until all else is ready
 	isReplayed             bool
 	recovered              bool
 	draining               bool

@@ -180,3 +180,23 @@ func (o *owner) canConfirm() bool {
 }
 
 func (o *owner) isFailoverBlocked() bool { return o.isConfirmationAwaited && !o.isPrimaryResponsive() }
+
+// IsEstablishingSecondRelay reports whether only the primary could confirm its own replacement, and a peer is
+// linked that is about to change that.
+func (r *Replicator) IsEstablishingSecondRelay() bool {
+	if !r.isOwnLogOpen() {
+		return false
+	}
+	o := r.owner
+	established := o.membership.listEstablished()
+	if len(established) != 1 {
+		return false
+	}
+	acceptsLocal := o.acceptsLocalPeers()
+	for peer, info := range o.listPeers() {
+		if o.canWitness(peer, info, established) && (acceptsLocal || !o.isLocal(newMember(info))) {
+			return true
+		}
+	}
+	return false
+}

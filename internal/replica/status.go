@@ -125,7 +125,7 @@ func (o *owner) describeMember(r *remote) MemberStatus {
 		status.State = "comparing"
 	case r.stream.isSuffix():
 		status.State = "suffix"
-	case r.isCaughtUp():
+	case r.isCaughtUp() && (o.membership.isEstablished(r.id) || !o.isPrimaryResponsive()): // a newcomer cannot take over yet
 		status.State = "caught_up"
 	}
 	return status

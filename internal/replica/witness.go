@@ -150,13 +150,15 @@ func (o *owner) addWitnesses(next *membership) {
 	}
 }
 
-// addWitness skips mere visits to a bootstrap relay, which would otherwise be every relay's witness.
+// canWitness excludes mere visits to a bootstrap relay, which would otherwise be every relay's witness.
+func (o *owner) canWitness(peer link.Peer, info link.Info, named []member) bool {
+	return !o.peers[peer].isFull && (info.Held || !o.IsBootstrap(info.Endpoint)) && !slices.ContainsFunc(named, newMember(info).sharesProcess)
+}
+
 func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
 	named := next.listRelays()
 	sample := o.samplePeers(1, func(peer link.Peer, info link.Info) bool {
-		relay := newMember(info)
-		return !o.peers[peer].isFull && (info.Held || !o.IsBootstrap(info.Endpoint)) &&
-			o.isLocal(relay) == isLocal && !slices.ContainsFunc(named, relay.sharesProcess)
+		return o.isLocal(newMember(info)) == isLocal && o.canWitness(peer, info, named)
 	})
 	for _, peer := range sample {
 		next.witnesses = append(next.witnesses, newMember(o.Links.Info(peer)))

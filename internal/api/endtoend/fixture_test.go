@@ -52,6 +52,7 @@ func startClusterWithOptions(t *testing.T, relayCount int, options cluster.Optio
 	c := createCluster(t, relayCount, options)
 	apitest.RequireNoError(t, c.Start(c.Processes))
 	apitest.RequireNoError(t, c.WaitReady(t.Context(), c.Processes))
+	c.WaitReplicated(t.Context())
 	return c
 }
 
