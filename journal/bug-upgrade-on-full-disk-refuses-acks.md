@@ -4,5 +4,5 @@
 - **Symptom.** With 1,500 or more pending `auto_retry` messages, a relay that was upgraded on a full disk answered every acknowledgement with 503.
 - **Cause.** Acknowledgements had to leave the whole room of the due notices, which the earlier release had never allocated.
 - **Fix.** A start that cannot allocate the reserve gives acknowledgements their part of it, up to a quarter of the room that exists. That allowance only shrinks during the run, and ends once the reserve is complete. Settings get none of it.
-- **Cost.** Each start on a full disk can give acknowledgements another quarter of the notices' room. Until space is freed, the notices of messages that an earlier release admitted can still exceed the room, as they could in that release.
+- **Cost.** Each start gave acknowledgements another quarter, so [another rule has replaced this one](bug-restarts-exhaust-full-disk-reserve.md).
 - **Test.** `scenarios/upgrade-on-full-disk-refuses-acks`, which fails without the fix.

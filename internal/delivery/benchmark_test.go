@@ -54,6 +54,7 @@ func (l *ringLog) GetCopyRoom(store.Position) int64 { return 1 << 40 }
 func (l *ringLog) GetDueTrim() store.Position       { return 0 }
 func (l *ringLog) RequestCapacity()                 {}
 func (l *ringLog) ReserveDueRoom(_, _ int64)        {}
+func (l *ringLog) HasAckRoom() (_, _ bool)          { return true, true }
 func (l *ringLog) IsPrimaryFull() bool              { return false }
 func (l *ringLog) GetSpareRoom() int64              { return 1 << 40 }
 func (l *ringLog) ReserveCopyRoom(int64)            {}

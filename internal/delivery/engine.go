@@ -58,6 +58,8 @@ type Log interface {
 	ReserveDueRoom(noticeBytes, ackBytes int64)
 	// GetSpareRoom returns how many bytes the disk can take and still leave room for those notices and for starts.
 	GetSpareRoom() int64
+	// HasAckRoom reports whether the disk, and whether a replica, has room for a client's acknowledgement.
+	HasAckRoom() (onDisk, onReplica bool)
 	// IsPrimaryFull reports whether the primary replica has room only for notices, acknowledgements and starts.
 	IsPrimaryFull() bool
 	// IsAllocating reports whether copies must wait until the log has obtained more of the disk.

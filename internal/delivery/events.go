@@ -238,8 +238,8 @@ func (r *eventReader) AcknowledgeLazily(now clock.Instant, session message.Sessi
 	token := owner.getToken(session.Token)
 	cursor.RaiseTo(token.Acknowledged)
 	if cursor != token.Acknowledged {
-		if r.log.GetSpareRoom() <= 0 {
-			return errDiskFull
+		if err := r.checkAckRoom(); err != nil {
+			return err
 		}
 		token.Acknowledged = cursor
 		r.events.countMissedDays(now, owner, token)

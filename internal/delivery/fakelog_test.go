@@ -37,6 +37,7 @@ func (l *fakeLog) GetCapacity() int64         { return cmp.Or(l.capacity, 1<<40)
 func (l *fakeLog) GetDueTrim() store.Position { return 0 }
 func (l *fakeLog) RequestCapacity()           {}
 func (l *fakeLog) ReserveDueRoom(_, _ int64)  {}
+func (l *fakeLog) HasAckRoom() (_, _ bool)    { return true, true }
 func (l *fakeLog) IsPrimaryFull() bool        { return false }
 func (l *fakeLog) GetSpareRoom() int64        { return 1 << 40 }
 func (l *fakeLog) ReserveCopyRoom(int64)      {}

@@ -27,6 +27,16 @@ func (s *storage) reserveDueRoom() {
 	}
 }
 
+func (e *environment) checkAckRoom() error {
+	switch onDisk, onReplica := e.log.HasAckRoom(); {
+	case !onDisk:
+		return errDiskFull
+	case !onReplica:
+		return errPrimaryFull
+	}
+	return nil
+}
+
 // CheckSettingRoom refuses a record that clients can cause without limit, if it would use the reserve.
 func (s *storage) CheckSettingRoom() error {
 	if s.isRecovered() && s.log.GetSpareRoom() <= s.getDueAckBytes() {

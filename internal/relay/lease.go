@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -73,11 +74,12 @@ func (r *Relay) RenewLease(shardIndex int) error {
 			}
 			s.node.CommitBarrier(now, done)
 		})
+		if l.renewalError != nil {
+			l.renewalError = api.ErrUnconfirmed
+			s.query(func(n *node.Node) { l.renewalError = cmp.Or(n.Delivery.CheckSettingRoom(), l.renewalError) })
+		}
 	}
-	if l.renewalError != nil {
-		return api.ErrUnconfirmed
-	}
-	return nil
+	return l.renewalError
 }
 
 // AwaitReadBarrier implements api.Leases.

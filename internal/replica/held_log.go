@@ -22,7 +22,7 @@ type heldLog struct {
 	wakeAt      clock.Instant
 	// settledTerm is the owner's last term in which the copy was up to date and had space. See service.getRecordLimit.
 	settledTerm term
-	// requestedReserveBytes is the size of the owner's due notices, and reserveBytes the part that is kept allocated.
+	// requestedReserveBytes is the size of the owner's due notices and acknowledgements, and reserveBytes the part that is kept allocated.
 	requestedReserveBytes, reserveBytes int64
 }
 
@@ -231,12 +231,18 @@ func (h *heldLog) isRoomOutdated(current roomFrame) bool {
 		return min(roomBytes, current.capacity) < ampleCapacityFactor*h.getSize()+ampleCapacity
 	}
 	endChange, capacityChange := int64(current.end)-int64(h.room.end), current.capacity-h.room.capacity
+	if endChange < 0 && !h.log.HasRoom() { // owner.flushRecords needs the exact end
+		return true
+	}
 	return max(endChange, -endChange) > roomBytes/8 || max(capacityChange, -capacityChange) > current.capacity/8
 }
 
 func (h *heldLog) sendRoom(now clock.Instant, current roomFrame) {
 	if h.isStreamConfirmed() && h.isRoomOutdated(current) && h.sendToOwner(now, current.appendTo(beginFrame(h.frame, kindRoom, h.streamID))) {
 		h.room = current
+	}
+	if h.streamID != 0 && int64(current.end-h.log.End()) < h.getReserveBytes() { // the owner may send nothing until there is more
+		h.wakeAt = min(h.wakeAt, now.Add(spaceCheckInterval))
 	}
 }
 

@@ -62,15 +62,16 @@ type owner struct {
 	recoveredEnd     store.Position
 	committed        store.Position
 	lastInterruption store.Position // the required end when the primary was last not responsive
-	flushed          store.Position // the records before it are due to be committed
+	dueEnd           store.Position // the records before it are due to be committed
+	flushed          store.Position // those before it also have room, so their commit has started
 	requestedTrim    store.Position
 	stagedTrim       store.Position // the requestedTrim that is applied next
 	areReplicasFull  bool
 	capacity         replicaCapacity
-	copyBytes        int64 // see Log.ReserveCopyRoom
-	noticeBytes      int64 // see Log.ReserveDueRoom
-	ackBytes         int64 // likewise
-	deficit          reserveDeficit
+	copyBytes        int64          // see Log.ReserveCopyRoom
+	noticeBytes      int64          // see Log.ReserveDueRoom
+	ackBytes         int64          // likewise
+	replicaRoomEnd   store.Position // up to which some member can take the log; zero until one has a stream
 
 	expectedAt     clock.Instant // of the next advance
 	failoverDelay  failoverDelay

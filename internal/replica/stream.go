@@ -102,9 +102,9 @@ func (o *owner) advanceStreams(now clock.Instant) {
 	if now >= o.getFlushDeadline() {
 		o.sealBundle(now)
 		o.nextCommitAt = now.Add(o.Limits.MinCommitInterval.Duration)
-		o.flushed, o.flushAt = o.log.End(), clock.Never
-		o.log.ScheduleSync(now)
+		o.dueEnd, o.flushAt = o.log.End(), clock.Never
 	}
+	o.flushRecords(now)
 	o.advanceCommit(now)
 	o.applyTrim()
 	primary := o.findRemoteByID(o.membership.primary)

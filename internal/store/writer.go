@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ type writer struct {
 	issued   Position // the same once the write in progress completes
 	dirtyEnd Position // the segments hold only zeros from here on
 	zeroEnd  Position // the blocks before it have been written at least once
+	limit    Position // zero until SetWriteLimit is called
 
 	lastBlock    []byte // a copy of the block in which a write ends, since appends change the original
 	parts        [disk.MaxWriteParts][]byte
@@ -55,6 +57,11 @@ func (w *writer) resetPositions(end Position) {
 	w.syncAt = clock.Never
 }
 
+// SetWriteLimit keeps the records from position limit on in memory only, until a later call raises it.
+func (l *Log) SetWriteLimit(limit Position) { l.writer.limit = limit }
+
+func (l *Log) getWritableEnd() Position { return min(l.end, cmp.Or(l.writer.limit, l.end)) }
+
 func (l *Log) advanceWriter(now clock.Instant) {
 	w := &l.writer
 	if now >= w.shrinkAt {
@@ -72,7 +79,7 @@ func (l *Log) advanceWriter(now clock.Instant) {
 
 func (l *Log) canWriteRecords() bool {
 	w := &l.writer
-	if w.isBusy || w.isBlocked || w.written == l.end ||
+	if w.isBusy || w.isBlocked || w.written >= l.getWritableEnd() ||
 		l.manifest.truncation != noTruncation || l.manifest.savedTruncation != noTruncation {
 		return false
 	}
@@ -84,7 +91,7 @@ func (l *Log) writeRecords(now clock.Instant) {
 	w := &l.writer
 	l.adaptTail(now)
 	segment, from := l.findSegment(w.written), disk.AlignDown(w.written)
-	w.issued = min(l.end, segment.getEnd(), from+maxWriteSize)
+	w.issued = min(l.getWritableEnd(), segment.getEnd(), from+maxWriteSize)
 	w.endsAtRecord = w.issued == l.end
 	if w.endsAtRecord {
 		w.syncAt = clock.Never
