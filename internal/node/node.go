@@ -167,7 +167,16 @@ func (n *Node) buildMesh(config Config) {
 	for index, account := range config.Accounts {
 		accounts[index] = account.Account
 	}
+	var relayID identity.RelayID
+	var statement *overlay.ShardStatement
+	if len(config.Instance.Relays) > 0 {
+		relayID = config.Instance.Relays[0]
+	}
+	if config.Instance.Index > 0 {
+		statement = overlay.SignShardStatement(config.Key, relayID)
+	}
 	n.Overlay = overlay.New(overlay.Config{
+		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
 		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,

@@ -24,6 +24,7 @@ type announcer struct {
 	*environment
 	peers     *peerSet
 	makeHello func(*peerState) helloFrame
+	statement *ShardStatement // see Config
 
 	helloVersion   uint32
 	correctedAt    clock.Instant
@@ -93,6 +94,11 @@ func (a *announcer) advance() {
 
 // flushAnnouncements sends the hello and the withdrawals that peer lacks, and reports success.
 func (a *announcer) flushAnnouncements(peer *peerState) bool {
+	if a.statement != nil && !peer.isStatementSent {
+		if peer.isStatementSent = a.transmitFrame(peer, a.statement); !peer.isStatementSent {
+			return false
+		}
+	}
 	if peer.helloVersion != a.helloVersion {
 		if !a.transmitFrame(peer, a.makeHello(peer)) {
 			return false

@@ -49,8 +49,9 @@ const (
 
 // homeProof is a hosting claim with the relay that it names.
 type homeProof struct {
-	home  identity.RelayID
-	claim identity.HostingClaim
+	home      identity.RelayID
+	claim     identity.HostingClaim
+	statement *ShardStatement // of home; nil for a relay's first shard
 }
 
 // claimKey is a peer's statement that it hosts an account.
@@ -278,7 +279,7 @@ func (c *claimChecker) checkClaim(key claimKey, claim identity.HostingClaim) {
 	}
 	c.checking[key] = struct{}{}
 	key.peer.host.verifiedCount = min(key.peer.host.verifiedCount+1, probationClaimCount)
-	proof := homeProof{key.peer.host.address.relay, claim}
+	proof := homeProof{key.peer.host.address.relay, claim, key.peer.ownStatement}
 	c.worker.checkProof(key.ring.getAccountKey(key.account), proof, func(isValid bool) {
 		delete(c.checking, key)
 		if !isValid {

@@ -32,6 +32,7 @@ const (
 	kindRelease
 	kindExchangeRequest
 	kindAccountList
+	kindShard
 )
 
 // Length limits of the lists in a frame.
@@ -86,20 +87,22 @@ func decodeFrame(data []byte) (frame, error) {
 	case kindClaimReply:
 		message = claimReply{epoch.Tag(reader.Uint64()), graph.Index(reader.Uint32()), reader.Bool(), readClaim(&reader)}
 	case kindMoved:
-		message = movedFrame{readAccountID(&reader), homeProof{readRelayID(&reader), readClaim(&reader)}}
+		message = movedFrame{readAccountID(&reader), homeProof{home: readRelayID(&reader), claim: readClaim(&reader)}}
 	case kindRelease:
 		message = readRelease(&reader)
 	case kindExchangeRequest:
 		message = exchangeRequest{epoch.Tag(reader.Uint64()), reader.Bool()}
 	case kindAccountList:
 		message = readAccountList(&reader)
+	case kindShard:
+		message = readShardStatement(&reader)
 	default:
 		return nil, reader.Err()
 	}
 	return message, reader.Finish()
 }
 
-// helloFrame is the first frame on a link. It is repeated before any frame that depends on a change.
+// helloFrame is the first frame on a link, apart from a ShardStatement. It is repeated before any frame that depends on a change.
 type helloFrame struct {
 	helloIdentity
 	accountCount uint32

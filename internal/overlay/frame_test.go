@@ -27,6 +27,7 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 	return []frame{
 		helloFrame{helloIdentity{true, 2, 3}, 4, 1, []heldEpoch{{tag, 6, true}}},
 		pingFrame{},
+		&ShardStatement{identity.RelayID{2}, identity.RelayID{3}, identity.Signature{4}},
 		referralRequest{true},
 		referralFrame{50, []relayAddress{sampleContacts[1].relayAddress}},
 		subscribeFrame{64},
@@ -40,7 +41,7 @@ func listSampleFrames(tag epoch.Tag, sender accountAddress, receiver graph.Index
 		accountList{tag, false, true, 90, []uint32{0, 1, 7, 300, 1 << 31}},
 		claimRequest{tag, receiver, true},
 		claimReply{tag, sender.account, true, claim},
-		movedFrame{identity.AccountID{1}, homeProof{identity.RelayID{2}, claim}},
+		movedFrame{identity.AccountID{1}, homeProof{home: identity.RelayID{2}, claim: claim}},
 	}
 }
 

@@ -101,7 +101,7 @@ func (g *frameGenerator) drawFrame() frame {
 		func() frame {
 			moved := epochtest.Account(g.ring.epoch, account)
 			moved.MoveCounter = uint32(random.IntN(2))
-			return movedFrame{moved.ID, homeProof{g.sender.ID, moved.SignHostingClaim(g.sender.ID)}}
+			return movedFrame{moved.ID, homeProof{home: g.sender.ID, claim: moved.SignHostingClaim(g.sender.ID)}}
 		},
 	}
 	return makers[random.IntN(len(makers))]()

@@ -61,11 +61,14 @@ func (o *Overlay) HandleFrame(now clock.Instant, handle link.Peer, data []byte) 
 	o.beginInput(now)
 	peer := o.peers.findPeer(handle)
 	decoded, err := decodeFrame(data)
+	statement, isStatement := decoded.(*ShardStatement)
 	switch hello, isHello := decoded.(helloFrame); {
 	case err != nil:
 		o.peers.banPeer(peer, o.counters.malformed)
 	case decoded == nil:
 		o.counters.unknownFrame.Increment()
+	case isStatement:
+		o.arbiter.handleShardStatement(peer, statement)
 	case isHello:
 		o.greeter.handleHello(peer, hello)
 		o.advertiser.queuePeer(peer)
@@ -99,7 +102,7 @@ func (o *Overlay) dispatchFrame(peer *peerState, decoded frame) {
 	case claimReply:
 		o.arbiter.handleClaimReply(peer, message)
 	case movedFrame:
-		o.arbiter.handleMoved(message)
+		o.arbiter.handleMoved(peer, message)
 	case exchangeRequest:
 		if v := o.views.findSharedView(peer, message.tag); v != nil {
 			v.exchanger.handleRequest(peer, message)

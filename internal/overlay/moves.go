@@ -97,7 +97,7 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 	best, _ := a.moves.Find(key)
 	hosted := v.findHosted(claimed.account)
 	if hosted != nil {
-		best = homeProof{a.self, hosted.signClaim(a.environment)}
+		best = homeProof{home: a.self, claim: hosted.signClaim(a.environment)}
 	}
 	existing, _ := v.table.getEntry(claimed.account)
 	var incumbent *peerState
@@ -107,7 +107,7 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 	switch {
 	case proof.claim.MoveCounter < best.claim.MoveCounter:
 		a.counters.staleClaim.Increment()
-		a.announcer.sendFrame(peer, movedFrame{key.id, best})
+		a.sendMoved(peer, key.id, best)
 		v.removeOwnedEntry(peer, claimed.account)
 		return false
 	case proof.claim.MoveCounter > best.claim.MoveCounter:
@@ -116,7 +116,7 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 			return a.acceptMove(key, proof)
 		}
 		if incumbent != nil {
-			a.announcer.sendFrame(incumbent, movedFrame{key.id, proof})
+			a.sendMoved(incumbent, key.id, proof)
 		}
 	case hosted != nil:
 		a.counters.duplicateClaim.Increment()
@@ -133,8 +133,9 @@ func (a *claimArbiter) resolveConflict(v *view, claimed claimKey, proof homeProo
 }
 
 // handleMoved needs no trust in the sender, because the claim is signed with the account's own key.
-func (a *claimArbiter) handleMoved(message movedFrame) {
+func (a *claimArbiter) handleMoved(peer *peerState, message movedFrame) {
 	proof := message.proof
+	proof.statement = a.findShardStatement(peer, proof.home)
 	for hosted := a.accounts.byID[message.account]; hosted != nil; hosted = hosted.next {
 		key := hosted.getKey()
 		if proof.home == a.self || proof.claim.MoveCounter <= hosted.MoveCounter {

@@ -34,6 +34,7 @@ import (
 // Config holds the inputs and dependencies of an Overlay.
 type Config struct {
 	Self       identity.RelayID
+	Relay      identity.RelayID   // of which Self is a shard; zero for a node alone
 	Accounts   []identity.Account // may repeat an ID with another key
 	Advertise  netip.AddrPort     // if set, left out of Bootstrap and Remembered
 	Bootstrap  []netip.AddrPort   // may include this relay, and may be empty on a bootstrap relay
@@ -47,6 +48,8 @@ type Config struct {
 
 	// The remaining fields may be nil.
 
+	// ShardStatement is required unless Self is Relay or a node alone.
+	ShardStatement *ShardStatement
 	// Offload runs work on another thread, and then done as an input. Without it, Advance checks signatures itself.
 	Offload func(work func(), done func(now clock.Instant))
 	// GetActivationTime returns when a held epoch becomes active. Relinking is spread over the time until then.

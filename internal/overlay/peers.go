@@ -43,10 +43,11 @@ type peerState struct {
 	// The fields of each remaining group belong to the part that it names.
 
 	// announcer
-	helloVersion   uint32 // of the last hello sent
-	helloSentAt    clock.Instant
-	firstHello     helloIdentity
-	withdrawnCount int // withdrawals sent, or made before the link existed
+	isStatementSent bool
+	helloVersion    uint32 // of the last hello sent
+	helloSentAt     clock.Instant
+	firstHello      helloIdentity
+	withdrawnCount  int // withdrawals sent, or made before the link existed
 
 	// discovery
 	isAnchor        bool
@@ -68,6 +69,9 @@ type peerState struct {
 
 	// claimChecker
 	pendingClaims []*pendingClaim
+
+	// claimArbiter
+	ownStatement, forwardedStatement *ShardStatement // the latest that the peer sent about itself, and about another shard
 
 	// advertiser
 	subscription subscription

@@ -103,7 +103,7 @@ func TestFalseStatementsAreRejected(t *testing.T) {
 			p.sendFrame(claimReply{tag: p.view.epoch.Tag, account: p.unhosted})
 		}},
 		"forged move": {"invalid_move", false, func(p *faultyPeer) {
-			p.sendFrame(movedFrame{p.view.epoch.Snapshot.ID(p.hosted), homeProof{p.ID, identity.HostingClaim{MoveCounter: 9}}})
+			p.sendFrame(movedFrame{p.view.epoch.Snapshot.ID(p.hosted), homeProof{home: p.ID, claim: identity.HostingClaim{MoveCounter: 9}}})
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -300,7 +300,7 @@ func TestReplacedKeyServesItsEpochButCannotMoveTheAccount(t *testing.T) {
 	peer.subject.addAccount(epochtest.Account(next, peer.hosted))
 	m.addEpoch(next)
 	stolen.MoveCounter++
-	peer.sendFrame(movedFrame{stolen.ID, homeProof{peer.ID, stolen.SignHostingClaim(peer.ID)}})
+	peer.sendFrame(movedFrame{stolen.ID, homeProof{home: peer.ID, claim: stolen.SignHostingClaim(peer.ID)}})
 	for _, held := range m.epochs {
 		m.waitForRing(held, time.Second)
 	}

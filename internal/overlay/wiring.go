@@ -62,7 +62,7 @@ func (c *Config) setDefaultCallbacks(env *environment) {
 func newServices(env *environment, config Config) *services {
 	s := &services{environment: env, accounts: newAccountSet(config.Accounts), peers: &peerSet{environment: env}, reportHosting: config.ReportHosting}
 	s.hosts = newHostSet(env, s.accounts)
-	s.announcer = &announcer{environment: env, peers: s.peers, helloVersion: 1}
+	s.announcer = &announcer{environment: env, peers: s.peers, statement: config.ShardStatement, helloVersion: 1}
 	s.dialer = &dialer{environment: env, peers: s.peers}
 	s.discovery = &discovery{
 		environment: env, peers: s.peers, hosts: s.hosts, announcer: s.announcer, dialer: s.dialer,
@@ -101,6 +101,6 @@ func (o *Overlay) connectCallbacks(config Config) {
 	}
 	o.arbiter.surrenderAccount = func(key accountKey, proof homeProof) {
 		o.RemoveAccount(o.now, key.id)
-		config.HandleAccountMoved(o.now, key.id, key.key, proof.home, proof.claim.MoveCounter)
+		config.HandleAccountMoved(o.now, key.id, key.key, proof.resolveHome(config.Relay), proof.claim.MoveCounter)
 	}
 }
