@@ -52,6 +52,10 @@ func (d *dispatcher) applyReply(now clock.Instant, c *conversation, payload []by
 
 // applyAnswer handles an authenticated answer, which may be repeated or late.
 func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark protocol.Sequence, answer *protocol.Answer) {
+	if attempt, isPing := answer.GetPingAttempt(); isPing {
+		d.applyPingAnswer(now, c, answer.Sequence, attempt)
+		return
+	}
 	index := c.findPending(answer.Sequence)
 	if index < 0 || c.queue.At(index).ID != answer.ID {
 		d.outbox.settleMessage(now, c, answer)
@@ -116,6 +120,7 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 			d.counters.deliveredFirstAttempt.Increment()
 		}
 		d.outbox.completeMessage(now, c, index)
+		d.transmitter.bindMessages(now, c)
 	case protocol.VerdictBarred:
 		d.outbox.failMessage(now, c, index, record.OutcomeNo, record.ReasonSuperseded)
 	case protocol.VerdictBlocked:

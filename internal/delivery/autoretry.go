@@ -80,7 +80,7 @@ func (o *outbox) dropResolved(now clock.Instant, c *conversation) {
 			c.queue.PushBack(queued)
 		}
 	}
-	c.failedInQueueCount, c.noticedCount, c.firstLostIndex = 0, 0, 0
+	c.failedInQueueCount, c.noticedCount, c.boundCount, c.firstLostIndex = 0, 0, 0, 0
 }
 
 func (o *outbox) cancelMessage(now clock.Instant, pending *outgoing) {

@@ -15,6 +15,20 @@ func (u *user) sendWithAutoRetry(to *user, body string) *result {
 	return u.submit(&message.Submission{To: to.handle, IdempotencyKey: body[:min(len(body), 32)], AutoRetry: true, Content: message.Content{Body: []byte(body)}})
 }
 
+// sendWithLostReceipts sends bodies with auto-retry, and sets dropReplies between the answer to the ping and the receipts.
+func (u *user) sendWithLostReceipts(to *user, bodies ...string) (last *result) {
+	w := u.world
+	attemptCount := u.home.getCount("attempts.first")
+	for _, body := range bodies {
+		last = u.sendWithAutoRetry(to, body)
+	}
+	for end := w.now.Add(time.Second); w.now < end && u.home.getCount("attempts.first") == attemptCount; {
+		w.runFor(time.Millisecond)
+	}
+	w.dropReplies = true
+	return last
+}
+
 // runWithEpochs runs the world with a new epoch every 10 minutes, of which relays hold two.
 func (w *world) runWithEpochs(duration time.Duration) {
 	for range duration / (10 * time.Minute) {
@@ -30,8 +44,7 @@ func (w *world) runWithEpochs(duration time.Duration) {
 
 func TestAutoRetryDeliversOnceAndInOrderAfterANight(t *testing.T) {
 	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = 256 })
-	w.dropReplies = true
-	first := sender.sendWithAutoRetry(recipient, "arrived")
+	first := sender.sendWithLostReceipts(recipient, "arrived")
 	w.runFor(time.Second)
 	recipient.home.crash()
 	w.dropReplies = false
@@ -73,8 +86,7 @@ func TestLaterMessageCannotBarAnOverdueOne(t *testing.T) {
 func TestRecipientRemembersAnAutoRetryWhileItsSenderIsOffline(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
 	other := w.users[3]
-	w.dropReplies = true
-	sender.sendWithAutoRetry(recipient, "arrived")
+	sender.sendWithLostReceipts(recipient, "arrived")
 	w.runFor(time.Second)
 	recipient.home.isCutOff, w.dropReplies = true, false
 	other.sendWithAutoRetry(recipient, "waited")
@@ -112,7 +124,7 @@ func TestAutoRetryEndsWhenCancelledOrAfterItsPeriod(t *testing.T) {
 	recipient.home.start()
 	w.runFor(10 * time.Minute)
 	recipient.expectBodies("kept")
-	sender.expectEvents("settled yes", "settled no")
+	sender.expectEvents("settled no", "settled yes")
 }
 
 func TestOverdueMessagesLeaveRoomForOthers(t *testing.T) {

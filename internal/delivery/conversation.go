@@ -58,6 +58,7 @@ type conversation struct {
 	flightBytes                          int64
 	// The first noticedCount messages are overdue or resolved. See dropResolved for failedInQueueCount.
 	noticedCount, failedInQueueCount int
+	boundCount                       int // of the first messages, none of which needs a key binding
 	loss                             lossEvidence
 	retryAt                          clock.Instant // see detectLosses
 
@@ -97,7 +98,7 @@ func (c *conversation) findNextRequest(now clock.Instant, windowBytes int64, com
 		return requestMessage
 	case len(c.unsettled) > 0 && c.settlement.dueAt <= now && c.countCancellable() > 0:
 		return requestCancel
-	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom && c.queue.At(c.sentCount).isCommitted(committed)):
+	case isActive && (c.lostCount > 0 || c.sentCount < c.queue.Len() && hasRoom && c.queue.At(c.sentCount).isCommitted(committed) && !c.awaitsKeyBinding(c.sentCount)):
 		return requestMessage
 	}
 	return requestNone

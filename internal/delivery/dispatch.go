@@ -45,6 +45,7 @@ func (d *dispatcher) serveConversation(now clock.Instant, c *conversation) {
 	if c.retryAt <= now {
 		d.scheduler.detectLosses(now, c)
 	}
+	d.transmitter.unbindMessages(now, c)
 	if c.awaitsCommit(d.log.Committed()) { // the key agreement overlaps the commit
 		d.transmitter.openChannel(now, c, d.transmitter.chooseEpoch(c.queue.Front()))
 	}

@@ -53,34 +53,6 @@ func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subjec
 	d.scheduler.expiries.scheduleExpiry(c)
 }
 
-// maxReboundMessages bounds the records that one call of rebindMessages reads and appends.
-const maxReboundMessages = 64
-
-// rebindMessages sets the RecipientKey of the overdue messages from index on that were never transmitted, and reports
-// whether they now wait for that commit. Without it, a restart would let a holder of the former key accept them too.
-func (t *transmitter) rebindMessages(now clock.Instant, c *conversation, index int, key protocol.KeyTag) (isRebound bool) {
-	for end := min(c.queue.Len(), index+maxReboundMessages); index < end && t.log.HasRoom(); index++ {
-		queued := c.queue.At(index)
-		if !queued.isPending() || !queued.isOverdue || !queued.isKeyUnbound || queued.RecipientKey == key {
-			break
-		}
-		err := t.snapshots.emitMessage(queued, func(restated *record.Record) {
-			restated.Event.RecipientKey = key
-			t.outbox.relocateMessage(queued, t.events.appendRecord(now, restated, true))
-		})
-		if err != nil {
-			break
-		}
-		queued.RecipientKey, queued.savedEnd, isRebound = key, queued.position+1, true
-		t.scheduler.uncommitted.PushBack(uncommittedMessage{queued.savedEnd, c.flow.Token(), arrivalRestored})
-	}
-	if isRebound { // the window holds only committed messages
-		c.rewindWindow()
-		t.scheduler.flow.ReleaseAll(now, &c.flow)
-	}
-	return isRebound
-}
-
 // isForged reports whether a recipient has rejected a message because of a watermark that the sender has never
 // issued. A former home has then used an earlier key, or lost records had a higher move counter. An account with only one
 // key and no such loss may be a former home itself.

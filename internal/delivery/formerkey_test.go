@@ -33,20 +33,21 @@ func TestMessagesForADeletedKeyDoNotBlockThePair(t *testing.T) {
 	}
 }
 
-// The second message is transmitted before the outage is known, so its sender cannot rule out a lost receipt.
+// The key is deleted between its answer to the ping and the transmission, so its sender cannot rule out a lost receipt.
 func TestTransmittedRetryForADeletedKeyDoesNotBlockThePair(t *testing.T) {
 	for newHome := range 3 { // the sender's relay, the former home, another
 		t.Run(fmt.Sprint(newHome), func(t *testing.T) {
 			w, sender, recipient := newPair(t, nil)
+			retried := sender.sendWithLostReceipts(recipient, "retried")
 			recipient.deleteAccount()
+			w.dropReplies = false
 			sender.send(recipient, "plain")
-			retried := sender.sendWithAutoRetry(recipient, "retried")
 			w.runFor(time.Minute)
 			recipient.createAgain(w.relays[newHome])
 			sender.send(recipient, "new")
 			w.runFor(10 * time.Second)
 			recipient.expectBodies("new")
-			sender.expectEvents("sent plain", "sent retried", "sent new",
+			sender.expectEvents("sent retried", "sent plain", "sent new",
 				"failed key_unusable unknown", "failed key_unusable unknown", "failed forgotten unknown", "settled forgotten unknown", "delivered")
 			status := sender.getStatus(retried.ID)
 			expectEqual(t, "reason", status.Reason, "forgotten")
@@ -59,8 +60,7 @@ func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 	for _, newHome := range []int{0, 2} { // the former home would still know the pair
 		t.Run(fmt.Sprint(newHome), func(t *testing.T) {
 			w, sender, recipient := newPair(t, nil)
-			w.dropReplies = true
-			received := sender.sendWithAutoRetry(recipient, "received")
+			received := sender.sendWithLostReceipts(recipient, "received")
 			w.runFor(30 * time.Second)
 			recipient.expectBodies("received")
 			recipient.deleteAccount()
@@ -78,12 +78,9 @@ func TestAutomaticRetryAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 	}
 }
 
-// The log has no record of an attempt, so these messages replay like ones that were never transmitted.
 func TestRestartOfTheSenderAddsNoCopyToARecipientThatWasCreatedAgain(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.dropReplies = true
-	sender.sendWithAutoRetry(recipient, "first")
-	sender.sendWithAutoRetry(recipient, "second")
+	sender.sendWithLostReceipts(recipient, "first", "second")
 	w.runFor(30 * time.Second)
 	recipient.expectBodies("first", "second")
 	recipient.deleteAccount()

@@ -115,8 +115,7 @@ func TestNewHomeNeitherDeniesNorRepeatsWhatTheFormerOneReceived(t *testing.T) {
 
 func TestAutomaticRetryUnderANewKeyIsNeverSettledAsNo(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.dropReplies = true
-	saved := sender.sendWithAutoRetry(recipient, "a")
+	saved := sender.sendWithLostReceipts(recipient, "a")
 	w.runFor(defaultTimeout)
 	recipient.expectBodies("a")
 	w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, saved.ID, done) }))

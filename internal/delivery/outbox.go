@@ -31,7 +31,7 @@ type outgoing struct {
 	deadline          int64          // Unix microseconds
 	announcedDeadline int64          // see record.Event.GetAnnouncedDeadline
 	position          store.Position // of the record with the content
-	savedEnd          store.Position // the send is committed once Log.Committed reaches it
+	savedEnd          store.Position // the send and its key binding are committed once Log.Committed reaches it
 	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
@@ -48,7 +48,9 @@ type outgoing struct {
 	dueEventCount       uint8 // of its outcome, that are charged in advance
 
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
-	isKeyUnbound    bool // no copy has left under RecipientKey, so the first attempt may replace it
+	isKeyUnbound    bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
+	needsKeyBinding bool // the log may say so too, so no copy may leave: see keybinding.go
+	hasPingAnswer   bool // the next transmission belongs to the same attempt as that ping
 	isOverdue       bool // it has had its failure notice, and is still attempted: see autoretry.go
 	isInSecondShare bool // see secondShares
 	isLoaded        bool // the loader has been asked for its record
@@ -73,6 +75,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
 		announcedDeadline: event.GetAnnouncedDeadline(), expiresAt: o.boot.ConvertToInstant(event.BootExpiry),
+		isKeyUnbound: event.NeedsKeyBinding, needsKeyBinding: event.NeedsKeyBinding,
 	}
 	return created
 }

@@ -130,6 +130,7 @@ func (o *outbox) dequeueMessage(now clock.Instant, c *conversation, index int, o
 			o.spareMessages.put(resolved)
 		}
 		c.sentCount, c.firstLostIndex, c.noticedCount = max(0, c.sentCount-1), max(0, c.firstLostIndex-1), max(0, c.noticedCount-1)
+		c.boundCount = max(0, c.boundCount-1)
 	}
 	o.scheduler.restartRetryTimer(now, c)
 	return removed
@@ -146,6 +147,6 @@ func (o *outbox) suspendMessage(suspended *outgoing) {
 	o.scheduler.detachMessage(suspended)
 	c.rewindWindow()
 	c.queue.Clear()
-	c.noticedCount = 0
+	c.noticedCount, c.boundCount = 0, 0
 	o.scheduler.markReady(c)
 }

@@ -116,6 +116,8 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
 	case record.KindClock:
 		r.applyClock(applied.Clock, r.outbox.listUnconvertedMessages())
+	case record.KindKeyBinding:
+		r.outbox.applyKeyBinding(r.accounts.getOrCreate(applied.Account), applied.KeyBinding)
 	case record.KindTick:
 		r.applyTick(now)
 	case record.KindHistory, record.KindAgedHistory:

@@ -59,6 +59,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	snapshot := s.epochs.active.Snapshot
 	event.ID, event.RecipientKey, event.HasAutoRetry = id, protocol.NewKeyTag(snapshot.PublicKey(recipient)), failed.HasAutoRetry
 	mayHaveArrived := failed.outcome == record.OutcomeUnknown
+	event.NeedsKeyBinding = failed.HasAutoRetry && !mayHaveArrived
 	if mayHaveArrived {
 		event.SavedAt, event.RecipientKey = failed.SavedAt, failed.RecipientKey
 	}
@@ -66,7 +67,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 		event.Origin = failed.Origin
 	}
 	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
-	retried.mayHaveArrived, retried.isKeyUnbound = mayHaveArrived, !mayHaveArrived
+	retried.mayHaveArrived = mayHaveArrived
 	return retried.summarize(), nil
 }
 

@@ -27,8 +27,7 @@ func TestOutcomeNamesTheDeadlineOfItsSend(t *testing.T) {
 
 func TestUnknownOutcomeBehindAnOverdueMessageIsSettledAfterRetention(t *testing.T) {
 	w, sender, recipient := newPair(t, nil)
-	w.dropReplies = true
-	sender.submit(&message.Submission{To: recipient.handle, AutoRetry: true, Content: message.Content{Body: []byte("a")}})
+	sender.sendWithLostReceipts(recipient, "a")
 	second := sender.send(recipient, "b")
 	w.runFor(3 * time.Hour)
 	w.dropReplies = false

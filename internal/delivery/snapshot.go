@@ -81,6 +81,7 @@ func (s *snapshotter) emitMessage(retained *outgoing, emit emitRecord) error {
 	event, err := s.events.readEvent(retained.position)
 	if err == nil {
 		event.Roles, event.Outcome, event.Reason, event.Attempts = record.RoleState, retained.outcome, retained.reason, retained.attempts
+		event.RecipientKey, event.NeedsKeyBinding = retained.RecipientKey, retained.needsKeyBinding
 		if retained.isPending() && retained.isOverdue {
 			event.Roles |= record.RoleOverdue
 		} else if retained.isPending() && retained.expiresAt != 0 {

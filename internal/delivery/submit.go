@@ -100,10 +100,10 @@ func (s *submitter) mayLackKeys(now clock.Instant, sender *account) bool {
 
 // saveSubmission saves added, and confirms it if done is not nil.
 func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
-	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content}
+	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content, NeedsKeyBinding: added.hasAutoRetry}
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
-	saved.mayHaveArrived, saved.isKeyUnbound = added.mayHaveArrived, true
+	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {
 		s.confirmSaved(now, saved.summarize(), done)
 	}

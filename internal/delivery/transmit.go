@@ -107,10 +107,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	if result := t.openChannel(now, c, pinned); result != sendStarted {
 		return result
 	}
-	if t.startLoad(c, sent) {
-		return sendAwaited
+	if sent.needsKeyBinding || sent.isKeyUnbound && sent.RecipientKey != c.findRecipientKey(pinned) {
+		return t.requestKeyBinding(now, c, index, pinned)
 	}
-	if sent.isOverdue && sent.isKeyUnbound && t.rebindMessages(now, c, index, protocol.NewKeyTag(pinned.Snapshot.PublicKey(c.channel.binding.Recipient))) {
+	if t.startLoad(c, sent) {
 		return sendAwaited
 	}
 	stored, err := t.events.readEvent(sent.position)
@@ -118,7 +118,10 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		c.reason = record.ReasonStorageError
 		return sendBlocked
 	}
-	sent.attempts++
+	if !sent.hasPingAnswer {
+		sent.attempts++
+	}
+	sent.hasPingAnswer = false
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),

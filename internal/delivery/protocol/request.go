@@ -74,6 +74,24 @@ func (q *KeyQuery) Append(buffer []byte) []byte {
 	return append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
 }
 
+// AppendPing appends a request that any recipient answers without a commit: a KeyQuery for the zero key.
+// Its ID holds only attempt, which must not be 0.
+func AppendPing(buffer []byte, sequence Sequence, attempt uint32) []byte {
+	query := KeyQuery{ID: encodePingID(attempt), Sequence: sequence}
+	return query.Append(buffer)
+}
+
+func encodePingID(attempt uint32) (id message.ID) {
+	binary.LittleEndian.PutUint32(id[:], attempt)
+	return id
+}
+
+// GetPingAttempt returns the attempt that was passed to AppendPing, if a answers such a request.
+func (a *Answer) GetPingAttempt() (attempt uint32, isPing bool) {
+	attempt = binary.LittleEndian.Uint32(a.ID[:])
+	return attempt, a.Verdict == VerdictKeyLost && attempt > 0 && a.ID == encodePingID(attempt)
+}
+
 // Transfer carries log records from an account's former home to one with a higher move counter. Without records, it
 // only asks whether there is such a home.
 type Transfer struct {

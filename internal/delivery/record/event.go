@@ -26,6 +26,7 @@ const (
 
 // These flags share the byte of the Roles, and mark the presence of the Event's field of that name.
 const (
+	flagNeedsKeyBinding   = 0x20
 	flagAnnouncedDeadline = 0x40
 	flagBootExpiry        = 0x80
 )
@@ -121,6 +122,7 @@ type Event struct {
 	AnnouncedDeadline int64             // other types: see GetAnnouncedDeadline; 0 if it equals Deadline
 	ClockOffset       clock.Offset      // TypeSent: of the clock that Deadline refers to
 	BootExpiry        clock.BootTime    // when a pending message fails; a pending TypeSettled only replaces this
+	NeedsKeyBinding   bool              // TypeSent: no copy has left, and none does before a record of KindKeyBinding is committed
 	Attempts          uint32            // other types
 	Content           []byte            // TypeMessage and TypeSent: encoded by protocol.AppendContent
 }
@@ -139,6 +141,9 @@ func (e *Event) SetDeadlines(deadline, announced int64) {
 // Append appends the record of an event of account.
 func (e *Event) Append(buffer []byte, account identity.AccountID) []byte {
 	flags := byte(e.Roles)
+	if e.NeedsKeyBinding {
+		flags |= flagNeedsKeyBinding
+	}
 	if e.AnnouncedDeadline != 0 {
 		flags |= flagAnnouncedDeadline
 	}
@@ -173,14 +178,14 @@ func (e *Event) HasContent() bool { return e.Type == TypeMessage || e.Type == Ty
 
 func (e *Event) read(reader *wire.Reader, foundVersion uint8) {
 	flags := reader.Uint8()
-	roles := Roles(flags &^ (flagAnnouncedDeadline | flagBootExpiry))
+	roles := Roles(flags &^ (flagNeedsKeyBinding | flagAnnouncedDeadline | flagBootExpiry))
 	if roles >= roleLimit {
 		reader.Fail()
 	}
 	*e = Event{
 		Roles: roles, Type: readEnum(reader, typeLimit),
 		Outcome: readEnum(reader, outcomeLimit), Reason: readEnum(reader, reasonLimit),
-		Stamp: protocol.ReadSequence(reader),
+		Stamp: protocol.ReadSequence(reader), NeedsKeyBinding: flags&flagNeedsKeyBinding != 0,
 	}
 	if foundVersion > 1 {
 		e.Read(reader)

@@ -55,6 +55,7 @@ const (
 	KindForwardingKey             // ForwardingKey
 	KindReleased                  // Peer, Released
 	KindClock                     // Clock
+	KindKeyBinding                // KeyBinding
 	kindLimit
 )
 
@@ -109,6 +110,7 @@ type Record struct {
 	ForwardingKey      ForwardingKey
 	Released           Released
 	Clock              *Clock
+	KeyBinding         KeyBinding
 	ShardIndex         uint8
 	ShardMembership    []byte // sealed; empty until the shard may hold an account
 }
@@ -171,6 +173,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Released.append(append(buffer, r.Peer[:]...))
 	case KindClock:
 		buffer = r.Clock.append(buffer)
+	case KindKeyBinding:
+		buffer = r.KeyBinding.append(buffer)
 	case KindShard:
 		buffer = wire.AppendBytes(append(buffer, r.ShardIndex), r.ShardMembership)
 	case KindAbsorbed:
@@ -241,6 +245,8 @@ func (r *Record) Decode(data []byte) error {
 		r.Released = readReleased(&reader)
 	case KindClock:
 		r.Clock = readClock(&reader)
+	case KindKeyBinding:
+		r.KeyBinding = readKeyBinding(&reader)
 	case KindShard:
 		r.ShardIndex, r.ShardMembership = reader.Uint8(), bytes.Clone(reader.Bytes())
 	case KindAbsorbed:

@@ -30,7 +30,7 @@ func listTestRecords() []Record {
 			Roles: RoleState, Type: TypeFailed, Outcome: OutcomeNo, Reason: ReasonBlocked, PeerHandle: []byte("peer"), Deadline: 8, AnnouncedDeadline: 7, Attempts: 9,
 		}},
 		{Kind: KindEvent, Account: account, Event: Event{
-			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
+			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), NeedsKeyBinding: true, ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
 		}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
 			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
@@ -48,6 +48,7 @@ func listTestRecords() []Record {
 		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleLate, LostStamp: sequence, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
 		{Kind: KindToken, Account: account, Token: Token{Acknowledged: mailbox.Cursor{BeforeLoss: sequence}}},
 		{Kind: KindTick},
+		{Kind: KindKeyBinding, Account: account, KeyBinding: KeyBinding{Key: 5, IDs: []message.ID{{7}, {8}}}},
 		{Kind: KindMoveState, Account: account, MoveState: MoveState{Renunciation{5, 6, 7}, Renunciation{8, 9, 10}, 2, 1, 4, Loss{sequence, 9, true}}},
 		{Kind: KindStranded, Account: account, Stranded: Stranded{3, []byte("record")}},
 		{Kind: KindForwardingKey, Account: account, ForwardingKey: ForwardingKey{identity.PublicKey{1}, [32]byte{2}}},

@@ -1,0 +1,165 @@
+package delivery
+
+import (
+	"cmp"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/admission"
+	"mosaiccommons.example/hypermesh/internal/delivery/flow"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/epoch"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// A recipient that was created again refuses a message that may have arrived under its lost key. So the content of
+// a message with auto-retry leaves only after the holder of a key has answered, and a committed record has bound
+// the message to that key. Until then it can take any key, also after a restart or a move.
+
+// minBindingLookahead is how many messages beyond a conversation's window are bound in advance, so that a
+// backlog does not wait for each commit.
+const minBindingLookahead = 256
+
+// awaitsKeyBinding reports whether the message at index must wait for an answer to an earlier one.
+func (c *conversation) awaitsKeyBinding(index int) bool {
+	return index > 0 && c.queue.At(index).needsKeyBinding
+}
+
+// sendsOnlyOldest reports whether an outage or a deferral limits the window to one message.
+func (c *conversation) sendsOnlyOldest() bool { return !c.destination.isOpen() || c.deferralCount > 0 }
+
+// mayLackBinding reports whether lost records or a conflicting home may have bound the message with sequence.
+func (a *account) mayLackBinding(sequence protocol.Sequence) bool {
+	loss := a.state.moveState.Loss
+	return sequence.Less(loss.Stamp) || loss.HasForcedRedirect && !a.isExclusive(sequence)
+}
+
+// findRecipientKey returns the recipient's key in held, or 0 if held is nil or does not list the recipient.
+func (c *conversation) findRecipientKey(held *epoch.Epoch) protocol.KeyTag {
+	if held == nil {
+		return 0
+	}
+	index, isListed := c.channel.binding.Recipient, true
+	if held.Tag != c.channel.binding.Epoch {
+		index, isListed = held.Snapshot.FindID(c.destination.id)
+	}
+	if !isListed {
+		return 0
+	}
+	return protocol.NewKeyTag(held.Snapshot.PublicKey(index))
+}
+
+// requestKeyBinding is the attempt of the message at index, which needs a binding. c.channel must be open for pinned.
+func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, index int, pinned *epoch.Epoch) sendResult {
+	unbound := c.queue.At(index)
+	unbound.needsKeyBinding, c.boundCount = true, min(c.boundCount, index)
+	switch {
+	case c.awaitsKeyBinding(index):
+		return sendAwaited
+	case !t.hasBindingRoom():
+		c.reason = record.ReasonStorageError
+		return sendBlocked
+	case c.channel.local != nil:
+		t.bindMessages(now, c)
+		return sendAwaited
+	}
+	unbound.attempts++
+	unbound.sentAt, unbound.hasPingAnswer = now, false
+	t.buffers.plaintext = protocol.AppendPing(t.buffers.plaintext[:0], unbound.Sequence, unbound.attempts)
+	if !t.sendRequest(now, c, pinned, unbound, unbound.attempts > 1) {
+		return sendRejected
+	}
+	return sendStarted
+}
+
+// hasBindingRoom is true on a full disk too: a delivered message leaves the reserve for one of its notices
+// unused, which exceeds its binding.
+func (t *transmitter) hasBindingRoom() bool { return t.log.GetSpareRoom() > 0 }
+
+// applyPingAnswer binds the oldest message if the ping was for its sequence.
+func (d *dispatcher) applyPingAnswer(now clock.Instant, c *conversation, sequence protocol.Sequence, attempt uint32) {
+	if c.findPending(sequence) != 0 || !c.queue.Front().needsKeyBinding {
+		return
+	}
+	unbound := c.queue.Front()
+	feedback := flow.Answer{SentAt: unbound.sentAt}
+	if attempt == unbound.attempts {
+		c.destination.path.recordAnswer(now, unbound.variation, feedback.SentAt, &d.counters)
+		unbound.hasPingAnswer, unbound.variation = true, shortestPath
+	}
+	d.scheduler.markResponsive(now, c, &unbound.ticket, feedback)
+	d.transmitter.bindMessages(now, c)
+}
+
+// bindMessages binds the next messages of c to the key of c.channel, whose holder has just answered.
+func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
+	end := 2*c.sentCount + minBindingLookahead
+	if c.sendsOnlyOldest() {
+		end = 1
+	}
+	var binding record.KeyBinding
+	var bound []*outgoing
+	arrival, isInWindow := arrivalRestored, false
+	for ; c.boundCount < min(end, c.queue.Len()) && len(binding.IDs) < record.MaxBindingIDs; c.boundCount++ {
+		queued := c.queue.At(c.boundCount)
+		if !queued.isPending() || !queued.isKeyUnbound {
+			continue
+		}
+		binding.Key = c.findRecipientKey(t.epochs.findByTag(c.channel.binding.Epoch))
+		if binding.Key == 0 || binding.Key != c.findRecipientKey(t.chooseEpoch(queued)) || !t.hasBindingRoom() {
+			break
+		}
+		queued.needsKeyBinding, isInWindow = false, isInWindow || c.boundCount < c.sentCount
+		if c.sender.mayLackBinding(queued.Sequence) {
+			queued.isKeyUnbound = false
+			continue
+		}
+		if !queued.isOverdue && c.boundCount == 0 && queued.class != admission.ClassWaiting {
+			arrival = arrivalNew
+		}
+		bound, binding.IDs = append(bound, queued), append(binding.IDs, queued.ID)
+	}
+	if isInWindow { // the window holds only committed messages
+		c.rewindWindow()
+		t.scheduler.flow.ReleaseAll(now, &c.flow)
+	}
+	if len(bound) == 0 {
+		return
+	}
+	recordEnd := t.appendKeyBinding(now, c, binding) + 1
+	for _, queued := range bound {
+		queued.RecipientKey, queued.savedEnd = binding.Key, recordEnd
+	}
+	t.scheduler.uncommitted.PushBack(uncommittedMessage{recordEnd, c.flow.Token(), arrival})
+}
+
+// unbindMessages undoes the bindings of the untransmitted messages that wait behind a stalled one.
+func (t *transmitter) unbindMessages(now clock.Instant, c *conversation) {
+	for c.boundCount > 1 && c.sendsOnlyOldest() && t.log.HasRoom() {
+		var binding record.KeyBinding
+		for ; c.boundCount > 1 && len(binding.IDs) < record.MaxBindingIDs; c.boundCount-- {
+			if queued := c.queue.At(c.boundCount - 1); queued.isPending() && queued.isKeyUnbound {
+				queued.needsKeyBinding, binding.IDs = true, append(binding.IDs, queued.ID)
+			}
+		}
+		if len(binding.IDs) > 0 {
+			t.appendKeyBinding(now, c, binding)
+		}
+	}
+}
+
+func (t *transmitter) appendKeyBinding(now clock.Instant, c *conversation, binding record.KeyBinding) store.Position {
+	return t.events.appendRecord(now, &record.Record{Kind: record.KindKeyBinding, Account: c.sender.id, KeyBinding: binding}, true)
+}
+
+// applyKeyBinding replays binding. If the record of a message was trimmed, a later copy has its state.
+func (o *outbox) applyKeyBinding(sender *account, binding record.KeyBinding) {
+	for _, id := range binding.IDs {
+		stored := o.findMessage(sender, id)
+		if stored == nil {
+			continue
+		}
+		stored.needsKeyBinding, stored.isKeyUnbound = binding.Key == 0, binding.Key == 0
+		stored.RecipientKey = cmp.Or(binding.Key, stored.RecipientKey)
+	}
+}
