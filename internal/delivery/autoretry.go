@@ -48,18 +48,36 @@ func (o *outbox) markOverdue(now clock.Instant, c *conversation, index int) {
 	o.scheduler.admission.Remove(c.getQueues(), overdue.class)
 	overdue.isOverdue, overdue.reason = true, cmp.Or(c.getReason(), record.ReasonNoAnswer)
 	o.overdueCount++
+	expiresAt := o.computeRetryExpiry(now, overdue)
+	overdue.deadline, overdue.clockOffset = o.restateDeadline(now, overdue) // for the notice's retry_until
 	o.appendOutcome(now, c, overdue, record.TypeFailed)
 	o.counters.failed.Increment()
-	overdue.expiresAt = now.Add(o.limits.AutoRetryPeriod.Duration)
-	if overdue.Sequence.Incarnation != o.events.getIncarnation(overdue.sender) { // its deadline may be long past
-		overdue.expiresAt = o.computeRetryExpiry(now, overdue)
-	}
+	overdue.expiresAt = expiresAt
 }
 
-// computeRetryExpiry converts the end of a message's retries from the calendar clock.
-func (e *environment) computeRetryExpiry(now clock.Instant, overdue *outgoing) clock.Instant {
-	remaining := e.getRetryEnd(overdue.deadline).Sub(e.wall(now))
-	return now.Add(min(max(remaining, 0), e.limits.AutoRetryPeriod.Duration))
+// computeRetryExpiry returns the end of a message's retries. If only the calendar clock has it, time counts that the
+// peers confirm, and while none has answered the result is the time to ask again.
+func (e *environment) computeRetryExpiry(now clock.Instant, retried *outgoing) clock.Instant {
+	if retried.retriesEndAt != 0 {
+		return retried.retriesEndAt
+	}
+	remaining := e.getRetryEnd(retried.deadline).Sub(e.wall(now))
+	if offset := e.measureClockOffset(now); offset.IsKnown() && retried.clockOffset.IsKnown() {
+		remaining += offset.Sub(retried.clockOffset)
+	} else if step, isMeasured := e.measureClockStep(now, cmp.Or(retried.clockOffset, clock.NewUnconfirmedOffset(0))); isMeasured {
+		remaining += max(0, step)
+	} else {
+		return now.Add(e.limits.MessageTimeout.Duration)
+	}
+	retried.retriesEndAt = now.Add(min(max(remaining, 0), e.limits.MessageTimeout.Duration+e.limits.AutoRetryPeriod.Duration))
+	return retried.retriesEndAt
+}
+
+// postponeRetryExpiry reports whether the expiry of overdue was only provisional, and has moved.
+func (e *environment) postponeRetryExpiry(now clock.Instant, overdue *outgoing) bool {
+	former := overdue.expiresAt
+	overdue.expiresAt = max(former, e.computeRetryExpiry(now, overdue))
+	return overdue.expiresAt > former
 }
 
 func (e *environment) getRetryEnd(deadline int64) time.Time {

@@ -237,3 +237,33 @@ func TestSenderWithASlowClockPassesTheHorizonButAReplayDoesNot(t *testing.T) {
 	recipient.expectBodies()
 	sender.expectEvents("sent from 1977", "delivered")
 }
+
+func TestAutomaticRetriesLastTheirPeriodWhenTheClockStepsAhead(t *testing.T) {
+	interruptions := map[string]func(*user){
+		"restart": func(sender *user) { sender.home.restart() },
+		"reboot":  func(sender *user) { sender.home.bootID++; sender.home.restart() },
+		"move":    func(sender *user) { sender.moveTo(sender.world.relays[2]) },
+	}
+	for name, interruptSender := range interruptions {
+		for _, age := range []time.Duration{time.Minute, 10 * time.Minute} {
+			runInBothClockModes(t, fmt.Sprint(name, age), func(t *testing.T, w *world, sender, recipient *user) {
+				w.limits.AutoRetryPeriod.Duration = time.Hour
+				for index, relay := range w.relays {
+					relay.bootID = uint32(10 * (index + 1))
+					relay.restart()
+				}
+				recipient.home.crash()
+				sender.sendWithAutoRetry(recipient, "a")
+				w.runFor(age)
+				sender.home.clockSkew = 30 * 24 * time.Hour
+				interruptSender(sender)
+				w.runFor(20*time.Minute - age)
+				w.hasNoClockSamples = false
+				w.runFor(44 * time.Minute)
+				expectEqual(t, "overdue messages after 64 minutes", sender.home.engine.Status().OverdueMessages, 1)
+				w.runFor(time.Minute)
+				expectEqual(t, "overdue messages after 65 minutes", sender.home.engine.Status().OverdueMessages, 0)
+			})
+		}
+	}
+}

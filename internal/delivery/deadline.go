@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,19 +22,20 @@ func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > 
 // restoreExpiry sets the expiry of a stored message. If it is from another boot, and the calendar clock is now before
 // the time of saving, the age of the message is unknown, and only failing it at once certainly meets the deadline.
 func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
-	// A longer remaining time means that message_timeout was lowered, or that a container's clock began anew.
-	if stored.expiresAt != 0 && !stored.isOverdue && stored.expiresAt.Sub(now) <= e.limits.MessageTimeout.Duration {
+	e.restoreRetryEnd(now, stored)
+	if stored.isOverdue {
+		stored.expiresAt = e.computeRetryExpiry(now, stored)
+		stored.deadline, stored.clockOffset = e.restateDeadline(now, stored)
+		return
+	}
+	if e.hasBootExpiry(now, stored) {
 		stored.expiresAt = min(stored.expiresAt, e.computeConfirmedExpiry(now, stored))
 		stored.deadline, stored.clockOffset = e.restateDeadline(now, stored)
 		stored.expiresAt = min(max(stored.expiresAt, now), now.Add(e.limits.getLifetime()))
 		return
 	}
 	offset, storedOffset := e.measureClockOffset(now), stored.clockOffset
-	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(storedOffset).Microseconds(), offset
-	if stored.isOverdue {
-		stored.expiresAt = e.computeRetryExpiry(now, stored)
-		return
-	}
+	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(storedOffset).Microseconds(), cmp.Or(offset, storedOffset)
 	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
 	// The margin covers the error of two offsets.
 	if remaining < 0 || remaining > e.limits.MessageTimeout.Duration+e.limits.getNoticeMargin() {
@@ -42,6 +44,23 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 		remaining = e.boundRemainingTime(now, remaining, storedOffset)
 	}
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
+}
+
+// restoreRetryEnd must precede any conversion of the deadline of stored.
+func (e *environment) restoreRetryEnd(now clock.Instant, stored *outgoing) {
+	switch {
+	case !stored.HasAutoRetry || stored.retriesEndAt != 0:
+	case e.hasBootExpiry(now, stored):
+		stored.retriesEndAt = max(now, stored.expiresAt.Add(e.limits.AutoRetryPeriod.Duration))
+	default:
+		e.computeRetryExpiry(now, stored)
+	}
+}
+
+// hasBootExpiry reports whether the expiry of stored is on this boot's clock. A remaining time above
+// message_timeout means that it was lowered, or that a container's clock began anew.
+func (e *environment) hasBootExpiry(now clock.Instant, stored *outgoing) bool {
+	return stored.expiresAt != 0 && stored.expiresAt.Sub(now) <= e.limits.MessageTimeout.Duration
 }
 
 // boundRemainingTime shortens remaining, which the calendar clock shows, by as much as that clock has gone back since it had storedOffset.
@@ -128,11 +147,14 @@ func (e *environment) computeConfirmedExpiry(now clock.Instant, stored *outgoing
 // restateDeadline returns the deadline of an exported or restored message on the calendar clock as it is now, which
 // may have stepped since the message was saved.
 func (e *environment) restateDeadline(now clock.Instant, exported *outgoing) (deadline int64, offset clock.Offset) {
-	const tolerance = time.Second
-	if !exported.isPending() || exported.isOverdue || exported.expiresAt == 0 {
+	expiresAt, lead, tolerance := exported.expiresAt, e.limits.getNoticeMargin(), time.Second
+	if exported.isOverdue {
+		expiresAt, lead, tolerance = exported.retriesEndAt, -e.limits.AutoRetryPeriod.Duration, e.limits.MessageTimeout.Duration
+	}
+	if !exported.isPending() || expiresAt == 0 {
 		return exported.deadline, exported.clockOffset
 	}
-	restated := e.wall(now).Add(exported.expiresAt.Sub(now) + e.limits.getNoticeMargin())
+	restated := e.wall(now).Add(expiresAt.Sub(now) + lead)
 	if restated.Sub(time.UnixMicro(exported.deadline)).Abs() < tolerance {
 		return exported.deadline, e.measureClockOffset(now)
 	}

@@ -35,6 +35,7 @@ type outgoing struct {
 	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
+	retriesEndAt        clock.Instant // with auto-retry; 0 until computeRetryExpiry has converted it
 	firstSentAt, sentAt clock.Instant
 	clockOffset         clock.Offset // of the clock that deadline refers to
 	ticket              flow.Ticket  // of the latest attempt

@@ -62,7 +62,7 @@ func (o *outbox) completeMessage(now clock.Instant, c *conversation, index int) 
 func (o *outbox) expireMessage(now clock.Instant, c *conversation, index int) {
 	if expired := c.queue.At(index); expired.HasAutoRetry && !expired.isOverdue {
 		o.markOverdue(now, c, index)
-	} else {
+	} else if !expired.isOverdue || !o.postponeRetryExpiry(now, expired) {
 		o.abandonMessage(now, c, index, cmp.Or(c.getReason(), record.ReasonNoAnswer))
 	}
 	c.pausedUntil = min(c.pausedUntil, now.Add(initialDeferral)) // the next one may have a usable epoch

@@ -209,6 +209,7 @@ func (s *submitter) saveMessage(now clock.Instant, sender *account, event *recor
 	saved := s.outbox.createMessage(sender, event, s.events.appendEvent(now, sender, event, 0, nil))
 	sender.state.sending.submissions.recordAppend(saved.position, s.log.Committed(), int(saved.size))
 	saved.expiresAt, saved.isInSecondShare = now.Add(s.limits.getLifetime()), isInSecondShare
+	saved.retriesEndAt = saved.expiresAt.Add(s.limits.AutoRetryPeriod.Duration)
 	s.scheduler.enqueueMessage(now, conversation, saved, arrival)
 	s.outbox.retainMessage(saved)
 	s.counters.saved.Increment()
