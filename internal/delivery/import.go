@@ -145,7 +145,9 @@ func (m *mover) activateAccount(now clock.Instant, owner *account, done func(err
 	m.events.revealStoredEvents(owner)
 	m.events.wakeUps.noteStoredEvents(now, owner)
 	m.outbox.uncommittedSendsUntil = now.Add(m.limits.Retention.Duration)
-	m.replayer.resumeMessages(now, m.outbox.listOwnMessages(owner))
+	messages := m.outbox.listOwnMessages(owner)
+	m.outbox.restoreSendBudgets(now, []*account{owner}, messages)
+	m.replayer.resumeMessages(now, messages)
 	m.events.awaitCommit(now, completion{done: done})
 }
 

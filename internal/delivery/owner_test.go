@@ -187,6 +187,20 @@ func TestOperatorLimitsAndSuspendsAnAccount(t *testing.T) {
 	recipient.expectBodies("a0", "a1", "b")
 }
 
+func TestRestartChargesTheLastHoursMessagesToTheLimit(t *testing.T) {
+	const limit = 7
+	w := newWorld(t, 1, 2, 4, nil)
+	sender, recipient := w.users[0], w.users[1]
+	sender.setRestriction(message.Restriction{MessagesPerHour: limit})
+	sender.sendNumbered(recipient, "old", limit)
+	w.runFor(time.Hour + time.Second)
+	sender.sendNumbered(recipient, "recent", 3)
+	w.runFor(time.Second)
+	sender.home.restart()
+	sender.sendNumbered(recipient, "new", limit-3)
+	expectCode(t, sender.send(recipient, "excess").err, message.CodeOverloaded)
+}
+
 func TestWakeUpsAreCoalescedAndSkipDevicesThatAcknowledge(t *testing.T) {
 	w := newWorld(t, 1, 2, 4, nil)
 	laptop, sender, home := w.users[0], w.users[1], w.relays[0]

@@ -17,7 +17,7 @@ import (
 type accountSettings struct {
 	policy     record.Policy
 	devices    []*device
-	sendBudget ratelimit.Bucket // of policy.MessagesPerHour; full after a restart
+	sendBudget ratelimit.Bucket // of policy.MessagesPerHour; see restoreSendBudgets
 	wakeUp     pendingWakeUp
 }
 

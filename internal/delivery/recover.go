@@ -51,7 +51,9 @@ func (e *Engine) Recover(now clock.Instant) error {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
 	e.outbox.appendClock(now, e.outbox.listUnconvertedMessages())
-	e.resumeMessages(now, e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
+	messages := e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
+	e.outbox.restoreSendBudgets(now, e.accounts.all, messages)
+	e.resumeMessages(now, messages)
 	e.reportDataLoss(now)
 	e.reserveDueRoom()
 	e.compactor.checkCompaction(now)

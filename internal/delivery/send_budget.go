@@ -1,0 +1,49 @@
+package delivery
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// restoreSendBudgets charges the last hour's messages to those of owners that have a messages_per_hour,
+// because no record stores a budget. messages must include their pending and failed ones.
+func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messages []*outgoing) {
+	// The history has an ID twice if its account has left this log and returned.
+	recentIDs, chunkNumbers := map[uint32]map[message.ID]struct{}{}, map[uint64]struct{}{}
+	for _, owner := range owners {
+		if owner.state != nil && owner.state.getPolicy().MessagesPerHour > 0 {
+			recentIDs[owner.index] = map[message.ID]struct{}{}
+			for _, number := range o.history.ListChunks(owner.index) {
+				chunkNumbers[number] = struct{}{}
+			}
+		}
+	}
+	minDeadline := o.wall(now).Add(o.limits.MessageTimeout.Duration - time.Hour).UnixMicro()
+	countEntry := func(entry history.Entry) {
+		if ids := recentIDs[entry.Account]; ids != nil && entry.Deadline > minDeadline {
+			ids[entry.ID] = struct{}{}
+		}
+	}
+	for _, retained := range messages {
+		countEntry(retained.summarize())
+	}
+	for number := range chunkNumbers {
+		entries, err := o.history.ReadChunk(o.history.FindChunk(number))
+		if err != nil {
+			o.logger.Error("cannot count recent messages for messages_per_hour", "error", err)
+			continue
+		}
+		for _, entry := range entries {
+			countEntry(entry)
+		}
+	}
+	for _, owner := range owners {
+		if sentCount := len(recentIDs[owner.index]); sentCount > 0 {
+			budget, remaining := &owner.state.settings.sendBudget, float64(owner.state.getPolicy().MessagesPerHour)-float64(sentCount)
+			budget.Charge(now, max(0, budget.Available(now)-max(0, remaining)))
+		}
+	}
+}
