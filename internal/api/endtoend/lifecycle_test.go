@@ -17,6 +17,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 	"mosaiccommons.example/hypermesh/internal/cluster"
 	"mosaiccommons.example/hypermesh/internal/config"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/relay/exportfile"
 )
 
 func (c *testCluster) createAccount(relayIndex int, handle string) (client.Enrolment, *client.Account) {
@@ -151,8 +153,57 @@ func TestFloodedMailboxIsNamedAndStopsNobodyElse(t *testing.T) {
 
 const shortMessageTimeout = 40 * time.Second
 
-func startClusterWithShortTimeout(t *testing.T, relayCount int) *testCluster {
-	return startClusterWithOptions(t, relayCount, cluster.Options{Limits: []string{"delivery.message_timeout=" + shortMessageTimeout.String()}})
+// runInBothRetryModes runs test for a plain message with the default timeout, and for auto-retry with shortMessageTimeout.
+func runInBothRetryModes(t *testing.T, relayCount int, test func(t *testing.T, c *testCluster, hasAutoRetry bool)) {
+	t.Parallel()
+	t.Run("plain", func(t *testing.T) { test(t, startCluster(t, relayCount), false) })
+	t.Run("auto_retry", func(t *testing.T) {
+		options := cluster.Options{Limits: []string{"delivery.message_timeout=" + shortMessageTimeout.String()}}
+		test(t, startClusterWithOptions(t, relayCount, options), true)
+	})
+}
+
+// exportPendingDeadline returns the deadline of alice's pending message on the clock of relay homeIndex.
+// Only an export shows it: the status keeps the deadline of the 202.
+func (c *testCluster) exportPendingDeadline(homeIndex int) time.Time {
+	c.t.Helper()
+	c.runCommand("account export alice --out deadline.export --relay", strconv.Itoa(homeIndex), "--to", c.getRelayID(2))
+	file, err := os.Open(filepath.Join(c.workingDirectory, "deadline.export"))
+	apitest.RequireNoError(c.t, err)
+	defer file.Close()
+	_, err = exportfile.ReadHeader(file)
+	apitest.RequireNoError(c.t, err)
+	for {
+		piece, err := exportfile.ReadPiece(file)
+		apitest.RequireNoError(c.t, err)
+		if len(piece) == 0 {
+			c.t.Fatal("the export has no pending message")
+		}
+		_, records, err := record.DecodePiece(piece)
+		apitest.RequireNoError(c.t, err)
+		for index := range records {
+			if event := &records[index].Event; event.Type == record.TypeSent && event.Roles&record.RoleState != 0 {
+				return time.UnixMicro(event.Deadline)
+			}
+		}
+	}
+}
+
+// expectMovedDeadline checks alice's message at relay homeIndex, whose clock is offset ahead of the one that saved it.
+func (c *testCluster) expectMovedDeadline(homeIndex int, saved client.Saved, hasAutoRetry bool, offset time.Duration) {
+	c.t.Helper()
+	moved := c.Processes[homeIndex].Client.Account("alice", c.Processes[0].Accounts["alice"])
+	if hasAutoRetry {
+		expectConvertedDeadline(c.t, moved, saved, offset)
+		return
+	}
+	status, err := moved.GetMessageStatus(c.t.Context(), saved.ID)
+	if err != nil || status.State != client.StatePending || !status.Deadline.Equal(saved.Deadline) {
+		c.t.Fatalf("the status is %+v with error %v, expected pending until %v", status, err, saved.Deadline)
+	}
+	if deadline := c.exportPendingDeadline(homeIndex); deadline.Sub(saved.Deadline.Add(offset)).Abs() > 2*time.Second {
+		c.t.Errorf("the converted deadline is %v, expected %v plus %v", deadline, saved.Deadline, offset)
+	}
 }
 
 // expectConvertedDeadline waits for the notice of a message with auto-retry. Its retry_until shows the deadline on the
@@ -173,8 +224,11 @@ func expectConvertedDeadline(t *testing.T, sender *client.Account, saved client.
 }
 
 func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
+	runInBothRetryModes(t, 9, checkDeadlineAfterMoveToNewShard)
+}
+
+func checkDeadlineAfterMoveToNewShard(t *testing.T, c *testCluster, hasAutoRetry bool) {
 	const newHome, skew = 7, 48 * time.Hour
-	c := startClusterWithShortTimeout(t, 9)
 	for index, offset := range map[int]time.Duration{3: time.Hour, 4: -time.Hour, 5: 90 * time.Second, newHome: skew} {
 		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
 		c.restartRelay(index)
@@ -182,22 +236,25 @@ func TestMoveToANewShardKeepsADeadlineAmongSeveralWrongClocks(t *testing.T) {
 	c.restartRelay(0) // so that it measures those clocks too
 	c.setLimit(newHome, "process", "accounts_per_shard", 4)
 	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: true})
+	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: hasAutoRetry})
 	c.moveAccount("alice", 0, newHome)
-	expectConvertedDeadline(t, c.Processes[newHome].Client.Account("alice", c.Processes[0].Accounts["alice"]), saved, skew)
+	c.expectMovedDeadline(newHome, saved, hasAutoRetry, skew)
 }
 
 func TestDeadlineSurvivesAMoveAndARestartWithWrongClocks(t *testing.T) {
-	checkDeadlineAfterMoveAndRestarts(t, 8*time.Minute, -90*time.Second)
+	runInBothRetryModes(t, 5, func(t *testing.T, c *testCluster, hasAutoRetry bool) {
+		checkDeadlineAfterMoveAndRestarts(t, c, hasAutoRetry, 8*time.Minute, -90*time.Second)
+	})
 }
 
 func TestDeadlineSurvivesAMoveAndARestartWithAFastClock(t *testing.T) {
-	checkDeadlineAfterMoveAndRestarts(t, 8*time.Minute)
+	runInBothRetryModes(t, 5, func(t *testing.T, c *testCluster, hasAutoRetry bool) {
+		checkDeadlineAfterMoveAndRestarts(t, c, hasAutoRetry, 8*time.Minute)
+	})
 }
 
 // checkDeadlineAfterMoveAndRestarts restarts the new home once with each of clockOffsets.
-func checkDeadlineAfterMoveAndRestarts(t *testing.T, clockOffsets ...time.Duration) {
-	c := startClusterWithShortTimeout(t, 5)
+func checkDeadlineAfterMoveAndRestarts(t *testing.T, c *testCluster, hasAutoRetry bool, clockOffsets ...time.Duration) {
 	setClock := func(index int, offset time.Duration) {
 		apitest.RequireNoError(t, c.Processes[index].UpdateConditions(func(conditions *config.Conditions) { conditions.ClockOffset.Duration = offset }))
 		c.restartRelay(index)
@@ -205,13 +262,12 @@ func checkDeadlineAfterMoveAndRestarts(t *testing.T, clockOffsets ...time.Durati
 	}
 	setClock(3, 8*time.Minute)
 	c.killRelay(1)
-	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: true})
+	saved := sendMessage(t, c.openAccount("alice"), client.Message{To: "bob", Body: "waits", AutoRetry: hasAutoRetry})
 	c.moveAccount("alice", 0, 3)
-	moved := c.Processes[3].Client.Account("alice", c.Processes[0].Accounts["alice"])
 	for _, offset := range clockOffsets {
 		setClock(3, offset)
 	}
-	expectConvertedDeadline(t, moved, saved, clockOffsets[len(clockOffsets)-1])
+	c.expectMovedDeadline(3, saved, hasAutoRetry, clockOffsets[len(clockOffsets)-1])
 }
 
 func TestRotatedKeyUndoesWhatAFormerHomeHasForged(t *testing.T) {
