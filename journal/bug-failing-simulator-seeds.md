@@ -10,4 +10,5 @@
 
 The first two fixes were also applied to 748df51, where they make those seeds pass.
 
+- **Cost.** Those of the two linked fixes. The third changed only the simulator.
 - **Test.** `TestRegressionSeedsKeepEveryPromise`. A seed takes another course after any change of the protocols, so each fix has its own test too.

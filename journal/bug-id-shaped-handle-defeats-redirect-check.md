@@ -4,4 +4,5 @@
 - **Symptom.** A forced redirect was accepted although the first destination served the account.
 - **Cause.** The check traced the handle, which had come to be read as an ID.
 - **Fix.** It traces the ID, which also makes its test for a passed-on handle unnecessary.
+- **Cost.** None; the check makes one trace, as before.
 - **Test.** `scenarios/id-shaped-handle-defeats-redirect-check`.

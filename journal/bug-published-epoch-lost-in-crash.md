@@ -4,4 +4,5 @@
 - **Symptom.** If the relays were killed just after `epoch publish` had succeeded, the epoch never activated.
 - **Cause.** Every relay, the first too, saves a new manifest after a random delay.
 - **Fix.** The relay that takes a publication writes its manifests before it answers. If that write fails it still answers, since the manifest spreads.
+- **Cost.** `epoch publish` waits for one more write to the relay's disk. Not measured.
 - **Test.** `scenarios/published-epoch-lost-in-crash`, which fails at 748df51.

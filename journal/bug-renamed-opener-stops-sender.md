@@ -5,4 +5,5 @@
 - **Cause.** The connection was opened under the former handle.
 - **Fix.** After that refusal the `Sender` asks `whoami`, and connects under the opener's ID. Each line still names its sender.
 - **Not a bug.** A message under the sender's former handle, also a line without `from` on an open stream, gets a final 403, as documented. Its sender is told, and it is not sent as the handle's next holder, whose token it lacks: `TestSenderReportsMessagesUnderAReassignedHandleAsNotSent`.
+- **Cost.** The first connection after the rename needs one refused attempt and one `whoami`.
 - **Test.** `TestSenderOfARenamedOpenerServesOtherAccounts`, also behind nginx, which fails without the fix.

@@ -15,6 +15,7 @@ gives a wrong answer, and the fault model of `docs/promises.md` or the flow cont
 - **Cause.** They left no statement. Any of them could have committed with an image of the relay's disk.
 - **Fix.** None is possible that keeps P7: [the start cannot tell the two histories apart](quorum-trade-off.md#argument). `accept-data-loss` ends the wait.
 - **Tried.** Starting on six answers without the others' statements. Six tests of rollbacks then lost committed records with no `data_loss`, among them `TestRecentImageWaitsForBothReplicas`.
+- **Cost.** None, since the attempt was not kept.
 - **Test.** `scenarios/start-waits-for-departed-relays`, an expected failure.
 
 ## A relay with peers but no named one refuses sends
@@ -23,6 +24,7 @@ gives a wrong answer, and the fault model of `docs/promises.md` or the flow cont
 - **Cause.** No named relay could record the new replicas, so a restore of the keys would not find them and would serve an old log.
 - **Fix.** None is possible, by the same argument: if any peer could confirm the change, every start would have to hear from the whole network. `accept-data-loss` ends the wait, and nothing is lost.
 - **Tried.** Letting any two relays confirm a blocked failover. Four fault tests failed, among them `TestImageDetectsCommitsThatFollowedTheStatements`.
+- **Cost.** None, since the attempt was not kept.
 - **Test.** `scenarios/relay-without-named-peers-refuses-sends`, an expected failure. `TestRunningOwnerNeedsAWriteQuorumIfAllThatItReachesHaveRebooted` shows that rebooted peers count only from five on, which the fault model had omitted.
 
 ## Not reproduced

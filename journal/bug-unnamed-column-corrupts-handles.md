@@ -4,4 +4,5 @@
 - **Symptom.** A file with the header `,account` or `account;;` gave accounts such as `0,alice`, with exit status 0.
 - **Cause.** The tab is tried first, and a column's name is compared without punctuation, so the unsplit header matched.
 - **Fix.** A single name that contains another separator is no header.
+- **Cost.** An accounts file with such a header now gives other accounts than before, or an error. The import's speed was not measured.
 - **Test.** `scenarios/unnamed-column-corrupts-handles`, which fails without the fix.
