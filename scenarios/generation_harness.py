@@ -40,4 +40,6 @@ def run_generation_trial(lost_run_offset, recovery_offset, do_replicas_return=Tr
         finish_trial(False, f"the events are {describe_events(sender)}; {describe_relay(home)}")
     log(describe_events(sender))
     outcome = sender.deliver_message("user2", "after", 60)
+    if lost_run_offset == "0s" and "relay is restarting" in open(home.log_path).read():
+        finish_trial(False, "the relay started below its last generation, and had to restart")
     finish_trial(outcome == "delivered" and "after" in accounts[2].list_bodies(), f"a new send: {outcome}; {describe_relay(home)}")
