@@ -16,7 +16,7 @@
 
 | Test | Why |
 |---|---|
-| `TestPartitionIsNotCongestion` | A relay that no peer answers cannot tell a partition from its own stall. It counts as congested on purpose, and a second test bounds its recovery. |
+| `TestPartitionIsNotCongestionWhileOnePeerAnswers` | A relay that no peer answers cannot tell a partition from its own stall. It counts as congested on purpose, and a second test bounds its recovery. |
 | `TestSendsOfALongPause…` | Messages for an unreachable recipient cause no refusal, so the former fault tested nothing. |
 | `TestLostWindow…`, `TestNewMessagePrecedes…` | The former sizes and time limits hold. Only the size of a window and the order of two messages follow the present design. |
 | `TestRelayWindowFollowsCongestion…` | It allows half as many requests as before. |
@@ -24,7 +24,7 @@
 
 The simulator's clients still retry only messages that they have seen saved. That narrows the workload, and weakens no check.
 
-## The changes since 748df51
+## The changes from 748df51 to 772d829
 
 A developer who wrote none of them read every change to an existing test, checker or simulator setting, and reran the former version where it still compiled and its rule still held.
 
@@ -45,3 +45,31 @@ A developer who wrote none of them read every change to an existing test, checke
 | `TestOverdueMessagesLeaveRoomForOthers`, `TestOneSenderCannotFillAMailbox` | A message is [charged more](bug-outcome-events-overrun-storage.md). The shares in bytes are the same, and both ranges are as narrow. |
 | `--force` in three tests of commands | The commands now refuse without it, which `accounts_test.go` and `move_test.go` assert. |
 | `scenarios/discard-trusts-outdated-home`, which no longer restarts the home | The former version passes too, in 3 of 3 runs. |
+
+## The changes from 772d829 to 4d25a6b
+
+Three testers checked these as they landed, and a developer who wrote none of them then read them all. Only the first two rows were also run against a deliberate fault in the code.
+
+| Test | Had been eased | Now |
+|---|---|---|
+| `TestMoveToANewShardKeepsADeadline…`, `TestDeadlineSurvivesAMoveAndARestart…` | Only messages with `auto_retry`, a timeout of 40 s, no check of `pending`, and only the last clock offset | Plain messages run too, with the default timeout, `pending` and the same 2 s, at each offset. An export shows the converted deadline. All three fail if an import is 3 s off. |
+| `scenarios/slow-clock-lowers-generation` | It tolerated the restart that a fast clock needs, which also recovers from this bug. | A restart fails it. It fails again without its fix. |
+| `TestDeadlineSurvivesAnyClockUntilAReboot` | 10 s instead of 2 | 1 s |
+| The delivery tests of an unknown clock offset, and the model | One peer with a right clock always answered. | Each also runs with no answer. |
+| `scenarios/disk-image-and-lost-primary-serve-old-log` | A stronger fault replaced the case that had been fixed. | The former script runs unchanged as `scenarios/disk-image-and-lost-data-serve-old-log`. |
+| `scenarios/two-lost-disks-serve-old-log` | It probably no longer reached the rule that counts two disks. | `scenarios/disk-image-and-two-restored-peers-serve-old-log` does. |
+| `scenarios/second-copy-is-served-after-move` | A conditional `discard --force` preceded `retire`, in the control too. | Only the trial discards, as [the new rule](bug-retire-trusts-recreated-account.md) requires, and no account may remain. |
+| `TestMessagesForADeletedKeyDoNotBlockThePair`, `deleteAndCreate` | A delay avoided the failing case, or either result passed. | The former timing runs too, with one expected result. At 4d25a6b that was `forgotten` instead of delivery, which was [a bug](bug-restart-drops-untransmitted-auto-retries.md). |
+
+| Left as changed | Why |
+|---|---|
+| `console_acknowledge_test.go`, `record_test.go`, `protocol_test.go`, `sim_test.go`, `rollback_test.go`, `openapi_test.go` | Stricter: whole bodies, and one more field, seed, case or route |
+| `console_typing_test.go` | The same assertions, with the storage key by account ID |
+| `TestDeadlineThatARebootHasConverted…` | The states are checked 2 s apart instead of 10. |
+| `TestImportIsRepeatedAfterCrashBeforeActivation`, `TestRollbackRepeatsNoKeyAndNonce` | The same assertions. The set-up changed so that it still reaches the intended state. |
+| `scenario_linux_test.go` | An upgrade script can be an expected failure. Only two new scripts skip the first release. |
+| `scenarios/auto-retry-repeats-in-recreated-account`, `scenarios/returning-export-imported-as-cancellation`, `scenarios/stalled-rebalance-hides-notices` | Stricter: a final outcome, no pass by a refusal, and one more delivery |
+| `scenarios/import-replaces-recreated-account` | `retire` rightly waits for an import now, so it has a timeout. Its result was never asserted. |
+| `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
+| `scenarios/forced-redirect-shares-move-counter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
+| `scenarios/failed-import-fills-log`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
