@@ -113,10 +113,14 @@ func (r *receiver) mayPrecedeCreation(from *source, subject *protocol.Descriptor
 }
 
 // mayRepeatFormerArrival reports whether to refuse a message of an earlier version. Automatic retries ordinarily outlast
-// their epoch, and that version has promised to deliver them under a new key too, so only certainty refuses one.
+// their epoch. For them it suffices that the account had a request by then, whose epoch that version stored as CompleteFrom.
 func (r *receiver) mayRepeatFormerArrival(from *source, subject *protocol.Descriptor) bool {
 	mayPrecede, isCertain := r.mayPrecedeCreation(from, subject)
-	return mayPrecede && (isCertain || !subject.HasAutoRetry)
+	if !mayPrecede || isCertain || !subject.HasAutoRetry {
+		return mayPrecede
+	}
+	firstRequestEpoch := from.recipient.state.gaps.CompleteFrom
+	return firstRequestEpoch == 0 || subject.SavedAt.Epoch < firstRequestEpoch
 }
 
 // isCreatedAfter reports whether a message may have arrived under a key that the account has lost.
