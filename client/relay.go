@@ -20,6 +20,8 @@ type RelayStatus struct {
 	Accounts     int       `json:"accounts"`      // hosted here
 	Replicas     []Replica `json:"replicas"`
 	HeldLogs     []HeldLog `json:"held_logs,omitempty"` // of other relays
+	// VerifyingHeldLogs means that HeldLogs is not complete yet, after a start.
+	VerifyingHeldLogs bool `json:"verifying_held_logs,omitzero"`
 
 	PendingMessages      int    `json:"pending_messages"`      // saved, and neither delivered nor failed
 	OverdueMessages      int    `json:"overdue_messages"`      // failed, and retried automatically

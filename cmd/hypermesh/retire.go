@@ -75,13 +75,12 @@ to one of the accounts waits up to 265 s, and then fails. An interrupted run can
 }
 
 func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions, messages io.Writer) (retirement, error) {
-	// Until a relay has recovered its log, the list can lack the accounts that are newer than a restored backup.
 	status, err := admin.GetStatus(ctx)
 	if err != nil {
 		return retirement{}, err
 	}
-	if !status.Ready {
-		return retirement{}, fmt.Errorf("the relay is not ready, so its list of accounts may be incomplete: %s", strings.Join(status.Problems, " "))
+	if err := checkReadiness(status); err != nil {
+		return retirement{}, err
 	}
 	accounts, err := admin.ListAccounts(ctx)
 	if err != nil || len(accounts) == 0 {
@@ -159,16 +158,27 @@ func waitForStatus(ctx context.Context, admin *client.Admin, check func(client.R
 	}
 }
 
+// checkReadiness fails until the relay has recovered its log, which has the accounts that are newer than a restored backup.
+func checkReadiness(status client.RelayStatus) error {
+	if status.Ready {
+		return nil
+	}
+	return fmt.Errorf("the relay is not ready, so its list of accounts may be incomplete: %s", strings.Join(status.Problems, " "))
+}
+
 // checkResidualAccounts fails if the log has a message of an account that the list of accounts lacks.
 func checkResidualAccounts(status client.RelayStatus) error {
 	if status.ResidualAccounts == 0 {
-		return nil
+		return checkReadiness(status) // it may have restarted meanwhile
 	}
 	return fmt.Errorf("the log still has messages of %d accounts: %s", status.ResidualAccounts, strings.Join(status.Problems, " "))
 }
 
 // checkHeldLogs fails if the owner of a held log may have lost its own copy.
 func checkHeldLogs(status client.RelayStatus) error {
+	if status.VerifyingHeldLogs {
+		return errors.New("the relay hosts no account, but is still verifying its copies of other relays' logs; repeat this command later")
+	}
 	var owners []string
 	for _, held := range status.HeldLogs {
 		if !held.Linked || held.Stalled {

@@ -1079,6 +1079,7 @@ components:
         unacknowledged_events: {type: integer, format: int64}
         residual_accounts: {type: integer, format: int64, description: "Not hosted, but with messages in the log."}
         held_logs: {type: array, items: {$ref: '#/components/schemas/HeldLog'}}
+        verifying_held_logs: {type: boolean, description: held_logs is not complete yet.}
         log_bytes: {type: integer, format: int64}
         largest_accounts: {type: array, items: {$ref: '#/components/schemas/StorageUse'}}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}

@@ -33,6 +33,7 @@ func (s *shard) addReplication(status *client.RelayStatus) (problems []string) {
 			LagBytes: uint64(member.LagBytes), Primary: member.Primary, SameMachine: member.SameMachine,
 		})
 	}
+	status.VerifyingHeldLogs = status.VerifyingHeldLogs || replication.IsVerifyingHeld
 	for _, held := range replication.Held {
 		status.HeldLogs = append(status.HeldLogs, client.HeldLog{
 			RelayID: held.Owner.String(), Endpoint: held.Endpoint.String(), Linked: held.IsLinked,

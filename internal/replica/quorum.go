@@ -70,7 +70,12 @@ func (o *owner) needsParticularRelays() bool {
 // canProceed applies the operator's override only while a peer is reachable. Nothing could be
 // committed before then, and that peer may be the awaited one.
 func (o *owner) canProceed() bool {
-	return o.recovery.firstPeerAt != 0 && (!o.isBlocked() || o.recovery.isLossAccepted && o.hasResponsivePeer())
+	return o.recovery.firstPeerAt != 0 && (!o.isBlocked() || o.recovery.isLossAccepted && o.hasResponsivePeer() && !o.isOfferedCopyMissing())
+}
+
+// isOfferedCopyMissing reports whether a replica has become unreachable since the operator's override, which did not cover it.
+func (o *owner) isOfferedCopyMissing() bool {
+	return o.recovery.offeredEnd > o.findReachableEnd(o.getLineage())
 }
 
 func (o *owner) hasResponsivePeer() bool {

@@ -43,9 +43,14 @@ type recovery struct {
 	// requiredEnd covers every committed record of the lineage. Once the required members have
 	// established it, any copy that reaches it will do. It is zero before then.
 	requiredEnd store.Position
+	// offeredEnd is the farthest that a restore could have reached since the operator accepted a loss. That order gave up no earlier record.
+	offeredEnd store.Position
 }
 
 func (o *owner) advanceRecovery(now clock.Instant) {
+	if o.recovery.isLossAccepted && o.phase <= phaseFencing {
+		o.recovery.offeredEnd = max(o.recovery.offeredEnd, o.findReachableEnd(o.getLineage()))
+	}
 	switch o.phase {
 	case phaseDiscovering:
 		o.appendStatementTails(now)
@@ -220,7 +225,7 @@ func (r *Replicator) AcceptDataLoss(clock.Instant) error {
 	case o.isFailoverBlocked():
 		o.confirmMembership()
 	default:
-		o.recovery.isLossAccepted = true
+		o.recovery.isLossAccepted, o.recovery.offeredEnd = true, o.findReachableEnd(o.getLineage())
 		o.requestReview()
 	}
 	r.Logger.Warn("continuing without the awaited relays on the operator's order; replace every earlier backup of the keys directory")

@@ -35,6 +35,8 @@ type Status struct {
 	HeldLogs  int            `json:"held_logs"`
 	HeldBytes int64          `json:"held_bytes"`
 	Held      []HeldStatus   `json:"held"` // the largest first
+	// IsVerifyingHeld means that Held is not complete yet.
+	IsVerifyingHeld bool `json:"verifying_held,omitempty"`
 }
 
 // HeldStatus describes this relay's copy of another relay's log.
@@ -65,13 +67,13 @@ func (r *Replicator) IsVerifying() bool { return !r.isOwnLogOpen() }
 // Status returns the current state.
 func (r *Replicator) Status() Status {
 	if !r.isOwnLogOpen() {
-		return Status{State: "verifying", Summary: "verifying the logs in the data directory", Replicas: []MemberStatus{}}
+		return Status{State: "verifying", Summary: "verifying the logs in the data directory", Replicas: []MemberStatus{}, IsVerifyingHeld: true}
 	}
 	o, log := r.owner, r.Log()
 	status := Status{
 		Generation: log.Generation(), DataLossGeneration: log.DataLossGeneration(), Replicas: []MemberStatus{},
 		LogBytes: int64(o.log.End() - o.log.Start()), AllocatedBytes: o.log.AllocatedBytes(),
-		UncommittedBytes: int64((*Log)(o).End() - max(o.committed, o.log.Start())),
+		UncommittedBytes: int64((*Log)(o).End() - max(o.committed, o.log.Start())), IsVerifyingHeld: r.opening != nil,
 	}
 	status.HeldLogs, status.HeldBytes = r.service.measureUsage()
 	status.Held, status.Warnings = r.service.describeHeldLogs(), o.listWarnings()
@@ -236,6 +238,9 @@ func (o *owner) describeAwaitedAnswers() string {
 	}
 	if len(awaited) == 0 && o.lacksCommittedRecords() {
 		awaited = append(awaited, fmt.Sprintf("a replica with the records that were committed up to position %d", o.recovery.committedEnd))
+	}
+	if o.isOfferedCopyMissing() {
+		awaited = append(awaited, fmt.Sprintf("the replica that had records up to position %d when the loss was accepted", o.recovery.offeredEnd))
 	}
 	if lost := o.listLostDisks(); len(awaited) == 0 && lost != nil {
 		awaited = append(awaited, fmt.Sprintf("the former data directories of %v, which may have known of later replicas", lost))

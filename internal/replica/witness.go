@@ -118,7 +118,7 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
-		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
+		isNeeded := !canConfirm && o.membership.isEstablished(w.id) && !o.isGivenUp(w.answer.isPresent)
 		if w.peer != link.NoPeer || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
