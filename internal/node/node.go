@@ -46,6 +46,8 @@ type Config struct {
 	Limits     Limits
 	Machine    replica.Machine
 
+	MayHaveRunElsewhere bool // see replica.Config
+
 	// These fields connect the shards of one relay. A node alone needs none.
 	Instance       transport.Instance
 	Hosting        *HostingIndex
@@ -200,7 +202,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		Machine: config.Machine, GetReservedBytes: n.estimateSnapshotSpace,
+		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },

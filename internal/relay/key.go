@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -34,4 +35,11 @@ func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 		return nil, err
 	}
 	return key, replica.InitializeKeysDirectory(string(directory))
+}
+
+// isKeyRecent reports whether a first start may assume that no copy of directory has run. A copy leaves no trace in the original.
+func isKeyRecent(directory config.Directory) bool {
+	const maxAge = time.Hour
+	info, err := os.Stat(directory.Resolve(config.KeyFile))
+	return err == nil && time.Since(info.ModTime()).Abs() < maxAge
 }

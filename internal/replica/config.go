@@ -41,6 +41,8 @@ type Config struct {
 	IsEndpointAllowed func(endpoint netip.AddrPort) bool
 	// GetReservedBytes returns the disk space that other relays' logs must leave for the next snapshot.
 	GetReservedBytes func() int64
+	// MayHaveRunElsewhere says that a copy of Keys may have committed, although they are the original and never have.
+	MayHaveRunElsewhere bool
 	Machine
 }
 

@@ -44,7 +44,8 @@ func (o *owner) assessDirectories(encodedState []byte) (err error) {
 		statements: map[identity.RelayID]statement{}, committedEnd: max(keysMark, volatileMark), knownLossTerm: saved.lossTerm,
 		lossEvidence: lossEvidence{lostVersions: map[identity.RelayID]version{}},
 	}
-	if !isSameBoot || keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
+	if !isSameBoot || o.MayHaveRunElsewhere && saved.primary == noRelay ||
+		keysMatch == stampTouched || o.dataStamp.compareID(state.dataStamp, state.hasLegacyStamps) == stampTouched {
 		o.recovery.bootID = 0 // so that a restart before the end of recovery does not forget it
 	}
 	o.recovery.hasRebooted = o.recovery.bootID == 0
@@ -80,6 +81,9 @@ func (o *owner) learnMembership(now clock.Instant, learned membership) {
 		o.recovery.areKeysCurrent, o.recovery.highestTerm = false, max(o.recovery.highestTerm, o.membership.term, learned.term)
 		if o.membership.isOutranked(&learned) {
 			o.adoptMembership(now, learned)
+			if o.recovery.isLossAccepted { // its relays get their own discovery timeout, and its log may be shorter
+				o.recovery.firstPeerAt, o.recovery.offeredEnd = now, 0
+			}
 		}
 		o.requestReview()
 	case o.phase != phaseDiscovering && o.phase != phaseEnding && learned.term > o.header.term:
