@@ -40,7 +40,7 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {
 	saved, err := callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, subpath), input)
 	if err == nil {
-		a.client.trackMessage(a.credential, message, saved)
+		a.client.trackMessage(submittedSend{a.credential, message.To, message.AutoRetry}, saved)
 	}
 	return saved, err
 }
@@ -52,7 +52,6 @@ func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatu
 
 // RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
 func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
-	a.client.forgetOutcome(a.credential, id)
 	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, &Message{})
 }
 

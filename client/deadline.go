@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync"
@@ -8,8 +9,8 @@ import (
 )
 
 // ReasonRelayUnreachable is the reason of a failed event that a Follower raises itself. When the
-// relay returns, its own delivered or failed event for the message follows. The event has RetryUntil if this
-// Client sent the message with AutoRetry. Even without it, the relay may still deliver the message.
+// relay returns, its own delivered or failed event for the message follows. The event has RetryUntil if the
+// message has AutoRetry. Even without it, the relay may still deliver the message.
 const ReasonRelayUnreachable = "relay_unreachable"
 
 // DefaultAutoRetryPeriod is how long after its deadline a relay tries a message with AutoRetry, unless its operator
@@ -46,7 +47,7 @@ func newDeadlineTracker() *deadlineTracker {
 }
 
 // precedesSend reports whether an outcome with outcomeDeadline is about a send before the one with
-// sendDeadline. A delivered event has no deadline, and holds for every send.
+// sendDeadline, which is a retry or reuses an expired idempotency key. The events of earlier versions have no deadline.
 func precedesSend(outcomeDeadline, sendDeadline time.Time) bool {
 	return !outcomeDeadline.IsZero() && outcomeDeadline.Before(sendDeadline)
 }
@@ -59,40 +60,39 @@ func (c *Client) convertDeadline(saved Saved) time.Time {
 	return time.Now().Add(min(time.Until(saved.Deadline)-time.Duration(c.clockOffset.Load()), maxOutcomeWait))
 }
 
-// trackMessage tells the sender's Followers about a saved message.
-func (c *Client) trackMessage(sender Credential, message *Message, saved Saved) {
-	deadline := c.convertDeadline(saved)
-	c.updateTrackers(sender, func(t *deadlineTracker, account string) {
-		outcomeDeadline, hasOutcome := t.recentOutcomes[saved.ID]
-		if !hasOutcome {
-			outcomeDeadline, hasOutcome = t.olderOutcomes[saved.ID]
-		}
-		if !hasOutcome || precedesSend(outcomeDeadline, saved.Deadline) {
-			t.pending[saved.ID] = trackedMessage{pair{account, message.To}, deadline, saved.Deadline, message.AutoRetry}
-		}
-	})
+// submittedSend is what a failure notice needs from a request.
+type submittedSend struct {
+	sender       Credential
+	recipient    string
+	hasAutoRetry bool
 }
 
-// forgetOutcome prepares for the retry of a failed message, which will have a second outcome.
-func (c *Client) forgetOutcome(sender Credential, id string) {
-	c.updateTrackers(sender, func(t *deadlineTracker, _ string) {
-		delete(t.recentOutcomes, id)
-		delete(t.olderOutcomes, id)
-	})
-}
-
-// updateTrackers passes update the name under which each Follower follows sender.
-func (c *Client) updateTrackers(sender Credential, update func(t *deadlineTracker, account string)) {
+// trackMessage tells the sender's Followers about a saved message. Account.saveMessage calls it for every
+// single request, and sendConnection for every line.
+func (c *Client) trackMessage(send submittedSend, saved Saved) {
 	for key := range c.followers.Range {
-		follower, account := key.(*Follower), sender.Account
+		follower, account := key.(*Follower), send.sender.Account
 		if _, isFollowed := follower.tokens[account]; !isFollowed {
-			account = follower.accountsByToken[sender.Token]
+			account = follower.accountsByToken[send.sender.Token]
 		}
 		if account != "" {
-			follower.deadlines.mutex.Lock()
-			update(follower.deadlines, account)
-			follower.deadlines.mutex.Unlock()
+			follower.deadlines.addMessage(saved.ID, trackedMessage{
+				pair{account, cmp.Or(send.recipient, saved.To)}, c.convertDeadline(saved), saved.Deadline, send.hasAutoRetry || saved.AutoRetry,
+			})
 		}
+	}
+}
+
+// addMessage tracks a message, unless that send already has an outcome.
+func (t *deadlineTracker) addMessage(id string, tracked trackedMessage) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	outcomeDeadline, hasOutcome := t.recentOutcomes[id]
+	if !hasOutcome {
+		outcomeDeadline, hasOutcome = t.olderOutcomes[id]
+	}
+	if !hasOutcome || precedesSend(outcomeDeadline, tracked.relayDeadline) {
+		t.pending[id] = tracked
 	}
 }
 

@@ -45,7 +45,8 @@ type Event struct {
 	Hops        int       `json:"hops,omitzero"`         // message
 	Reason      string    `json:"reason,omitzero"`       // failed; settled if it stays unknown
 	Delivery    Delivery  `json:"delivery,omitzero"`     // failed, settled
-	Deadline    time.Time `json:"deadline,omitzero"`     // failed, settled: Saved.Deadline of the send or retry that it is about
+	Deadline    time.Time `json:"deadline,omitzero"`     // sent, delivered, failed, settled: Saved.Deadline of the send or retry that it is about
+	AutoRetry   bool      `json:"auto_retry,omitzero"`   // sent
 	RetryUntil  time.Time `json:"retry_until,omitzero"`  // failed, if the relay goes on trying
 	Error       *Error    `json:"error,omitzero"`        // error
 

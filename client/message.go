@@ -51,6 +51,10 @@ type Saved struct {
 	ID       string    `json:"id,omitzero"`
 	Epoch    uint64    `json:"epoch,omitzero"`
 	Deadline time.Time `json:"deadline,omitzero"`
+	// AutoRetry is set if a pending message has it although the request did not say so:
+	// in a MessageStatus, for a retry, and for a repetition without it.
+	AutoRetry bool   `json:"auto_retry,omitzero"`
+	To        string `json:"to,omitzero"` // only for a retry
 }
 
 // SendRequest is one request line of a send stream.
@@ -102,6 +106,4 @@ type MessageStatus struct {
 	Delivery Delivery `json:"delivery,omitzero"` // set in StateFailed
 	// RetryUntil is set in StateFailed while the relay goes on trying: see Message.AutoRetry.
 	RetryUntil time.Time `json:"retry_until,omitzero"`
-	// AutoRetry is set in StatePending if the message was sent with it.
-	AutoRetry bool `json:"auto_retry,omitzero"`
 }

@@ -121,11 +121,15 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 		l.handleOpenError(ctx, err)
 		return
 	}
-	l.receiveResults(connection)
+	batch := &sendConnection{duplex: connection, opener: l.currentOpener}
+	for pending := range l.unanswered.Iter() {
+		batch.recordSend(&pending.request)
+	}
+	l.receiveResults(batch)
 }
 
 // receiveResults makes connection the current one.
-func (l *sendLoop) receiveResults(connection *duplex) {
+func (l *sendLoop) receiveResults(connection *sendConnection) {
 	results := make(chan receivedResult, maxBufferedResults)
 	l.connection, l.results, l.connectionError = connection, results, nil
 	go func() {
@@ -133,7 +137,7 @@ func (l *sendLoop) receiveResults(connection *duplex) {
 		for received := (receivedResult{}); received.err == nil; results <- received {
 			var line SocketEvent // a superset of SendResult
 			received.err = (&Socket{connection}).Receive(&line)
-			received.result = SendResult{line.Index, Saved{line.ID, line.Epoch, line.Deadline}, line.Error}
+			received.result = SendResult{line.Index, line.getSaved(), line.Error}
 		}
 	}()
 }

@@ -36,8 +36,8 @@ type sendLoop struct {
 	queueIndex
 	queues map[*pairQueue]bool
 
-	connection      *duplex  // nil while disconnected
-	currentOpener   *Account // opener, until the relay refuses it
+	connection      *sendConnection // nil while disconnected
+	currentOpener   *Account        // opener, until the relay refuses it
 	usesBatches     bool
 	results         chan receivedResult
 	unanswered      deque.Deque[*PendingMessage] // in the order of their lines
@@ -97,7 +97,7 @@ func (l *sendLoop) addUnanswered(pending *PendingMessage) {
 func (l *sendLoop) writeLine(pending *PendingMessage) {
 	l.addUnanswered(pending)
 	// The window already bounds the unsent bytes. If the WebSocket has failed, l.results reports it.
-	_ = writeLines(l.connection.requests, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt)
+	_ = writeSends(l.connection, []SendRequest{pending.request}, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt)
 }
 
 func (l *sendLoop) handleResult(received receivedResult) {
@@ -116,7 +116,6 @@ func (l *sendLoop) handleResult(received receivedResult) {
 	case pending.isComplete: // it expired while its line was unanswered
 	case refusal == nil:
 		pending.saved, queue.retries = received.result.Saved, backoff{}
-		l.opener.client.trackMessage(Credential{pending.request.From, l.getToken(pending)}, &pending.request.Message, pending.saved)
 		l.completeMessage(pending)
 	default:
 		pending.failure.recordAttempt(refusal)

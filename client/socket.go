@@ -31,6 +31,10 @@ type SocketEvent struct {
 	Index uint64 `json:"index,omitzero"` // result: counts the socket's sends from 0
 }
 
+func (e *SocketEvent) getSaved() Saved {
+	return Saved{ID: e.ID, Epoch: e.Epoch, Deadline: e.Deadline, AutoRetry: e.AutoRetry}
+}
+
 // SocketOptions selects the events of a Socket.
 type SocketOptions struct {
 	After    string      // a cursor; if empty, the last one that the token acknowledged
@@ -40,7 +44,7 @@ type SocketOptions struct {
 
 // Socket carries one account's sends, events and acknowledgements on one WebSocket, without retry.
 // One goroutine calls Receive; the other methods are safe for concurrent use.
-type Socket struct{ connection *duplex }
+type Socket struct{ connection *sendConnection }
 
 // OpenSocket opens a Socket, which lasts until ctx ends or it is closed. Behind a proxy that does not
 // forward WebSockets, it returns an *Error with CodeUpgradeRequired.
@@ -54,7 +58,7 @@ func (a *Account) OpenSocket(ctx context.Context, options SocketOptions) (*Socke
 	if err != nil {
 		return nil, err
 	}
-	return &Socket{connection}, nil
+	return &Socket{&sendConnection{duplex: connection, opener: a}}, nil
 }
 
 // dialSocket returns the lines that the relay sends, and makes requests write to the WebSocket.
@@ -132,7 +136,7 @@ func (s *Socket) Send(requests ...SendRequest) error {
 		}
 		lines[index] = SocketRequest{Operation: OperationSend, SendRequest: requests[index]}
 	}
-	return writeLines(s.connection.requests, lines, maxUnsentBytes)
+	return writeSends(s.connection, requests, lines, maxUnsentBytes)
 }
 
 // Acknowledge acknowledges every event up to cursor, without confirmation. A failure ends the Socket.
@@ -152,6 +156,9 @@ func (s *Socket) Receive(event *SocketEvent) error {
 	if err == nil && event.Type == EventError && event.Error != nil {
 		s.connection.abort(event.Error)
 		return event.Error
+	}
+	if err == nil && (event.Type == EventResult || event.Type == "") { // the results of a Sender's batch have no type
+		s.connection.trackResult(event.getSaved())
 	}
 	return err
 }

@@ -12,7 +12,7 @@ const commandBatchSize = 1024
 
 // SendStream submits messages of many accounts on one connection, without retry.
 // One goroutine must call Receive while others call Send.
-type SendStream struct{ connection *duplex }
+type SendStream struct{ connection *sendConnection }
 
 // OpenSendStream opens a send stream, which lasts until ctx ends or it is closed. If requests
 // arrive faster than the relay reads them, Send blocks.
@@ -21,7 +21,7 @@ func (a *Account) OpenSendStream(ctx context.Context) (*SendStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &SendStream{connection}, nil
+	return &SendStream{&sendConnection{duplex: connection, opener: a}}, nil
 }
 
 // Send queues requests for one write, or none of them. It blocks while 1 MiB is unsent.
@@ -31,7 +31,7 @@ func (s *SendStream) Send(requests ...SendRequest) error {
 			return err
 		}
 	}
-	return writeLines(s.connection.requests, requests, maxUnsentBytes)
+	return writeSends(s.connection, requests, requests, maxUnsentBytes)
 }
 
 // CloseSend ends the requests. Receive returns the outstanding results, then io.EOF.
@@ -41,7 +41,11 @@ func (s *SendStream) CloseSend() { s.connection.requests.closeWithError(io.EOF) 
 // After an error, the outcome of the requests without a result is unknown.
 func (s *SendStream) Receive(result *SendResult) error {
 	*result = SendResult{}
-	return s.connection.receiveLine(result)
+	err := s.connection.receiveLine(result)
+	if err == nil {
+		s.connection.trackResult(result.Saved)
+	}
+	return err
 }
 
 // Close aborts the stream and unblocks its other methods.

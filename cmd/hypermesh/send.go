@@ -108,7 +108,7 @@ func (o *sendOptions) sendMessage(command *cobra.Command, words []string) error 
 	case o.message.IdempotencyKey != "": // an earlier run may have saved it
 		status, err = o.fetchStatus(command.Context(), account, status.ID)
 	}
-	if status.State == client.StateFailed && status.Reason == client.ReasonRelayUnreachable && o.message.AutoRetry {
+	if status.State == client.StateFailed && status.Reason == client.ReasonRelayUnreachable && (o.message.AutoRetry || status.AutoRetry) {
 		status.RetryUntil = status.Deadline.Add(client.DefaultAutoRetryPeriod)
 	}
 	if !o.wait && (status.State != client.StateFailed || !status.RetryUntil.IsZero()) {

@@ -46,7 +46,14 @@ func appendEvent(output []byte, account string, event *message.Event) []byte {
 	if !event.RetryUntil.IsZero() {
 		output = appendTime(output, `,"retry_until":`, event.RetryUntil)
 	}
-	return append(output, '}')
+	return append(appendAutoRetry(output, event.AutoRetry), '}')
+}
+
+func appendAutoRetry(output []byte, hasAutoRetry bool) []byte {
+	if !hasAutoRetry {
+		return output
+	}
+	return append(output, `,"auto_retry":true`...)
 }
 
 func appendAccountID(output []byte, prefix string, id identity.AccountID) []byte {
@@ -72,7 +79,7 @@ func appendSaved(output []byte, index uint64, saved *message.Saved) []byte {
 	output = strconv.AppendUint(append(output, `{"index":`...), index, 10)
 	output = appendID(output, `,"id":`, saved.ID)
 	output = strconv.AppendUint(append(output, `,"epoch":`...), saved.Epoch, 10)
-	return appendTime(output, `,"deadline":`, saved.Deadline)
+	return appendAutoRetry(appendTime(output, `,"deadline":`, saved.Deadline), saved.AutoRetry)
 }
 
 // appendRefused is appendSaved for a result with an error, as most are in overload.

@@ -9,7 +9,7 @@ import (
 )
 
 func convertSaved(saved message.Saved) client.Saved {
-	return client.Saved{ID: saved.ID.String(), Epoch: saved.Epoch, Deadline: saved.Deadline.UTC()}
+	return client.Saved{ID: saved.ID.String(), Epoch: saved.Epoch, Deadline: saved.Deadline.UTC(), AutoRetry: saved.AutoRetry, To: saved.Recipient}
 }
 
 func parseMessageID(r *http.Request) (id message.ID, err error) {
@@ -77,7 +77,6 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	return writeResult(w, client.MessageStatus{
 		Saved: convertSaved(status.Saved), State: client.State(status.State),
 		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,
-		AutoRetry: status.AutoRetry,
 	}, err)
 }
 

@@ -848,6 +848,8 @@ components:
         id: {type: string}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time, description: "By then the message has a delivered or failed event."}
+        auto_retry: {type: boolean, description: "The retried or repeated message has auto_retry, although this request does not say so."}
+        to: {type: string, description: "The recipient of a retried message that is not delivered yet."}
     MessageStatus:
       type: object
       required: [id, state, attempts]
@@ -885,6 +887,7 @@ components:
         id: {type: string}
         epoch: {type: integer, format: int64}
         deadline: {type: string, format: date-time}
+        auto_retry: {type: boolean, description: "The repeated message has auto_retry, although this line does not say so."}
         error: {$ref: '#/components/schemas/Error'}
     Event:
       type: object
@@ -908,7 +911,8 @@ components:
         hops: {type: integer, format: int64}
         reason: {type: string}
         delivery: {type: string, enum: ['no', unknown, 'yes']}
-        deadline: {type: string, format: date-time, description: "In failed and settled: the deadline of the send or retry that the event is about."}
+        deadline: {type: string, format: date-time, description: "In sent, delivered, failed and settled: the deadline of the send or retry that the event is about."}
+        auto_retry: {type: boolean, description: "In sent: the message has auto_retry."}
         retry_until: {type: string, format: date-time, description: "The message has failed, and the relay goes on trying until then."}
         error: {$ref: '#/components/schemas/Error'}
     EventPage:

@@ -170,8 +170,9 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	page.Events = append(page.Events, message.Event{
 		Cursor: cursor, Type: stored.Type.Name(), ID: stored.ID, Peer: r.getPeerName(stored), PeerID: stored.Peer,
 		Hops: int(stored.Hops), Reason: stored.Reason.String(), Outcome: stored.Outcome.Name(),
+		AutoRetry: stored.Type == record.TypeSent && stored.HasAutoRetry,
 	})
-	if stored.Type == record.TypeFailed || stored.Type == record.TypeSettled {
+	if stored.Type != record.TypeMessage && stored.Type != record.TypeDataLoss {
 		page.Events[len(page.Events)-1].Deadline = time.UnixMicro(stored.GetAnnouncedDeadline()).UTC()
 	}
 	if stored.Roles&record.RoleOverdue != 0 || item.IsProvisional && mayResume {

@@ -35,6 +35,9 @@ func (s *submitter) answerRepetition(now clock.Instant, sender *account, id mess
 			"idempotency_key %q belongs to message %s, which was sent without auto_retry", request.IdempotencyKey, earlier.ID))
 	case isSaved:
 		s.counters.repeated.Increment()
+		if retained := s.outbox.findMessage(sender, earlier.ID); retained != nil && retained.isPending() && retained.HasAutoRetry && !request.AutoRetry {
+			done = addSavedDetails(done, "", true)
+		}
 		s.confirmSaved(now, earlier, done)
 	default:
 		done(message.Saved{}, errStillQueued)

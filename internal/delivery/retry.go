@@ -18,7 +18,20 @@ func (s *submitter) retryMessage(now clock.Instant, sender *account, id message.
 		done(message.Saved{}, err)
 		return
 	}
+	if retained := s.outbox.findMessage(sender, id); retained != nil {
+		done = addSavedDetails(done, s.epochs.getName(retained.recipient), retained.HasAutoRetry)
+	}
 	s.confirmSaved(now, saved, done)
+}
+
+// addSavedDetails makes done report what its request did not say. A client needs that for its own failure notice.
+func addSavedDetails(done func(message.Saved, error), recipient string, hasAutoRetry bool) func(message.Saved, error) {
+	return func(saved message.Saved, err error) {
+		if err == nil {
+			saved.Recipient, saved.AutoRetry = recipient, hasAutoRetry
+		}
+		done(saved, err)
+	}
 }
 
 func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID) (history.Entry, error) {

@@ -35,7 +35,8 @@ type Event struct {
 	Hops       int                // EventMessage
 	Reason     string             // EventFailed; EventSettled if it stays unknown
 	Outcome    Outcome            // EventFailed, EventSettled
-	Deadline   time.Time          // EventFailed, EventSettled: Saved.Deadline of the send or retry that it is about
+	Deadline   time.Time          // EventSent and its outcomes: Saved.Deadline of the send or retry that it is about
+	AutoRetry  bool               // EventSent
 	RetryUntil time.Time          // EventFailed, if attempts go on
 	Content                       // EventMessage, EventSent
 }

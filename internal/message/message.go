@@ -52,6 +52,10 @@ type Saved struct {
 	ID       ID
 	Epoch    uint64
 	Deadline time.Time // by then the message is delivered, or the sender has a failed event
+	// AutoRetry says that attempts will go on after the deadline. It is set only in StatePending, and
+	// for a retry or repetition whose request does not say so.
+	AutoRetry bool
+	Recipient string // set only for a retry
 }
 
 // State is the stage of a saved message.
@@ -81,6 +85,5 @@ type Status struct {
 	Reason     string    // why it is waiting or why it failed, as a snake_case code
 	Outcome    Outcome   // set in StateFailed
 	RetryUntil time.Time // set in StateFailed while attempts go on
-	AutoRetry  bool      // set in StatePending if attempts will go on after the deadline
 	Saved
 }

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/gammazero/deque"
+)
+
+// sendConnection is a duplex that carries sends. It pairs each result with its request, and tracks each saved message.
+type sendConnection struct {
+	*duplex
+	opener *Account
+
+	writeMutex sync.Mutex // keeps unanswered in the order of the lines; held while a write blocks
+	mutex      sync.Mutex // guards unanswered
+	unanswered deque.Deque[submittedSend]
+}
+
+// recordSend must be called for each line, in order and before its result is received.
+func (c *sendConnection) recordSend(request *SendRequest) {
+	sender := Credential{cmp.Or(request.From, c.opener.credential.Account), cmp.Or(request.Token, c.opener.credential.Token)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unanswered.PushBack(submittedSend{sender, request.To, request.AutoRetry})
+}
+
+// writeSends is writeLines for lines that carry requests.
+func writeSends[T any](c *sendConnection, requests []SendRequest, lines []T, limit int) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for index := range requests {
+		c.recordSend(&requests[index])
+	}
+	return writeLines(c.requests, lines, limit)
+}
+
+// trackResult must be called for each result, in order. saved is zero for a refusal.
+func (c *sendConnection) trackResult(saved Saved) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.unanswered.Len() == 0 {
+		return
+	}
+	if send := c.unanswered.PopFront(); saved.ID != "" {
+		c.opener.client.trackMessage(send, saved)
+	}
+}
