@@ -34,6 +34,9 @@ const (
 	maxAdminResponseSize = 1 << 30
 )
 
+// TimeHeader holds the relay's time, in RFC 3339, in each response that can contain a deadline. A proxy can replace Date.
+const TimeHeader = "Hypermesh-Time"
+
 // Options configures a Client. The zero value is valid.
 type Options struct {
 	// TLS configures connections to an https URL, for example with a private root certificate.
@@ -50,12 +53,13 @@ type Options struct {
 
 // Client is a connection pool to one relay. It is safe for concurrent use.
 type Client struct {
-	baseURL     string
-	http        *http.Client
-	sendTimeout time.Duration
-	minTimeout  time.Duration // Options.MinResponseTimeout
-	clockOffset atomic.Int64  // the relay's clock minus the local one, in nanoseconds, to within a second
-	followers   sync.Map      // its keys are the open Followers that track deadlines
+	baseURL      string
+	http         *http.Client
+	sendTimeout  time.Duration
+	minTimeout   time.Duration // Options.MinResponseTimeout
+	clockOffset  atomic.Int64  // the relay's clock minus the local one, in nanoseconds
+	hasRelayTime atomic.Bool   // a response had TimeHeader, which earlier versions do not send
+	followers    sync.Map      // its keys are the open Followers that track deadlines
 }
 
 // New returns a client of the relay at baseURL, such as "http://127.0.0.1:7401". It does not connect.
@@ -159,7 +163,10 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 }
 
 func (c *Client) recordClockOffset(response *http.Response) {
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+	if relayTime, err := time.Parse(time.RFC3339, response.Header.Get(TimeHeader)); err == nil {
+		c.hasRelayTime.Store(true)
+		c.clockOffset.Store(int64(time.Until(relayTime)))
+	} else if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && !c.hasRelayTime.Load() {
 		c.clockOffset.Store(int64(time.Until(date)))
 	}
 }

@@ -3,6 +3,7 @@ const retryDelayMillis = 2000;
 const requestTimeoutMillis = 15000;
 const idsWithOutcome = new Set();
 let settings;
+let clockOffsetMillis = 0; // the relay's clock, which deadlines refer to, minus the browser's
 let previousSend = Promise.resolve();
 
 // Each entry is an element of its own, with the body in a separate block, so that a body cannot
@@ -19,7 +20,9 @@ const isTemporary = ({ status }) => !(status < 500) || status === 429; // no sta
 
 async function callRelay(method, subpath, body) {
   const headers = { Authorization: `Bearer ${settings.token}`, "Content-Type": "application/json" };
-  const result = await (await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(requestTimeoutMillis) })).json();
+  const response = await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(requestTimeoutMillis) });
+  if (response.headers.has("Hypermesh-Time")) clockOffsetMillis = Date.parse(response.headers.get("Hypermesh-Time")) - Date.now();
+  const result = await response.json();
   if (result.error) throw result.error;
   return result;
 }
@@ -43,7 +46,7 @@ async function followEvents() {
 
 // A relay that is down gives no notice, so the passed deadline stands for it.
 function watchDeadline({ id, deadline }, { to, body }) {
-  setTimeout(() => idsWithOutcome.delete(id) || logEntry(`failed ${to}: no outcome by the deadline, so it may still arrive`, body), Date.parse(deadline) - Date.now());
+  setTimeout(() => idsWithOutcome.delete(id) || logEntry(`failed ${to}: no outcome by the deadline, so it may still arrive`, body), Date.parse(deadline) - clockOffsetMillis - Date.now());
 }
 
 // Every attempt has the same idempotency key, so the recipient sees the message once.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/url"
 	"sync/atomic"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/webpush"
@@ -47,6 +48,8 @@ type Config struct {
 	Administration Administration // if nil, the paths below /v1/admin do not exist
 	AdminToken     string         // if empty, no request is an operator's
 	PushKey        string         // see webpush.Pusher.PublicKey
+	// ReadClock returns the time on the clock that deadlines refer to. The default is time.Now.
+	ReadClock func() time.Time
 	// ExchangeCount, unless it is nil, counts the exchanges with clients that no batch can merge: each
 	// single request, and each write to a stream that has been quiet for mergeHorizon.
 	ExchangeCount *atomic.Int64

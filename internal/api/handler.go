@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -83,6 +84,9 @@ func NewHandler(config Config) (*Handler, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.ReadClock == nil {
+		config.ReadClock = time.Now
 	}
 	config.ExchangeCount = cmp.Or(config.ExchangeCount, new(atomic.Int64))
 	if config.CountReservedDescriptors == nil {
@@ -169,6 +173,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		h.mux.ServeHTTP(w, r)
 	}
+}
+
+// setTimeHeader must directly precede a response that can contain a deadline.
+func (h *Handler) setTimeHeader(w http.ResponseWriter) {
+	w.Header().Set(client.TimeHeader, h.config.ReadClock().UTC().Format(time.RFC3339Nano))
 }
 
 // Close ends the open streams and long polls. Send streams first write their outstanding results.

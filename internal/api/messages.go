@@ -29,7 +29,7 @@ func (h *Handler) sendMessage(w http.ResponseWriter, r *http.Request, account ca
 	if err := decodeSubmission(body, &request, &request, &submission); err != nil {
 		return err
 	}
-	return writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+	return h.writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Submit(now, account.session, &submission, done)
 	})
 }
@@ -39,7 +39,7 @@ func (h *Handler) retryMessage(w http.ResponseWriter, r *http.Request, account c
 	if err != nil {
 		return err
 	}
-	return writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
+	return h.writeSaved(w, r, account, func(now clock.Instant, service message.Service, done func(message.Saved, error)) {
 		service.Retry(now, account.session, id, done)
 	})
 }
@@ -58,11 +58,12 @@ func (h *Handler) cancelMessage(w http.ResponseWriter, r *http.Request, account 
 }
 
 // writeSaved answers 202 once save has made a message durable.
-func writeSaved(w http.ResponseWriter, r *http.Request, account caller, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
+func (h *Handler) writeSaved(w http.ResponseWriter, r *http.Request, account caller, save func(clock.Instant, message.Service, func(message.Saved, error))) error {
 	saved, err := AwaitResult(r.Context(), account.shard, save)
 	if err != nil {
 		return err
 	}
+	h.setTimeHeader(w)
 	return writeJSON(w, http.StatusAccepted, convertSaved(saved))
 }
 
@@ -74,6 +75,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	status, err := queryService(account.shard, func(service message.Service) (message.Status, error) {
 		return service.GetStatus(account.session, id)
 	})
+	h.setTimeHeader(w)
 	return writeResult(w, client.MessageStatus{
 		Saved: convertSaved(status.Saved), State: client.State(status.State),
 		Attempts: status.Attempts, Reason: status.Reason, Delivery: client.Delivery(status.Outcome), RetryUntil: status.RetryUntil,

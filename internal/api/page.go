@@ -54,6 +54,7 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 	defer page.events.close()
 	page.events.subscribe(account, after)
 	for expired := time.After(wait); ; {
+		h.setTimeHeader(w)
 		if err := page.writeAvailable(); err != nil || page.eventCount > 0 {
 			return err
 		}
@@ -64,6 +65,7 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 		case <-r.Context().Done():
 		case <-h.running.Done():
 		}
+		h.setTimeHeader(w)
 		page.writeEnd([]byte(pageStart))
 		return nil
 	}

@@ -53,6 +53,7 @@ func (h *Handler) openResponseStream(w http.ResponseWriter, r *http.Request, for
 		w.WriteHeader(http.StatusContinue) // a client that gets the final status first sends no body
 	}
 	w.Header().Set("Content-Type", format.contentType)
+	h.setTimeHeader(w)
 	w.Header().Set("X-Accel-Buffering", "no")
 	if r.ProtoMajor == 1 && (below.isFullDuplex || format.hasEvents) {
 		// net/http takes three system calls to write a chunk of more than 4 KiB, and one without chunking.

@@ -69,6 +69,7 @@ func (h *Handler) openSocket(w http.ResponseWriter, r *http.Request) error {
 	if s.reserved, err = h.reserveRequest(r, account, streamRequest); err != nil {
 		return err
 	}
+	h.setTimeHeader(w)
 	if !s.acceptHandshake(w, r) {
 		s.reserved.release()
 		return nil

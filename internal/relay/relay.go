@@ -96,6 +96,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 	})()
 	err = api.Serve(serving, relay.apiListener, api.Config{
 		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
+		ReadClock:     func() time.Time { return time.Now().Add(relay.conditions.Load().ClockOffset.Duration) },
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
 		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})

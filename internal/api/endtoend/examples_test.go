@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
@@ -94,4 +95,27 @@ func TestBrowserExampleGivesANoticeWithoutEvents(t *testing.T) {
 	page.submitForm("#connection", home.APIURL, "alice", home.Accounts["alice"])
 	page.submitForm("#message", "bob", "urgent")
 	page.waitForText("#log", "failed bob: no outcome by the deadline")
+}
+
+func TestBrowserExampleGivesItsNoticeOnTheRelaysClock(t *testing.T) {
+	const messageTimeout = 5 * time.Second
+	c := startCluster(t, 3)
+	home := c.findHome("alice")
+	site := httptest.NewServer(http.FileServer(http.Dir(moduleRoot + "/examples/browser")))
+	t.Cleanup(site.Close)
+	c.updateSettings(home.Index, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{site.URL} })
+	c.setLimit(home.Index, "delivery", "message_timeout", messageTimeout.String())
+	page := startBrowser(t, site.URL)
+	page.blockRequests("*/events?*")
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		page.reloadPage()
+		page.shiftClock(offset)
+		page.submitForm("#connection", home.APIURL, "alice", home.Accounts["alice"])
+		start := time.Now()
+		page.submitForm("#message", "bob", "urgent")
+		page.waitForText("#log", "failed bob: no outcome by the deadline")
+		if elapsed := time.Since(start); elapsed < messageTimeout {
+			t.Errorf("with a clock offset of %s, the notice came after %s, expected at least %s", offset, elapsed, messageTimeout)
+		}
+	}
 }

@@ -25,8 +25,8 @@ func TestSendWaitsUntilTheDeadlineOfARelayWithAWrongClock(t *testing.T) {
 			target, err := url.Parse(home.APIURL)
 			apitest.RequireNoError(t, err)
 			forwarder := httputil.NewSingleHostReverseProxy(target)
-			forwarder.ModifyResponse = func(response *http.Response) error { // ClockOffset does not apply to net/http
-				response.Header.Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
+			forwarder.ModifyResponse = func(response *http.Response) error { // as nginx does
+				response.Header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 				return nil
 			}
 			proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -6,6 +6,11 @@ const pollTimeoutMillis = 40000;
 const pollWait = "2s";
 const reconnectDelayMillis = 1000;
 
+let clockOffsetMillis = 0;
+
+// Returns the time on the relay's clock, which deadlines refer to.
+export const getRelayTime = () => Date.now() + clockOffsetMillis;
+
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
 // An error without a status means that no response arrived.
@@ -20,6 +25,7 @@ function createRefusalError({ code, message, status, retry_after_ms, notices_for
 // Returns a successful response. A refusal is thrown as an Error with the relay's code and status.
 async function fetchResponse(path, options) {
   const response = await fetch(`..${path}`, options).catch((cause) => Promise.reject(createUnreachableError(cause)));
+  if (response.headers.has("Hypermesh-Time")) clockOffsetMillis = Date.parse(response.headers.get("Hypermesh-Time")) - Date.now();
   if (response.ok) return response;
   const { error } = await response.json().catch(() => ({}));
   throw error ? createRefusalError(error) : Object.assign(new Error(`A proxy answered with HTTP status ${response.status} in place of the relay.`), { status: response.status });

@@ -1,19 +1,19 @@
 // The outcomes of sent messages. A retry has no event, so only a status request can tell whether a failure still holds.
 
-import { isTemporary, sleep } from "./api.js";
+import { getRelayTime, isTemporary, sleep } from "./api.js";
 import { pendingOutcome } from "./mailbox.js";
 import { ignoreNotFound } from "./peers.js";
 
 const retryDelayMillis = 5000;
 const deadlineCheckIntervalMillis = 1000;
 const probeIntervalMillis = 10000;
-// The browser's clock can be slow, and a sent event has no deadline. With a request's timeout, this is under 5 minutes.
+// A deadline may refer to a clock that has since been corrected. With a request's timeout, this is under 5 minutes.
 const maxOutcomeWaitMillis = 270 * 1000;
 const autoRetryPeriodMillis = 7 * 24 * 60 * 60 * 1000; // the relay's default
 const deliveredOutcome = { state: "delivered" };
 const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
 
-const isOverdue = ({ deadline, pendingSince }) => Date.now() > Date.parse(deadline) || Date.now() > pendingSince + maxOutcomeWaitMillis;
+const isOverdue = ({ deadline, pendingSince }) => getRelayTime() > Date.parse(deadline) || Date.now() > pendingSince + maxOutcomeWaitMillis;
 
 export class Outcomes {
   #account;

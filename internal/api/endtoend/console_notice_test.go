@@ -1,0 +1,34 @@
+package endtoend
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func (b *browser) shiftClock(offset time.Duration) {
+	b.evaluateExpression(`{ const getTime = Date.now; Date.now = () => getTime() + %d; }`, offset.Milliseconds())
+}
+
+func TestConsoleWithAFastClockGivesNoEarlyNotice(t *testing.T) {
+	c := startCluster(t, 4)
+	c.killRelay(c.findHome("bob").Index)
+	page := c.openConsole()
+	page.shiftClock(time.Hour)
+	page.submitForm("#open-conversation", "bob")
+	page.submitForm("#composer", "text")
+	page.waitForText(".outgoing", "pending")
+	c.killRelay(c.findHome("alice").Index)
+	page.waitForPolls(4) // deadlines are checked as often
+	page.expectValue(countsNoFailureExpression, true)
+}
+
+// waitForPolls returns once the page has started count further reads of events.
+func (b *browser) waitForPolls(count int) {
+	b.evaluateExpression(`{
+		const originalFetch = fetch;
+		window.pollCount = 0;
+		window.fetch = (url, options) => (pollCount += url.includes("/events?"), originalFetch(url, options));
+	}`)
+	b.waitForExpression(fmt.Sprintf("pollCount >= %d", count))
+}
