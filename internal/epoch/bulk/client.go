@@ -53,10 +53,20 @@ func (c Client) DownloadDelta(ctx context.Context, target graph.Hash, bases []gr
 }
 
 // PublishEpoch hands a manifest to the relay. If delta is nil and the relay lacks the snapshot, the
-// result is ErrNoSnapshot and nothing is published, except the manifest of a handover.
+// result is ErrNoSnapshot and nothing is published.
 func (c Client) PublishEpoch(ctx context.Context, manifest *epoch.SignedManifest, delta io.Reader) error {
+	return c.postManifest(ctx, epochsPath, manifest, delta)
+}
+
+// PublishHandover hands a manifest that names successors to the relay, whether or not it has the snapshot.
+// An earlier version answers ErrNoSnapshot.
+func (c Client) PublishHandover(ctx context.Context, manifest *epoch.SignedManifest) error {
+	return c.postManifest(ctx, handoversPath, manifest, nil)
+}
+
+func (c Client) postManifest(ctx context.Context, path string, manifest *epoch.SignedManifest, delta io.Reader) error {
 	header := http.Header{manifestHeader: {base64.StdEncoding.EncodeToString(manifest.AppendEncoding(nil))}}
-	return c.exchange(ctx, call{method: http.MethodPost, path: epochsPath, header: header, body: delta, timeout: publicationTimeout})
+	return c.exchange(ctx, call{method: http.MethodPost, path: path, header: header, body: delta, timeout: publicationTimeout})
 }
 
 type call struct {

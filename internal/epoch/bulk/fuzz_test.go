@@ -19,6 +19,8 @@ type emptyBackend struct{ Backend }
 
 func (emptyBackend) WriteTransfer(io.Writer, graph.Hash, []graph.Hash) error { return ErrNoSnapshot }
 
+func (emptyBackend) PublishHandover(*epoch.SignedManifest) error { return ErrNoSnapshot }
+
 func (emptyBackend) PublishEpoch(*epoch.SignedManifest, io.Reader) error { return ErrNoSnapshot }
 
 func FuzzDecodeRequest(f *testing.F) {
@@ -27,7 +29,7 @@ func FuzzDecodeRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, hash, query, manifest string) {
 		request := &http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{manifestHeader: {manifest}}}
 		request.SetPathValue("hash", hash)
-		for _, err := range []error{s.handleDownload(httptest.NewRecorder(), request), s.handlePublication(nil, request)} {
+		for _, err := range []error{s.handleDownload(httptest.NewRecorder(), request), s.handlePublication(nil, request), s.handleHandover(nil, request)} {
 			if !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, ErrNoSnapshot) {
 				t.Errorf("got error %v", err)
 			}

@@ -22,6 +22,7 @@ const (
 	probePath     = "/v1/probe"
 	snapshotsPath = "/v1/snapshots/"
 	epochsPath    = "/v1/epochs"
+	handoversPath = "/v1/handovers"
 	dialBackPath  = "/v1/dial-back"
 
 	baseParameter  = "base"

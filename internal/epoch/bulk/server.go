@@ -55,6 +55,8 @@ type Backend interface {
 	WriteTransfer(output io.Writer, target graph.Hash, known []graph.Hash) error
 	// PublishEpoch verifies manifest before it reads transfer, which is nil if the client sent none.
 	PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader) error
+	// PublishHandover spreads a manifest that names successors, without its snapshot.
+	PublishHandover(manifest *epoch.SignedManifest) error
 	CountRejection(Rejection)
 	// ReserveUplink takes one of the slots that all relays of the machine share, or returns nil.
 	ReserveUplink(slotCount int) (release func())
@@ -96,6 +98,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	routes.HandleFunc("GET "+probePath, s.newHandler(maxConnections, s.handleProbe))
 	routes.HandleFunc("GET "+snapshotsPath+"{hash}", s.newHandler(maxConnections, s.handleDownload))
 	routes.HandleFunc("POST "+epochsPath, s.newHandler(maxPublications, s.handlePublication))
+	routes.HandleFunc("POST "+handoversPath, s.newHandler(maxPublications, s.handleHandover))
 	routes.HandleFunc("POST "+dialBackPath, s.newHandler(maxConnections, s.handleDialBack))
 	httpServer := &http.Server{
 		Handler: routes, ReadTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderSize,
@@ -183,12 +186,28 @@ func (s *server) handleDownload(response http.ResponseWriter, request *http.Requ
 	return err
 }
 
-func (s *server) handlePublication(response http.ResponseWriter, request *http.Request) error {
+func readManifest(request *http.Request) (*epoch.SignedManifest, error) {
 	encoded, err := base64.StdEncoding.DecodeString(request.Header.Get(manifestHeader))
 	reader := wire.NewReader(encoded)
 	manifest := epoch.ReadSignedManifest(&reader)
 	if err != nil || reader.Finish() != nil {
+		return nil, wire.ErrMalformed
+	}
+	return manifest, nil
+}
+
+func (s *server) handleHandover(_ http.ResponseWriter, request *http.Request) error {
+	manifest, err := readManifest(request)
+	if err != nil || manifest.Successors.IsZero() {
 		return wire.ErrMalformed
+	}
+	return s.Backend.PublishHandover(manifest)
+}
+
+func (s *server) handlePublication(response http.ResponseWriter, request *http.Request) error {
+	manifest, err := readManifest(request)
+	if err != nil {
+		return err
 	}
 	var transfer io.Reader
 	if request.ContentLength != 0 {

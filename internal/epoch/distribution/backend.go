@@ -1,7 +1,6 @@
 package distribution
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,16 +62,12 @@ func (b backend) openDelta(target graph.Hash, bases []graph.Hash) (*os.File, err
 	return delta, translateError(err)
 }
 
-// PublishEpoch spreads a manifest only after this relay can serve its snapshot. A handover spreads
-// without one, since every later epoch needs that manifest and its snapshot may be lost.
+// PublishEpoch spreads a manifest only after this relay can serve its snapshot.
 func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader) error {
 	if err := b.submitManifest(manifest, b.manager.CheckManifest); err != nil {
 		return err
 	}
 	err := b.cache.VerifySnapshot(b.ctx, manifest.Snapshot)
-	if errors.Is(err, cache.ErrNoSnapshot) && transfer == nil && !manifest.Successors.IsZero() {
-		return cmp.Or(b.spreadManifest(manifest), bulk.ErrNoSnapshot)
-	}
 	if errors.Is(err, cache.ErrNoSnapshot) && transfer != nil {
 		// No cache lock is held here: a slow client must not block a download from peers.
 		err = b.cache.StoreTransfer(b.ctx, manifest.SnapshotReference(), transfer)
@@ -88,6 +83,11 @@ func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader
 		return translateError(err)
 	}
 	defer base.Close()
+	return b.spreadManifest(manifest)
+}
+
+// PublishHandover needs no snapshot, since every later epoch needs that manifest and its snapshot may be lost.
+func (b backend) PublishHandover(manifest *epoch.SignedManifest) error {
 	return b.spreadManifest(manifest)
 }
 

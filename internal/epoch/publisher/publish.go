@@ -41,12 +41,17 @@ func (p Publication) Publish(ctx context.Context, endpoints []string) (string, e
 		if errors.Is(err, bulk.ErrNoSnapshot) && p.Snapshot != nil {
 			err = p.uploadSnapshot(ctx, client)
 		} else if errors.Is(err, bulk.ErrNoSnapshot) && !p.Manifest.Successors.IsZero() {
-			err = fmt.Errorf("%w; the handover needs none, so the successors can publish now", err)
+			if err = client.PublishHandover(ctx, p.Manifest); err == nil {
+				return "", fmt.Errorf("%s accepted the handover, so only the successors can publish now, but epoch %d cannot activate: %w", endpoint, p.Manifest.Number, bulk.ErrNoSnapshot)
+			}
 		}
 		if err == nil {
 			return endpoint, nil
 		}
 		failures = append(failures, err)
+	}
+	if !p.Manifest.Successors.IsZero() {
+		failures = append(failures, errors.New("a relay whose answer was lost may have the handover, so keep both sets of keys until one has published an epoch"))
 	}
 	return "", fmt.Errorf("no relay accepted epoch %d:\n%w", p.Manifest.Number, errors.Join(failures...))
 }
