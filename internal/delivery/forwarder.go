@@ -44,7 +44,7 @@ type strandedTransfer struct {
 	home         record.Home
 	attemptCount int
 	retryAt      clock.Instant
-	// confirmed is the state here when a later home last answered.
+	// confirmed is the state here when a later home last answered a request without records.
 	confirmed record.Home
 }
 
@@ -140,6 +140,9 @@ func (f *forwarder) sendTransfer(now clock.Instant, owner *account, records [][]
 		return
 	}
 	request := protocol.Transfer{ID: transfer.id, FormerMoveCounter: owner.home.MoveCounter, Records: records}
+	if len(owner.keys) > 0 {
+		request.LatestKey = owner.keys[len(owner.keys)-1].Public()
+	}
 	f.network.Send(now, forward.Request{
 		Service: forward.ServiceDelivery, Epoch: f.epochs.active, Target: binding.Recipient, Token: transfer.getToken(),
 		VaryPath: transfer.attemptCount > 1, Variation: uint16(transfer.attemptCount), Payload: f.sealer.SealRequest(key, binding, request.Append(nil)),
@@ -164,7 +167,10 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 	} else if slices.Contains(reply.Answers, protocol.Answer{ID: transfer.id, Verdict: protocol.VerdictDelivered}) {
 		delete(f.byToken, token)
 		f.queue.releaseStranded(now, owner, transfer.endIndex)
-		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.home}, 0
+		if transfer.endIndex == 0 {
+			transfer.confirmed = transfer.home
+		}
+		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.confirmed}, 0
 	}
 	return true
 }
@@ -181,14 +187,17 @@ func (f *forwarder) receiveTransfer(now clock.Instant, from *source, transfer *p
 	if from.sender != owner.id || owner.home.MoveCounter <= transfer.FormerMoveCounter || len(records) > 0 && !f.log.HasRoom() {
 		return
 	}
+	if len(records) == 0 && transfer.LatestKey != (identity.PublicKey{}) && owner.findKey(transfer.LatestKey) == nil {
+		return
+	}
 	for index := range records {
 		f.takeStranded(now, owner, &records[index], true)
 	}
 	f.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: transfer.ID, Verdict: protocol.VerdictDelivered})
 }
 
-// ProbeNewHome reports whether a home with a higher move counter has answered for a retired account, and otherwise
-// asks again. canProbe is false if the active epoch lists none of the account's keys.
+// ProbeNewHome reports whether a home with a higher move counter and the latest key has answered for a retired account,
+// and otherwise asks again. canProbe is false if the active epoch lists none of the account's keys.
 func (f *forwarder) ProbeNewHome(now clock.Instant, id identity.AccountID) (hasAnswered, canProbe bool) {
 	owner := f.accounts.byID.Get(id)
 	if !f.isRecovered() || owner == nil || owner.home.Phase < record.PhaseExported {

@@ -45,12 +45,6 @@ func (h *hosting) FindExport(id identity.AccountID) (export message.Export, dest
 	return export, 0
 }
 
-// HasMessages reports whether an account has an unacknowledged event or a pending send.
-func (h *hosting) HasMessages(id identity.AccountID) bool {
-	owner := h.accounts.byID.Get(id)
-	return owner != nil && owner.state != nil && len(owner.state.mailbox.Entries()) > 0 || h.CountPendingSends(id) > 0
-}
-
 // CountPendingSends returns the number of an account's saved messages that are still to be attempted. Those
 // of an unfinished import do not count, because its old home has them.
 func (h *hosting) CountPendingSends(id identity.AccountID) (pendingCount int) {

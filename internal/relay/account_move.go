@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -111,7 +112,7 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 	move.IsCancellation = move.Destination == a.relay.primary.relayID.Tag()
 	home := a.relay.getShard(record)
 	replaced = home.findExport(record.ID)
-	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.findNewHome(ctx, described) == nil {
+	if described := a.describeAccount(record); move.Redirect && described.State == client.AccountRetired && a.hasLaterHome(ctx, home, replaced, move.IsForced) {
 		return move, replaced, message.Refuse(message.CodeConflict, "another relay already hosts account %q; export it from there", described.Account)
 	}
 	isReplacing := move.Redirect && replaced.Destination != 0 && replaced.Destination != move.Destination
@@ -384,45 +385,44 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 	return a.deleteRecord(record.ID)
 }
 
-// confirmNewHome returns nil once a home with a higher move counter has answered under the account's key, which an
-// outdated home cannot. If the active epoch lists a key that this relay lacks, the account may have been created again instead
-// of imported. Any home's answer then suffices, but only for a copy without messages.
-func (a *administration) confirmNewHome(ctx context.Context, record accountstore.Record) *message.Refusal {
-	probing, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
-	defer cancel()
-	for home := a.relay.getShard(record); probing.Err() == nil; clock.Sleep(probing, conditionPollInterval) {
-		var hasAnswered, canProbe, hasMessages bool
-		home.run(func(now clock.Instant) {
-			hasAnswered, canProbe = home.node.Delivery.ProbeNewHome(now, record.ID)
-			hasMessages = home.node.Delivery.HasMessages(record.ID)
-		})
-		switch {
-		case !canProbe && hasMessages:
-			return message.Refuse(message.CodeConflict, "account %.80q has messages here, and no home can prove their import, because the active epoch lists none of its keys; "+
-				"once its export is imported, use force", a.describeAccount(record).Account)
-		case !canProbe:
-			return a.findNewHome(ctx, a.describeAccount(record))
-		case hasAnswered:
-			return nil
-		}
-	}
-	return refuseOnlyCopy(a.describeAccount(record).Account)
-}
-
-// findNewHome returns nil if another relay answers for an account, and otherwise says why none does.
-func (a *administration) findNewHome(ctx context.Context, account client.HostedAccount) *message.Refusal {
+// probeNewHome repeats delivery.Engine.ProbeNewHome for up to newHomeProbeTimeout. Only its answer proves an import:
+// a trace also reaches an outdated home, and that of another lineage.
+func (s *shard) probeNewHome(ctx context.Context, id identity.AccountID) (hasAnswered, canProbe bool) {
 	ctx, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
 	defer cancel()
-	handle := account.Account
-	trace, err := a.relay.TraceRoute(ctx, account.ID)
-	if err != nil {
-		return message.Refuse(message.CodeConflict, "this may be the only copy of the data of account %.80q, and the relay cannot search for its new home: %v; "+
-			"once its export is imported, use force", handle, err)
+	for {
+		s.run(func(now clock.Instant) { hasAnswered, canProbe = s.node.Delivery.ProbeNewHome(now, id) })
+		if hasAnswered || !canProbe || ctx.Err() != nil {
+			return hasAnswered, canProbe
+		}
+		clock.Sleep(ctx, conditionPollInterval)
 	}
-	if trace.Reached {
+}
+
+// confirmNewHome returns nil once a later home has answered, and otherwise says why none has.
+func (a *administration) confirmNewHome(ctx context.Context, record accountstore.Record) *message.Refusal {
+	switch hasAnswered, canProbe := a.relay.getShard(record).probeNewHome(ctx, record.ID); {
+	case hasAnswered:
 		return nil
+	case canProbe:
+		return refuseOnlyCopy(a.describeAccount(record).Account)
 	}
-	return refuseOnlyCopy(handle)
+	return message.Refuse(message.CodeConflict, "this may be the only copy of the keys and data of account %.80q, and no home can prove their import, "+
+		"because the active epoch lists none of its keys; once its export is imported, use force", a.describeAccount(record).Account)
+}
+
+// hasLaterHome reports whether another relay serves a later state of the account than the export replaced.
+func (a *administration) hasLaterHome(ctx context.Context, home *shard, replaced renunciation.Subject, isForced bool) bool {
+	tracing, cancel := context.WithTimeout(ctx, newHomeProbeTimeout)
+	defer cancel()
+	trace, err := a.relay.TraceRoute(tracing, replaced.Account.String()) // unlike a probe, it fails at once if there is no home
+	if err != nil || !trace.Reached {
+		return false
+	}
+	hasAnswered, canProbe := home.probeNewHome(ctx, replaced.Account)
+	// An earlier version answers no probe, and a forced redirect asks for no renunciation.
+	isAtDestination := len(trace.Hops) > 0 && strings.HasPrefix(trace.Hops[len(trace.Hops)-1].RelayID, replaced.Destination.String())
+	return hasAnswered || canProbe && isForced && isAtDestination
 }
 
 func refuseOnlyCopy(handle string) *message.Refusal {

@@ -107,18 +107,20 @@ func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject ren
 	ctx, cancel := context.WithTimeout(ctx, renunciationTimeout)
 	defer cancel()
 	hosting, _ := home.getHosting(subject.Account)
-	listedKey, answer := r.findListedKey(subject.Account), renunciation.AnswerNone
-	if index := slices.IndexFunc(hosting.Keys, func(key *identity.PrivateKey) bool { return key.Public() == listedKey }); index >= 0 {
-		var err error
-		subject.RequestCount, err = api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(uint32, error)) {
-			home.node.Delivery.RecordRenunciationRequest(now, subject.Account, subject.Export, done)
-		})
-		if err != nil {
-			return err
-		}
-		answer = r.renunciations.RequestRenunciation(ctx, subject, hosting.Keys[index])
+	listedKey := r.findListedKey(subject.Account)
+	keyIndex := slices.IndexFunc(hosting.Keys, func(key *identity.PrivateKey) bool { return key.Public() == listedKey })
+	if keyIndex < 0 {
+		return message.Refuse(message.CodeConflict, "relay %s has not confirmed that it never imported the earlier export of account %s, and cannot be asked, "+
+			"because the active epoch lists none of the exported keys. If it did not import the file, add force", subject.Destination, subject.Account)
 	}
-	switch answer {
+	var err error
+	subject.RequestCount, err = api.AwaitResult(ctx, home, func(now clock.Instant, _ message.Service, done func(uint32, error)) {
+		home.node.Delivery.RecordRenunciationRequest(now, subject.Account, subject.Export, done)
+	})
+	if err != nil {
+		return err
+	}
+	switch r.renunciations.RequestRenunciation(ctx, subject, hosting.Keys[keyIndex]) {
 	case renunciation.AnswerRenounced:
 		return nil
 	case renunciation.AnswerImported:

@@ -93,16 +93,18 @@ func (a *Answer) GetPingAttempt() (attempt uint32, isPing bool) {
 }
 
 // Transfer carries log records from an account's former home to one with a higher move counter. Without records, it
-// only asks whether there is such a home.
+// only asks whether there is such a home that holds LatestKey.
 type Transfer struct {
 	ID                message.ID // echoed in the answer
 	FormerMoveCounter uint32
+	LatestKey         identity.PublicKey // of the former home; zero after its discard
 	Records           [][]byte
 }
 
 // Append appends a request that carries t.
 func (t *Transfer) Append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(append(buffer, byte(KindTransfer)), t.ID[:]...), t.FormerMoveCounter)
+	buffer = append(buffer, t.LatestKey[:]...)
 	for _, encoded := range t.Records {
 		buffer = wire.AppendBytes(buffer, encoded)
 	}
@@ -111,7 +113,9 @@ func (t *Transfer) Append(buffer []byte) []byte {
 
 func (t *Transfer) read(reader *wire.Reader) {
 	reader.Fill(t.ID[:])
-	for t.FormerMoveCounter, t.Records = reader.Uint32(), nil; reader.Len() > 0; {
+	t.FormerMoveCounter, t.Records = reader.Uint32(), nil
+	reader.Fill(t.LatestKey[:])
+	for reader.Len() > 0 {
 		t.Records = append(t.Records, reader.Bytes())
 	}
 }
