@@ -267,3 +267,24 @@ func TestAutomaticRetriesLastTheirPeriodWhenTheClockStepsAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock(t *testing.T) {
+	for _, skew := range []time.Duration{-50 * 365 * 24 * time.Hour, -90 * time.Second, time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			w, sender, recipient := newPair(t, nil)
+			sender.home.setBootID(1)
+			recipient.home.crash()
+			saved := sender.send(recipient, "a")
+			w.runFor(time.Minute)
+			sender.home.bootID, sender.home.clockSkew = 2, skew
+			sender.home.restart()
+			w.runFor(time.Minute)
+			sender.home.clockSkew = 0
+			sender.home.restart()
+			w.runFor(140 * time.Second)
+			expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
+			w.runFor(10 * time.Second)
+			expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+		})
+	}
+}

@@ -88,6 +88,8 @@ type Dependencies struct {
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
 	MeasureClockOffset func(clock.Instant) clock.Offset
+	// HasClockReference reports whether MeasureClockStep compares with the same peer as stored did.
+	HasClockReference func(stored clock.Offset) bool
 	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
 	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
@@ -110,6 +112,7 @@ type environment struct {
 	wall               clock.Wall
 	boot               clock.Boot
 	measureClockOffset func(clock.Instant) clock.Offset
+	hasClockReference  func(clock.Offset) bool
 	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
 	logger             *slog.Logger
 	recoveredAt        clock.Instant // 0 until Recover has succeeded
@@ -177,7 +180,7 @@ func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
-		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep,
+		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep, hasClockReference: dependencies.HasClockReference,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	shared.epochs.mayBeOutdated = dependencies.MayEpochBeOutdated

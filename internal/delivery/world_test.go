@@ -281,6 +281,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset: r.measureClockOffset,
 		MeasureClockStep:   r.measureClockStep,
+		HasClockReference:  func(stored clock.Offset) bool { return stored != 0 && r.measureClockOffset(w.now) != 0 },
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		MayEpochBeOutdated: func() bool { return r.isOutdated },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return r.refusal },

@@ -217,6 +217,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		MeasureClockOffset: n.Clock.MeasureReferencedOffset,
 		MeasureClockStep:   n.Clock.MeasureStep,
+		HasClockReference:  n.Clock.HasReference,
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,
