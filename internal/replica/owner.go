@@ -182,7 +182,9 @@ func (o *owner) deriveMembership() membership {
 func (o *owner) saveMembership(next membership) {
 	state := savedState{
 		bootID: o.recovery.bootID, registerID: o.register.CreationID(), closedTerm: o.recovery.closedTerm,
-		branchStart: o.recovery.branchStart, synced: o.log.Synced(), sealedMembership: o.keyring.sealMembership(o.Random, next),
+		branchStart: o.recovery.branchStart, sealedMembership: o.keyring.sealMembership(o.Random, next),
+		// A log that awaits its restore must not put the keys directory behind the volatile mark.
+		synced: max(o.log.Synced(), o.recovery.committedEnd),
 	}
 	if o.recovery.areKeysCurrent {
 		state.keysStamp = o.keysStamp.id

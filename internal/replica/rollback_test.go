@@ -109,6 +109,27 @@ func TestRandomCrashesLeaveVolatileMarksConsistent(t *testing.T) {
 	})
 }
 
+// Starts are killed in every phase, and some lose the data directory.
+func TestRandomKillsOfRestoresLeaveTheKeysCurrent(t *testing.T) {
+	runSeeds(t, func(f *faultInjector) {
+		owner := f.nodes[0]
+		f.waitUntilStable()
+		owner.replaceMarks()
+		for range 60 {
+			if owner.stop(); f.Random.IntN(2) == 0 {
+				owner.data.Erase()
+			}
+			owner.start()
+			f.waitUntil("the log is open", time.Second, func() bool { return !owner.replicator.IsVerifying() })
+			if !owner.replicator.owner.recovery.areKeysCurrent {
+				owner.failTest("the start suspects a rollback of the keys: %+v", owner.replicator.owner.recovery)
+			}
+			f.RunFor(f.chooseDuration(2 * time.Second))
+		}
+		f.waitUntilStable()
+	})
+}
+
 // The owner fails over while it reaches only the confirmers, which then lose their disks.
 func TestLostDisksThatMayHideAFailoverBlockARestore(t *testing.T) {
 	for name, test := range map[string]struct {

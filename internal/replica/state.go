@@ -31,7 +31,7 @@ type savedState struct {
 	registerID       uint64
 	closedTerm       term           // see recovery
 	branchStart      store.Position // see recovery
-	synced           store.Position // a lower bound of the log's synced position
+	synced           store.Position // a log that ends before it is out of date
 	sealedMembership []byte         // empty before the first start
 }
 
