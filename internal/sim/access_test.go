@@ -36,7 +36,8 @@ func newAccessPlan(t *testing.T, kinds ...simnet.Access) *Plan {
 }
 
 // runWithLossOfGateway kills the relay with the most clients, other than a bootstrap relay, for 30 s.
-func runWithLossOfGateway(t *testing.T, plan *Plan) *Result {
+// maxLatency is that of the messages between other relays.
+func runWithLossOfGateway(t *testing.T, plan *Plan) (result *Result, maxLatency time.Duration) {
 	t.Helper()
 	w, err := newWorld(plan, Options{})
 	if err != nil || !w.runStartup(t.Context()) {
@@ -55,8 +56,7 @@ func runWithLossOfGateway(t *testing.T, plan *Plan) *Result {
 		workload.Fault{Offset: 45 * time.Second, Action: workload.Kill, Relays: []int{victim.Index}},
 		workload.Fault{Offset: 75 * time.Second, Action: workload.Restart, Relays: []int{victim.Index}})
 	w.runTrace(t.Context())
-	result, err := w.buildResult()
-	if err != nil {
+	if result, err = w.buildResult(); err != nil {
 		t.Fatal(err)
 	}
 	t.Logf("ready after %.1f s; %d relays without a tunnel, %d clients of the killed one; p50 %v, p99 %v, %.2f hops; %d of %d datagrams tunnelled; %v idle datagrams/s",
@@ -65,18 +65,40 @@ func runWithLossOfGateway(t *testing.T, plan *Plan) *Result {
 	if err := result.Err(); err != nil || result.Failed > 0 || result.Delivered != result.Saved {
 		t.Errorf("Err() = %v; %d messages failed, and %d of %d were delivered", err, result.Failed, result.Delivered, result.Saved)
 	}
-	return result
+	load := plan.Workload
+	for _, saved := range w.checker.saved {
+		if row := load.Trace[saved.number]; int(load.Homes[row.Sender]) != victim.Index && int(load.Homes[row.Recipient]) != victim.Index {
+			maxLatency = max(maxLatency, saved.receivedAt-row.Offset())
+		}
+	}
+	return result, maxLatency
+}
+
+const public, dualStack, preserving, symmetric = simnet.Public, simnet.DualStack, simnet.PreservingNAT, simnet.SymmetricNAT
+
+var mixedAccess = []simnet.Access{
+	dualStack, preserving, public, symmetric, simnet.IPv6Only, preserving, dualStack, symmetric, public, preserving,
+	dualStack, symmetric, public, preserving, simnet.IPv6Only, symmetric, dualStack, preserving, simnet.NoUDP, symmetric,
 }
 
 func TestRelaysWithEveryKindOfAccessDeliverEverything(t *testing.T) {
 	t.Parallel()
-	const public, dualStack, preserving, symmetric = simnet.Public, simnet.DualStack, simnet.PreservingNAT, simnet.SymmetricNAT
-	allPublic := runWithLossOfGateway(t, newAccessPlan(t, public))
-	mixed := runWithLossOfGateway(t, newAccessPlan(t,
-		dualStack, preserving, public, symmetric, simnet.IPv6Only, preserving, dualStack, symmetric, public, preserving,
-		dualStack, symmetric, public, preserving, simnet.IPv6Only, symmetric, dualStack, preserving, simnet.NoUDP, symmetric))
+	allPublic, _ := runWithLossOfGateway(t, newAccessPlan(t, public))
+	mixed, _ := runWithLossOfGateway(t, newAccessPlan(t, mixedAccess...))
 	if mixed.P99 > 1.5*allPublic.P99 {
 		t.Errorf("p99 is %v, expected at most 1.5 times %v", mixed.P99, allPublic.P99)
 	}
 	runWithLossOfGateway(t, newAccessPlan(t, public, preserving, symmetric, symmetric, public, preserving, preserving, symmetric))
+}
+
+// With these seeds, the killed relay is the gateway of one that sends through it. See journal/bug-new-gateway-stalls-busy-links.md.
+func TestLossOfAGatewayDelaysItsClientsBriefly(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{19, 25} {
+		plan := newAccessPlan(t, mixedAccess...)
+		plan.Seed = seed
+		if _, maxLatency := runWithLossOfGateway(t, plan); maxLatency > deliveryTimeout {
+			t.Errorf("seed %d: a message between live relays took %v, expected at most %v", seed, maxLatency, deliveryTimeout)
+		}
+	}
 }

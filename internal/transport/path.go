@@ -123,6 +123,17 @@ func (t *Transport) followPath(now clock.Instant, s *session, from path) {
 	}
 }
 
+// acknowledgeViaNewGateway follows the peer's latest packet, which came on the path from. The advertisement of a new
+// gateway is queued behind the segments that the former one has lost, and the peer resends those only after an acknowledgement.
+func (t *Transport) acknowledgeViaNewGateway(now clock.Instant, s *session, from path) {
+	isRepairing := s.wasPinged || len(s.streams[streamControl].reassembly.ranges) > 0
+	if from.client == 0 || from.endpoint == s.advertised || !isRepairing || !s.isAckDue(now) {
+		return
+	}
+	t.sendPacket(now, s, from)
+	s.ackAt = now // for the usual path, since a gateway may also send from another endpoint than it advertises
+}
+
 func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
 	s.directAt, s.isStream, s.indirectCount, s.directTrialCount = now, from.isStream, 0, 0
 	s.isStreamAccepted = from.isStream && t.streams.IsAccepted(from.endpoint)

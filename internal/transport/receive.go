@@ -44,6 +44,9 @@ func (t *Transport) handleData(now clock.Instant, from path, index sessionIndex,
 		t.retestFilter(now, s, from)
 	}
 	t.handlePacket(packetStamp{number, now}, s, flags, &reader)
+	if number == s.replay.highest && s.state == stateOpen {
+		t.acknowledgeViaNewGateway(now, s, from)
+	}
 }
 
 func (t *Transport) handlePacket(stamp packetStamp, s *session, flags packetFlags, reader *wire.Reader) {

@@ -82,3 +82,26 @@ func TestTunnelsRecoverFromPausesAndRestarts(t *testing.T) {
 		}
 	}
 }
+
+// The client's new advertisement follows the segments that its former gateway has lost.
+func TestBusyLinkSurvivesTheLossOfAGateway(t *testing.T) {
+	for _, access := range []simnet.Access{simnet.SymmetricNAT, simnet.IPv6Only, simnet.NoUDP} {
+		for _, frameSize := range []int{300, 8000} { // the larger frames fill the congestion window
+			const frameCount = 20
+			network := newSlowNetwork()
+			first, second, peer := addGateway(network), addGateway(network), addRelay(network)
+			client := joinThrough(network, access, first)
+			client.dialAdvertised(t, network, second)
+			peer.Limits.MaxTunnels = 0
+			peer.Restart()
+			peer.dialAdvertised(t, network, client)
+			first.Kill()
+			for number := range frameCount {
+				client.sendTo(peer, makeFrame(number, frameSize))
+			}
+			if !network.RunUntil(5*time.Second, func() bool { return len(peer.frames) == frameCount }) {
+				t.Errorf("%s: %d of %d frames of %d bytes arrived", accessNames[access], len(peer.frames), frameCount, frameSize)
+			}
+		}
+	}
+}
