@@ -24,7 +24,8 @@ const (
 	// that loses more than a fifth of its attempts reaches failedScore.
 	lossPenalty, failedScore, maxScore = 4, 12, 24
 
-	maxPlainDraws = 4 // see drawVariation
+	maxPlainDraws  = 4  // see drawVariation
+	maxQueueAudits = 16 // see takeQueueAudit
 
 	minTrialInterval, maxTrialInterval = time.Second, time.Minute
 )
@@ -36,6 +37,7 @@ type pathChoice struct {
 	current, latest variation
 	lossScore       uint8         // of current
 	drawCount       uint8         // since the last answer
+	queueAuditCount uint8         // since the last answer
 	chosenAt        clock.Instant // of the latest varied path
 	variedAt        clock.Instant // since when shortestPath has kept failing
 	trialAt         clock.Instant // when one first attempt tests shortestPath again
@@ -101,6 +103,17 @@ func (p *pathChoice) skipPlainVariations() {
 	p.drawCount = maxPlainDraws
 }
 
+// takeQueueAudit reports whether a first attempt takes a new path, as a retry would. Unlike a retry, it adds
+// no copy to the queue if the report is true.
+func (p *pathChoice) takeQueueAudit() bool {
+	if p.queueAuditCount == maxQueueAudits {
+		return false
+	}
+	p.queueAuditCount++
+	p.recordTimeout(p.current)
+	return true
+}
+
 func (p *pathChoice) scheduleTrial(now clock.Instant) {
 	p.trialAt = now.Add(min(max(now.Sub(p.variedAt), minTrialInterval), maxTrialInterval))
 }
@@ -121,7 +134,7 @@ func (p *pathChoice) recordTimeout(used variation) {
 
 // recordAnswer records an authenticated answer to the attempt of sentAt on the path used.
 func (p *pathChoice) recordAnswer(now clock.Instant, used variation, sentAt clock.Instant, counters *counters) {
-	p.drawCount = 0
+	p.drawCount, p.queueAuditCount = 0, 0
 	switch {
 	case used == p.current:
 		p.lossScore = max(p.lossScore, 1) - 1

@@ -38,12 +38,20 @@ func (t *transmitter) choosePath(now clock.Instant, c *conversation, subject *ou
 		subject.variation = shortcutPath
 		return home, shortestPath
 	}
+	mayVary := isRetry || t.isQueueReportSuspect(now, c) && c.destination.path.takeQueueAudit()
 	// Probes are rare after a queue report, which may be false. A backlog justifies the hops of a deflected one.
-	if isRetry && c.queue.Len() > 1 && c.destination.flow.IsReportedQueued() {
+	if mayVary && c.queue.Len() > 1 && c.destination.flow.IsReportedQueued() {
 		c.destination.path.skipPlainVariations()
 	}
-	subject.variation = c.destination.path.chooseVariation(now, t.random, isRetry, &c.destination.flow)
+	subject.variation = c.destination.path.chooseVariation(now, t.random, mayVary, &c.destination.flow)
 	return link.NoPeer, subject.variation
+}
+
+// isQueueReportSuspect reports whether only a queue report keeps the backlog of c from timing out.
+func (t *transmitter) isQueueReportSuspect(now clock.Instant, c *conversation) bool {
+	const minBacklogCount = 8
+	return c.sentCount >= minBacklogCount && c.destination.flow.IsReportedQueued() &&
+		now.Sub(max(c.queue.Front().sentAt, c.loss.progressAt)) >= t.scheduler.flow.GetFirstTimeout(now, &c.flow)
 }
 
 // learnSenderHome takes an authenticated message. A retry would count as a later message of its conversation.

@@ -104,6 +104,19 @@ func TestDroppingRelayIsRoutedAroundWithoutShortcuts(t *testing.T) {
 	testDroppingRelay(t, func(plan *Plan) { plan.Limits.Shortcut.MaxEntries = 0 })
 }
 
+// Each of these meshes once exceeded the limit. See journal/bug-false-queue-report-stalls-busy-pair.md.
+func TestFalseQueueReportsDoNotStallBusyPairs(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{4, 9, 17} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			plan := newTransitPlan(t, seed)
+			plan.Limits.Shortcut.MaxEntries = 0
+			checkDroppingRelay(t, plan, dropPolicy{messageShare: 1, sendsReport: true})
+		})
+	}
+}
+
 func testDroppingRelay(t *testing.T, adjustPlan func(*Plan)) {
 	t.Helper()
 	for _, policy := range dropPolicies {
@@ -112,16 +125,21 @@ func testDroppingRelay(t *testing.T, adjustPlan func(*Plan)) {
 				t.Parallel()
 				plan := newTransitPlan(t, seed)
 				adjustPlan(plan)
-				result, dropCount := runWithDroppingRelay(t, plan, policy)
-				t.Logf("%d saved, %d refused, %d failed, %d drops; p99 %v, max %v", result.Saved, result.Refused, result.Failed, dropCount, result.P99, result.Max)
-				if err := result.Err(); err != nil || result.Delivered != result.Sent || result.P99 > 2000 {
-					t.Errorf("Err() = %v; expected nil, every message delivered, and a p99 of at most 2 s", err)
-				}
-				if changeCount := result.Counters["delivery_path_changes.dropped"]; changeCount == 0 || dropCount == 0 || dropCount > result.Sent/20 {
-					t.Errorf("%d path changes; expected some, and from one drop up to 5%% of the messages", changeCount)
-				}
+				checkDroppingRelay(t, plan, policy)
 			})
 		}
+	}
+}
+
+func checkDroppingRelay(t *testing.T, plan *Plan, policy dropPolicy) {
+	t.Helper()
+	result, dropCount := runWithDroppingRelay(t, plan, policy)
+	t.Logf("%d saved, %d refused, %d failed, %d drops; p99 %v, max %v", result.Saved, result.Refused, result.Failed, dropCount, result.P99, result.Max)
+	if err := result.Err(); err != nil || result.Delivered != result.Sent || result.P99 > 2000 {
+		t.Errorf("Err() = %v; expected nil, every message delivered, and a p99 of at most 2 s", err)
+	}
+	if changeCount := result.Counters["delivery_path_changes.dropped"]; changeCount == 0 || dropCount == 0 || dropCount > result.Sent/20 {
+		t.Errorf("%d path changes; expected some, and from one drop up to 5%% of the messages", changeCount)
 	}
 }
 

@@ -78,11 +78,16 @@ func (c *Controller) GetRoundTrip(f *Flow) time.Duration {
 	return initialRoundTrip
 }
 
-// GetTimeout returns how long a request of f may go unanswered. The links show a growing queue several
+// GetFirstTimeout is GetTimeout before any failure or queue report. The links show a growing queue several
 // hops' delay sooner than an answer can, so congestion multiplies the lower bound.
-func (c *Controller) GetTimeout(now clock.Instant, f *Flow) time.Duration {
+func (c *Controller) GetFirstTimeout(now clock.Instant, f *Flow) time.Duration {
 	lowerBound := time.Duration(float64(minTimeout) * float64(max(1, c.config.GetCongestion(now))))
-	timeout := max(computeTimeout(c.selectEstimator(f)), min(lowerBound, maxTimeout))
+	return max(computeTimeout(c.selectEstimator(f)), min(lowerBound, maxTimeout))
+}
+
+// GetTimeout returns how long a request of f may go unanswered.
+func (c *Controller) GetTimeout(now clock.Instant, f *Flow) time.Duration {
+	timeout := c.GetFirstTimeout(now, f)
 	if f.failureCount > 0 {
 		return max(timeout, min(backoffFactor*timeout, maxBackoffTimeout))
 	}
