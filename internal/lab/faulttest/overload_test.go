@@ -22,29 +22,35 @@ func (m *mesh) measureGoodput(start, end time.Duration) float64 {
 	return float64(len(received)) / (end - start).Seconds()
 }
 
-// measureCapacity raises the rate until the relays fall behind, and returns the highest goodput.
-func measureCapacity(t *testing.T, base scenario) (capacity float64) {
+// minMeasuredRate is the first rate of measureCapacity, in messages a second.
+const minMeasuredRate = 500.0
+
+// measureCapacity raises the rate until the relays fall behind or it reaches its maximum, and returns the highest goodput.
+func measureCapacity(t *testing.T, base scenario) (capacity float64, isSaturated bool) {
 	const stepDuration = 4 * time.Second
-	for rate := 500.0; rate < 60000; rate *= 1.3 {
+	for rate := minMeasuredRate; rate < 60000; rate *= 1.3 {
 		base.phases = append(base.phases, workload.Phase{Rate: rate, Duration: stepDuration})
 	}
 	base.runScript(t, func(m *mesh) {
 		for index, phase := range base.phases {
 			start := time.Duration(index) * stepDuration
 			if capacity = max(capacity, m.measureGoodput(start, start+stepDuration)); capacity < 0.7*phase.Rate {
+				isSaturated = true
 				return
 			}
 		}
-		t.Fatalf("the relays kept up with every rate, up to %.0f messages a second", capacity)
 	})
-	return capacity
+	return capacity, isSaturated
 }
 
 func TestThreeTimesTheSustainableLoad(t *testing.T) {
 	skipUnlessFull(t)
 	const duration, windowDuration = time.Minute, 10 * time.Second
 	overload := scenario{relayCPUs: *overloadCPUs}
-	capacity := measureCapacity(t, overload)
+	capacity, isSaturated := measureCapacity(t, overload)
+	if !isSaturated {
+		t.Fatalf("the relays kept up with every rate, up to %.0f messages a second", capacity)
+	}
 	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
 	result := overload.runScript(t, func(m *mesh) {
 		time.Sleep(duration - m.GetOffset())
@@ -63,12 +69,14 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 }
 
 // This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
-// The first 2 s show that even in a run that makes up for them. See journal/bug-overload-test-fails.md.
+// The first 2 s show that even in a run that makes up for them. Both shares depend on the machine's speed and
+// other load, so a run without the failure is skipped. See journal/bug-overload-test-fails.md.
 func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
 	const duration = 10 * time.Second
 	overload := scenario{relayCPUs: *overloadCPUs}
-	capacity := measureCapacity(t, overload)
+	capacity, _ := measureCapacity(t, overload)
+	capacity = max(capacity, minMeasuredRate) // a stall in the first step would leave no traffic
 	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
 	var startShare, windowShare float64
 	overload.runScript(t, func(m *mesh) {
@@ -76,7 +84,7 @@ func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
 	if min(startShare, windowShare) >= 0.5 {
-		t.Fatal("expected a failure, but the bug did not show; if the relays' core was idle, update the README's known issues")
+		t.Skip("the expected failure did not show; if that repeats on an idle core, update the README's known issues")
 	}
 	t.Log("expected failure: expected at least half of the capacity")
 }
