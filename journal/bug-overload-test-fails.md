@@ -16,4 +16,4 @@
 
 The last is the one to pursue. It was not kept: it doubles the standing queue, fails `TestLastingOverloadHalvesTheLimitsWhileLinksAreCongested`, and leaves the first 2 s at under 20%. Nine passes also prove little where the unchanged code passes 13 of 15.
 
-- **Test.** `TestThreeTimesTheSustainableLoad` is unchanged. CI runs its first 10 s as `TestOverloadStartsBelowHalfOfTheCapacity`, an expected failure that also checks every promise. It showed the dip in 10 of 10 runs, two of them on 2 cores. A run without the dip fails CI. A deterministic version in the simulator, with the profile's costs, was dropped: its first 10 s were no worse than the later ones.
+- **Test.** `TestThreeTimesTheSustainableLoad` is unchanged. CI runs its first 10 s as `TestOverloadStartsBelowHalfOfTheCapacity`, an expected failure that also checks every promise. It showed the dip in 10 of 10 runs, two of them on 2 cores. The dip depends on the machine, so a run without it is skipped after those checks. A deterministic version in the simulator, with the profile's costs, was dropped: its first 10 s were no worse than the later ones.
