@@ -32,3 +32,15 @@ func (b *browser) waitForPolls(count int) {
 	}`)
 	b.waitForExpression(fmt.Sprintf("pollCount >= %d", count))
 }
+
+func TestConsoleReportsTheAutomaticRetryOfAMessageWithoutItsStatus(t *testing.T) {
+	c := startCluster(t, 4)
+	c.killRelay(c.findHome("bob").Index)
+	page := c.openConsole()
+	page.blockRequests("*/messages/*")
+	c.runCommand("send --auto-retry --timeout 1m --from alice --to bob from another device")
+	page.waitForText(".outgoing", "from another device")
+	c.killRelay(c.findHome("alice").Index)
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText("#alert", "keeps trying")
+}

@@ -38,8 +38,13 @@ export async function callRelay(method, path, token, body, options) {
   return response.json().catch((cause) => Promise.reject(createUnreachableError(cause)));
 }
 
+// Reports whether one of the relay's limits may have ended a page: 1,000 events, 4 MiB of UTF-8, or 10 s.
+const mayBeFull = (page, durationMillis) => page.events.length >= 1000 || JSON.stringify(page).length >= 1 << 20 || durationMillis >= 10000;
+
 export class Account {
   #position = { cursor: "" };
+  #hasNewestEvents = false;
+  #readWaiters = []; // each gets the error of the next read of followEvents, if any
 
   // name is a handle or an ID.
   constructor(name, token) {
@@ -57,6 +62,15 @@ export class Account {
   // Makes followEvents start again after the token's last acknowledgement.
   restartEvents() {
     this.#position = { cursor: "" };
+    this.#hasNewestEvents = false;
+  }
+
+  // Returns once followEvents has handled the last page, and rejects if a read fails first.
+  async waitForNewestEvents() {
+    while (!this.#hasNewestEvents) {
+      const error = await new Promise((resolve) => this.#readWaiters.push(resolve));
+      if (error && error.code !== "cursor_expired") throw error;
+    }
   }
 
   // Returns the next events ahead of followEvents, which continues after them. Returns null if that has read on meanwhile.
@@ -73,12 +87,14 @@ export class Account {
   // skipped or will be repeated.
   async followEvents({ handleEvents, handleConnection, handleGap }) {
     for (let isConnected = false; ;) {
-      const position = this.#position;
+      const position = this.#position, startedAt = performance.now();
       const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected ? pollWait : "0s" })}`;
       const options = { priority: "low", signal: AbortSignal.timeout(pollTimeoutMillis) }; // a send gets the next free connection
       const [page, error] = await callRelay("GET", path, this.token, undefined, options).then((result) => [result], (cause) => [null, cause]);
       isConnected = !error;
       if (position !== this.#position) continue;
+      this.#hasNewestEvents = Boolean(page) && !mayBeFull(page, performance.now() - startedAt);
+      for (const resolve of this.#readWaiters.splice(0)) resolve(error); // they continue after handleEvents
       if (page) {
         position.cursor = page.cursor;
         handleConnection(null);

@@ -87,6 +87,7 @@ export class Conversations {
     if (message?.type === "data_loss") showAlert(dataLossText);
     else if (event.type === "sent") this.#outbox.handleSentEvent(event);
     else if (message && event.type !== message.type) this.#outcomes.applyEvent(message, event);
+    if (message?.missedNotice) this.#outcomes.requestStatus(message);
     if (!this.#composer.peer && message?.peer && isDisplayable(message)) this.#composer.selectPeer(message.peer);
     this.#scheduleRender();
   }
@@ -128,7 +129,6 @@ export class Conversations {
 
   #addSaved(entry) {
     const message = this.#mailbox.addEvent({ ...entry.message, type: "sent", id: entry.id, sent_at: Date.now() });
-    message.hasAutoRetry = entry.message.auto_retry;
     if (entry.mayBeSent) this.#outcomes.requestStatus(message); // its events may have been acknowledged
   }
 

@@ -23,7 +23,8 @@ export function isShown(message, shownOutcome = message.shownOutcome) {
 }
 
 // A message has a type ("message", "sent" or "data_loss"), id, peer and outcome, and its event in content.
-// That is missing if it was acknowledged earlier, or if a notice has overtaken it.
+// That is missing if it was acknowledged earlier, or if a notice has overtaken it. eventDeadline is the deadline of its latest event.
+// missedNotice means that a notice overtook its sent event, and was taken for that of an earlier message with its id.
 export class Mailbox {
   messages = []; // in arrival order
   // isTruncated means that messages between the oldest and the newest were dropped, and must be read again.
@@ -40,12 +41,18 @@ export class Mailbox {
     const type = ["delivered", "failed", "settled"].includes(event.type) ? "sent" : event.type;
     if (!["message", "sent", "data_loss"].includes(type)) return undefined;
     const id = event.id ?? event.cursor;
+    const previous = this.findMessage(type, id);
     if (event.type === type && event.cursor) this.#selectSend(event);
     const message = this.findMessage(type, id) ?? this.#addMessage({ type, id, peer: getPeer(event), outcome: pendingOutcome, pendingSince: Date.now() });
     if (event.type === type && !message.content?.cursor) {
       if (!message.content) message.outcome = { ...message.outcome }; // so that it is not shown yet
       Object.assign(message, { content: event, peer: getPeer(event) });
     }
+    if (event.deadline) {
+      message.missedNotice = previous !== message && previous?.eventDeadline === event.deadline;
+      message.eventDeadline = event.deadline;
+    }
+    message.hasAutoRetry ||= event.auto_retry;
     if (event.cursor && !this.isTruncated) this.#unacknowledged.push({ cursor: event.cursor, message });
     return message;
   }
@@ -83,8 +90,10 @@ export class Mailbox {
   }
 
   // An expired idempotency key gives a new message with equal content the same id. From here on, id means the one of sent_at.
-  #selectSend({ type, id, sent_at }) {
+  #selectSend({ type, id, sent_at, deadline }) {
     const current = this.findMessage(type, id);
+    // Only a failure can overtake its own sent event.
+    if (current && !current.content && (current.hasDeliveryEvent || Date.parse(current.eventDeadline) < Date.parse(deadline))) this.#supersedeMessage(current);
     if (!current?.content?.cursor || current.content.sent_at === sent_at || (type === "sent" && current.outcome.state === "pending" && !current.reportedFailure)) return;
     const known = this.messages.find((message) => message.type === type && message.id === id && message.content?.sent_at === sent_at);
     if (known) this.#messagesByKey.set(`${type} ${id}`, known);

@@ -13,7 +13,8 @@ const autoRetryPeriodMillis = 7 * 24 * 60 * 60 * 1000; // the relay's default
 const deliveredOutcome = { state: "delivered" };
 const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
 
-const isOverdue = ({ deadline, pendingSince }) => getRelayTime() > Date.parse(deadline) || Date.now() > pendingSince + maxOutcomeWaitMillis;
+const parseDeadline = ({ deadline, eventDeadline }) => Date.parse(deadline ?? eventDeadline);
+const isOverdue = (message) => getRelayTime() > parseDeadline(message) || Date.now() > message.pendingSince + maxOutcomeWaitMillis;
 
 export class Outcomes {
   #account;
@@ -70,9 +71,11 @@ export class Outcomes {
     }
   }
 
-  // The status of a superseded message's id describes the later message.
+  // The status of a superseded message's id describes the later message. One with an unknown deadline is
+  // about such a message or a retry, and only the remaining events tell which.
   async #fetchStatus(message) {
     const status = await this.#account.getResource(`/messages/${message.id}`);
+    if (![message.deadline, message.eventDeadline].includes(status.deadline)) await this.#account.waitForNewestEvents();
     if (message.isSuperseded) throw Object.assign(new Error(`A later message has the id ${message.id}.`), { code: "not_found", status: 404 });
     if (status.state === "pending") message.hasAutoRetry = status.auto_retry;
     return status;
@@ -113,7 +116,7 @@ export class Outcomes {
 
   // The relay's status replaces this outcome once it answers.
   #reportOverdue(message) {
-    const retryUntil = message.hasAutoRetry ? (Date.parse(message.deadline) || Date.now()) + autoRetryPeriodMillis : undefined;
+    const retryUntil = message.hasAutoRetry ? (parseDeadline(message) || Date.now()) + autoRetryPeriodMillis : undefined;
     this.#setOutcome(message, { state: "failed", delivery: "unknown", reason: "relay_unreachable", retryUntil });
     this.requestStatus(message);
   }

@@ -1,0 +1,7 @@
+# While loading, the console showed a failed message as delivered
+
+- **Found by** a reading of the console, and reproduced on real relays.
+- **Symptom.** With two uses of one key on different pages, the first had the second's status until that page arrived.
+- **Cause.** [The earlier fix](bug-console-shows-failed-send-as-delivered.md) corrected the label only at the later `sent` event.
+- **Fix.** A status with a `deadline` that the console has not seen is applied only after the last page. Until then the message shows `checking`, or its failure if a read fails. A key that is reused during the status request itself can still mislabel it until the open poll returns.
+- **Test.** `TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage`, which fails without the fix.
