@@ -101,3 +101,16 @@ func TestConsoleSendsToHandlesThatAreDotSegments(t *testing.T) {
 		expectReceivedBodies(t, c.openByID(account), "text")
 	}
 }
+
+func TestConsoleSendsToTheNewHolderOfAHandleThatIsTypedDuringAnOutage(t *testing.T) {
+	c := startRenameCluster(t)
+	sendMessage(t, c.openByID(c.sam), client.Message{To: "alice", Body: "question"})
+	page := c.openConsole()
+	page.waitForText("#messages", "question")
+	page.blockRequests("*/v1/addresses/*")
+	c.publishHandles("samuel", "sam")
+	page.submitForm("#open-conversation", "sam")
+	page.submitForm("#composer", "for the new holder")
+	page.blockRequests()
+	expectReceivedBodies(t, c.openByID(c.tom), "for the new holder")
+}

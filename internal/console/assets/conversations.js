@@ -117,14 +117,20 @@ export class Conversations {
   }
 
   // The conversation opens before the lookup, because the user's next keys belong in its draft.
+  // The last known holder may have lost the handle, so it opens only to continue its draft, and only during the lookup.
   async #openConversation(name) {
-    const peer = this.#peers.findPeer(name);
+    const holder = this.#peers.findPeer(name), peer = this.#composer.getDraftText(holder) ? holder : name;
     this.#selectPeer(peer);
     const draftText = this.#composer.getDraftText(peer);
-    const id = await this.#peers.resolveName(name).catch(() => peer); // a send reports the error
+    const id = await this.#peers.resolveName(name).catch(() => name); // a send reports the error
+    if (peer !== id && this.#composer.peer === id) {
+      this.#renderAll();
+      this.#checkDisplayedFailures();
+    }
     if (id === peer || this.#composer.peer !== peer) return;
-    if (this.#composer.getDraftText(peer) !== draftText) throw new Error(`The handle ${name} has passed to another account. This conversation is with its former holder.`);
-    this.#selectPeer(id);
+    if (this.#composer.getDraftText(peer) === draftText) this.#selectPeer(id);
+    else if (id === name) throw new Error(`The handle ${name} could not be looked up. This conversation is with its last known holder.`);
+    else throw new Error(`The handle ${name} has passed to another account. This conversation is with its former holder.`);
   }
 
   #addSaved(entry) {
