@@ -18,11 +18,20 @@ function logEntry(heading, body = "") {
 const getAccountURL = () => `${settings.url}/v1/accounts/${encodeURIComponent(settings.account)}`;
 const isTemporary = ({ status }) => !(status < 500) || status === 429; // no status means no response
 
+// The timeout restarts whenever a part of the response arrives, because a page of events can have 4 MiB.
 async function callRelay(method, subpath, body) {
   const headers = { Authorization: `Bearer ${settings.token}`, "Content-Type": "application/json" };
-  const response = await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(requestTimeoutMillis) });
+  const controller = new AbortController(), startTimer = () => setTimeout(() => controller.abort(), requestTimeoutMillis);
+  let timer = startTimer();
+  const transform = (chunk, output) => {
+    clearTimeout(timer);
+    timer = startTimer();
+    output.enqueue(chunk);
+  };
+  const response = await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: controller.signal });
   if (response.headers.has("Hypermesh-Time")) clockOffsetMillis = Date.parse(response.headers.get("Hypermesh-Time")) - Date.now();
-  const result = await response.json();
+  const result = await new Response(response.body.pipeThrough(new TransformStream({ transform }))).json();
+  clearTimeout(timer);
   if (result.error) throw result.error;
   return result;
 }

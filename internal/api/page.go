@@ -134,6 +134,7 @@ func (p *pageWriter) writePart(part []byte) {
 	if p.writtenBytes == 0 {
 		p.startedAt = time.Now()
 		p.response.Header().Set("Content-Type", "application/json")
+		p.response.Header().Set("X-Accel-Buffering", "no") // otherwise nginx hides a slow client from isFull
 	}
 	extendDeadlines(p.response, requestTimeout)
 	_, err := p.response.Write(part)

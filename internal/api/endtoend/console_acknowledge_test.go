@@ -33,16 +33,17 @@ func (b *browser) clickButton(selector, label string) {
 func (b *browser) acknowledgeEvents() {
 	b.t.Helper()
 	b.evaluateExpression(`{
-		const originalFetch = fetch;
+		const originalFetch = fetch, decodeBody = Response.prototype.json, marker = crypto.randomUUID();
 		window.confirm = () => true;
 		window.isAcknowledged = true;
 		window.fetch = (...parameters) => {
 			window.isAcknowledged = false;
-			return originalFetch(...parameters).then(async (response) => {
-				const result = await response.json();
-				setTimeout(() => requestAnimationFrame(() => { window.isAcknowledged = true; }));
-				return Object.assign(response, { json: async () => result });
-			});
+			return originalFetch(...parameters).then(async (response) => Response.json({ ...await response.json(), marker }, { status: response.status }));
+		};
+		Response.prototype.json = async function () {
+			const body = await decodeBody.call(this);
+			if (body.marker === marker) setTimeout(() => requestAnimationFrame(() => { window.isAcknowledged = true; }));
+			return body;
 		};
 		document.querySelector("#acknowledge").click();
 		window.fetch = originalFetch;

@@ -31,11 +31,22 @@ async function fetchResponse(path, options) {
   throw error ? createRefusalError(error) : Object.assign(new Error(`A proxy answered with HTTP status ${response.status} in place of the relay.`), { status: response.status });
 }
 
-// Returns the decoded response. options replace those of fetch.
-export async function callRelay(method, path, token, body, options) {
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetchResponse(path, { method, headers, body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.timeout(requestTimeoutMillis), ...options });
-  return response.json().catch((cause) => Promise.reject(createUnreachableError(cause)));
+// Returns the decoded response. The timeout restarts whenever a part of it arrives. Other options replace those of fetch.
+export async function callRelay(method, path, token, body, { timeoutMillis = requestTimeoutMillis, ...options } = {}) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {}, controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), timeoutMillis);
+  let timer = startTimer();
+  const transform = (chunk, output) => {
+    clearTimeout(timer);
+    timer = startTimer();
+    output.enqueue(chunk);
+  };
+  try {
+    const response = await fetchResponse(path, { method, headers, body: JSON.stringify(body), cache: "no-store", signal: controller.signal, ...options });
+    return await new Response(response.body?.pipeThrough(new TransformStream({ transform }))).json().catch((cause) => Promise.reject(createUnreachableError(cause)));
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 // Reports whether one of the relay's limits may have ended a page: 1,000 events, 4 MiB of UTF-8, or 10 s.
@@ -89,7 +100,7 @@ export class Account {
     for (let isConnected = false; ;) {
       const position = this.#position, startedAt = performance.now();
       const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected ? pollWait : "0s" })}`;
-      const options = { priority: "low", signal: AbortSignal.timeout(pollTimeoutMillis) }; // a send gets the next free connection
+      const options = { priority: "low", timeoutMillis: pollTimeoutMillis }; // a send gets the next free connection
       const [page, error] = await callRelay("GET", path, this.token, undefined, options).then((result) => [result], (cause) => [null, cause]);
       isConnected = !error;
       if (position !== this.#position) continue;
