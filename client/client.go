@@ -122,6 +122,7 @@ type request struct {
 	token           string
 	contentType     string
 	body            io.Reader
+	contentLength   int64         // if 0, net/http derives it from body
 	wait            time.Duration // how long the relay may hold the request by design
 	maxResponseSize int64         // of a JSON response; if 0, defaultMaxResponseSize
 }
@@ -144,6 +145,7 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 	if err != nil {
 		return nil, err
 	}
+	httpRequest.ContentLength = cmp.Or(r.contentLength, httpRequest.ContentLength)
 	if r.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+r.token)
 	}

@@ -50,13 +50,14 @@ type Follower struct {
 	stop         context.CancelCauseFunc
 	background   sync.WaitGroup
 
-	accountsByToken map[string]string // the inverse of tokens
-	pollSlots       chan struct{}     // see pollEvents
-	currentOpener   atomic.Pointer[Account]
-	resumptionCount atomic.Int64 // see maxResumedStreams
-	hasConnected    atomic.Bool
-	identifiedNames sync.Map // by account
-	endedAccounts   sync.Map // its keys are those whose subscription has failed
+	accountsByToken      map[string]string // the inverse of tokens
+	pollSlots            chan struct{}     // see pollEvents
+	currentOpener        atomic.Pointer[Account]
+	resumptionCount      atomic.Int64 // see maxResumedStreams
+	hasConnected         atomic.Bool
+	identifiedNames      sync.Map   // by account
+	endedAccounts        sync.Map   // its keys are those whose subscription has failed
+	acknowledgementSizes batchSizer // used by runMaintenance, and then by Close
 
 	mutex          sync.Mutex
 	processed      map[string]processedCursor // by account, the cursor whose acknowledgement is not yet confirmed
@@ -338,9 +339,11 @@ func (f *Follower) sendAcknowledgements(ctx context.Context) (entryError, reques
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	for len(cursors) > 0 {
-		batch := cursors[:min(len(cursors), maxAcknowledgements)]
+		startedAt, countLimit := time.Now(), f.acknowledgementSizes.getLimit(maxAcknowledgements)
+		batch := cursors[:min(len(cursors), countLimit)]
 		cursors = cursors[len(batch):]
 		failures, isFinal, err := f.postAcknowledgements(ctx, batch)
+		f.acknowledgementSizes.recordRequest(time.Since(startedAt), len(batch), err)
 		if err != nil {
 			return entryError, err
 		}

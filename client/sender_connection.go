@@ -100,14 +100,14 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 
 func (l *sendLoop) startBatch(ctx context.Context) {
 	var body []byte
-	now := time.Now()
+	now, sizeLimit := time.Now(), l.batchSizes.getLimit(maxBatchBodySize)
 	for queue := range l.queues {
 		if now.Before(queue.retryAt) {
 			continue
 		}
 		queue.retryAt = time.Time{}
 		for pending := range queue.messages.Iter() {
-			if !pending.isComplete && len(body) < maxBatchBodySize {
+			if !pending.isComplete && len(body) < sizeLimit {
 				l.addUnanswered(pending)
 				body = appendLine(body, &pending.request)
 			}
@@ -117,6 +117,7 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 		return
 	}
 	connection, err := l.opener.client.openBatch(ctx, l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
+	l.batchSizes.recordRequest(time.Since(now), len(body), err)
 	if err != nil {
 		l.handleOpenError(ctx, err)
 		return

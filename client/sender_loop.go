@@ -39,6 +39,7 @@ type sendLoop struct {
 	connection      *sendConnection // nil while disconnected
 	currentOpener   *Account        // opener, until the relay refuses it
 	usesBatches     bool
+	batchSizes      batchSizer
 	results         chan receivedResult
 	unanswered      deque.Deque[*PendingMessage] // in the order of their lines
 	connectionError error                        // why there is no connection

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -52,7 +53,7 @@ func (a *Account) OpenSocket(ctx context.Context, options SocketOptions) (*Socke
 	r := a.newRequest(http.MethodGet, "/socket")
 	r.query = url.Values{"after": {options.After}, "send_only": {strconv.FormatBool(options.SendOnly)}}
 	setTypeFilter(r.query, options.Types)
-	connection, err := a.client.openLines(ctx, ndjson.NewSmallReader, func(ctx context.Context, requests *lineQueue) (io.ReadCloser, error) {
+	connection, err := a.client.openLines(ctx, ndjson.NewSmallReader, func(ctx context.Context, requests *lineQueue, _ *time.Timer) (io.ReadCloser, error) {
 		return a.client.dialSocket(ctx, r, requests)
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 package endtoend
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -10,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/api"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/config"
 )
 
@@ -66,5 +71,70 @@ func TestBrowsersLoadAPageThatOutlastsTheirTimeout(t *testing.T) {
 			time.Sleep(time.Duration(transferSeconds) * time.Second) // the least that the page takes
 			page.waitForText("#messages, #log", "text text")
 		})
+	}
+}
+
+// slowUplinkTransport refuses WebSockets as nginx does. With hidesProgress it takes a whole body at once, like a large buffer.
+type slowUplinkTransport struct {
+	bytesPerSecond int
+	hidesProgress  bool
+}
+
+func (s slowUplinkTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Del("Upgrade")
+	if s.hidesProgress {
+		clock.Sleep(request.Context(), time.Duration(request.ContentLength)*time.Second/time.Duration(s.bytesPerSecond))
+	} else if request.Body != nil {
+		request.Body = throttledBody{request.Body, s.bytesPerSecond}
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestSenderSavesItsBatchesOnASlowUplink(t *testing.T) {
+	for _, hidesProgress := range []bool{false, true} {
+		t.Run(fmt.Sprint("hidesProgress=", hidesProgress), func(t *testing.T) {
+			c := startCluster(t, 3)
+			sender := c.openWithTransport("alice", slowUplinkTransport{32000, hidesProgress}).NewSender()
+			defer sender.Close()
+			messages := make([]*client.PendingMessage, 70)
+			for index := range messages {
+				messages[index] = enqueueMessage(t, sender, "bob", strings.Repeat("x", 10000))
+			}
+			for _, pending := range messages {
+				_, err := pending.Wait(t.Context())
+				apitest.RequireNoError(t, err)
+			}
+		})
+	}
+}
+
+// The subscriptions take 19 s to upload, and all acknowledgements together 17 s.
+func TestFollowerSubscribesAndAcknowledgesOnASlowUplink(t *testing.T) {
+	t.Parallel()
+	server := apitest.StartServer(t, api.Config{})
+	var options client.FollowOptions
+	for index := range 1000 {
+		handle := fmt.Sprintf("%0100d", index)
+		options.Accounts = append(options.Accounts, client.AccountCursor{Account: handle, Token: apitest.DeriveToken(handle), Cursor: "0"})
+		server.AddMessages(handle, 1, "text")
+	}
+	encoded, err := json.Marshal(options.Accounts)
+	apitest.RequireNoError(t, err)
+	relay, err := client.New(server.URL, client.Options{Transport: slowUplinkTransport{bytesPerSecond: len(encoded) / 17}})
+	apitest.RequireNoError(t, err)
+	follower := relay.Account("alice", apitest.DeriveToken("alice")).Follow(options)
+	defer follower.Close()
+	var events []client.Event
+	for range options.Accounts {
+		event, err := readUntilType(t, follower, client.EventMessage)
+		apitest.RequireNoError(t, err)
+		events = append(events, event)
+	}
+	for _, event := range events {
+		follower.Acknowledge(event)
+	}
+	for _, event := range events {
+		apitest.WaitUntil(t, "the event is acknowledged", func() bool { return server.GetMailbox(event.Account).AcknowledgedCount == 1 })
 	}
 }
