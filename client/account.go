@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -45,8 +46,20 @@ func (a *Account) saveMessage(ctx context.Context, subpath string, input any, me
 	return saved, err
 }
 
-// GetMessageStatus describes a message that the account sent.
+// GetMessageStatus describes a message that the account sent, also if the account has been renamed since.
 func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatus, error) {
+	status, err := a.requestStatus(ctx, id)
+	if refusal, _ := errors.AsType[*Error](err); !mayBeRenamed(refusal) || isAccountID(a.credential.Account) {
+		return status, err
+	}
+	identity, err := a.client.Identify(ctx, a.credential.Token)
+	if err != nil {
+		return status, err
+	}
+	return a.client.Account(identity.ID, a.credential.Token).requestStatus(ctx, id)
+}
+
+func (a *Account) requestStatus(ctx context.Context, id string) (MessageStatus, error) {
 	return callJSON[MessageStatus](ctx, a.client, a.newRequest(http.MethodGet, "/messages/"+escapeSegment(id)), nil)
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,5 +50,28 @@ func TestSendWaitsUntilTheDeadlineOfARelayWithAWrongClock(t *testing.T) {
 			}
 			expectText(t, output.String(), "the message failed: relay_unreachable (delivery: unknown)")
 		})
+	}
+}
+
+func TestSendWaitsThroughTheRenameOfItsSender(t *testing.T) {
+	c := startRenameCluster(t)
+	var isRenamed atomic.Bool
+	forwarder := c.newForwarder("bob") // sam has the same home
+	proxyURL := startHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/messages/") && !isRenamed.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	var output strings.Builder
+	command := c.newCommand("send --wait --timeout 1m --from sam --to alice text --url", proxyURL, "--token", c.sam.Token)
+	command.Stdout, command.Stderr = &output, &output
+	apitest.RequireNoError(t, command.Start())
+	c.expectBodies("alice", "text")
+	c.publishHandles("samuel", "sam")
+	isRenamed.Store(true)
+	if err := command.Wait(); err != nil {
+		t.Errorf("the command ended with %v, expected a delivery:\n%s", err, &output)
 	}
 }
