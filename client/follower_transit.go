@@ -62,6 +62,11 @@ func (f *Follower) followNotices(position *followedPosition, refusal Error) {
 					return
 				}
 			}
+			// Unlike a stream, a page has no checkpoint after filtered events.
+			if (isHome || isServed) && page.Cursor != position.Cursor &&
+				f.handleEvent(Event{Type: EventCheckpoint, Account: position.Account, Cursor: page.Cursor}, positions) != nil {
+				return
+			}
 			position.Cursor, answeredAt, isHome = page.Cursor, time.Now(), isHome || isServed
 		} else if !isHome && time.Since(answeredAt) > oldHomeTimeout {
 			refusal.NoticesFor = ""

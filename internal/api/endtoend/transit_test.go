@@ -3,6 +3,7 @@ package endtoend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -84,4 +85,37 @@ func TestConsoleShowsANoticeInTransit(t *testing.T) {
 	c.exportWithPendingSend(func() { page.waitForText(".outgoing", "pending") })
 	page.waitForText(".outgoing .failed", "failed")
 	page.waitForText("#sign-in-again", "")
+}
+
+// After 16 cancelled moves, a Follower polls instead of opening another stream.
+func TestFollowerGivesCheckpointsForAPolledAccount(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("account delete --yes --relay 1 bob")
+	alice, moves := c.openAccount("alice"), make(chan error, 1000)
+	follower := alice.Follow(client.FollowOptions{Types: []client.EventType{client.EventFailed, client.EventSent}, OnRetry: func(err error) {
+		if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal && refusal.NoticesFor != "" {
+			moves <- err
+		}
+	}})
+	defer follower.Close()
+	expectSentEvent := func() {
+		sendMessage(t, alice, client.Message{To: "bob"})
+		receiveEvent(t, follower, func(event client.Event) bool { return event.Type == client.EventSent })
+	}
+	expectSentEvent()
+	homeID, destinationID := c.getRelayID(0), c.getRelayID(2)
+	for index := range 17 {
+		c.runCommand(fmt.Sprintf("account export alice --out %d.export --to", index), destinationID)
+		apitest.WaitUntil(t, "the Follower has seen the export", func() bool { return len(moves) > index })
+		c.runCommand(fmt.Sprintf("account export alice --redirect --out %d.returned --to", index), homeID)
+		c.runCommand(fmt.Sprintf("account import %d.returned --relay 0", index))
+		expectSentEvent()
+	}
+	const messageCount = 64 // enough for a stream's checkpoint too
+	for range messageCount {
+		sendMessage(t, c.openAccount("carol"), client.Message{To: "alice"})
+	}
+	waitForEvents(t, c.openAccount("carol"), client.EventDelivered, messageCount)
+	receiveEvent(t, follower, func(event client.Event) bool { return event.Type == client.EventCheckpoint })
+	apitest.WaitUntil(t, "filtered events are freed", func() bool { return len(waitForEvents(t, alice, client.EventMessage, 0)) < messageCount })
 }
