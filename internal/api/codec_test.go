@@ -104,7 +104,7 @@ func TestAppendRefusedMatchesTheJSONTags(t *testing.T) {
 }
 
 func FuzzOpenTicket(f *testing.F) {
-	sealer, err := newTicketSealer()
+	sealer, err := newTicketSealer(nil)
 	if err != nil {
 		f.Fatal(err)
 	}

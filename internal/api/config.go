@@ -48,6 +48,7 @@ type Config struct {
 	Administration Administration // if nil, the paths below /v1/admin do not exist
 	AdminToken     string         // if empty, no request is an operator's
 	PushKey        string         // see webpush.Pusher.PublicKey
+	TicketSecret   []byte         // yields the key of tickets; if empty, they are valid only for this handler
 	// ReadClock returns the time on the clock that deadlines refer to. The default is time.Now.
 	ReadClock func() time.Time
 	// ExchangeCount, unless it is nil, counts the exchanges with clients that no batch can merge: each

@@ -92,7 +92,7 @@ func NewHandler(config Config) (*Handler, error) {
 	if config.CountReservedDescriptors == nil {
 		config.CountReservedDescriptors = func(int) int { return 0 }
 	}
-	tickets, err := newTicketSealer()
+	tickets, err := newTicketSealer(config.TicketSecret)
 	if err != nil {
 		return nil, err
 	}

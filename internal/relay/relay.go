@@ -94,11 +94,12 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		relay.drain(running)
 		stopServing()
 	})()
+	seed := relay.key.Seed()
 	err = api.Serve(serving, relay.apiListener, api.Config{
 		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
 		ReadClock:     func() time.Time { return time.Now().Add(relay.conditions.Load().ClockOffset.Duration) },
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		AdminToken: loaded.adminToken, Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
+		AdminToken: loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })
 	return errors.Join(context.Cause(running), err)
