@@ -33,6 +33,7 @@ type outgoing struct {
 	position          store.Position // of the record with the content
 	savedEnd          store.Position // the send and its key binding are committed once Log.Committed reaches it
 	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
+	failureEnd        store.Position // likewise for the failure, which a settlement may follow
 
 	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
 	retriesEndAt        clock.Instant // with auto-retry; 0 until computeRetryExpiry has converted it
@@ -260,7 +261,7 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 		status.State, status.Reason, status.Outcome = message.StateFailed, retained.reason.String(), message.OutcomeUnknown
 		if retained.outcomeEnd <= o.log.Committed() {
 			status.Outcome = retained.outcome.Name()
-		} else if retained.HasAutoRetry && retained.reason == record.ReasonCancelled {
+		} else if retained.HasAutoRetry && retained.reason == record.ReasonCancelled && retained.failureEnd > o.log.Committed() {
 			status.RetryUntil = o.getRetryEnd(retained.deadline) // a restart would undo the cancellation
 		}
 	}

@@ -28,6 +28,7 @@ func (o *outbox) appendOutcome(now clock.Instant, c *conversation, resolved *out
 	position := o.events.appendEvent(now, c.sender, &event, 0, c).Position
 	c.outcomeEnd, resolved.outcomeEnd = position+1, position+1
 	if eventType != record.TypeSettled {
+		resolved.failureEnd = resolved.outcomeEnd
 		o.events.commits.setNoticeDeadline(max(now, resolved.expiresAt).Add(o.limits.getNoticeMargin() / 2))
 	}
 	if resolved.outcome == record.OutcomeYes {

@@ -2,8 +2,11 @@ package relay
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
 	"mosaiccommons.example/hypermesh/internal/epoch/distribution"
+	"mosaiccommons.example/hypermesh/internal/filelock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/node"
 	"mosaiccommons.example/hypermesh/internal/udp"
@@ -40,7 +44,7 @@ func (r *Relay) open(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := atomicfile.CreateDirectory(r.getDataDirectory(), 0o700); err != nil {
+	if err := r.lockDataDirectory(); err != nil {
 		return err
 	}
 	if r.key, err = EnsureKey(r.directory); err != nil {
@@ -66,6 +70,24 @@ func (r *Relay) open(ctx context.Context) error {
 		return err
 	}
 	r.primary.query(func(primary *node.Node) { r.distribution.Serve(bulkListener, primary.Epochs, primary.ExternalLinks()) })
+	return nil
+}
+
+// lockDataDirectory creates the directory if necessary. It locks the directory itself, which needs no disk space.
+func (r *Relay) lockDataDirectory() error {
+	path := r.getDataDirectory()
+	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
+		return err
+	}
+	lock, err := filelock.Open(path, os.O_RDONLY, 0, filelock.Exclusive)
+	switch {
+	case errors.Is(err, filelock.ErrHeld):
+		return fmt.Errorf("data_dir %s is in use by another running relay; give each relay its own", path)
+	case err != nil: // NFS locks only files that are open for writing
+		r.logger.Warn("cannot lock the data directory", "error", err)
+	default:
+		r.closeLater(lock)
+	}
 	return nil
 }
 

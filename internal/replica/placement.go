@@ -177,17 +177,16 @@ func (o *owner) isDispensable(now clock.Instant, c census, r *remote) bool {
 // isFailedMemberDispensable keeps r until it is replaced and commits go on, unless its slot is needed.
 // A recruit that has begun its copy gets the time to resume it.
 func (o *owner) isFailedMemberDispensable(now clock.Instant, c census, r *remote) bool {
-	if (len(c.caughtUp) >= replicaCount || o.isGivenUp(r.hasCaughtUp) && o.pollTimeout(now, r.failedSince, replacementDelay)) && o.isPrimaryResponsive() ||
-		len(o.membership.members) == maxMembers {
+	if (len(c.caughtUp) >= replicaCount || o.isGivenUp(r.hasCaughtUp)) && o.isPrimaryResponsive() || len(o.membership.members) == maxMembers {
 		return true
 	}
 	return r.isRecruit && !r.hasCaughtUp && (r.verifiedEnd == 0 || r.hasFailed || o.pollTimeout(now, r.failedSince, replacementDelay))
 }
 
-// isGivenUp reports whether this run began with a data loss, without a relay that has not been present since.
-// Where no peer can replace that relay, each later reboot would otherwise wait for it again.
+// isGivenUp reports whether this run began with a data loss, without a relay that has not been present since,
+// and too few are left to replace it. Each later reboot would otherwise wait for it again.
 func (o *owner) isGivenUp(hasBeenPresent bool) bool {
-	return !hasBeenPresent && o.membership.lossTerm == o.header.term
+	return !hasBeenPresent && o.membership.lossTerm == o.header.term && !o.canConfirm()
 }
 
 // isHarmful reports whether a second replica is worse than none: it needs its space back, or a failover

@@ -110,7 +110,8 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	canConfirm := o.canConfirm()
 	next.witnesses = nil
 	for _, w := range o.witnesses {
-		if w.isDeparted || o.peers[w.peer].isFull || o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
+		if w.isDeparted || o.peers[w.peer].isFull || o.isGivenUp(w.answer.isPresent || w.peer != link.NoPeer) ||
+			o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
 			continue
 		}
 		if w.peer != link.NoPeer {
@@ -118,7 +119,7 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
-		isNeeded := !canConfirm && o.membership.isEstablished(w.id) && !o.isGivenUp(w.answer.isPresent)
+		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
 		if w.peer != link.NoPeer || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
