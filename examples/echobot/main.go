@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 )
@@ -27,19 +28,47 @@ func runBot() error {
 		return err
 	}
 	account := relay.Account(os.Getenv("HYPERMESH_ACCOUNT"), os.Getenv("HYPERMESH_TOKEN"))
+	answeredIDs, err := listAnsweredIDs(ctx, account)
+	if err != nil {
+		return err
+	}
 	follower := account.Follow(client.FollowOptions{})
 	defer follower.Close()
 	for {
 		event, err := follower.Next(ctx)
-		if err == nil {
+		if err == nil && !answeredIDs[event.ID] {
 			err = handleEvent(ctx, account, event)
 		}
 		if err != nil {
 			return errors.Join(err, ctx.Err())
 		}
-		// After a crash before this line, the event is read again and the reply's key deduplicates it.
+		// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
 		follower.Acknowledge(event)
 	}
+}
+
+// listAnsweredIDs returns the messages that an earlier run has answered, since a reply's key expires after an hour.
+// A reply's sent event follows its message, so it stays unacknowledged for at least as long.
+func listAnsweredIDs(ctx context.Context, account *client.Account) (map[string]bool, error) {
+	answeredIDs := map[string]bool{}
+	for query := (client.EventQuery{Types: []client.EventType{client.EventSent}}); ctx.Err() == nil; {
+		page, err := account.ReadEvents(ctx, query)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
+			return nil, err
+		} else if err != nil {
+			log.Printf("reading the earlier replies failed; retrying: %v", err)
+			time.Sleep(time.Second)
+			continue
+		}
+		for _, event := range page.Events {
+			answeredIDs[event.ReplyTo] = event.ReplyTo != ""
+		}
+		if len(page.Events) == 0 {
+			break
+		}
+		query.After = page.Cursor
+	}
+	return answeredIDs, ctx.Err()
 }
 
 func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {

@@ -43,6 +43,22 @@ func TestEchoBotRepliesOnceAcrossItsCrash(t *testing.T) {
 	}
 }
 
+func TestEchoBotRepeatsNoReplyWhoseKeyHasExpired(t *testing.T) {
+	c := startCluster(t, 3)
+	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "8s")
+	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "16s")
+	alice := c.openAccount("alice")
+	first := runJSON[client.MessageStatus](c, "send --wait --timeout 1m --from carol --to alice first")
+	// The state that a bot leaves if it is killed before its acknowledgement.
+	reply := sendMessage(t, alice, client.Message{To: c.getAccountID("carol"), Body: "first", ReplyTo: first.ID, IdempotencyKey: "echo-" + first.ID, AutoRetry: true})
+	waitForKeyExpiry(t, alice, reply.ID)
+	bot := c.setAccountEnvironment(exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "echobot")), "alice")
+	apitest.RequireNoError(t, bot.Start())
+	defer func() { _, _ = bot.Process.Kill(), bot.Wait() }()
+	c.runCommand("send --timeout 1m --from carol --to alice second")
+	c.expectBodies("carol", "first", "second")
+}
+
 func TestBrowserUsesTheWebSocket(t *testing.T) {
 	c := startCluster(t, 3)
 	home := c.findHome("alice")
