@@ -114,3 +114,12 @@ func TestConsoleSendsToTheNewHolderOfAHandleThatIsTypedDuringAnOutage(t *testing
 	page.blockRequests()
 	expectReceivedBodies(t, c.openByID(c.tom), "for the new holder")
 }
+
+func TestConsoleSignsInAsAndTracesHandlesThatAreDotSegments(t *testing.T) {
+	c := startRenameCluster(t)
+	c.publishHandles(".", "..")
+	page := startBrowser(t, c.Processes[1].APIURL)
+	page.submitForm("#sign-in", ".", c.sam.Token)
+	page.submitForm("#trace", "..")
+	page.waitForExpression(`performance.getEntriesByType("resource").some(({ name, responseStatus }) => name.includes("/v1/traces/` + c.tom.ID + `") && responseStatus === 200)`)
+}

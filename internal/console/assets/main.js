@@ -5,6 +5,7 @@ import { Conversations } from "./conversations.js";
 import { renderDisk } from "./disk.js";
 import { findElement, handleSubmit, runAction, setText, showAlert } from "./dom.js";
 import { refreshReadiness, renderHealth, setProblem } from "./health.js";
+import { resolvePathName } from "./peers.js";
 import { StoredValue, transferValues } from "./storage.js";
 
 const storedCredentials = new StoredValue("credentials.v1");
@@ -44,7 +45,7 @@ function startConsole({ id, handle, token, adminToken }) {
 
   async function traceRoute(target, name = target) {
     findElement("#trace input").value = name;
-    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(target)}?${new URLSearchParams({ account: id })}`, adminToken || token);
+    view.trace = await callRelay("GET", `/v1/traces/${encodeURIComponent(await resolvePathName(target))}?${new URLSearchParams({ account: id })}`, adminToken || token);
     redrawDisk();
     if (!view.trace.reached) throw new Error(`The probe did not reach the relay of ${name}: ${view.trace.failure}.`);
   }
@@ -81,7 +82,7 @@ function startConsole({ id, handle, token, adminToken }) {
 async function signIn(fields) {
   const [handle, token, adminToken] = [fields.account, fields.token, fields.adminToken].map((field) => field.value.trim());
   if (token ? !handle : !adminToken) throw new Error("Enter an account and its token, or the admin token.");
-  if (token) await new Account(handle, token).postRequest("/events/tickets");
+  if (token) await new Account(await resolvePathName(handle), token).postRequest("/events/tickets");
   if (adminToken) await callRelay("GET", "/v1/status", adminToken);
   await openSession({ handle, token, adminToken });
 }

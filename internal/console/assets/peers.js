@@ -8,6 +8,12 @@ export const isAccountID = (name) => /^[0-9a-f]{32}$/i.test(name);
 export const normalizeName = (name) => (isAccountID(name) ? name.toLowerCase() : name.toWellFormed().normalize());
 export const ignoreNotFound = (error) => (error.code === "not_found" ? null : Promise.reject(error));
 
+const isDotSegment = (name) => name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
+const fetchAddress = (name) => callRelay("GET", `/v1/addresses${isDotSegment(name) ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+
+// Returns a name of the same account that can be part of a path.
+export const resolvePathName = async (name) => (isDotSegment(name) ? (await fetchAddress(name)).id : name);
+
 export class Peers {
   #listings = new Map(); // the newest { id, handle, epoch }, by ID
   #holders = new Map(); // the same, by handle
@@ -42,8 +48,7 @@ export class Peers {
 
   // Returns the ID of the account that has name in the active epoch.
   async resolveName(name) {
-    const isDotSegment = name === "." || name === ".."; // a browser removes it from a path, even if it is escaped
-    const { id, account: handle, epoch } = await callRelay("GET", `/v1/addresses${isDotSegment ? "?handle=" : "/"}${encodeURIComponent(name)}`);
+    const { id, account: handle, epoch } = await fetchAddress(name);
     this.recordHandle({ id, handle, epoch });
     this.#handleLookup(isAccountID(name) ? handle : name, id);
     return id;
