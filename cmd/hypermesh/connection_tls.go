@@ -29,9 +29,10 @@ func loadRootCertificates(path string) (*tls.Config, error) {
 // pinCertificate trusts only a server that presents a certificate in path. The operator connects by
 // a local address, which the certificate does not name, so this replaces the usual verification.
 func pinCertificate(path string) (*tls.Config, error) {
-	encoded, err := smallfile.Read(path)
+	initial, err := smallfile.Read(path)
 	verifyConnection := func(state tls.ConnectionState) error {
-		for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+		current, _ := smallfile.Read(path) // during a renewal, the relay keeps the initial certificate
+		for block, rest := pem.Decode(bytes.Join([][]byte{initial, current}, []byte("\n"))); block != nil; block, rest = pem.Decode(rest) {
 			if bytes.Equal(block.Bytes, state.PeerCertificates[0].Raw) {
 				return nil
 			}

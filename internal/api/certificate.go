@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -12,18 +13,31 @@ import (
 
 const certificateReloadInterval = time.Minute
 
-// certificateLoader rereads the TLS files, so that a renewed certificate needs no restart.
+// certificateLoader rereads the TLS files, so that a renewed certificate needs no restart. It does so at once
+// if one has changed, because commands with --dir trust only the current file.
 type certificateLoader struct {
 	config      Config
 	mutex       sync.Mutex
 	certificate *tls.Certificate
 	loadedAt    time.Time
+	versions    [2]fileVersion // of both files, before the last attempt
+}
+
+type fileVersion struct{ size, modifiedAt int64 }
+
+func readFileVersion(path string) fileVersion {
+	info, err := os.Stat(path)
+	if err != nil {
+		return fileVersion{}
+	}
+	return fileVersion{info.Size(), info.ModTime().UnixNano()}
 }
 
 func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	versions := [2]fileVersion{readFileVersion(l.config.TLSCertificateFile), readFileVersion(l.config.TLSKeyFile)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.loadedAt) < certificateReloadInterval {
+	if versions == l.versions && time.Since(l.loadedAt) < certificateReloadInterval {
 		return l.certificate, nil
 	}
 	loaded, err := readKeyPair(l.config.TLSCertificateFile, l.config.TLSKeyFile)
@@ -35,7 +49,7 @@ func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certifica
 	default:
 		l.config.Logger.Warn("TLS certificate reload failed; the previous certificate stays in use", "error", err)
 	}
-	l.loadedAt = time.Now()
+	l.loadedAt, l.versions = time.Now(), versions
 	return l.certificate, nil
 }
 
