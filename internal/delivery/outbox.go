@@ -106,6 +106,8 @@ type outbox struct {
 	history  *history.History
 	failures deque.Deque[*outgoing] // in order of failure; some are no longer retained
 
+	replacedSends []history.Entry // from the replay until restoreSendBudgets
+
 	spareMessages freeList[outgoing]
 	secondShares  secondShares
 

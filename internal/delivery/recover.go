@@ -193,6 +193,7 @@ func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.E
 	case event.Type == record.TypeMessage:
 		r.inbox.pairs.Merge(now, pair, describeAcceptance(event))
 	case event.Type == record.TypeSent:
+		r.outbox.recordReplacedSend(owner, event)
 		r.outbox.retainMessage(r.outbox.createMessage(owner, event, entry))
 	default:
 		r.applyOutcome(now, owner, event, position)

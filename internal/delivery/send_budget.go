@@ -5,17 +5,31 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
+
+// sendIdentity tells a message's first send from its retries, each of which is charged.
+type sendIdentity struct {
+	id       message.ID
+	deadline int64
+}
+
+// recordReplacedSend keeps the send that the replayed event replaces, for restoreSendBudgets.
+func (o *outbox) recordReplacedSend(sender *account, event *record.Event) {
+	if earlier := o.findMessage(sender, event.ID); earlier != nil && earlier.Sequence != event.Sequence {
+		o.replacedSends = append(o.replacedSends, earlier.summarize())
+	}
+}
 
 // restoreSendBudgets charges the last hour's messages to those of owners that have a messages_per_hour,
 // because no record stores a budget. messages must include their pending and failed ones.
 func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messages []*outgoing) {
 	// The history has an ID twice if its account has left this log and returned.
-	recentIDs, chunkNumbers := map[uint32]map[message.ID]struct{}{}, map[uint64]struct{}{}
+	recentIDs, chunkNumbers := map[uint32]map[sendIdentity]struct{}{}, map[uint64]struct{}{}
 	for _, owner := range owners {
 		if owner.state != nil && owner.state.getPolicy().MessagesPerHour > 0 {
-			recentIDs[owner.index] = map[message.ID]struct{}{}
+			recentIDs[owner.index] = map[sendIdentity]struct{}{}
 			for _, number := range o.history.ListChunks(owner.index) {
 				chunkNumbers[number] = struct{}{}
 			}
@@ -24,12 +38,16 @@ func (o *outbox) restoreSendBudgets(now clock.Instant, owners []*account, messag
 	minDeadline := o.wall(now).Add(o.limits.MessageTimeout.Duration - time.Hour).UnixMicro()
 	countEntry := func(entry history.Entry) {
 		if ids := recentIDs[entry.Account]; ids != nil && entry.Deadline > minDeadline {
-			ids[entry.ID] = struct{}{}
+			ids[sendIdentity{entry.ID, entry.Deadline}] = struct{}{}
 		}
 	}
 	for _, retained := range messages {
 		countEntry(retained.summarize())
 	}
+	for _, entry := range o.replacedSends {
+		countEntry(entry)
+	}
+	o.replacedSends = nil
 	for number := range chunkNumbers {
 		entries, err := o.history.ReadChunk(o.history.FindChunk(number))
 		if err != nil {
