@@ -11,3 +11,8 @@ evidence of a rollback of the keys. Such a start waits for `discovery_timeout`, 
 **Cost.** None. A keys directory that an earlier version left in that state waits once more.
 
 **Test.** `scenarios/interrupted-restore-distrusts-keys` and `TestRandomKillsOfRestoresLeaveTheKeysCurrent`. Both fail without the fix.
+
+**What a shortage of CPU still fails.** On three cores of a busy machine, both tests below passed with `-full`. No run broke a promise.
+
+- `TestRandomKillsDuringRestores`, with two clusters on two cores. Hardly any start finished before the next kill, so the victim was not ready for 300 s, and its messages failed with notices.
+- `TestHotRecipientPausesAndReturnsToABacklog`, on one core. The backlog took 44 and 46 s instead of 5, against a limit of 30 s. Messages arrived in every second, slowly at first.

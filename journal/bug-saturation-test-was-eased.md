@@ -30,3 +30,14 @@ These were then tried at 1.5 times, with one seed. Each figure is the recovery i
 | 1 to 4 | 26 | 45 | 60 | 0.2 |
 
 So no single reaction sustains the overload. With retries, failovers and ring repairs all delayed beyond the fault, three cases still miss their limits, and every real failure would cost 15 s. None was kept.
+
+A later attempt aimed at the repeated requests, of which a saturated relay gets 10 to 20 a second beside 4 new messages. None of it was kept either.
+
+| Variant | Delay | Loss | Stall | Starvation |
+|---|---|---|---|---|
+| Unchanged | 60 | 60 | 60 | 15 |
+| 5. New messages probe a busy or long unanswered destination only every 10 s | 60 | 60 | 60 | 15 |
+| 6. A hop drops three in four varied retries for a slow peer, and reports them as queued | 60 | 60 | 60 | 13 |
+| 5 and 6, and a congested relay sends receipts reliably and delays acknowledgements by 150 ms | 60 | 59 | 60 | 14 |
+
+The test runs in virtual time, so the machine's speed does not matter: its fingerprints were equal with `GOMAXPROCS` at 2 and 32.
