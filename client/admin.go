@@ -140,9 +140,7 @@ func (c *Client) downloadExport(ctx context.Context, r request, move Move, outpu
 
 // ImportAccount makes this relay the home of an account that was exported to it.
 func (a *Admin) ImportAccount(ctx context.Context, export io.Reader) (HostedAccount, error) {
-	r := a.newRequest(http.MethodPost, "/v1/admin/imports")
-	r.body, r.contentType = export, "application/octet-stream"
-	return callJSON[HostedAccount](ctx, a.client, r, nil)
+	return callWithUpload[HostedAccount](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/imports"), export)
 }
 
 // DiscardAccount deletes the keys and data of an exported account. Unless force is set, the relay

@@ -67,7 +67,9 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 
 // beginExport retires an account, and returns its keys as they are at that moment. A redirect replaces no export but replaced.
 func (a *administration) beginExport(ctx context.Context, id identity.AccountID, move message.Move, replaced renunciation.Subject) (accountstore.Record, message.Export, error) {
-	a.changeMutex.Lock()
+	if err := a.lockAccount(ctx, id); err != nil {
+		return accountstore.Record{}, message.Export{}, err
+	}
 	defer a.changeMutex.Unlock()
 	record, err := a.findStationaryRecord(id.String())
 	if err != nil {
@@ -125,12 +127,14 @@ func (a *administration) validateMove(ctx context.Context, record accountstore.R
 // ImportAccount can be repeated after a crash at any step. The pieces durably mark the account as
 // incomplete before its keys are stored, and the keys are stored before the account is activated.
 func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error) {
-	a.changeMutex.Lock()
-	defer a.changeMutex.Unlock()
 	header, err := a.readHeader(export)
 	if err != nil {
 		return client.HostedAccount{}, err
 	}
+	if err := a.lockAccount(ctx, header.ID); err != nil {
+		return client.HostedAccount{}, err
+	}
+	defer a.changeMutex.Unlock()
 	if err := cmp.Or(a.relay.checkNotRenounced(header), a.checkNotMoving(header.ID)); err != nil {
 		return client.HostedAccount{}, err
 	}
@@ -151,7 +155,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err := a.relay.checkReplacedKeys(home, header); err != nil {
 		return client.HostedAccount{}, err
 	}
-	err = importPieces(ctx, home, header, export)
+	err = a.runTransfer(func() error { return importPieces(ctx, home, header, export) }, header.ID)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
 		return client.HostedAccount{}, err
@@ -193,7 +197,7 @@ func (s *shard) abortImport(id identity.AccountID) {
 // cancelMove serves an account again from the data that home still holds. It only validates export,
 // so that a damaged file or a crash cannot destroy that data.
 func (a *administration) cancelMove(ctx context.Context, home *shard, header exportfile.Header, export io.Reader) (client.HostedAccount, error) {
-	if err := exportframe.SkipFrames(export); err != nil {
+	if err := a.runTransfer(func() error { return exportframe.SkipFrames(export) }, header.ID); err != nil {
 		return client.HostedAccount{}, message.Refuse(message.CodeInvalid, "%v", err)
 	}
 	err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
@@ -295,7 +299,9 @@ func (a *administration) DiscardAccount(ctx context.Context, account string, for
 			return refusal
 		}
 	}
-	a.changeMutex.Lock()
+	if err := a.lockAccount(ctx, record.ID); err != nil {
+		return err
+	}
 	defer a.changeMutex.Unlock()
 	current, err := a.findStationaryRecord(record.ID.String())
 	if err != nil {
@@ -357,9 +363,15 @@ func (a *administration) ForceDeleteAccount(ctx context.Context, account string)
 type removal func(engine *delivery.Engine, now clock.Instant, id identity.AccountID, done func(error))
 
 func (a *administration) deleteAccount(ctx context.Context, account string, remove removal) error {
-	a.changeMutex.Lock()
+	record, err := a.findRecord(account)
+	if err != nil {
+		return err
+	}
+	if err := a.lockAccount(ctx, record.ID); err != nil {
+		return err
+	}
 	defer a.changeMutex.Unlock()
-	record, err := a.findStationaryRecord(account)
+	record, err = a.findStationaryRecord(record.ID.String())
 	if err != nil {
 		return err
 	}

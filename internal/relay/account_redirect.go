@@ -73,7 +73,9 @@ func (r *Relay) mayHaveImported(subject renunciation.Subject) bool {
 
 // renounceExport answers an old home. The first shard's log has the renunciations of all shards.
 func (a *administration) renounceExport(subject renunciation.Subject) renunciation.Answer {
-	a.changeMutex.Lock() // waits for an import in progress
+	if a.lockAccount(a.relay.running, subject.Account) != nil { // an import is in progress
+		return renunciation.AnswerNone
+	}
 	defer a.changeMutex.Unlock()
 	r := a.relay
 	switch {

@@ -63,7 +63,9 @@ func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isR
 }
 
 func (a *administration) reconcileAccount(id identity.AccountID) error {
-	a.changeMutex.Lock()
+	if err := a.lockAccount(a.relay.running, id); err != nil {
+		return err
+	}
 	defer a.changeMutex.Unlock()
 	return a.reconcileCopies(id)
 }
@@ -91,7 +93,7 @@ func (a *administration) reconcileCopies(id identity.AccountID) error {
 }
 
 // storeHosting makes the placement and the account store say what the log of home does, unless the
-// account has left it for another shard. The caller holds changeMutex.
+// account has left it for another shard. The caller holds changeMutex, or runs the transfer of id.
 func (a *administration) storeHosting(home *shard, id identity.AccountID) error {
 	hosting, isRetired := home.getHosting(id)
 	if index, found := a.relay.placement.findByID(id); found && int(index) != home.index && (isRetired || len(hosting.Keys) == 0) {

@@ -27,10 +27,11 @@ const maxKeysPerAccount = 256
 // node uses them, and the store is never accessed under the driver's mutex.
 type administration struct {
 	relay *Relay
-	// changeMutex serialises changes of the account store, and moves.
+	// changeMutex serialises changes of the account store, and moves. See lockAccount.
 	changeMutex   sync.Mutex
-	exporting     sync.Map // its keys are the IDs of the accounts whose export is being written
-	conflicts     sync.Map // from an account's ID to the result of describeConflict
+	transfers     map[identity.AccountID]chan struct{} // guarded by changeMutex; see runTransfer
+	exporting     sync.Map                             // its keys are the IDs of the accounts whose export is being written
+	conflicts     sync.Map                             // from an account's ID to the result of describeConflict
 	isRebalancing atomic.Bool
 	// failedBatchCount counts consecutive failures of moveAccounts, and rebalanceError is the one that ended the last rebalance.
 	failedBatchCount int
@@ -176,8 +177,6 @@ func (a *administration) CreateAccount(ctx context.Context, account client.NewAc
 	if _, isListed := a.findListedID(untrimmed, (*graph.Snapshot).FindHandle); isListed { // its white space belongs to it
 		account.Account = untrimmed
 	}
-	a.changeMutex.Lock()
-	defer a.changeMutex.Unlock()
 	id, isListed := a.findListedID(account.Account, (*graph.Snapshot).FindHandle)
 	if !isListed {
 		id = deriveAccountID(account)
@@ -185,6 +184,10 @@ func (a *administration) CreateAccount(ctx context.Context, account client.NewAc
 		return client.Enrolment{}, message.Refuse(message.CodeConflict,
 			"in the active epoch, the identifier of account %q is not %.80q", account.Account, account.ExternalID)
 	}
+	if err := a.lockAccount(ctx, id); err != nil {
+		return client.Enrolment{}, err
+	}
+	defer a.changeMutex.Unlock()
 	record, token := generateRecord(account.Account, id)
 	home := a.relay.chooseShard(id)
 	record.Shard = uint8(home.index)
@@ -210,9 +213,15 @@ func (a *administration) SignEnrolment(_ context.Context, account string) (clien
 }
 
 func (a *administration) RotateKey(ctx context.Context, account string) (client.Enrolment, error) {
-	a.changeMutex.Lock()
+	record, err := a.findRecord(account)
+	if err != nil {
+		return client.Enrolment{}, err
+	}
+	if err := a.lockAccount(ctx, record.ID); err != nil {
+		return client.Enrolment{}, err
+	}
 	defer a.changeMutex.Unlock()
-	record, _, err := a.findTokens(account) // fails unless this relay is the account's home
+	record, _, err = a.findTokens(record.ID.String()) // fails unless this relay is the account's home
 	var isSuperseded bool
 	a.relay.getShard(record).query(func(n *node.Node) { isSuperseded = n.Delivery.IsSuperseded(record.ID) })
 	if err != nil && !isSuperseded {

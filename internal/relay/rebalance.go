@@ -118,18 +118,27 @@ func (a *administration) moveBatch(ctx context.Context) (hasMore bool, err error
 			placement.addMove(move)
 		}
 	}
+	moves := placement.listMoves()
+	ids := make([]identity.AccountID, len(moves))
+	for index, move := range moves {
+		ids[index] = move.id
+	}
+	return true, a.runTransfer(func() error { return a.runMoves(ctx, moves) }, ids...)
+}
+
+func (a *administration) runMoves(ctx context.Context, moves []shardMove) error {
 	var group errgroup.Group
 	group.SetLimit(moveBatchSize)
-	for _, move := range placement.listMoves() {
+	for _, move := range moves {
 		group.Go(func() error {
 			if err := a.moveAccount(ctx, move); err != nil {
 				return fmt.Errorf("move account %s to shard %d: %w", move.id, move.target, err)
 			}
-			placement.removeMove(move.id)
+			a.relay.placement.removeMove(move.id)
 			return nil
 		})
 	}
-	return true, group.Wait()
+	return group.Wait()
 }
 
 // checkMoveShards returns an error unless every shard of moves can commit.
@@ -151,6 +160,7 @@ func (a *administration) planMoves() (moves []shardMove, err error) {
 	source := slices.Index(counts, slices.Max(counts))
 	candidates := a.relay.placement.sampleAccounts(uint8(source), 4*moveBatchSize)
 	shards[source].query(func(n *node.Node) { candidates = slices.DeleteFunc(candidates, n.Delivery.IsRetired) })
+	candidates = slices.DeleteFunc(candidates, func(id identity.AccountID) bool { return a.transfers[id] != nil })
 	var batchBytes int64
 	for _, id := range candidates {
 		target := 1 + slices.Index(counts[1:], slices.Min(counts[1:]))
