@@ -17,7 +17,8 @@ func newRebalanceCommand() *cobra.Command {
 		Long: `A shard uses one core at most, and an account stays on the shard where it was created. This command starts
 to move accounts from the fullest shards to the emptiest, while the relay serves. "status" shows the progress.
 
-Each account is unavailable for about a second, and its messages wait. A restart ends the rebalancing
+Each account is unavailable for about a second, and its messages wait. One that stores over 2 MiB stays
+on its shard (limits.process.max_rebalanced_account_bytes). A restart ends the rebalancing
 and loses nothing; run the command again to continue.`,
 		Example: "  hypermesh rebalance --dir /var/lib/hypermesh/keys",
 		Args:    cobra.NoArgs,

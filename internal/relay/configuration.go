@@ -47,6 +47,9 @@ type ProcessLimits struct {
 	// MaxShards is the number of shards beyond which none is added. The default is one for each core,
 	// up to defaultMaxShards. Lowering it removes no shard.
 	MaxShards int `json:"max_shards"`
+	// MaxRebalancedAccountBytes is the size above which a rebalance leaves an account on its shard, because it
+	// would be unavailable for one commit for each 256 KiB.
+	MaxRebalancedAccountBytes int64 `json:"max_rebalanced_account_bytes"`
 }
 
 func (l ProcessLimits) validate() error {
@@ -57,6 +60,8 @@ func (l ProcessLimits) validate() error {
 		return fmt.Errorf("accounts_per_shard is %d, expected at least 1", l.AccountsPerShard)
 	case l.MaxShards < 1 || l.MaxShards > api.MaxShards:
 		return fmt.Errorf("max_shards is %d, expected 1 to %d", l.MaxShards, api.MaxShards)
+	case l.MaxRebalancedAccountBytes < 1:
+		return fmt.Errorf("max_rebalanced_account_bytes is %d, expected at least 1", l.MaxRebalancedAccountBytes)
 	}
 	return nil
 }
@@ -70,6 +75,7 @@ func ParseLimits(overrides []byte) (Limits, error) {
 	limits := Limits{node.DefaultLimits(), distribution.DefaultLimits(), ProcessLimits{
 		BatchInterval:    clock.Duration{Duration: defaultBatchInterval},
 		AccountsPerShard: defaultAccountsPerShard, MaxShards: min(coreCount, defaultMaxShards),
+		MaxRebalancedAccountBytes: defaultMaxRebalancedAccountBytes,
 	}}
 	if len(overrides) > 0 {
 		if err := config.DecodeStrict(overrides, &limits); err != nil {

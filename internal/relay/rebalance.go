@@ -23,11 +23,15 @@ const moveBatchSize = 128
 const (
 	// A batch takes no further account once it has moveBatchBytes.
 	moveBatchBytes = 16 << 20
+	// defaultMaxRebalancedAccountBytes adds 8 commits to a move, which then takes about a second at a round trip of 80 ms.
+	defaultMaxRebalancedAccountBytes = 2 << 20
 	// maxFailedBatches consecutive failures end a rebalance.
 	maxFailedBatches = 10
 )
 
 var errNoTargetRoom = errors.New("no other shard has room for a copy of an account; free disk space, or raise replica.max_log_bytes")
+
+var errOnlyLargeAccounts = errors.New("the fullest shard has only accounts above process.max_rebalanced_account_bytes; raise it if they may be unavailable for longer")
 
 // shardMove takes an account from one shard of this relay to another. It is an ordinary export and
 // import, so the source's log records it, and it is finished after any crash or restore.
@@ -90,7 +94,7 @@ func (a *administration) moveAccounts(ctx context.Context) (hasMore bool, err er
 	hasMore, err = a.moveBatch(ctx)
 	if err == nil {
 		a.failedBatchCount = 0
-	} else if a.failedBatchCount++; a.failedBatchCount >= maxFailedBatches && a.isRebalancing.Load() {
+	} else if a.failedBatchCount++; (a.failedBatchCount >= maxFailedBatches || errors.Is(err, errOnlyLargeAccounts)) && a.isRebalancing.Load() {
 		a.failedBatchCount = 0
 		a.rebalanceError.Store(new(err))
 		a.isRebalancing.Store(false)
@@ -158,9 +162,10 @@ func (a *administration) planMoves() (moves []shardMove, err error) {
 	shards := a.relay.listShards()
 	counts := a.relay.placement.listAccountCounts(len(shards))
 	source := slices.Index(counts, slices.Max(counts))
-	candidates := a.relay.placement.sampleAccounts(uint8(source), 4*moveBatchSize)
-	shards[source].query(func(n *node.Node) { candidates = slices.DeleteFunc(candidates, n.Delivery.IsRetired) })
-	candidates = slices.DeleteFunc(candidates, func(id identity.AccountID) bool { return a.transfers[id] != nil })
+	candidates, hasLargeAccount := a.listMovableAccounts(shards[source])
+	if len(candidates) == 0 && hasLargeAccount && counts[source]-slices.Min(counts[1:]) >= 2 {
+		return nil, errOnlyLargeAccounts
+	}
 	var batchBytes int64
 	for _, id := range candidates {
 		target := 1 + slices.Index(counts[1:], slices.Min(counts[1:]))
@@ -183,6 +188,28 @@ func (a *administration) planMoves() (moves []shardMove, err error) {
 		return nil, err
 	}
 	return moves, nil
+}
+
+// listMovableAccounts returns the candidates for one batch, and whether it skipped an account for its size.
+// The caller holds changeMutex.
+func (a *administration) listMovableAccounts(source *shard) (candidates []identity.AccountID, hasLargeAccount bool) {
+	for sampleSize := 4 * moveBatchSize; ; sampleSize *= 2 {
+		candidates = a.relay.placement.sampleAccounts(uint8(source.index), sampleSize)
+		isWholeShard := len(candidates) < sampleSize
+		source.query(func(n *node.Node) {
+			candidates = slices.DeleteFunc(candidates, func(id identity.AccountID) bool {
+				if n.Delivery.IsRetired(id) || a.transfers[id] != nil {
+					return true
+				}
+				isLarge := n.Delivery.GetStoredBytes(id) > a.relay.limits.Process.MaxRebalancedAccountBytes
+				hasLargeAccount = hasLargeAccount || isLarge
+				return isLarge
+			})
+		})
+		if isWholeShard || len(candidates) >= moveBatchSize {
+			return candidates, hasLargeAccount
+		}
+	}
 }
 
 // moveAccount can be repeated after a failure at any step. The source keeps the account's data until
