@@ -12,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/aio"
 	"mosaiccommons.example/hypermesh/internal/config"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // ErrNotFound reports that the store has no record of an account.
@@ -118,7 +119,7 @@ func (s *Store) Put(record Record) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.writeFrame(record.ID, payload, hashHandle(record.Handle))
+	return describeWriteError(s.writeFrame(record.ID, payload, hashHandle(record.Handle)))
 }
 
 // Delete durably removes an account if it exists, and overwrites its keys in the file.
@@ -129,9 +130,17 @@ func (s *Store) Delete(id identity.AccountID) error {
 		return nil
 	}
 	if err := s.writeFrame(id, nil, 0); err != nil {
-		return err
+		return describeWriteError(err)
 	}
-	return s.erasePayloads([]int32{int32(len(s.index.frames) - 1)})
+	return describeWriteError(s.erasePayloads([]int32{int32(len(s.index.frames) - 1)}))
+}
+
+// describeWriteError makes err, unless it is nil, a refusal, whose text reaches the operator's command.
+func describeWriteError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return message.Refuse(message.CodeUnavailable, "cannot update the keys directory: %v; correct that and repeat the command", err)
 }
 
 // writeFrame appends and syncs one frame, so a crash tears at most the last one.

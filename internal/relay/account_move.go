@@ -160,6 +160,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err != nil && !lacksOnlyKeys {
 		return client.HostedAccount{}, err
 	}
+	defer home.abortImport(header.ID) // it has no effect once the account is activated
 	record, err := a.storeImportedKeys(header, home)
 	if err != nil {
 		return client.HostedAccount{}, err
