@@ -148,6 +148,7 @@ func (h *Handler) registerProfiler() {
 
 func (h *Handler) registerHandler(pattern string, handle handlerFunc) {
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		unpadHandles(r)
 		if err := handle(w, r); err != nil {
 			h.writeError(w, err)
 		}
@@ -171,7 +172,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case isPreflight(r):
 		answerPreflight(w)
 	default:
-		h.mux.ServeHTTP(w, r)
+		h.mux.ServeHTTP(w, padSlashSegments(r))
 	}
 }
 
