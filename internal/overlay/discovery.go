@@ -107,7 +107,7 @@ func (d *discovery) advance() {
 	if usefulCount > 0 {
 		visitAt = max(visitAt, d.revisitAt)
 	}
-	if len(d.dialer.bootstrap)+len(d.remembered) > 0 && d.pollTimer(visitAt) {
+	if len(d.dialer.bootstrap)+len(d.remembered)+len(d.peers.siblings) > 0 && d.pollTimer(visitAt) {
 		d.visitEndpoints(usefulCount == 0)
 	}
 	if usefulCount == anchorCount {
@@ -120,12 +120,18 @@ func (d *discovery) advance() {
 
 // visitEndpoints asks the next bootstrap relay for referrals. A relay without anchors also dials
 // remembered endpoints; at first only those, so that a restart costs the bootstrap relays nothing.
+// If that has found no anchor, a shard asks its siblings, which may be all that it knows.
 func (d *discovery) visitEndpoints(isIsolated bool) {
 	maxDelay := maxVisitDelay
 	if isIsolated {
 		maxDelay = maxIsolatedVisitDelay
 		for range min(len(d.remembered), anchorCount) {
 			d.links.Connect(d.now, rotateEndpoints(d.remembered), identity.RelayID{})
+		}
+	}
+	if len(d.anchors) == 0 && d.visitDelay > 0 {
+		for _, sibling := range d.peers.siblings {
+			d.requestReferrals(sibling, false)
 		}
 	}
 	if d.visitDelay == 0 && len(d.remembered) > 0 {

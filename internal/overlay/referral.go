@@ -43,7 +43,11 @@ func (d *discovery) samplePeers(requester *peerState) []relayAddress {
 			if peer == requester || !peer.isGreeted() || peer.silentSince != 0 || mustBeUseful && !d.isUseful(peer) {
 				continue
 			}
-			if address := d.dialer.getPeerAddress(peer); address.endpoint.IsValid() && !slices.Contains(sample, address) {
+			address := d.dialer.getPeerAddress(peer)
+			if requester.isSibling && (peer.isSibling || !d.dialer.isAllowed(address.endpoint)) { // see dialReferred
+				continue
+			}
+			if address.endpoint.IsValid() && !slices.Contains(sample, address) {
 				sample = append(sample, address)
 				return true
 			}
@@ -85,8 +89,18 @@ func (d *discovery) handleReferral(peer *peerState, referral referralFrame) {
 	}
 	missingCount := anchorCount - d.countUsefulAnchors()
 	for _, address := range referral.relays {
-		if missingCount > 0 && d.peers.findRelay(address.relay) == nil && d.dialer.isReachable(address) && d.dialer.dialRelay(address) {
+		if missingCount > 0 && d.peers.findRelay(address.relay) == nil && d.dialer.isReachable(address) && d.dialReferred(peer, address) {
 			missingCount--
 		}
 	}
+}
+
+// dialReferred leaves the check of the endpoint to a referrer that is a sibling, because
+// a shard without peers or bootstrap endpoints does not know the network's scope.
+func (d *discovery) dialReferred(referrer *peerState, address relayAddress) bool {
+	if !referrer.isSibling {
+		return d.dialer.dialRelay(address)
+	}
+	d.links.Connect(d.now, address.endpoint, address.relay)
+	return true
 }
