@@ -22,6 +22,8 @@ type advertisement struct {
 	kind        advertisementKind
 	endpoint    packedEndpoint
 	alternative packedEndpoint // on IPv6, for peers without IPv4
+
+	isAlternativeSuspected bool // by the receiver, after timeouts; not encoded
 }
 
 const advertisementSize = 1 + 2*len(packedEndpoint{})
@@ -60,7 +62,15 @@ func (s *session) updateAdvertised() {
 	s.advertised = advertised
 }
 
-func (s *session) getAlternative() netip.AddrPort { return s.checkScope(s.advertisement.alternative) }
+func (s *session) getIPv6Endpoint() netip.AddrPort { return s.checkScope(s.advertisement.alternative) }
+
+// getAlternative returns the peer's IPv6 endpoint, unless suspectPath has given it up for UDP.
+func (s *session) getAlternative() netip.AddrPort {
+	if s.advertisement.isAlternativeSuspected {
+		return netip.AddrPort{}
+	}
+	return s.getIPv6Endpoint()
+}
 
 // findServer implements link.Info.Server.
 func (t *Transport) findServer(s *session) netip.AddrPort {
@@ -69,6 +79,8 @@ func (t *Transport) findServer(s *session) netip.AddrPort {
 		return netip.AddrPort{}
 	case t.workingFamilies == familyIPv6 && advertised.Addr().Is4():
 		return s.getAlternative()
+	case t.usesStreams() && (t.tunnel.gateway == nil || t.tunnel.gateway.hasIPv6Stream()):
+		return t.getStreamEndpoint(s)
 	default:
 		return advertised
 	}
@@ -120,7 +132,9 @@ func (t *Transport) isDialable() bool {
 // the first peers may all have been reached over IPv6, and inside a tunnel no peer would observe the other.
 func (t *Transport) needsTunnel() bool {
 	isPublicIPv4 := func(local netip.AddrPort) bool { return local.Addr().Is4() && link.GetScope(local) == link.ScopePublic }
-	return !t.isDialable() || t.getDirectEndpoint().Addr().Is6() && (t.own.configured.IsValid() || !slices.ContainsFunc(t.own.local, isPublicIPv4))
+	direct := t.getDirectEndpoint() // unknown if all handshakes went over TCP
+	isIPv6 := direct.Addr().Is6() || !direct.IsValid() && t.workingFamilies == familyIPv6
+	return !t.isDialable() || isIPv6 && (t.own.configured.IsValid() || !slices.ContainsFunc(t.own.local, isPublicIPv4))
 }
 
 func (t *Transport) getDirectEndpoint() netip.AddrPort {
@@ -183,7 +197,7 @@ func (t *Transport) makeAdvertisement() advertisement {
 	switch direct := t.getDirectEndpoint(); {
 	case t.own.configured.IsValid() || direct != t.own.getObserved().endpoint:
 		made = advertisement{kind: advertisesConfigured, endpoint: packEndpoint(direct)}
-	case t.isDialable() && t.workingFamilies&familyIPv6 != 0: // peers on IPv4 see it themselves
+	case t.isDialable() && t.reachedFamilies&familyIPv6 != 0: // peers on IPv4 see it themselves
 		made.endpoint = packEndpoint(t.own.observed4.endpoint)
 	}
 	for _, local := range t.own.local {

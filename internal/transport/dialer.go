@@ -9,6 +9,7 @@ import (
 	"github.com/flynn/noise"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/flatmap"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/ratelimit"
@@ -35,6 +36,8 @@ type dialer struct {
 	byRelay      map[identity.RelayID][]*session // the running ones whose responder is known
 	byEndpoint   map[netip.AddrPort]int          // counts the running ones
 	rate         ratelimit.Bucket
+
+	ipv6Endpoints flatmap.Generations[packedEndpoint, packedEndpoint] // of former peers, by their IPv4 ones
 }
 
 func newDialer(rate ratelimit.Bucket) dialer {
@@ -209,15 +212,16 @@ func (s *session) getHandshakeTimeout() time.Duration {
 // sendOnDialPaths sends a hello or an initiation directly. Unless UDP is known to work in that family,
 // it sends it through the gateway or over TCP as well, and the first response decides.
 func (t *Transport) sendOnDialPaths(now clock.Instant, s *session) {
-	t.sendOpening(now, s, path{endpoint: s.endpoint})
-	if t.canSendTo(s.endpoint) || s.endpoint == link.SiblingEndpoint {
+	endpoint := t.chooseDialEndpoint(s)
+	t.sendOpening(now, s, path{endpoint: endpoint})
+	if t.canSendTo(endpoint) || endpoint == link.SiblingEndpoint {
 		return
 	}
 	if t.tunnel.gateway != nil && !t.tunnel.gateway.isSilent {
-		t.sendOpening(now, s, path{endpoint: s.endpoint, isViaGateway: true})
+		t.sendOpening(now, s, path{endpoint: endpoint, isViaGateway: true})
 	}
 	if t.usesStreams() && (!t.hasWorkingGateway() || t.isStreamTrial(now, s)) {
-		t.sendOpening(now, s, path{endpoint: s.endpoint, isStream: true})
+		t.sendOpening(now, s, path{endpoint: endpoint, isStream: true})
 	}
 }
 
@@ -249,7 +253,8 @@ func (t *Transport) sendInitiation(now clock.Instant, s *session, to path) {
 // handleCookie takes the answer to a hello, or to an initiation that a loaded responder deferred.
 func (t *Transport) handleCookie(now clock.Instant, from path, index sessionIndex, reader *wire.Reader) {
 	s := t.sessions[index]
-	if s != nil && s.state == stateOpen && !t.canSendTo(s.advertised) && from == (path{endpoint: s.advertised}) { // see testLostFamily
+	if s != nil && s.state == stateOpen && from.isDirectUDP() && !t.canSendTo(from.endpoint) &&
+		(from.endpoint == s.advertised || from.endpoint == s.getIPv6Endpoint()) { // see testLostFamily
 		t.requestEchoes(s, from)
 		return
 	}

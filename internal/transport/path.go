@@ -82,6 +82,8 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 		return path{endpoint: s.advertised} // the router that forwards this port may have forgotten the peer's source
 	case s.directAt != 0 && (!s.isStream || !t.hasWorkingGateway()):
 		return direct
+	case hasGateway && s.hasIPv6Stream() && s.advertisement.kind != advertisesGateway:
+		return path{endpoint: s.advertised, isViaGateway: true} // the gateway may have no IPv6
 	case hasGateway && (s.probeCount%2 == 1) != s.isDirectPathClosed(): // probes alternate between the two paths
 	case t.canSendTo(s.endpoint):
 		return path{endpoint: s.endpoint}
@@ -140,6 +142,10 @@ func (t *Transport) recordDirectPath(now clock.Instant, s *session, from path) {
 	if from.isDirectUDP() {
 		t.recordWorkingFamily(now, from.endpoint)
 	}
+	if family := getFamily(from.endpoint); t.reachedFamilies&family == 0 && from.endpoint != link.SiblingEndpoint {
+		t.reachedFamilies |= family
+		t.scheduleTunnelCheck(now) // see makeAdvertisement
+	}
 }
 
 // suspectPath follows a timeout. It gives up a direct path that has a fallback; the peer's next direct
@@ -149,7 +155,7 @@ func (s *session) suspectPath() {
 		s.directAt = 0
 	}
 	if s.directAt == 0 && s.probeCount > 1 {
-		s.advertisement.alternative = packedEndpoint{}
+		s.advertisement.isAlternativeSuspected = true
 	}
 }
 

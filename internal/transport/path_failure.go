@@ -58,6 +58,9 @@ func (t *Transport) testLostFamily(now clock.Instant) {
 		for s := range t.listLinksFromRandom() {
 			if !s.isSilent && !s.isSibling && !s.isStreamAccepted && untested&getFamily(s.advertised) != 0 {
 				t.sendHello(s, path{endpoint: s.advertised})
+				if endpoint := t.getStreamEndpoint(s); t.usesStreams() && endpoint != s.advertised {
+					t.sendHello(s, path{endpoint: endpoint})
+				}
 				break
 			}
 		}

@@ -19,7 +19,7 @@ func (t *Transport) GetReachability() (reachability Reachability) {
 		reachability.Gateway = t.GetOwnEndpoint()
 	}
 	switch {
-	case t.sizeTests[familyIPv4].isFiltered && !t.isDialable():
+	case t.sizeTests[familyIPv4].isFiltered && !t.isDialable(), t.sizeTests[familyIPv6].isFiltered && t.usesStreams():
 		reachability.Obstacle = "its network drops UDP datagrams of 1,200 bytes"
 	case t.usesStreams():
 		reachability.Obstacle = "no UDP datagram has arrived, so it uses TCP"

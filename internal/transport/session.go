@@ -210,6 +210,7 @@ func (t *Transport) closeLink(s *session, cause *counter.Counter) {
 		return
 	}
 	cause.Increment()
+	t.rememberIPv6Endpoint(s)
 	s.state = stateClosing
 	s.pendingFlags |= flagClose
 	delete(t.byTag, s.relay.Tag())

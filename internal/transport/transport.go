@@ -43,6 +43,7 @@ type Transport struct {
 	own             ownAddress
 	workingFamilies families // in which a direct datagram has been authenticated
 	lostFamilies    families // which have worked, and then stopped
+	reachedFamilies families // in which UDP or TCP has ever worked
 	familyHeardAt   [familyIPv6 + 1]clock.Instant
 	sizeTests       [familyIPv6 + 1]sizeTest
 	tunnel          tunnel

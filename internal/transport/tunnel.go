@@ -38,6 +38,8 @@ type tunnel struct {
 	checkAt       clock.Instant // when checkTunnel runs next
 	refreshBudget ratelimit.Bucket
 	checkedAt     clock.Instant
+
+	failedStreamFamily families // of the latest unanswered request over TCP
 }
 
 // scheduleTunnelCheck follows every event that may change the need for a gateway, or the choice of one.
@@ -62,6 +64,7 @@ func (t *Transport) checkTunnel(now clock.Instant) {
 	}
 	if s := state.candidate; s != nil && (!isNeeded || s.state != stateOpen || now.Sub(state.requestedAt) >= grantTimeout) {
 		s.hasRefusedTunnel = true
+		t.recordStreamFailure(now, s)
 		t.releaseGateway(now, s)
 	}
 	if gateway := state.gateway; isNeeded && !t.hasWorkingGateway() {
@@ -83,14 +86,17 @@ func (t *Transport) canBeGateway(s *session) bool {
 	if s.state != stateOpen || s.isSibling || s.role == roleClient || s.advertisement.kind == advertisesGateway {
 		return false
 	}
-	return s.advertised.Addr().Is4() || t.workingFamilies == familyIPv6 && !t.isDialable()
+	return s.advertised.Addr().Is4() || t.workingFamilies == familyIPv6 && !t.isDialable() || t.usesStreams() && t.reachedFamilies == familyIPv6
 }
 
-func (t *Transport) chooseGateway() (nearest *session) {
+func (t *Transport) chooseGateway(requiresIPv6 bool) (nearest *session) {
 	count := 0
 	for s := range t.listLinksFromRandom() {
 		hasDirectPath := t.canSendTo(s.endpoint) || t.canSendTo(s.getAlternative()) || t.usesStreams()
 		if s.role != roleNone || s.hasRefusedTunnel || !hasDirectPath || !t.canBeGateway(s) || s.isSilent && t.canSendTo(s.endpoint) {
+			continue
+		}
+		if requiresIPv6 && t.getStreamEndpoint(s).Addr().Is4() {
 			continue
 		}
 		if nearest == nil || s.roundTrip.Smoothed() < nearest.roundTrip.Smoothed() {
@@ -105,7 +111,11 @@ func (t *Transport) chooseGateway() (nearest *session) {
 }
 
 func (t *Transport) requestTunnel(now clock.Instant) {
-	s := t.chooseGateway()
+	prefersIPv6 := t.usesStreams() && t.prefersIPv6Streams()
+	s := t.chooseGateway(prefersIPv6)
+	if s == nil && prefersIPv6 {
+		s = t.chooseGateway(false)
+	}
 	if s == nil {
 		t.tunnel.checkAt = now.Add(retryInterval)
 		for refuser := range t.listLinksFromRandom() {
@@ -119,8 +129,7 @@ func (t *Transport) requestTunnel(now clock.Instant) {
 func (t *Transport) askForTunnel(now clock.Instant, s *session) {
 	switch {
 	case t.usesStreams():
-		t.changeEndpoint(now, s, s.advertised)
-		s.isStream, s.isStreamAccepted = true, t.streams.IsAccepted(s.endpoint)
+		t.moveToStream(now, s)
 	case !t.canSendTo(s.endpoint):
 		t.changeEndpoint(now, s, s.getAlternative())
 	}
