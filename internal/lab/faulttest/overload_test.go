@@ -70,9 +70,21 @@ func TestThreeTimesTheSustainableLoad(t *testing.T) {
 
 // This is an expected failure: every promise must hold, but the start of TestThreeTimesTheSustainableLoad misses its limit.
 // The first 2 s show that even in a run that makes up for them. Both shares depend on the machine's speed and
-// other load, so a run without the failure is skipped. See journal/bug-overload-test-fails.md.
+// other load, so it takes several runs without the failure to show that the bug is gone. See journal/bug-overload-test-fails.md.
 func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 	skipUnlessFull(t)
+	const maxAttempts = 5
+	for range maxAttempts {
+		if measureStartOfOverload(t) < 0.5 {
+			t.Log("expected failure: expected at least half of the capacity")
+			return
+		}
+	}
+	t.Fatalf("expected a failure, but %d runs passed; update the README's known issues", maxAttempts)
+}
+
+// measureStartOfOverload returns the lower of the goodputs of the first 2 s and 10 s, as a share of the capacity.
+func measureStartOfOverload(t *testing.T) float64 {
 	const duration = 10 * time.Second
 	overload := scenario{relayCPUs: *overloadCPUs}
 	capacity, _ := measureCapacity(t, overload)
@@ -83,10 +95,7 @@ func TestOverloadStartsBelowHalfOfTheCapacity(t *testing.T) {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
 	})
 	t.Logf("the first 2 s had %.0f%% and the first %v %.0f%% of the capacity of %.0f messages a second", 100*startShare, duration, 100*windowShare, capacity)
-	if min(startShare, windowShare) >= 0.5 {
-		t.Skip("the expected failure did not show; if that repeats on an idle core, update the README's known issues")
-	}
-	t.Log("expected failure: expected at least half of the capacity")
+	return min(startShare, windowShare)
 }
 
 func TestBurstBeyondTheSendQueueIsRefused(t *testing.T) {
