@@ -16,12 +16,14 @@ var errNotConnected = errors.New("no connection to the relay")
 // A transport that ignores httptrace never gets that mark.
 func (c *Client) exchangeRequest(request *http.Request) (*http.Response, error) {
 	var isConnectionRequested, isConnected atomic.Bool
+	// An http.Transport returns before GetConn if the context has already ended.
+	_, supportsTrace := c.http.Transport.(*http.Transport)
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{
 		GetConn: func(string) { isConnectionRequested.Store(true) },
 		GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) },
 	})
 	response, err := c.http.Do(request.WithContext(ctx))
-	if err != nil && ctx.Err() != nil && isConnectionRequested.Load() && !isConnected.Load() {
+	if err != nil && ctx.Err() != nil && (supportsTrace || isConnectionRequested.Load()) && !isConnected.Load() {
 		err = fmt.Errorf("%w: %w", errNotConnected, err)
 	}
 	return response, err

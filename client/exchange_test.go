@@ -31,3 +31,14 @@ func TestSendTimeoutIsCertainOnlyWithoutAConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestSendWithEndedContextIsNotSent(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	refuseDial := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	relay, _ := New("http://localhost", Options{Transport: &http.Transport{DialContext: refuseDial}})
+	_, err := relay.Account("alice", "token").Send(ctx, Message{To: "bob"})
+	if failure, ok := errors.AsType[*SendError](err); !ok || failure.Delivery != DeliveryNo {
+		t.Errorf("Send returned %v, expected delivery %q", err, DeliveryNo)
+	}
+}
