@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -56,7 +57,8 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 		if index == shard.index {
 			continue
 		}
-		if _, otherError := queryService(h.getShard(index), authenticate); message.HasCode(otherError, message.CodeForbidden) {
+		_, otherError := queryService(h.getShard(index), authenticate)
+		if message.HasCode(otherError, message.CodeForbidden) || errors.Is(otherError, message.ErrOutdatedHandle) {
 			err = otherError
 		}
 	}

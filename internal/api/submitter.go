@@ -238,7 +238,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
 	if isTemporary(result.err) {
-		suspended.suspendPair(service, &line.request.SendRequest)
+		suspended.suspendPair(service, &line.request.SendRequest, result.err)
 	}
 }
 

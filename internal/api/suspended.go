@@ -89,11 +89,16 @@ func (s *suspendedPairs) admitLine(service message.Service, request *client.Send
 	return true
 }
 
-func (s *suspendedPairs) suspendPair(service message.Service, request *client.SendRequest) {
-	hash := hashPair(listPairMembers(service, request.From)[0], listPairMembers(service, request.To)[0])
+// suspendPair takes the refusal of request as cause. A relay that is not ready may be about to learn that the
+// recipient's handle belongs to another account, so the pair is then also suspended under that handle.
+func (s *suspendedPairs) suspendPair(service message.Service, request *client.SendRequest, cause error) {
+	from, recipients := listPairMembers(service, request.From)[0], listPairMembers(service, request.To)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.addLocked(hash, hashSpelling(request))
+	s.addLocked(hashPair(from, recipients[0]), hashSpelling(request))
+	if _, isID := identity.ParseAccountID(request.To); !isID && message.HasCode(cause, message.CodeNotReady) {
+		s.addLocked(hashPair(from, recipients[2]), hashSpelling(request))
+	}
 }
 
 func (s *suspendedPairs) addLocked(hash, spelling uint64) {

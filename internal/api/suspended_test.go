@@ -28,7 +28,7 @@ func (r *bobResolver) ResolveAccountName(name string) (identity.AccountID, strin
 func TestSuspensionCoversEveryNameOfAPair(t *testing.T) {
 	for _, isListedAtRefusal := range []bool{false, true} {
 		service, pairs := &bobResolver{isListed: isListedAtRefusal}, suspendedPairs{accountCount: new(atomic.Int64)}
-		pairs.suspendPair(service, &client.SendRequest{Message: client.Message{To: "bob"}})
+		pairs.suspendPair(service, &client.SendRequest{Message: client.Message{To: "bob"}}, errPredecessorRefused)
 		service.isListed = true
 		for index, line := range []struct {
 			to                 string

@@ -101,6 +101,7 @@ func (r *directRelay) start(b *testing.B, active *epoch.Epoch) {
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return 0 },
 		MeasureClockOffset: func(clock.Instant) clock.Offset { return 0 },
 		MeasureClockStep:   func(clock.Instant, clock.Offset) (time.Duration, bool) { return 0, false },
+		CheckAccountName:   func(clock.Instant, string) *message.Refusal { return nil },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return nil },
 	})
 	r.ActivateEpoch(1, active)

@@ -63,9 +63,11 @@ func (s *settings) chargeBlockList(owner *account, addedCount int) {
 func (s *settings) SetBlocked(now clock.Instant, session message.Session, handle string, blocked bool, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	peer, found := s.epochs.resolveName(handle)
-	switch {
+	switch refusal := s.epochs.checkName(now, handle); {
 	case err != nil:
 		done(err)
+	case refusal != nil:
+		done(refusal)
 	case !found:
 		done(message.Refuse(message.CodeUnknownRecipient, "no account has the handle %q", handle))
 	case s.storage.CheckSettingRoom() != nil:

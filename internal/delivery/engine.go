@@ -96,6 +96,8 @@ type Dependencies struct {
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
 	MayEpochBeOutdated func() bool
+	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
+	CheckAccountName func(now clock.Instant, name string) *message.Refusal
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
 	// to. A client that this Engine cannot serve then gets a temporary refusal.
 	IsOnOtherShard func(identity.AccountID) bool
@@ -183,7 +185,7 @@ func New(dependencies Dependencies) *Engine {
 		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep, hasClockReference: dependencies.HasClockReference,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
-	shared.epochs.mayBeOutdated = dependencies.MayEpochBeOutdated
+	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName
 	limits := &shared.limits
 	e := &Engine{
 		environment: shared,

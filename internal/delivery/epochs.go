@@ -17,6 +17,7 @@ type epochSet struct {
 	held          []*epoch.Epoch
 	active        *epoch.Epoch
 	mayBeOutdated func() bool
+	checkName     func(now clock.Instant, name string) *message.Refusal
 }
 
 var errOutdatedEpoch = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")

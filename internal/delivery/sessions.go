@@ -16,7 +16,8 @@ type sessions struct {
 	isOnOtherShard func(identity.AccountID) bool
 }
 
-// Authenticate implements message.Service.
+// Authenticate implements message.Service. A token that opens the named account proves which one is meant,
+// so its events stay readable in an outdated epoch.
 func (s *sessions) Authenticate(handle string, token message.TokenHash) (message.Session, error) {
 	switch {
 	case !s.isRecovered():
@@ -33,10 +34,14 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		return session, err
 	}
 	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
-	switch {
-	case !found && s.epochs.mayBeOutdated():
+	opensOtherAccount := isKnown && s.accounts.all[index].acceptsToken(token)
+	_, isID := identity.ParseAccountID(handle)
+	switch isUncertain := !isID && s.epochs.mayBeOutdated(); {
+	case isUncertain && opensOtherAccount:
+		return message.Session{}, message.ErrOutdatedHandle
+	case isUncertain: // the token's account can be on another shard
 		return message.Session{}, errOutdatedEpoch
-	case isKnown && s.accounts.all[index].acceptsToken(token):
+	case opensOtherAccount:
 		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)

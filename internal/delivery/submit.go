@@ -52,6 +52,11 @@ func (s *submitter) submitMessage(now clock.Instant, sender *account, request *m
 	if request.IdempotencyKey != "" && s.answerRepetition(now, sender, added.id, request, done) {
 		return
 	}
+	if refusal := s.epochs.checkName(now, request.To); refusal != nil {
+		s.counters.refusedNotReady.Increment()
+		done(message.Saved{}, cmp.Or(s.checkAdmission(now), refusal))
+		return
+	}
 	own := &added.sender.state.sending.submissions
 	switch added.isInSecondShare, err = s.admitMessage(now, added.sender, added.recipient, len(added.content), added.hasAutoRetry); {
 	case err != nil:

@@ -284,6 +284,7 @@ func (r *testRelay) startWithoutRecovery() {
 		HasClockReference:  func(stored clock.Offset) bool { return stored != 0 && r.measureClockOffset(w.now) != 0 },
 		WakeDevice:         func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		MayEpochBeOutdated: func() bool { return r.isOutdated },
+		CheckAccountName:   func(clock.Instant, string) *message.Refusal { return nil },
 		CheckAdmission:     func(clock.Instant) *message.Refusal { return r.refusal },
 		GetLinkCongestion:  func(clock.Instant) ratelimit.Congestion { return r.congestion },
 		Offload: func(work func(), done func(clock.Instant)) {

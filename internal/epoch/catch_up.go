@@ -15,11 +15,15 @@ const reloadTimeout = answerTimeout
 func (m *Manager) HasCaughtUp() bool { return m.hasCaughtUp }
 
 func (m *Manager) updateCaughtUp(now clock.Instant) {
-	m.hasCaughtUp = m.hasCaughtUp || !m.MayBeOutdated() && !slices.ContainsFunc(m.records, func(r *record) bool {
+	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && !slices.ContainsFunc(m.records, func(r *record) bool {
 		if r.manifest.Number <= m.active.manifest.Number || !r.supported {
 			return false
 		}
-		return r.adoptedHereAt != clock.Never || r.activatesAt <= now && !m.isDue(now, m.survey.firstAnsweredAt.Add(reloadTimeout))
+		timeout := reloadTimeout
+		if r.mayHaveBeenActive && r.failureCount == 0 { // its snapshot was in the cache
+			timeout = max(timeout, m.config.Limits.MessageLifetime.Duration)
+		}
+		return r.adoptedHereAt != clock.Never || r.activatesAt <= now && !m.isDue(now, m.survey.firstAnsweredAt.Add(timeout))
 	})
 }
 

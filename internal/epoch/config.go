@@ -98,6 +98,8 @@ type Config struct {
 	Network Network
 	Links   link.Links
 	Loader  Loader
+	// ListRenamed is optional. Without it, IsHandleCurrent needs the later epoch to be loaded.
+	ListRenamed ListRenamedFunc
 	// Observers are called in order, and in reverse order for RemoveEpoch.
 	Observers []Observer
 	// State is the last value passed to SaveState in an earlier run. If it is empty, old or damaged,

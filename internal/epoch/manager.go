@@ -31,6 +31,7 @@ type Manager struct {
 	stateChanged      bool
 	conflictNumber    uint64 // the highest number with two authorized manifests
 	startedAt         clock.Instant
+	comparesAt        clock.Instant // when startComparison may next start one; clock.Never during one
 	scheduleAt        clock.Instant // when runSchedule is next needed
 }
 
@@ -122,10 +123,17 @@ func (m *Manager) isForeignEpoch(entry inventoryEntry) bool {
 	return entry.number >= m.active.manifest.Number && (r == nil || r.hash.Tag() != entry.tag)
 }
 
-// MayBeOutdated reports whether most peers use a later epoch than the active one, or none has answered yet.
-func (m *Manager) MayBeOutdated() bool {
-	return m.active == nil || m.survey.answeredAt == 0 || len(m.survey.answers) > 0 && m.survey.findAdoption(m.active.manifest.Number+1) != clock.Never
+// MayBeOutdated reports whether most peers use a later epoch than the active one, or the relay has not caught up
+// since its start. It takes constant time.
+func (m *Manager) MayBeOutdated() bool { return !m.hasCaughtUp || !m.hasReachedPeers() }
+
+// hasReachedPeers reports whether a peer has answered, and most use no later epoch than the active one.
+func (m *Manager) hasReachedPeers() bool {
+	return m.active != nil && m.survey.answeredAt != 0 && m.active.manifest.Number >= m.survey.adoptedNumber
 }
+
+// HasManifest reports whether the relay knows of any epoch.
+func (m *Manager) HasManifest() bool { return len(m.records) > 0 }
 
 // CheckManifest returns the error that Publish would return.
 func (m *Manager) CheckManifest(now clock.Instant, manifest *SignedManifest) error {

@@ -40,12 +40,14 @@ type record struct {
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
 	isAdoptionSaved                 bool
+	mayHaveBeenActive               bool // it was due at the start, and the saved state has no adoptions
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	stage        stage
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
 	busy         bool   // the Loader is working on it, or it awaits addsAt
 	supported    bool
+	renames      renames
 	sources      []Source      // not tried yet
 	fallback     Source        // the latest tunnelled peer that has offered the snapshot
 	fallbackAt   clock.Instant // when it may be used; 0 if there is none

@@ -21,6 +21,7 @@ func (m *Manager) runSchedule(now clock.Instant) {
 	m.removeExpired(now)
 	m.startFetch(now)
 	m.startLoad(now)
+	m.startComparison(now)
 	m.reloaded = m.reloaded || m.active != nil && !slices.ContainsFunc(m.records, func(r *record) bool {
 		return r.supported && r.stage != stageHeld && r.failureCount < reloadFailureLimit && r.expiresAt > now &&
 			r.manifest.Number < m.active.manifest.Number

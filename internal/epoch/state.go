@@ -55,6 +55,7 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		if r := m.findRecord(saved.manifest.Number); r != nil {
 			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
 			r.activatesAt = min(r.activatesAt, r.adoptedHereAt) // whatever the calendar says now
+			r.mayHaveBeenActive = version == 1 && r.activatesAt <= now
 		}
 	}
 	m.updateExpiries(now)

@@ -24,6 +24,7 @@ type survey struct {
 	answers         []surveyAnswer              // oldest first, one for each peer
 	answeredAt      clock.Instant               // of the latest answer; zero before the first
 	firstAnsweredAt clock.Instant
+	adoptedNumber   uint64 // of the newest epoch that most peers had reached at the latest answer
 }
 
 type surveyAnswer struct {
@@ -55,6 +56,21 @@ func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
 	}
 	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
 	s.firstAnsweredAt = cmp.Or(s.firstAnsweredAt, answer.receivedAt)
+	s.adoptedNumber = s.findAdoptedNumber()
+}
+
+// findAdoptedNumber returns the highest number for which findAdoption finds an adoption, or 0.
+func (s *survey) findAdoptedNumber() uint64 {
+	numbers := make([]uint64, len(s.answers))
+	for index, answer := range s.answers {
+		for _, entry := range answer.entries {
+			if entry.adoptionAge != 0 {
+				numbers[index] = max(numbers[index], entry.number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers[(len(numbers)-1)/2]
 }
 
 func (s *survey) removePeer(peer link.Peer) {

@@ -60,6 +60,7 @@ type Config struct {
 	KeyAgreement   noise.DHFunc // see transport.Config
 	Keys, Data     disk.Directory
 	Loader         epoch.Loader
+	ListRenamed    epoch.ListRenamedFunc
 	EpochState     []byte // see epoch.Config
 	SaveEpochState func(state []byte)
 	// WakeDevice is that of delivery.Dependencies.
@@ -116,7 +117,7 @@ func New(now clock.Instant, config Config) (*Node, error) {
 	}
 	var err error
 	n.Epochs, err = epoch.NewManager(now, epoch.Config{
-		Network: config.Network, Links: n.ExternalLinks(), Loader: config.Loader,
+		Network: config.Network, Links: n.ExternalLinks(), Loader: config.Loader, ListRenamed: config.ListRenamed,
 		Observers: observers, ExpectsPeers: len(config.Bootstrap)+len(config.Remembered) > 0,
 		State: config.EpochState, SaveState: config.SaveEpochState, Limits: config.Limits.Epoch,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
@@ -222,6 +223,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,
 		MayEpochBeOutdated: func() bool { return n.Epochs.MayBeOutdated() },
+		CheckAccountName:   n.CheckAccountName,
 		CheckAdmission:     n.checkAdmission,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))

@@ -81,6 +81,9 @@ func (a *administration) findListedID(name string, find func(*graph.Snapshot, st
 // findRecord resolves a hexadecimal ID, a handle of the active epoch, or else the handle at creation
 // of an account that the active epoch does not list. A former handle names no account.
 func (a *administration) findRecord(name string) (accountstore.Record, error) {
+	if err := a.relay.waitUntilResolvable(name); err != nil {
+		return accountstore.Record{}, err
+	}
 	settlementError := a.relay.checkSettled() // before the search, which a restore can overtake
 	id, isListed := a.findListedID(name, (*graph.Snapshot).FindName)
 	candidates := []identity.AccountID{id}
@@ -176,6 +179,12 @@ func (a *administration) CreateAccount(ctx context.Context, account client.NewAc
 	}
 	if _, isListed := a.findListedID(untrimmed, (*graph.Snapshot).FindHandle); isListed { // its white space belongs to it
 		account.Account = untrimmed
+	}
+	// Only an identifier that matches the listed one makes the result independent of the epoch.
+	if id, isListed := a.findListedID(account.Account, (*graph.Snapshot).FindHandle); isListed && (account.ExternalID == "" || id != deriveAccountID(account)) {
+		if err := a.relay.waitUntilResolvable(account.Account); err != nil {
+			return client.Enrolment{}, err
+		}
 	}
 	id, isListed := a.findListedID(account.Account, (*graph.Snapshot).FindHandle)
 	if !isListed {

@@ -24,6 +24,9 @@ func (s *shard) findAccount(handle string) (*epoch.Epoch, graph.Index, error) {
 	if active == nil {
 		return nil, 0, s.node.CheckReady(s.readClock())
 	}
+	if refusal := s.node.CheckAccountName(s.readClock(), handle); refusal != nil {
+		return nil, 0, refusal
+	}
 	index, found := active.Snapshot.FindName(handle)
 	if !found && s.node.Epochs.MayBeOutdated() {
 		return nil, 0, message.RefuseTemporarily(message.CodeNotReady, "epoch %d has no account %q, and the network may use a later one", active.Number, handle)

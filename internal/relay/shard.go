@@ -85,7 +85,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
-		Loader: r.epochs.newLoader(s.post), EpochState: r.distribution.State(),
+		Loader: r.epochs.newLoader(s.post), ListRenamed: r.distribution.NewRenameLister(s.post), EpochState: r.distribution.State(),
 		MayHaveRunElsewhere: s.index == 0 && !isKeyRecent(r.directory),
 		IsOnOtherShard:      func(id identity.AccountID) bool { return r.placement.mayBeElsewhere(id, uint8(s.index)) },
 		HandleOutdatedAccounts: func(ids []identity.AccountID) {

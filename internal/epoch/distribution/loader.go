@@ -10,6 +10,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/epoch"
 	"mosaiccommons.example/hypermesh/internal/epoch/bulk"
 	"mosaiccommons.example/hypermesh/internal/epoch/cache"
+	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 const (
@@ -85,6 +86,16 @@ func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *
 			done(now, entry.Epoch, nil)
 		})
 	})
+}
+
+// NewRenameLister returns an epoch.ListRenamedFunc whose completions run through post.
+func (s *Service) NewRenameLister(post func(func(clock.Instant))) epoch.ListRenamedFunc {
+	return func(earlier, later graph.Hash, done func(clock.Instant, []graph.Index, error)) {
+		s.startGoroutine(func() {
+			accounts, err := s.cache.ListRenamed(earlier, later)
+			post(func(now clock.Instant) { done(now, accounts, err) })
+		})
+	}
 }
 
 // prepareDiscard returns the work that keeps wrong addresses out of the manifest's epoch. Each table
