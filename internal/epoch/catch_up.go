@@ -51,6 +51,9 @@ func (m *Manager) reserveLastSlot(selected *record) *record {
 	return selected
 }
 
+// mayBeOnlyChoice reports whether r can be the one epoch that a starting relay is able to load, as on a full disk.
+func (m *Manager) mayBeOnlyChoice(r *record) bool { return m.active == nil && r.wasCached }
+
 // saveAdoption has the state saved again once the active epoch counts as adopted, which can be after its activation.
 func (m *Manager) saveAdoption(now clock.Instant) {
 	if r := m.active; r != nil && !r.isAdoptionSaved && m.isDue(now, r.adoptedHereAt) {

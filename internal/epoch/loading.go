@@ -31,6 +31,14 @@ const (
 func (m *Manager) selectRecord(now clock.Instant, current stage) *record {
 	candidates := slices.Clone(m.records)
 	slices.Reverse(candidates[:m.findNewestDue(now)+1])
+	if current == stageManifest { // failing downloads must not delay a cached snapshot, or have it collected
+		isUntried := func(r *record) bool {
+			return m.mayBeOnlyChoice(r) && r.stage == current && r.supported && r.failureCount == 0
+		}
+		if index := slices.IndexFunc(candidates, isUntried); index >= 0 && slices.ContainsFunc(candidates[:index], func(r *record) bool { return r.failureCount > 0 }) {
+			return candidates[index]
+		}
+	}
 	for _, r := range candidates {
 		if r.stage == current && r.supported && !r.busy && m.isDue(now, r.retryAt) {
 			return r

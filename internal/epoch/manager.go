@@ -225,7 +225,7 @@ func (m *Manager) acceptManifest(now clock.Instant, manifest *SignedManifest, cl
 // dropExcessRecord bounds the records by forgetting the oldest one whose epoch is not held.
 func (m *Manager) dropExcessRecord() {
 	if len(m.records) > 2*m.config.Limits.MaxEpochs+2 {
-		index := slices.IndexFunc(m.records, func(r *record) bool { return r.epoch == nil && !r.busy })
+		index := slices.IndexFunc(m.records, func(r *record) bool { return r.epoch == nil && !r.busy && !m.mayBeOnlyChoice(r) })
 		m.records = slices.Delete(m.records, index, index+1)
 	}
 }

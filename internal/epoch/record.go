@@ -47,6 +47,7 @@ type record struct {
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
 	busy         bool   // the Loader is working on it, or it awaits addsAt
 	supported    bool
+	wasCached    bool // the relay had its snapshot before the start
 	renames      renames
 	sources      []Source      // not tried yet
 	fallback     Source        // the latest tunnelled peer that has offered the snapshot
@@ -91,6 +92,9 @@ func (r *record) getAdoptionTime() clock.Instant {
 // calendar here or on the first peer can make its retention seem over. So it stays until the messages
 // from before the start have expired, unless a later epoch needs its slot.
 func (m *Manager) getRemovalTime(r *record) clock.Instant {
+	if m.mayBeOnlyChoice(r) {
+		return clock.Never
+	}
 	removesAt, newest := max(r.expiresAt, r.pinnedUntil), m.records[len(m.records)-1]
 	if newest.manifest.Number-r.manifest.Number >= uint64(m.config.Limits.MaxEpochs) {
 		return removesAt

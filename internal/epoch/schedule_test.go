@@ -130,6 +130,37 @@ func TestRestartReloadsRetainedEpochs(t *testing.T) {
 	}
 }
 
+// fullDiskLoader fails each download, slowly.
+type fullDiskLoader struct {
+	epoch.Loader
+	relay *testRelay
+}
+
+func (l fullDiskLoader) FetchSnapshot(request epoch.FetchRequest, done func(clock.Instant, error)) {
+	delay := time.Duration(len(request.Sources)) * 5 * time.Second
+	request.Sources = nil
+	l.relay.After(delay, func() { l.Loader.FetchSnapshot(request, done) })
+}
+
+func TestRestartResumesTheOnlyCachedEpoch(t *testing.T) {
+	m := newMesh(t, 2, 0)
+	m.publishNext(0)
+	m.waitForActive(time.Minute, 1)
+	full := m.relays[1]
+	for range 3 {
+		m.connectRelays(m.addRelay(), m.relays[0])
+	}
+	full.wrapLoader = func(loader epoch.Loader) epoch.Loader { return fullDiskLoader{loader, full} }
+	for range 3 * m.limits.MaxEpochs { // beyond the limit of records
+		full.Kill()
+		full.Restart()
+		m.connectRelays(full, m.relays[0])
+		m.publishNext(0)
+		m.RunFor(10 * time.Minute)
+		full.expectHeld(1)
+	}
+}
+
 func TestUnsupportedEpochNeedsUpgradeAndRetiresRelay(t *testing.T) {
 	m := newMesh(t, 2, 0)
 	m.publishNext(0)

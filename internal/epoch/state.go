@@ -21,6 +21,7 @@ func (m *Manager) encodeState(now clock.Instant) []byte {
 		var age adoptionAge
 		if r := m.findRecord(known.manifest.Number); r != nil {
 			age = newAdoptionAge(now, r.getAdoptionTime())
+			known.hasSnapshot = known.hasSnapshot || m.mayBeOnlyChoice(r)
 		}
 		state = binary.AppendUvarint(known.appendEncoding(state), uint64(age))
 	}
@@ -55,6 +56,7 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		if r := m.findRecord(saved.manifest.Number); r != nil {
 			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
 			r.activatesAt = min(r.activatesAt, r.adoptedHereAt) // whatever the calendar says now
+			r.wasCached = saved.hasSnapshot
 			r.mayHaveBeenActive = version == 1 && r.activatesAt <= now
 		}
 	}
