@@ -65,6 +65,7 @@ func (a *Account) requestStatus(ctx context.Context, id string) (MessageStatus, 
 
 // RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
 func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
+	a.client.forgetUndatedOutcome(id)
 	return a.saveMessage(ctx, "/messages/"+escapeSegment(id)+"/retry", nil, &Message{})
 }
 

@@ -83,6 +83,20 @@ func (c *Client) trackMessage(send submittedSend, saved Saved) {
 	}
 }
 
+// forgetUndatedOutcome precedes a retry, for which an outcome without a deadline would otherwise count too.
+func (c *Client) forgetUndatedOutcome(id string) {
+	for key := range c.followers.Range {
+		t := key.(*Follower).deadlines
+		t.mutex.Lock()
+		for _, outcomes := range []map[string]time.Time{t.recentOutcomes, t.olderOutcomes} {
+			if outcomes[id].IsZero() {
+				delete(outcomes, id)
+			}
+		}
+		t.mutex.Unlock()
+	}
+}
+
 // addMessage tracks a message, unless that send already has an outcome.
 func (t *deadlineTracker) addMessage(id string, tracked trackedMessage) {
 	t.mutex.Lock()

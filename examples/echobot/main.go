@@ -28,7 +28,7 @@ func runBot() error {
 		return err
 	}
 	account := relay.Account(os.Getenv("HYPERMESH_ACCOUNT"), os.Getenv("HYPERMESH_TOKEN"))
-	answeredIDs, err := listAnsweredIDs(ctx, account)
+	replyCounts, err := countEarlierReplies(ctx, account)
 	if err != nil {
 		return err
 	}
@@ -36,21 +36,24 @@ func runBot() error {
 	defer follower.Close()
 	for {
 		event, err := follower.Next(ctx)
-		if err == nil && !answeredIDs[event.ID] {
+		if err == nil && replyCounts[event.ID] == 0 {
 			err = handleEvent(ctx, account, event)
 		}
 		if err != nil {
 			return errors.Join(err, ctx.Err())
+		}
+		if event.Type == client.EventSent && replyCounts[event.ReplyTo] > 0 { // a later message with that ID is a new one
+			replyCounts[event.ReplyTo]--
 		}
 		// After a crash before this line, the event is read again and the reply's sent event or key deduplicates it.
 		follower.Acknowledge(event)
 	}
 }
 
-// listAnsweredIDs returns the messages that an earlier run has answered, since a reply's key expires after an hour.
+// countEarlierReplies counts an earlier run's replies by message ID, since a reply's key expires after an hour.
 // A reply's sent event follows its message, so it stays unacknowledged for at least as long.
-func listAnsweredIDs(ctx context.Context, account *client.Account) (map[string]bool, error) {
-	answeredIDs := map[string]bool{}
+func countEarlierReplies(ctx context.Context, account *client.Account) (map[string]int, error) {
+	replyCounts := map[string]int{}
 	for query := (client.EventQuery{Types: []client.EventType{client.EventSent}}); ctx.Err() == nil; {
 		page, err := account.ReadEvents(ctx, query)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
@@ -61,14 +64,14 @@ func listAnsweredIDs(ctx context.Context, account *client.Account) (map[string]b
 			continue
 		}
 		for _, event := range page.Events {
-			answeredIDs[event.ReplyTo] = event.ReplyTo != ""
+			replyCounts[event.ReplyTo]++
 		}
 		if len(page.Events) == 0 {
 			break
 		}
 		query.After = page.Cursor
 	}
-	return answeredIDs, ctx.Err()
+	return replyCounts, ctx.Err()
 }
 
 func handleEvent(ctx context.Context, account *client.Account, event client.Event) error {
