@@ -6,7 +6,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/disk"
 	"mosaiccommons.example/hypermesh/internal/epoch"
-	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 // sharedEpochs lets the shards of a relay fetch and map each epoch once. Each shard has its own
@@ -25,7 +24,6 @@ type pendingFetch struct {
 }
 
 type sharedLoad struct {
-	snapshot       graph.Hash
 	epoch          *epoch.Epoch // nil while it is loading
 	waiters        []func(*epoch.Epoch, error)
 	referenceCount int // waiters included
@@ -36,11 +34,10 @@ func newSharedEpochs(loader epoch.Loader, post disk.Post, getLoadDelay func() ti
 }
 
 func (e *sharedEpochs) queueFetch(fetch pendingFetch) {
-	for _, load := range e.loads {
-		if load.snapshot == fetch.request.Manifest.Snapshot {
-			fetch.done(nil)
-			return
-		}
+	// Another epoch with the same snapshot does not count, because its files may have been erased since.
+	if e.loads[fetch.request.Manifest.Hash()] != nil {
+		fetch.done(nil)
+		return
 	}
 	e.fetches = append(e.fetches, fetch)
 	if len(e.fetches) == 1 {
@@ -66,7 +63,7 @@ func (e *sharedEpochs) acquireEpoch(manifest *epoch.Manifest, done func(*epoch.E
 	hash := manifest.Hash()
 	load := e.loads[hash]
 	if load == nil {
-		load = &sharedLoad{snapshot: manifest.Snapshot}
+		load = &sharedLoad{}
 		e.loads[hash] = load
 		e.loader.LoadEpoch(manifest, func(_ clock.Instant, loaded *epoch.Epoch, err error) { e.finishLoad(hash, loaded, err) })
 	}

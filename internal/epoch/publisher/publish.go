@@ -35,18 +35,25 @@ func (p Publication) Publish(ctx context.Context, endpoints []string) (string, e
 		return "", errors.New("there is no relay endpoint to publish to")
 	}
 	var failures []error
+	var handoverClients []bulk.Client // of relays that lack the snapshot; a last resort
 	for _, endpoint := range endpoints {
 		client := bulk.Client{Endpoint: endpoint}
 		err := client.PublishEpoch(ctx, p.Manifest, nil)
 		if errors.Is(err, bulk.ErrNoSnapshot) && p.Snapshot != nil {
 			err = p.uploadSnapshot(ctx, client)
 		} else if errors.Is(err, bulk.ErrNoSnapshot) && !p.Manifest.Successors.IsZero() {
-			if err = client.PublishHandover(ctx, p.Manifest); err == nil {
-				return "", fmt.Errorf("%s accepted the handover, so only the successors can publish now, but epoch %d cannot activate: %w", endpoint, p.Manifest.Number, bulk.ErrNoSnapshot)
-			}
+			handoverClients = append(handoverClients, client)
 		}
 		if err == nil {
 			return endpoint, nil
+		}
+		failures = append(failures, err)
+	}
+	for _, client := range handoverClients {
+		err := client.PublishHandover(ctx, p.Manifest)
+		if err == nil {
+			return "", fmt.Errorf("%s accepted the handover, so only the successors can publish now, but epoch %d cannot activate unless another relay has its snapshot: %w",
+				client.Endpoint, p.Manifest.Number, bulk.ErrNoSnapshot)
 		}
 		failures = append(failures, err)
 	}
