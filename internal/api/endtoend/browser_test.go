@@ -165,8 +165,10 @@ func (b *browser) typeKeys(text string) {
 	}
 }
 
+// reloadPage first waits until the page has no unsent message, for which the browser would show a dialog instead.
 func (b *browser) reloadPage() {
 	b.t.Helper()
+	b.waitForExpression(`dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
 	b.loadPage("Page.reload", nil)
 }
 
