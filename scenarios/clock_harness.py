@@ -9,7 +9,7 @@ def prepare_relay(index, timeout_seconds):
     return relay
 
 
-def measure_notice_after_reboot(timeout_seconds, sender_offset="0s", peer_offset="0s"):
+def measure_notice_after_reboot(timeout_seconds, sender_offset="0s", peer_offset="0s", reboots_peer=False):
     """Returns the seconds from a send to its failed event. The clocks take the offsets while the sender's machine reboots."""
     (peer, home), accounts = start_mesh(2, lambda index: prepare_relay(index, timeout_seconds))
     run_command("account", "delete", "user0", "--yes", "--dir", peer.directory)
@@ -18,6 +18,9 @@ def measure_notice_after_reboot(timeout_seconds, sender_offset="0s", peer_offset
     home.stop()
     home.set_conditions(clock_offset=sender_offset)
     peer.set_conditions(clock_offset=peer_offset)
+    if reboots_peer:
+        peer.stop()
+        start_relay(peer, reboot=True)
     require(wait_until(start_relay(home, reboot=True).is_ready, 60), "the sender's relay is not ready")
     require(wait_until(lambda: accounts[1].list_events("types=failed"), timeout_seconds + 120), "there is no notice")
     return time.monotonic() - sent_at

@@ -10,8 +10,8 @@ import (
 )
 
 // A pending message expires on the monotonic clock. Its record has that time, which holds until the machine
-// reboots. For a reboot and a move it also has the deadline on the calendar clock, and that clock's offset
-// from the peers'. This file converts between them.
+// reboots, and longer if peers keep running. For other reboots and a move it also has the deadline on the
+// calendar clock, and that clock's offset from the peers'. This file converts between them.
 
 // SetBoot lets deadlines outlast a restart, whatever the calendar clock does. It must precede ReplayRecords.
 func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
@@ -87,6 +87,22 @@ func (e *environment) boundRemainingTime(now clock.Instant, remaining time.Durat
 // getGracePeriod returns the remaining time of a message whose deadline may have passed. If it has not, the notice
 // is still within 5 minutes, with the default timeout.
 func (e *environment) getGracePeriod() time.Duration { return 5 * e.limits.getNoticeMargin() }
+
+// convertEarlierExpiries makes a reboot that the peers have measured equal to a restart. It leaves a deadline that
+// seems to have passed to the calendar clocks: either the peers are wrong, or the deadline was the notice.
+func (o *outbox) convertEarlierExpiries(now clock.Instant) {
+	if o.findEarlierBoot == nil {
+		return
+	}
+	for _, stored := range o.listMessages(func(stored *outgoing) bool {
+		return stored.isPending() && !stored.isOverdue && stored.storedExpiry.BootID != o.boot.ID
+	}) {
+		expiresAt := o.findEarlierBoot(stored.storedExpiry.BootID).ConvertToInstant(stored.storedExpiry)
+		if expiresAt != 0 && o.isWithinLifetime(expiresAt.Sub(now)+o.limits.getNoticeMargin()) {
+			stored.expiresAt = expiresAt
+		}
+	}
+}
 
 // listUnconvertedMessages returns the pending messages whose expiry is of another boot.
 func (o *outbox) listUnconvertedMessages() []*outgoing {

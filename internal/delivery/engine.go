@@ -92,6 +92,8 @@ type Dependencies struct {
 	HasClockReference func(stored clock.Offset) bool
 	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
 	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
+	// FindEarlierBoot, if set, returns the boot with that ID as the peers have measured it, or the zero Boot.
+	FindEarlierBoot func(id uint32) clock.Boot
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
@@ -113,6 +115,7 @@ type environment struct {
 	random             *rand.Rand
 	wall               clock.Wall
 	boot               clock.Boot
+	findEarlierBoot    func(id uint32) clock.Boot
 	measureClockOffset func(clock.Instant) clock.Offset
 	hasClockReference  func(clock.Offset) bool
 	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
@@ -181,7 +184,7 @@ var (
 func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
-		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall,
+		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, findEarlierBoot: dependencies.FindEarlierBoot,
 		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep, hasClockReference: dependencies.HasClockReference,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}

@@ -35,8 +35,9 @@ type outgoing struct {
 	outcomeEnd        store.Position // outcome is committed once Log.Committed reaches it
 	failureEnd        store.Position // likewise for the failure, which a settlement may follow
 
-	expiresAt           clock.Instant // if pending, when it fails; if failed, when it is forgotten
-	retriesEndAt        clock.Instant // with auto-retry; 0 until computeRetryExpiry has converted it
+	expiresAt           clock.Instant  // if pending, when it fails; if failed, when it is forgotten
+	retriesEndAt        clock.Instant  // with auto-retry; 0 until computeRetryExpiry has converted it
+	storedExpiry        clock.BootTime // of its record, which may be of an earlier boot
 	firstSentAt, sentAt clock.Instant
 	clockOffset         clock.Offset // of the clock that deadline refers to
 	ticket              flow.Ticket  // of the latest attempt
@@ -76,7 +77,7 @@ func (o *outbox) createMessage(sender *account, event *record.Event, entry mailb
 		sender: sender, Descriptor: event.Descriptor, recipient: event.Peer, epoch: event.Epoch,
 		deadline: event.Deadline, clockOffset: event.ClockOffset, position: entry.Position, savedEnd: entry.Position + 1, size: entry.Size, attempts: event.Attempts,
 		outcome: event.Outcome, reason: event.Reason, mayHaveArrived: true, isOverdue: event.Roles&record.RoleOverdue != 0,
-		announcedDeadline: event.GetAnnouncedDeadline(), expiresAt: o.boot.ConvertToInstant(event.BootExpiry),
+		announcedDeadline: event.GetAnnouncedDeadline(), expiresAt: o.boot.ConvertToInstant(event.BootExpiry), storedExpiry: event.BootExpiry,
 		isKeyUnbound: event.NeedsKeyBinding, needsKeyBinding: event.NeedsKeyBinding,
 	}
 	return created

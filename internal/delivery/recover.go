@@ -38,6 +38,8 @@ func (e *Engine) Recover(now clock.Instant) error {
 	}
 	e.recoveredAt, e.events.tickedAt, e.replier.committed = now, now, e.log.Committed()
 	e.applyListings(now)
+	unconverted := e.outbox.listUnconvertedMessages()
+	e.outbox.convertEarlierExpiries(now)
 	for _, owner := range e.accounts.all {
 		if owner.state != nil {
 			e.events.revealStoredEvents(owner)
@@ -50,7 +52,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	if e.events.generation > 1 {
 		e.outbox.uncommittedSendsUntil = now.Add(e.limits.Retention.Duration)
 	}
-	e.outbox.appendClock(now, e.outbox.listUnconvertedMessages())
+	e.outbox.appendClock(now, unconverted) // the peers may have restarted by the next start
 	messages := e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
 	e.outbox.restoreSendBudgets(now, e.accounts.all, messages)
 	e.resumeMessages(now, messages)

@@ -219,6 +219,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		MeasureClockOffset: n.Clock.MeasureReferencedOffset,
 		MeasureClockStep:   n.Clock.MeasureStep,
 		HasClockReference:  n.Clock.HasReference,
+		FindEarlierBoot:    n.Clock.FindEarlierBoot,
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,
 		WakeDevice:         config.WakeDevice,
@@ -232,6 +233,12 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		n.initialAccounts = append(n.initialAccounts, account.ID)
 	}
 	return nil
+}
+
+// SetBoot describes the machine's monotonic clock. It must precede the first datagram and the first call of Advance.
+func (n *Node) SetBoot(boot clock.Boot) {
+	n.Clock.SetBoot(boot)
+	n.Delivery.SetBoot(boot)
 }
 
 // HandleDatagram processes one datagram, and overwrites it.

@@ -1,6 +1,6 @@
 // Package peerclock compares a relay's calendar clock with those of its peers.
 //
-// A deadline that outlives a process, through a restart or an account's move, can only be carried by
+// A deadline that outlives an account's move, or a reboot that no peer has measured (see boot.go), can only be carried by
 // calendar time. It is therefore stored with the clock's offset from the peers', and converted by the
 // offset of the process that takes it over. While its clock is right, a relay asks its peers only once.
 package peerclock
@@ -45,6 +45,10 @@ type Clock struct {
 	queries   map[link.Peer]clock.Instant // unanswered
 	samples   []sample                    // oldest first
 	reference sample                      // see step.go
+
+	boot          clock.Boot     // see boot.go
+	announcements []announcement // oldest first
+	reports       []bootReport   // oldest first
 
 	// consensus is the origin of the peers' clocks, or zero if they disagree.
 	consensus    time.Time
@@ -127,6 +131,7 @@ func (c *Clock) sendQuery(now clock.Instant, peer link.Peer) {
 	if info := c.links.Info(peer); info.Sibling || info.Silent {
 		return
 	}
+	c.sendAnnouncement(now, peer)                             // first, so that the report precedes the answer
 	c.links.Send(now, peer, []byte{byte(link.ProtocolClock)}) // a query that is not sent is like one that is not answered
 	c.queries[peer], c.queriedAt = now, now
 	if c.settleAt == 0 {
@@ -138,6 +143,8 @@ func (c *Clock) sendQuery(now clock.Instant, peer link.Peer) {
 func (c *Clock) HandlePeerUp(now clock.Instant, peer link.Peer) {
 	if len(c.samples)+len(c.queries) < sampleCount {
 		c.sendQuery(now, peer)
+	} else if info := c.links.Info(peer); !info.Sibling && slices.ContainsFunc(c.samples, func(old sample) bool { return old.endpoint == info.Endpoint }) {
+		c.sendAnnouncement(now, peer) // it may have restarted
 	}
 }
 
@@ -158,6 +165,10 @@ func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	switch {
 	case len(frame) == querySize:
 		c.links.Send(now, peer, binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolClock)}, uint64(c.local(now).UnixMicro())))
+	case len(frame) == announcementSize:
+		c.handleAnnouncement(now, peer, frame)
+	case isReport(frame) && isQueried && now.Sub(queriedAt) <= tolerance:
+		c.handleReport(queriedAt, peer, frame)
 	case len(frame) == answerSize && isQueried:
 		delete(c.queries, peer)
 		if roundTrip := now.Sub(queriedAt); roundTrip <= tolerance {

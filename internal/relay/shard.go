@@ -105,7 +105,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	if s.node, err = node.New(s.beginStep(), config); err != nil {
 		return err
 	}
-	s.node.Delivery.SetBoot(r.systemClock.describeBoot(data.BootID()))
+	s.node.SetBoot(r.systemClock.describeBoot(data.BootID()))
 	s.connections = linkconn.New(r.running, s.node.Transport, s.post, r.linkListener)
 	s.node.Transport.Register(link.ProtocolConnection, s.connections)
 	s.timer.Reset(0)

@@ -148,7 +148,7 @@ func (r *relay) startProcess() {
 		r.handleExit(err)
 		return
 	}
-	r.node.Delivery.SetBoot(clock.Boot{ID: uint32(r.data.BootID()<<16) | uint32(r.Index)})
+	r.node.SetBoot(clock.Boot{ID: uint32(r.data.BootID()<<16) | uint32(r.Index)})
 	r.hasInput = true
 	r.Start(r)
 }
