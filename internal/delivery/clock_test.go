@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -276,6 +277,7 @@ func TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock(t *testing.T) {
 			recipient.home.crash()
 			saved := sender.send(recipient, "a")
 			w.runFor(time.Minute)
+			sender.home.measuredBoots = map[uint32]clock.Boot{1: {ID: 1}}
 			sender.home.bootID, sender.home.clockSkew = 2, skew
 			sender.home.restart()
 			w.runFor(time.Minute)

@@ -19,8 +19,8 @@ func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
 // HasStoredDeadlines reports, before Recover, whether the replayed records include a pending message.
 func (r *replayer) HasStoredDeadlines() bool { return r.outbox.messages.Len() > r.outbox.failedCount }
 
-// restoreExpiry sets the expiry of a stored message. If it is from another boot, and neither the calendar clock nor its
-// reference's is within the message's lifetime, only failing it at once certainly meets the deadline.
+// restoreExpiry sets the expiry of a stored message. If it is from another boot, and the calendar clock is not
+// within the message's lifetime, only failing it at once certainly meets the deadline.
 func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	e.restoreRetryEnd(now, stored)
 	if stored.isOverdue {
@@ -37,16 +37,10 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	offset, storedOffset := e.measureClockOffset(now), stored.clockOffset
 	stored.deadline, stored.clockOffset = stored.deadline+offset.Sub(storedOffset).Microseconds(), cmp.Or(offset, storedOffset)
 	remaining := time.UnixMicro(stored.deadline).Sub(e.wall(now))
-	switch {
-	case offset.IsKnown() && storedOffset.IsKnown():
-	case e.isWithinLifetime(remaining):
-		remaining = e.boundRemainingTime(now, remaining, storedOffset)
-	case e.hasClockReference(storedOffset):
-		step, _ := e.measureClockStep(now, storedOffset)
-		remaining += step
-	}
 	if !e.isWithinLifetime(remaining) {
 		remaining = 0
+	} else if !offset.IsKnown() || !storedOffset.IsKnown() {
+		remaining = e.boundRemainingTime(now, remaining, storedOffset)
 	}
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
 }
@@ -142,7 +136,6 @@ func (e *environment) applyClock(reading *record.Clock, messages []*outgoing) {
 		wall:               func(clock.Instant) time.Time { return time.UnixMicro(reading.UnixMicro) },
 		measureClockOffset: func(clock.Instant) clock.Offset { return reading.Offset },
 		measureClockStep:   func(_ clock.Instant, stored clock.Offset) (time.Duration, bool) { return reading.FindStep(stored) },
-		hasClockReference:  func(clock.Offset) bool { return false }, // not recorded, so each start asks the reference again
 	}
 	for _, stored := range messages {
 		converted := *stored

@@ -88,8 +88,6 @@ type Dependencies struct {
 	GetLinkCongestion func(clock.Instant) ratelimit.Congestion
 	// MeasureClockOffset returns how far Wall is ahead of the peers' clocks.
 	MeasureClockOffset func(clock.Instant) clock.Offset
-	// HasClockReference reports whether MeasureClockStep compares with the same peer as stored did.
-	HasClockReference func(stored clock.Offset) bool
 	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
 	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
 	// FindEarlierBoot, if set, returns the boot with that ID as the peers have measured it, or the zero Boot.
@@ -117,7 +115,6 @@ type environment struct {
 	boot               clock.Boot
 	findEarlierBoot    func(id uint32) clock.Boot
 	measureClockOffset func(clock.Instant) clock.Offset
-	hasClockReference  func(clock.Offset) bool
 	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
 	logger             *slog.Logger
 	recoveredAt        clock.Instant // 0 until Recover has succeeded
@@ -185,7 +182,7 @@ func New(dependencies Dependencies) *Engine {
 	shared := &environment{
 		shortcuts: cmp.Or[Shortcuts](dependencies.Shortcuts, noShortcuts{}),
 		log:       dependencies.Log, random: rand.New(dependencies.Random), wall: dependencies.Wall, findEarlierBoot: dependencies.FindEarlierBoot,
-		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep, hasClockReference: dependencies.HasClockReference,
+		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName

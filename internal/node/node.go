@@ -218,7 +218,6 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		MeasureClockOffset: n.Clock.MeasureReferencedOffset,
 		MeasureClockStep:   n.Clock.MeasureStep,
-		HasClockReference:  n.Clock.HasReference,
 		FindEarlierBoot:    n.Clock.FindEarlierBoot,
 		GetLinkCongestion:  n.Transport.GetCongestion,
 		IsOnOtherShard:     config.IsOnOtherShard,

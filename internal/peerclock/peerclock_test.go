@@ -105,12 +105,3 @@ func TestStepIsMeasuredWithoutAConsensus(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyTheStoredPeerCountsAsTheReference(t *testing.T) {
-	network, _, former := startStar(0, 2*time.Minute, -time.Minute, -time.Minute)
-	stored := former.MeasureReferencedOffset(network.Now())
-	_, _, present := startStar(0, 2*time.Minute)
-	if !former.HasReference(stored) || present.HasReference(stored) {
-		t.Errorf("HasReference is %t with the reference and %t without, expected true and false", former.HasReference(stored), present.HasReference(stored))
-	}
-}

@@ -82,9 +82,3 @@ func (c *Clock) MeasureStep(now clock.Instant, stored clock.Offset) (step time.D
 	}
 	return steadyOrigin.Sub(compared.origin), true
 }
-
-// HasReference reports whether a peer that stored was measured against has answered, so that MeasureStep is no estimate.
-func (c *Clock) HasReference(stored clock.Offset) bool {
-	tag, _ := stored.GetReference()
-	return stored != 0 && slices.ContainsFunc(c.samples, func(candidate sample) bool { return tag == 0 || candidate.tag == tag })
-}
