@@ -2,14 +2,32 @@ package endtoend
 
 import (
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/api/apitest"
 )
 
-// startReusedKeyCluster has alice send carol one message twice, several pages of events apart. Exactly one of them is blocked.
-func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) *testCluster {
-	c := startCluster(t, 3)
+// fillEventPage saves as many messages to bob as a page has events, and returns the last one's deadline.
+func fillEventPage(t *testing.T, account *client.Account) (deadline time.Time) {
+	const maxPageEvents = 1000
+	sender := account.NewSender()
+	defer sender.Close()
+	messages := make([]*client.PendingMessage, maxPageEvents)
+	for index := range messages {
+		messages[index] = enqueueMessage(t, sender, "bob", "filler")
+	}
+	for _, pending := range messages {
+		saved, err := pending.Wait(t.Context())
+		apitest.RequireNoError(t, err)
+		deadline = saved.Deadline
+	}
+	return deadline
+}
+
+// startReusedKeyCluster has alice send carol one message twice, on different pages of events. Exactly one of them is blocked.
+func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) (c *testCluster, messageID string) {
+	c = startCluster(t, 3)
 	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "8s")
 	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "16s")
 	alice := c.openAccount("alice")
@@ -21,14 +39,16 @@ func startReusedKeyCluster(t *testing.T, isFirstBlocked bool) *testCluster {
 			return err == nil && status.State != client.StatePending
 		})
 		if index == 0 {
+			fillEventPage(t, alice)
 			waitForKeyExpiry(t, alice, saved.ID)
 		}
+		messageID = saved.ID
 	}
-	return c
+	return c, messageID
 }
 
 func TestConsoleShowsTheFailureOfAReusedKeyAfterALoneDeliveredEvent(t *testing.T) {
-	c := startReusedKeyCluster(t, false)
+	c, _ := startReusedKeyCluster(t, false)
 	alice := c.openAccount("alice")
 	apitest.RequireNoError(t, alice.Acknowledge(t.Context(), waitForEvents(t, alice, client.EventSent, 1)[0].Cursor))
 	page := c.openConsole()
@@ -37,17 +57,17 @@ func TestConsoleShowsTheFailureOfAReusedKeyAfterALoneDeliveredEvent(t *testing.T
 }
 
 func TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage(t *testing.T) {
-	c := startReusedKeyCluster(t, true)
+	c, messageID := startReusedKeyCluster(t, true)
 	page := startBrowser(t, c.findHome("alice").APIURL)
 	page.evaluateExpression(`{
 		const originalFetch = fetch, decodeBody = Response.prototype.json, resumed = new Promise((resolve) => { window.resumeEvents = resolve; });
 		window.fetch = (url, options) => (/after=[^&]/.test(url) ? resumed.then(() => originalFetch(url, options)) : originalFetch(url, options));
 		Response.prototype.json = async function () {
 			const body = await decodeBody.call(this);
-			if (body.state === "delivered") requestAnimationFrame(() => requestAnimationFrame(() => { window.hasStatus = true; }));
+			if (body.id === %q && body.state === "delivered") requestAnimationFrame(() => requestAnimationFrame(() => { window.hasStatus = true; }));
 			return body;
 		};
-	}`)
+	}`, messageID)
 	c.signIn(page)
 	page.waitForExpression(`window.hasStatus`)
 	page.waitForText(".outgoing", "daily")
