@@ -19,10 +19,8 @@ import (
 const (
 	// MaxConnections bounds the connections in both directions. It exceeds a gateway's default number of tunnels.
 	MaxConnections = 24
-	// idleTimeout ends a connection on which nothing arrives. A tunnel has a keepalive every second.
-	idleTimeout = 15 * time.Second
-	queueLength = 256 // datagrams for each connection
-	prefixSize  = 2
+	queueLength    = 256 // datagrams for each connection
+	prefixSize     = 2
 )
 
 // Carrier implements transport.StreamOutput. It is safe for concurrent use.
@@ -94,7 +92,7 @@ func (c *Carrier) exchangeDatagrams(connection net.Conn, s *slot) {
 		writeDatagrams(s.ctx, connection, s.queue)
 	}()
 	reader, buffer := bufio.NewReader(connection), make([]byte, transport.MaxDatagramSize)
-	for connection.SetDeadline(time.Now().Add(idleTimeout)) == nil {
+	for connection.SetDeadline(time.Now().Add(transport.StreamIdleTimeout)) == nil {
 		datagram, err := readDatagram(reader, buffer)
 		if err != nil {
 			return

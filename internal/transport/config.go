@@ -27,6 +27,9 @@ type Output interface {
 	Commit(to netip.AddrPort, size int)
 }
 
+// StreamIdleTimeout ends a connection of a StreamOutput on which nothing arrives. A tunnel has a keepalive every second.
+const StreamIdleTimeout = 15 * time.Second
+
 // StreamOutput carries datagrams over TCP, for a relay whose UDP is blocked and for its gateway.
 // Those that arrive go to HandleStreamDatagram.
 type StreamOutput interface {

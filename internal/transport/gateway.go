@@ -20,6 +20,19 @@ const (
 	roleClient
 )
 
+// tunnelDrainDuration is how long a released tunnel still carries packets to its client. A peer may not get the
+// client's new advertisement otherwise: if its handshake is unconfirmed, or if it has left its own gateway too.
+const tunnelDrainDuration = downTimeout
+
+func (s *session) endRole(now clock.Instant) {
+	s.role, s.formerRole, s.drainUntil = roleNone, s.role, now.Add(tunnelDrainDuration)
+}
+
+// isDrainingTunnel reports whether datagram may pass the released tunnel in which the peer had role. No handshake may start there.
+func (s *session) isDrainingTunnel(now clock.Instant, role tunnelRole, datagram []byte) bool {
+	return s.formerRole == role && now < s.drainUntil && IsLinkDatagram(datagram)
+}
+
 // handleTunnelRequest makes the peer a client, or refers it to another relay that it can dial.
 func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
 	// If all its peers use TCP, a relay hears no UDP although it works. That they have dialled it says more.
@@ -53,9 +66,9 @@ func (t *Transport) describeOtherGateway(client *session) []byte {
 	return nil
 }
 
-func (t *Transport) removeClient(s *session) {
+func (t *Transport) removeClient(now clock.Instant, s *session) {
 	if s.role == roleClient {
-		s.role = roleNone
+		s.endRole(now)
 		t.clientCount--
 	}
 }
@@ -69,10 +82,10 @@ func (t *Transport) findClient(tag identity.RelayTag) *session {
 
 // handleTransit takes a datagram for a client, or for this relay if destination is 0.
 func (t *Transport) handleTransit(now clock.Instant, from path, destination identity.RelayTag, datagram []byte) {
-	switch client := t.findClient(destination); {
+	switch client := t.peers[t.byTag[destination]]; {
 	case destination == 0:
 		t.dispatchDatagram(now, from, datagram)
-	case client == nil:
+	case client == nil || client.role != roleClient && !client.isDrainingTunnel(now, roleClient, datagram):
 		t.counters.rejectedTunnel.Increment()
 	default:
 		t.forwardToClient(now, client, from, datagram)

@@ -36,7 +36,7 @@ func (t *Transport) handleLinkFrame(now clock.Instant, s *session, frame []byte)
 	case frameTunnelRefusal:
 		t.handleTunnelRefusal(now, s, &reader)
 	case frameTunnelRelease:
-		t.removeClient(s)
+		t.removeClient(now, s)
 	case frameObservation:
 		reader.Fill(s.observed[:])
 		t.own.hasNewObservation = true

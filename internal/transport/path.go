@@ -15,6 +15,9 @@ import (
 // an idle UDP mapping for 30 s or more.
 const mappingLifetime = 25 * time.Second
 
+// acceptedStreamLifetime is the same for a TCP connection that the peer has opened, and that this relay cannot reopen.
+const acceptedStreamLifetime = StreamIdleTimeout - 5*time.Second
+
 // path says how datagrams travel between this relay and a remote one. A relay that cannot be dialled
 // is the client of a gateway, which passes datagrams on without being able to read them:
 //
@@ -102,7 +105,11 @@ func (s *session) isDirectPathClosed() bool {
 }
 
 func (s *session) hasFreshDirectPath(now clock.Instant) bool {
-	return s.directAt != 0 && now.Sub(s.directAt) < mappingLifetime
+	lifetime := mappingLifetime
+	if s.isStreamAccepted {
+		lifetime = acceptedStreamLifetime
+	}
+	return s.directAt != 0 && now.Sub(s.directAt) < lifetime
 }
 
 // followPath takes the path of the peer's latest authenticated datagram.
@@ -259,7 +266,7 @@ func (t *Transport) unwrapDatagram(now clock.Instant, from path, datagram []byte
 		t.counters.rejectedTunnel.Increment() // neither end may direct datagrams into the other's network
 	case kind == kindToGateway && leg.role == roleClient:
 		t.forwardFromClient(now, leg, remote, reader.Rest())
-	case kind == kindFromGateway && leg.role == roleGateway:
+	case kind == kindFromGateway && (leg.role == roleGateway || leg.isDrainingTunnel(now, roleGateway, datagram[maxTunnelHeaderSize:])):
 		remote.isViaGateway = true
 		t.dispatchDatagram(now, remote, reader.Rest())
 	default:

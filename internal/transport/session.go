@@ -39,8 +39,9 @@ type session struct {
 
 	state              sessionState
 	role               tunnelRole
-	indirectCount      uint8 // flushes through a gateway since the last direct datagram
-	directTrialCount   uint8 // direct flushes since then, while directAt is 0
+	formerRole         tunnelRole // until drainUntil
+	indirectCount      uint8      // flushes through a gateway since the last direct datagram
+	directTrialCount   uint8      // direct flushes since then, while directAt is 0
 	gatewayCounts      gatewayCounts
 	holders            uint8       // bit set of link.Protocol
 	pendingFlags       packetFlags // force a packet in the next flush
@@ -73,6 +74,7 @@ type session struct {
 	lastHeard    clock.Instant
 	directAt     clock.Instant // when a datagram last came straight from endpoint; 0 if none has
 	refreshAt    clock.Instant // of the direct path; 0 unless this relay has a tunnel
+	drainUntil   clock.Instant // see isDrainingTunnel
 	lastUsed     clock.Instant // the idle timeout starts here
 	nextHintAt   clock.Instant // unknown-session hints are ignored until then
 	ackAt        clock.Instant // when the delayed acknowledgement is due; 0 if none is owed
@@ -229,7 +231,7 @@ func (t *Transport) removeLink(now clock.Instant, s *session) {
 	for id := range s.streams {
 		t.releaseReassembly(&s.streams[id])
 	}
-	t.removeClient(s)
+	t.removeClient(now, s)
 	t.peers[s.peer] = nil
 	t.freePeers = append(t.freePeers, s.peer)
 	t.removeSession(s)

@@ -145,7 +145,7 @@ func (t *Transport) releaseGateway(now clock.Instant, s *session) {
 	} else {
 		t.tunnel.candidate = nil
 	}
-	s.role = roleNone
+	s.endRole(now)
 	if s.state == stateOpen {
 		t.Release(now, s.peer, protocolLink)
 		t.sendLinkFrame(now, s, frameTunnelRelease, nil)

@@ -9,6 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/link"
 	"mosaiccommons.example/hypermesh/internal/sim/simnet"
+	"mosaiccommons.example/hypermesh/internal/transport"
 )
 
 // tunnelMesh keeps every relay linked to every other, with a frame on each link each second.
@@ -103,5 +104,61 @@ func TestBusyLinkSurvivesTheLossOfAGateway(t *testing.T) {
 				t.Errorf("%s: %d of %d frames of %d bytes arrived", accessNames[access], len(peer.frames), frameCount, frameSize)
 			}
 		}
+	}
+}
+
+// The client opens both links over TCP, and then sends only on the connection to its gateway.
+func TestPeerLeavesAnIdleTCPConnectionBeforeItCloses(t *testing.T) {
+	network := newSlowNetwork()
+	peers, client := []*testRelay{addGateway(network), addGateway(network)}, addRelay(network)
+	client.SetAccess(simnet.NoUDP)
+	client.Restart()
+	for range 2 {
+		for _, peer := range peers {
+			client.Transport.Connect(client.Now(), peer.Endpoint, peer.ID)
+		}
+		network.RunFor(7 * time.Second)
+	}
+	for range 30 {
+		for _, peer := range peers {
+			client.sendTo(peer, makeFrame(0, 100))
+		}
+		network.RunFor(time.Second)
+	}
+	client.expectEvents(t, "up", "up") // neither peer became silent
+}
+
+func TestHandshakeSurvivesTheReleaseOfATunnel(t *testing.T) {
+	for delay := 50 * time.Millisecond; delay < 300*time.Millisecond; delay += 20 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			network := newSlowNetwork()
+			gateway := addGateway(network)
+			client, dialer := joinThrough(network, simnet.Public, gateway), joinThrough(network, simnet.NoUDP, gateway)
+			client.Transport.SetVerdict(client.Now(), transport.Verdict{IsUnreachable: true})
+			network.RunFor(time.Second)
+			dialer.Transport.Connect(dialer.Now(), gateway.Endpoint, client.ID)
+			network.RunFor(network.Conditions.Latency + delay)
+			client.Transport.SetVerdict(client.Now(), transport.Verdict{Reached: client.Endpoint})
+			network.RunFor(time.Second)
+			client.expectEvents(t, "up", "up")
+			expectExchange(t, network, dialer, client)
+		})
+	}
+}
+
+// Each client sends its new advertisement to the gateway that the other has just released.
+func TestLinkSurvivesWhenBothEndsReleaseAPausedGateway(t *testing.T) {
+	network := newSlowNetwork()
+	first, second := addGateway(network), addGateway(network)
+	a, b := joinThrough(network, simnet.SymmetricNAT, first), joinThrough(network, simnet.SymmetricNAT, first)
+	a.dialAdvertised(t, network, b)
+	a.dialAdvertised(t, network, second)
+	b.dialAdvertised(t, network, second)
+	first.Pause()
+	network.RunFor(3 * time.Second)
+	first.Resume()
+	expectExchange(t, network, a, b)
+	if actual := a.Transport.Info(a.FindPeer(b.Relay)).Advertised; actual != second.Endpoint {
+		t.Errorf("b advertises %v, expected the second gateway at %v", actual, second.Endpoint)
 	}
 }

@@ -124,13 +124,18 @@ func (s hostStreams) SendDatagram(to netip.AddrPort, datagram []byte, _ bool) {
 	target := h.network.findHostByAddress(to)
 	if to.Port() != streamSourcePort {
 		from = netip.AddrPortFrom(from.Addr(), streamSourcePort)
+	} else if h.Now().Sub(h.streamHeardAt[to]) >= transport.StreamIdleTimeout {
+		return // only the other end can reopen the connection
 	}
 	if target == nil || to.Port() != streamSourcePort && !h.CanDial(to) || !h.network.IsReachable(h, target) {
 		return
 	}
 	h.postEvent(target, h.network.getConditions(h, target).Latency, func() {
 		if process, takesStreams := target.process.(StreamProcess); takesStreams && len(target.deferred) < socketBufferSize {
-			target.runOrDefer(func() { process.HandleStreamDatagram(target.Now(), from, payload) })
+			target.runOrDefer(func() {
+				target.streamHeardAt[from] = target.Now()
+				process.HandleStreamDatagram(target.Now(), from, payload)
+			})
 		}
 	})
 }

@@ -48,7 +48,8 @@ type Host struct {
 	exchange        exchange
 	random          *rand.Rand
 	access          Access
-	mappings        map[netip.AddrPort]mapping // of its router, by remote endpoint
+	streamHeardAt   map[netip.AddrPort]clock.Instant // of its accepted TCP connections
+	mappings        map[netip.AddrPort]mapping       // of its router, by remote endpoint
 	side            int
 	receivesFromAll bool // also from other sides
 	process         Process
@@ -74,6 +75,7 @@ type burst struct {
 // AddHost adds a host that runs nothing until Start.
 func (n *Network) AddHost() *Host {
 	host := &Host{Index: len(n.hosts), network: n, timeline: n.newHostTimeline(), random: rand.New(rand.NewPCG(n.Random.Uint64(), 0)), wakeAt: clock.Never}
+	host.streamHeardAt = map[netip.AddrPort]clock.Instant{}
 	n.hosts = append(n.hosts, host)
 	n.AddBottleneck(host)
 	host.ChangeEndpoint()
