@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,10 +31,22 @@ func (c *testCluster) readText(name string) string {
 	return strings.TrimSpace(string(data))
 }
 
+// lockReleasedKeys lets one cluster of this machine at a time use the fixture's keys, because equal relay IDs share their volatile marks.
+func (c *testCluster) lockReleasedKeys() {
+	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "hypermesh-released-keys-"+strconv.Itoa(os.Getuid())), os.O_CREATE|os.O_RDWR, 0o600)
+	apitest.RequireNoError(c.t, err)
+	c.t.Cleanup(func() {
+		cluster.SignalAll(c.Processes, syscall.SIGKILL)
+		lock.Close()
+	})
+	apitest.RequireNoError(c.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+}
+
 // startReleasedCluster runs this program on the directories that testdata/2d12b00/generate wrote, with new
 // ports, and with clocks that continue from when they were written.
 func startReleasedCluster(t *testing.T) *testCluster {
 	c := createCluster(t, 3, cluster.Options{})
+	c.lockReleasedKeys()
 	c.captureOutput(exec.Command("tar", "--no-same-owner", "-xzf", "testdata/2d12b00/network.tar.gz", "-C", c.workingDirectory))
 	stoppedAt, err := time.Parse(time.RFC3339, c.readText("stopped_at"))
 	apitest.RequireNoError(t, err)
