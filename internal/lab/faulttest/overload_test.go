@@ -88,8 +88,8 @@ func measureStartOfOverload(t *testing.T) float64 {
 	const duration = 10 * time.Second
 	overload := scenario{relayCPUs: *overloadCPUs}
 	capacity, _ := measureCapacity(t, overload)
-	capacity = max(capacity, minMeasuredRate) // a stall in the first step would leave no traffic
-	overload.phases = []workload.Phase{{Rate: 3 * capacity, Duration: duration}, {Rate: capacity / 10, Duration: conditionTimeout}}
+	rate := max(capacity, minMeasuredRate/10) // a stall in the first step would leave no traffic
+	overload.phases = []workload.Phase{{Rate: 3 * rate, Duration: duration}, {Rate: rate / 10, Duration: conditionTimeout}}
 	var startShare, windowShare float64
 	overload.runScript(t, func(m *mesh) {
 		windowShare, startShare = m.measureGoodput(0, duration)/capacity, m.measureGoodput(0, 2*time.Second)/capacity
