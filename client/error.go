@@ -50,7 +50,8 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (%d %s)", e.Message, e.S
 
 // IsTemporary reports whether the same request can succeed later.
 func (e *Error) IsTemporary() bool {
-	return e.Status == http.StatusTooManyRequests || e.Status >= http.StatusBadGateway || e.Code == CodeUnavailable
+	mayBeReadTimeout := e.Code == CodeInvalid && e.Message == "the request body is incomplete" // as earlier relays report it
+	return mayBeReadTimeout || e.Status == http.StatusTooManyRequests || e.Status >= http.StatusBadGateway || e.Code == CodeUnavailable
 }
 
 // RetryAfter returns the delay that the relay requested, or 0.

@@ -8,8 +8,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf16"
 	"unicode/utf8"
 	"unsafe"
@@ -100,6 +102,9 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, message.Refuse(message.CodeTooLarge, "the request exceeds the limit of %d bytes", limit)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(headerTimeout)) // it has passed too, or is about to
+		return nil, message.RefuseTemporarily(message.CodeNotReady, "timeout: the request body did not arrive within %v", requestTimeout)
 	} else if err != nil {
 		return nil, message.Refuse(message.CodeInvalid, "the request body is incomplete")
 	}

@@ -1,14 +1,17 @@
 package endtoend
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,6 +109,46 @@ func TestSenderSavesItsBatchesOnASlowUplink(t *testing.T) {
 				apitest.RequireNoError(t, err)
 			}
 		})
+	}
+}
+
+func TestUploadThatExceedsTheReadTimeoutGetsATemporaryError(t *testing.T) {
+	home := startCluster(t, 3).findHome("alice")
+	host := strings.TrimPrefix(home.APIURL, "http://")
+	connection, err := net.Dial("tcp", host)
+	apitest.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "POST /v1/streams/messages?account=alice HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: 100\r\n\r\n{", host, home.Accounts["alice"])
+	apitest.RequireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	apitest.RequireNoError(t, err)
+	defer response.Body.Close()
+	var refusal client.ErrorResponse
+	apitest.RequireNoError(t, json.NewDecoder(response.Body).Decode(&refusal))
+	if refusal.Error.Code != client.CodeNotReady {
+		t.Fatalf("the error is %v, expected %s", refusal.Error, client.CodeNotReady)
+	}
+}
+
+func TestFollowerReconnectsAfterTheReadTimeoutOfAnEarlierRelay(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("send --from bob --to alice text")
+	forwarder := c.newForwarder("alice")
+	var hasRefused atomic.Bool
+	relay, err := client.New(startHTTPServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/streams/events" && !hasRefused.Swap(true) {
+			http.Error(w, `{"error":{"code":"invalid_request","message":"the request body is incomplete","status":400}}`, http.StatusBadRequest)
+			return
+		}
+		forwarder.ServeHTTP(w, r)
+	})), client.Options{})
+	apitest.RequireNoError(t, err)
+	follower := relay.Account("alice", c.findHome("alice").Accounts["alice"]).Follow(client.FollowOptions{})
+	defer follower.Close()
+	_, err = readUntilType(t, follower, client.EventMessage)
+	apitest.RequireNoError(t, err)
+	if !hasRefused.Load() {
+		t.Fatal("no subscription was refused")
 	}
 }
 
