@@ -44,3 +44,23 @@ func TestConsoleReportsTheAutomaticRetryOfAMessageWithoutItsStatus(t *testing.T)
 	page.evaluateExpression(advanceClockExpression)
 	page.waitForText("#alert", "keeps trying")
 }
+
+func TestConsoleGivesNoEarlyNoticeForOutcomesOnAnUnreadPage(t *testing.T) {
+	c := startCluster(t, 3)
+	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "5s")
+	deadline := fillEventPage(t, c.openAccount("alice"))
+	page := startBrowser(t, c.findHome("alice").APIURL)
+	time.Sleep(time.Until(deadline))
+	// The first page has only sent events, as after an outage of the recipient, and no other page arrives.
+	page.evaluateExpression(`{
+		const originalFetch = fetch;
+		window.fetch = (url, options) => (/after=[^&]/.test(url) ? Promise.reject(new TypeError("connection reset")) : originalFetch(url.replace("/events?", "/events?types=sent&"), options));
+	}`)
+	c.signIn(page)
+	page.waitForText(".outgoing", "filler")
+	c.killRelay(c.findHome("alice").Index)
+	page.waitForPolls(4)
+	page.expectValue(countsNoFailureExpression, true)
+	page.evaluateExpression(advanceClockExpression)
+	page.waitForText("#alert", "relay unreachable")
+}

@@ -53,6 +53,7 @@ export async function callRelay(method, path, token, body, { timeoutMillis = req
 const mayBeFull = (page, durationMillis) => page.events.length >= 1000 || JSON.stringify(page).length >= 1 << 20 || durationMillis >= 10000;
 
 export class Account {
+  backlogTime; // the relay's time at the last page of events, if more may follow it
   #position = { cursor: "" };
   #hasNewestEvents = false;
   #readWaiters = []; // each gets the error of the next read of followEvents, if any
@@ -108,6 +109,7 @@ export class Account {
       for (const resolve of this.#readWaiters.splice(0)) resolve(error); // they continue after handleEvents
       if (page) {
         position.cursor = page.cursor;
+        this.backlogTime = this.#hasNewestEvents ? undefined : getRelayTime();
         handleConnection(null);
         handleEvents(page.events);
       } else if (error.code === "cursor_expired" && position.cursor) {

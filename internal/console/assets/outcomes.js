@@ -14,7 +14,8 @@ const deliveredOutcome = { state: "delivered" };
 const clearedStatus = { state: "failed", delivery: "unknown", reason: "outcome_was_cleared" };
 
 const parseDeadline = ({ deadline, eventDeadline }) => Date.parse(deadline ?? eventDeadline);
-const isOverdue = (message) => getRelayTime() > parseDeadline(message) || Date.now() > message.pendingSince + maxOutcomeWaitMillis;
+const exceedsMaxWait = (message) => Date.now() > message.pendingSince + maxOutcomeWaitMillis;
+const isOverdue = (message) => getRelayTime() > parseDeadline(message) || exceedsMaxWait(message);
 
 export class Outcomes {
   #account;
@@ -99,9 +100,14 @@ export class Outcomes {
       try {
         for (const message of this.#listPending()) await this.#probeMessage(message);
       } catch {
-        for (const message of this.#listPending().filter(isOverdue)) this.#reportOverdue(message);
+        for (const message of this.#listPending()) if (this.#needsNotice(message)) this.#reportOverdue(message);
       }
     }
+  }
+
+  // If the relay served a full page after the deadline, the outcome is on an unread page.
+  #needsNotice(message) {
+    return parseDeadline(message) < this.#account.backlogTime ? exceedsMaxWait(message) : isOverdue(message);
   }
 
   // A relay that answers has the outcome in the event stream.
