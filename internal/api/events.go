@@ -17,8 +17,18 @@ func (h *Handler) authenticateReader(r *http.Request) (caller, error) {
 		return h.authenticateAccount(r)
 	}
 	account, err := h.tickets.openTicket(ticket, r.PathValue("account"), time.Now())
-	account.shard = h.findShard(account.handle)
+	account.shard = h.findShard(account.session.Account.String()) // the handle may have changed since the ticket was issued
 	return account, err
+}
+
+// findRequestShard returns the shard that serves r, a request for the account name.
+func (h *Handler) findRequestShard(r *http.Request, name string) *shardQueue {
+	if r.Pattern == "GET /v1/accounts/{account}/events" && r.URL.Query().Get("ticket") != "" {
+		if account, err := h.authenticateReader(r); err == nil {
+			return account.shard
+		}
+	}
+	return h.findShard(name)
 }
 
 // readEvents serves one account's events as a page or as server-sent events.

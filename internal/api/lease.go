@@ -48,7 +48,7 @@ func (h *Handler) requireLease(handle handlerFunc) handlerFunc {
 		if name == "" {
 			return handle(w, r)
 		}
-		shardIndex := h.findShard(name).index
+		shardIndex := h.findRequestShard(r, name).index
 		hasLease, err := h.admitRequest(r, shardIndex)
 		if err == nil {
 			err = handle(w, r)

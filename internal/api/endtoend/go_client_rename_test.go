@@ -21,7 +21,11 @@ type renameCluster struct {
 }
 
 func startRenameCluster(t *testing.T) *renameCluster {
-	c := &renameCluster{testCluster: startCluster(t, 3), epochNumber: 1}
+	return newRenameCluster(startCluster(t, 3))
+}
+
+func newRenameCluster(running *testCluster) *renameCluster {
+	c := &renameCluster{testCluster: running, epochNumber: 1}
 	c.sam = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 sam --id 1")
 	c.tom = runJSON[client.Enrolment](c.testCluster, "account create --relay 1 tom --id 2")
 	c.publishHandles("sam", "tom")
