@@ -99,7 +99,8 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 // isInGap reports whether the relay may lack the record of a message's arrival.
 func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
 	mayPrecede, _ := r.mayPrecedeCreation(from, subject)
-	return mayPrecede || from.recipient.isCreatedAfter(subject) || subject.SavedAt.Epoch < r.inbox.getGaps(from.recipient).CompleteFrom
+	gaps := r.inbox.getGapsAfterLoss(from.recipient, r.log.DataLossGeneration())
+	return mayPrecede || from.recipient.isCreatedAfter(subject) || gaps.IsOpen || subject.SavedAt.Epoch < gaps.CompleteFrom
 }
 
 // mayPrecedeCreation is isCreatedAfter for a message of an earlier version, which has no RecipientKey. Only the

@@ -39,9 +39,34 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 		}
 	}
 	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
-	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1})
+	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1, IsOpen: true})
 	l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
 	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
+	l.closeGaps(now)
+}
+
+func (l *lossHandler) canCloseGaps() bool {
+	return (l.inbox.pairs.Gaps.IsOpen || l.inbox.mayHaveOpenAccountGaps) && l.isRecovered() && l.epochs.active != nil && !l.epochs.mayBeOutdated()
+}
+
+// closeGaps ends the open gaps once the relay has caught up: a restored one starts in an earlier epoch than its lost
+// records. A published epoch counts before its activation here, because a sender can activate it first.
+func (l *lossHandler) closeGaps(now clock.Instant) {
+	if !l.canCloseGaps() {
+		return
+	}
+	closed := dedup.Gaps{CompleteFrom: max(l.epochs.active.Number, l.epochs.getNewestNumber()) + 1}
+	if l.inbox.pairs.Gaps.IsOpen {
+		l.inbox.pairs.Gaps.ApplyUpdate(closed)
+		l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
+	}
+	for _, owner := range l.accounts.all {
+		if owner.state != nil && owner.state.gaps.IsOpen {
+			owner.state.gaps.ApplyUpdate(closed)
+			l.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: owner.state.gaps}, true)
+		}
+	}
+	l.inbox.mayHaveOpenAccountGaps = false
 }
 
 // notifyAccount gives owner the data_loss event of the latest loss, unless it has that.

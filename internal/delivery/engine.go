@@ -96,6 +96,8 @@ type Dependencies struct {
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
 	MayEpochBeOutdated func() bool
+	// GetNewestEpochNumber returns the number of the newest published epoch that the relay knows of, or 0.
+	GetNewestEpochNumber func() uint64
 	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
 	CheckAccountName func(now clock.Instant, name string) *message.Refusal
 	// IsOnOtherShard, if set, reports whether another Engine of the relay hosts an account, or may be about
@@ -186,6 +188,7 @@ func New(dependencies Dependencies) *Engine {
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
 	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName
+	shared.epochs.getNewestNumber = dependencies.GetNewestEpochNumber
 	limits := &shared.limits
 	e := &Engine{
 		environment: shared,
@@ -206,6 +209,7 @@ func (e *environment) isRecovered() bool { return e.recoveredAt != 0 }
 
 // Advance sends what is queued and runs the timers that are due.
 func (e *Engine) Advance(now clock.Instant) {
+	e.closeGaps(now)
 	e.handlePackets(now)
 	e.outbox.expireMessages(now)
 	e.transit.giveDueNotices(now)
@@ -225,7 +229,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))

@@ -14,10 +14,11 @@ const hexIDSize = 2 * len(identity.AccountID{})
 
 // epochSet holds the only pointers to epochs, whose memory is unmapped after RemoveEpoch.
 type epochSet struct {
-	held          []*epoch.Epoch
-	active        *epoch.Epoch
-	mayBeOutdated func() bool
-	checkName     func(now clock.Instant, name string) *message.Refusal
+	held            []*epoch.Epoch
+	active          *epoch.Epoch
+	mayBeOutdated   func() bool
+	getNewestNumber func() uint64
+	checkName       func(now clock.Instant, name string) *message.Refusal
 }
 
 var errOutdatedEpoch = message.RefuseTemporarily(message.CodeNotReady, "the relay's epoch lacks an account or key of this request, and the network may use a later one")

@@ -253,7 +253,7 @@ func (m *mover) exportItem(now clock.Instant, owner *account, piece *record.Piec
 	case section == sectionEvents && index < uint64(len(entries)):
 		err = m.snapshots.emitEvent(&entries[index], emit)
 	case section == sectionGaps && index == 0:
-		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: m.inbox.getGaps(owner)})
+		emit(&record.Record{Kind: record.KindGaps, Account: owner.id, Gaps: m.inbox.getGapsAfterLoss(owner, m.log.DataLossGeneration())})
 	default:
 		return section + 1<<sectionShift, nil
 	}

@@ -72,8 +72,11 @@ func (h *hosting) applyListings(now clock.Instant) {
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
-		compared := &comparisons[owner.index]
+		compared, logged := &comparisons[owner.index], owner.home
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
+		if listed.MoveCounter > 0 && owner.home != logged {
+			h.recordBaseline(now, owner)
+		}
 		compared.keyCount++
 		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
 			listed.MoveCounter != owner.home.MoveCounter && owner.home.Phase == record.PhaseActive
@@ -165,7 +168,7 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 	} else { // its mailbox stays, so its stamps must go on rising
 		moveCounter = max(moveCounter, a.home.MoveCounter)
 	}
-	a.home.Lineage, a.home.MoveCounter, state.gaps.CompleteFrom = lineage, moveCounter, 0
+	a.home.Lineage, a.home.MoveCounter, state.gaps.CompleteFrom, state.gaps.IsOpen = lineage, moveCounter, 0, false
 }
 
 // logCredentials copies the account's keys to the log. It skips an account that is as a test cluster
@@ -307,5 +310,5 @@ func (h *hosting) purgeAccount(owner *account) {
 	state := owner.getState()
 	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.settings, state.blockedIn, state.gaps.CompleteFrom = nil, nil, 0
+	state.settings, state.blockedIn, state.gaps.CompleteFrom, state.gaps.IsOpen = nil, nil, 0, false
 }

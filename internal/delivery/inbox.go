@@ -16,6 +16,8 @@ type inbox struct {
 	ledger     quota.Ledger
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
+	// mayHaveOpenAccountGaps is set by an account that was imported with dedup.Gaps.IsOpen.
+	mayHaveOpenAccountGaps bool
 }
 
 // getEventBytes returns the charges of the events in all mailboxes.
@@ -27,6 +29,13 @@ func (b *inbox) getEventBytes() int64 {
 func (b *inbox) getGaps(recipient *account) dedup.Gaps {
 	gaps := recipient.state.gaps
 	gaps.Merge(b.pairs.Gaps)
+	return gaps
+}
+
+// getGapsAfterLoss is getGaps, and includes the data loss of lossGeneration even before it is reported.
+func (b *inbox) getGapsAfterLoss(recipient *account, lossGeneration uint64) dedup.Gaps {
+	gaps := b.getGaps(recipient)
+	gaps.IsOpen = gaps.IsOpen || lossGeneration > b.notifiedGeneration
 	return gaps
 }
 

@@ -28,6 +28,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	case isLatest && (!owner.isServed() || owner.home.Lineage != late.home.Lineage):
 		l.restoreAccount(now, owner, late)
 	case owner.isServed() && phase != record.PhaseDiscarded && !owner.hasLeft(late.home.Lineage, late.home.MoveCounter):
+		l.mergeImportedSettings(now, owner, late)
 		l.mergeAccount(now, owner, late, isLatest)
 	}
 	if len(owner.keys) == 0 && owner.findDestination() != 0 {
@@ -154,10 +155,15 @@ func (l *lossHandler) restoreSettings(now clock.Instant, owner *account, late *l
 	}
 	l.accounts.addInitialTokens(owner, late.home.InitialTokens)
 	for _, setting := range late.settings {
-		if setting.Kind != record.KindToken || !slices.Contains(late.revoked, setting.Token.Hash) {
-			setting.Freed = owner.getState().mailbox.Freed
-			l.mover.replayer.applySetting(owner, &setting, l.events.appendSetting(now, owner, &setting, true))
-		}
+		l.restoreSetting(now, owner, late, &setting)
+	}
+	l.hosting.setBaseline(now, owner, record.Baseline{})
+}
+
+func (l *lossHandler) restoreSetting(now clock.Instant, owner *account, late *lateSummary, setting *record.Record) {
+	if setting.Kind != record.KindToken || !slices.Contains(late.revoked, setting.Token.Hash) {
+		setting.Freed = owner.getState().mailbox.Freed
+		l.mover.replayer.applySetting(owner, setting, l.events.appendSetting(now, owner, setting, true))
 	}
 }
 

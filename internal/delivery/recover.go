@@ -114,7 +114,7 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 			r.applySetting(r.accounts.getOrCreate(applied.Account), applied, position)
 			return
 		}
-		r.inbox.pairs.Gaps.Merge(applied.Gaps)
+		r.inbox.pairs.Gaps.ApplyUpdate(applied.Gaps)
 		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
 	case record.KindShard:
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
@@ -166,7 +166,8 @@ func (r *replayer) applySetting(owner *account, setting *record.Record, position
 			r.hosting.purgeAccount(owner)
 		}
 	case record.KindGaps:
-		state.gaps.Merge(setting.Gaps)
+		state.gaps.ApplyUpdate(setting.Gaps)
+		r.inbox.mayHaveOpenAccountGaps = r.inbox.mayHaveOpenAccountGaps || setting.Gaps.IsOpen
 	case record.KindMoveState:
 		state.moveState = setting.MoveState
 	case record.KindStranded:

@@ -97,7 +97,7 @@ func (h *hosting) ListSupersededAccounts() (ids []identity.AccountID) {
 // markChanged records that a command has changed the keys or the home of owner, which no late tail then undoes.
 func (h *hosting) markChanged(now clock.Instant, owner *account) {
 	changed := owner.getState().moveState
-	changed.ChangedGeneration = h.log.DataLossGeneration()
+	changed.ChangedGeneration, changed.Baseline = h.log.DataLossGeneration(), record.Baseline{}
 	h.setMoveState(now, owner, changed)
 }
 

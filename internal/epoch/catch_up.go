@@ -14,6 +14,14 @@ const reloadTimeout = answerTimeout
 // since its start. It must refuse sends before that: its active epoch may be one that it had left.
 func (m *Manager) HasCaughtUp() bool { return m.hasCaughtUp }
 
+// GetNewestNumber returns the number of the newest known manifest, or 0 if there is none.
+func (m *Manager) GetNewestNumber() uint64 {
+	if !m.HasManifest() {
+		return 0
+	}
+	return m.records[len(m.records)-1].manifest.Number
+}
+
 func (m *Manager) updateCaughtUp(now clock.Instant) {
 	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && !slices.ContainsFunc(m.records, func(r *record) bool {
 		if r.manifest.Number <= m.active.manifest.Number || !r.supported {

@@ -216,15 +216,16 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Delivery = delivery.New(delivery.Dependencies{
 		Sender: n.Forwarder, Shortcuts: n.Shortcuts, Log: n.Replicator.Log(), Offload: config.Offload, Limits: config.Limits.Delivery,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		MeasureClockOffset: n.Clock.MeasureReferencedOffset,
-		MeasureClockStep:   n.Clock.MeasureStep,
-		FindEarlierBoot:    n.Clock.FindEarlierBoot,
-		GetLinkCongestion:  n.Transport.GetCongestion,
-		IsOnOtherShard:     config.IsOnOtherShard,
-		WakeDevice:         config.WakeDevice,
-		MayEpochBeOutdated: func() bool { return n.Epochs.MayBeOutdated() },
-		CheckAccountName:   n.CheckAccountName,
-		CheckAdmission:     n.checkAdmission,
+		MeasureClockOffset:   n.Clock.MeasureReferencedOffset,
+		MeasureClockStep:     n.Clock.MeasureStep,
+		FindEarlierBoot:      n.Clock.FindEarlierBoot,
+		GetLinkCongestion:    n.Transport.GetCongestion,
+		IsOnOtherShard:       config.IsOnOtherShard,
+		WakeDevice:           config.WakeDevice,
+		MayEpochBeOutdated:   func() bool { return n.Epochs.MayBeOutdated() },
+		GetNewestEpochNumber: func() uint64 { return n.Epochs.GetNewestNumber() },
+		CheckAccountName:     n.CheckAccountName,
+		CheckAdmission:       n.checkAdmission,
 	})
 	n.initialAccounts = make([]identity.AccountID, 0, len(config.Accounts))
 	for _, account := range config.Accounts {

@@ -12,6 +12,8 @@ type Gaps struct {
 	// A message from before the epoch CompleteFrom may be in a log tail that was lost.
 	// It is accepted, but never said not to have arrived.
 	CompleteFrom uint64
+	// IsOpen means that CompleteFrom is only a lower bound, so a message of any epoch may have been lost.
+	IsOpen bool
 }
 
 // Merge adds the gaps of other to g.
@@ -19,6 +21,13 @@ func (g *Gaps) Merge(other Gaps) {
 	g.Horizon.RaiseTo(other.Horizon)
 	g.AutoRetryHorizon.RaiseTo(other.AutoRetryHorizon)
 	g.CompleteFrom = max(g.CompleteFrom, other.CompleteFrom)
+	g.IsOpen = g.IsOpen || other.IsOpen
+}
+
+// ApplyUpdate is Merge for a later state of the same gaps, which can close them.
+func (g *Gaps) ApplyUpdate(later Gaps) {
+	g.Merge(later)
+	g.IsOpen = later.IsOpen
 }
 
 // GetHorizon returns the horizon that applies to a message.

@@ -20,6 +20,22 @@ type MoveState struct {
 	// ConfirmedMoveCounter is that of the latest export whose new home has answered, or 0.
 	ConfirmedMoveCounter uint32
 	Loss                 Loss // the only field that an export has
+	Baseline             Baseline
+}
+
+// Baseline holds an account's settings as of a start at which the keys directory listed a move that the log lacked.
+// It distinguishes them from later changes. It is zero once a late tail has restored the settings, or may not.
+type Baseline struct {
+	IsSet         bool
+	TokenPrefixes string // the first 8 bytes of each valid token's hash, concatenated
+	Policy        Policy
+}
+
+func readBaseline(reader *wire.Reader) Baseline {
+	if reader.Len() == 0 {
+		return Baseline{}
+	}
+	return Baseline{true, string(reader.Bytes()), readPolicy(reader)}
 }
 
 // Renunciation bars the files of one export that were written before its old home had made RequestCount requests
@@ -54,13 +70,18 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = s.Requested.append(s.Renounced.append(buffer))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
-	return wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
+	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
+	if s.Baseline.IsSet {
+		buffer = s.Baseline.Policy.append(wire.AppendBytes(buffer, s.Baseline.TokenPrefixes))
+	}
+	return buffer
 }
 
 func readMoveState(reader *wire.Reader) MoveState {
 	return MoveState{
 		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(), reader.Uint32(),
 		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
+		readBaseline(reader),
 	}
 }
 

@@ -146,6 +146,9 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
+		if r.Gaps.IsOpen {
+			buffer = wire.AppendBool(buffer, true)
+		}
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
 		buffer = r.Freed.Append(r.Token.Acknowledged.Notices.Append(r.Token.Acknowledged.Events.Append(buffer)))
@@ -212,6 +215,7 @@ func (r *Record) Decode(data []byte) error {
 		r.Gaps, r.NotifiedGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint()
 		if found > 1 {
 			r.Gaps.CompleteFrom, r.Gaps.AutoRetryHorizon = reader.Uvarint(), protocol.ReadTimestamp(&reader)
+			r.Gaps.IsOpen = reader.Len() > 0 && reader.Bool()
 		}
 	case KindToken:
 		reader.Fill(r.Token.Hash[:])
