@@ -57,6 +57,9 @@ type Info struct {
 	// Advertised is where to dial the peer with Connect: the endpoint that it advertises, which is its
 	// gateway's if it has a tunnel, or else Endpoint. Its Scope is at least that of Endpoint.
 	Advertised netip.AddrPort
+	// Alternative is the peer's IPv6 endpoint, where this relay can dial it without a gateway. It is zero
+	// if the peer has none, if IPv6 has never worked here, or if UDP works in the family of Advertised.
+	Alternative netip.AddrPort
 	// Server is where this relay can open a TCP connection to the peer. It is zero if there is no such endpoint.
 	Server netip.AddrPort
 

@@ -61,6 +61,8 @@ type discovery struct {
 	visitDelay time.Duration
 	revisitAt  clock.Instant // as a bootstrap relay requested
 
+	alternatives []netip.AddrPort // see refreshAlternatives
+
 	// State of a bootstrap relay.
 	nextRevisitAt clock.Instant
 	visitors      deque.Deque[*peerState]
@@ -93,6 +95,32 @@ func (d *discovery) listRememberedEndpoints() []netip.AddrPort {
 	for _, lost := range d.dialer.lost {
 		fallbacks = slices.Insert(fallbacks, 0, lost.endpoint)
 	}
+	endpoints = appendFallbacks(endpoints, fallbacks)
+	d.refreshAlternatives()
+	endpoints = slices.DeleteFunc(endpoints, func(endpoint netip.AddrPort) bool { return slices.Contains(d.alternatives, endpoint) })
+	for index, endpoint := range d.alternatives { // interleaved, so that a truncated list has both families
+		endpoints = slices.Insert(endpoints, min(2*index, len(endpoints)), endpoint)
+	}
+	return endpoints[:min(len(endpoints), maxRememberedEndpoints)]
+}
+
+// refreshAlternatives collects the peers' IPv6 endpoints, which a relay without IPv4 needs to find its first gateway.
+// Previous ones fill a short list, so that an outage does not erase them.
+func (d *discovery) refreshAlternatives() {
+	var endpoints []netip.AddrPort
+	for peer := range d.peers.listAll() {
+		if endpoint := d.links.Info(peer.handle).Alternative; endpoint.IsValid() && !slices.Contains(endpoints, endpoint) {
+			endpoints = append(endpoints, endpoint)
+		}
+		if len(endpoints) == maxRememberedEndpoints/2 {
+			break
+		}
+	}
+	d.alternatives = appendFallbacks(endpoints, d.alternatives)
+}
+
+// appendFallbacks extends endpoints to a quarter of maxRememberedEndpoints, without duplicates.
+func appendFallbacks(endpoints, fallbacks []netip.AddrPort) []netip.AddrPort {
 	for _, endpoint := range fallbacks {
 		if len(endpoints) < maxRememberedEndpoints/4 && !slices.Contains(endpoints, endpoint) {
 			endpoints = append(endpoints, endpoint)

@@ -38,6 +38,9 @@ func (d *discovery) handleReferralRequest(peer *peerState, request referralReque
 // samplePeers returns random live peers other than requester, preferring those that host accounts.
 func (d *discovery) samplePeers(requester *peerState) []relayAddress {
 	var sample []relayAddress
+	if requester.isSibling {
+		sample = d.sampleAlternatives()
+	}
 	addRandomPeer := func(mustBeUseful bool) bool {
 		for peer := range d.peers.listFromRandom() {
 			if peer == requester || !peer.isGreeted() || peer.silentSince != 0 || mustBeUseful && !d.isUseful(peer) {
@@ -57,6 +60,20 @@ func (d *discovery) samplePeers(requester *peerState) []relayAddress {
 	for _, mustBeUseful := range [...]bool{true, false} {
 		for hasMore := true; hasMore && len(sample) < maxReferrals; {
 			hasMore = addRandomPeer(mustBeUseful)
+		}
+	}
+	return sample
+}
+
+// sampleAlternatives returns the IPv6 addresses of random live peers, which a shard without IPv4 needs to find
+// its first gateway. They take at most half of that shard's dials, because IPv4 may work too.
+func (d *discovery) sampleAlternatives() (sample []relayAddress) {
+	for peer := range d.peers.listFromRandom() {
+		if info := d.links.Info(peer.handle); peer.isGreeted() && peer.silentSince == 0 && d.dialer.isAllowed(info.Alternative) {
+			sample = append(sample, relayAddress{info.Relay, info.Alternative})
+		}
+		if len(sample) == anchorCount/2 {
+			break
 		}
 	}
 	return sample

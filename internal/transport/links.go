@@ -162,7 +162,7 @@ func (t *Transport) Info(peer link.Peer) link.Info {
 		return link.Info{}
 	}
 	return link.Info{
-		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Server: t.findServer(s),
+		Relay: s.relay, Endpoint: s.endpoint, Advertised: s.advertised, Alternative: t.findAlternative(s), Server: t.findServer(s),
 		RoundTrip: s.roundTrip.Smoothed(), Indirect: s.gatewayCounts.received > 0 && !s.hasFreshDirectPath(s.lastHeard),
 		LastHeard: s.lastHeard, Sibling: s.isSibling, Inbound: s.isInbound, Silent: s.isSilent, Held: s.holders != 0 || s.isHeldByPeer,
 	}
