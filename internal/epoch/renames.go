@@ -36,11 +36,15 @@ func (m *Manager) IsHandleCurrent(now clock.Instant, handle string) bool {
 			break
 		}
 		isAdopted := r.manifest.Number == m.survey.adoptedNumber
-		if !isAdopted && (now < r.dueAt || now.Sub(r.dueAt) > maxSurveyLag) {
+		isNewlyDue := r.dueAt <= now && now.Sub(r.dueAt) <= maxSurveyLag
+		// A majority of the survey shows an adoption only several polls after it.
+		mayBeAdopted := r.dueAt <= now && r.manifest.Number > m.survey.adoptedNumber &&
+			(isNewlyDue && m.survey.isHeldByHalf(r.manifest.Number) || m.survey.hasAdopterSince(r.manifest.Number, now.Add(-maxSurveyLag)))
+		if !isAdopted && !isNewlyDue && !mayBeAdopted {
 			continue
 		}
 		isKept, isKnown := m.compareHandle(r, handle)
-		if isKnown && !isKept {
+		if isKnown && !isKept || !isKnown && mayBeAdopted {
 			return false
 		}
 		isCurrent = isCurrent || isAdopted && isKnown

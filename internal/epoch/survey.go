@@ -89,6 +89,15 @@ func (s *survey) isHeldByHalf(number uint64) bool {
 	return 2*holderCount >= len(s.answers)
 }
 
+// hasAdopterSince reports whether some surveyed peer adopted the epoch with that number at or after start.
+func (s *survey) hasAdopterSince(number uint64, start clock.Instant) bool {
+	return slices.ContainsFunc(s.answers, func(answer surveyAnswer) bool {
+		return slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool {
+			return entry.number == number && entry.adoptionAge != 0 && entry.adoptionAge.convertToInstant(answer.receivedAt) >= start
+		})
+	})
+}
+
 // isAdoptedByMost reports whether most surveyed peers have adopted an epoch that satisfies isMatch.
 func (s *survey) isAdoptedByMost(isMatch func(inventoryEntry) bool) bool {
 	adopterCount := 0
