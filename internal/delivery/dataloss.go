@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -176,13 +177,16 @@ func (l *lossHandler) absorbStranded(now clock.Instant, owner *account, late *re
 		l.appendLossEvent(now, owner)
 		l.appendAbsorbed(now, owner, event.Stamp)
 	case isAbsorbable(event):
-		l.absorbEvent(now, owner, event, absorption{trustsPair: isFromOtherLog})
+		incarnation := event.Stamp.Incarnation
+		followsLoss := incarnation >= protocol.NewIncarnation(incarnation.GetMoveCounter(), l.log.DataLossGeneration())
+		l.absorbEvent(now, owner, event, absorption{trustsPair: isFromOtherLog, isOwnArrival: !isFromOtherLog && followsLoss})
 	}
 }
 
 // absorption says how to take a late received message.
 type absorption struct {
 	isAcknowledged bool
+	isOwnArrival   bool // this log accepted it after the loss, so an arrival mark refers to this copy
 	trustsPair     bool // false if this log's pair may remember the message from a mailbox that was purged
 }
 
@@ -226,11 +230,16 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
 	switch {
 	case how.trustsPair && pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
-	case recipient.state.hasArrivedSinceLoss(&event.Descriptor):
+	case !how.isOwnArrival && recipient.state.hasArrivedSinceLoss(&event.Descriptor):
 	case how.isAcknowledged:
 		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
+		// restoreAccount can purge a message and append a data_loss event in the same incarnation. A cursor then
+		// passes the message's stamp without reading it, so none may cover its LostStamp.
+		if recipient.state.moveState.Loss.Stamp.Covers(event.Stamp) {
+			event.LostStamp.Counter = math.MaxUint64
+		}
 		l.receiver.acceptMessage(now, recipient, pair, event)
 		l.counters.lateRecords.Increment()
 	}
