@@ -10,14 +10,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/gammazero/deque"
-
-	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -48,14 +44,7 @@ const (
 	outcomeWithdrawn   outcome = "subscription_withdrawn" // no request was made
 )
 
-// job is the latest wake-up of one device.
-type job struct {
-	message.WakeUp
-	attemptCount int
-}
-
-// Pusher sends wake-ups in the background. An account has one request at a time, so its slow
-// endpoints cannot occupy the workers, and a device has one job, so the hosted devices bound the memory.
+// Pusher sends wake-ups in the background. A device has one job, so the hosted devices bound the memory.
 type Pusher struct {
 	settings   Settings
 	key        serverKey
@@ -64,11 +53,9 @@ type Pusher struct {
 	isCurrent  func(message.WakeUp) bool
 	handleGone func(message.WakeUp)
 
-	mutex         sync.Mutex
-	jobs          map[identity.AccountID][]job    // has a key while the account is in ready or being served
-	ready         deque.Deque[identity.AccountID] // round-robin
+	mutex sync.Mutex
+	jobQueue
 	retryTimers   map[message.Session]*time.Timer
-	workerCount   int
 	outcomeCounts map[outcome]uint64
 }
 
@@ -86,8 +73,8 @@ func New(ctx context.Context, settings Settings, secret []byte, isCurrent func(m
 	stopRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Pusher{
 		settings: settings, key: key, running: ctx, isCurrent: isCurrent, handleGone: handleGone,
-		client: &http.Client{Transport: transport, CheckRedirect: stopRedirect, Timeout: requestTimeout},
-		jobs:   map[identity.AccountID][]job{}, retryTimers: map[message.Session]*time.Timer{}, outcomeCounts: map[outcome]uint64{},
+		client:   &http.Client{Transport: transport, CheckRedirect: stopRedirect, Timeout: requestTimeout},
+		jobQueue: newJobQueue(), retryTimers: map[message.Session]*time.Timer{}, outcomeCounts: map[outcome]uint64{},
 	}, err
 }
 
@@ -115,55 +102,37 @@ func (p *Pusher) addJobLocked(added job) {
 		timer.Stop()
 		delete(p.retryTimers, added.Session)
 	}
-	jobs, isActive := p.jobs[added.Account]
-	p.jobs[added.Account] = append(slices.DeleteFunc(jobs, func(queued job) bool { return queued.Token == added.Token }), added)
-	if isActive {
+	p.addJob(added)
+	p.startJobsLocked()
+}
+
+func (p *Pusher) startJobsLocked() {
+	if p.running.Err() != nil {
 		return
 	}
-	p.ready.PushBack(added.Account)
-	if p.workerCount < maxWorkers {
-		p.workerCount++
-		go p.runWorker()
+	for next := p.takeJob(); next != nil; next = p.takeJob() {
+		go p.runJob(next)
 	}
 }
 
-func (p *Pusher) runWorker() {
-	for next, found := p.takeJob(); found; next, found = p.takeJob() {
-		result := outcomeWithdrawn
-		if p.isCurrent(next.WakeUp) {
-			result = p.postWakeUp(&next.Push)
-		}
-		if result == outcomeGone {
-			p.handleGone(next.WakeUp)
-		}
-		p.finishJob(next, result)
+func (p *Pusher) runJob(started *job) {
+	result := outcomeWithdrawn
+	if p.isCurrent(started.WakeUp) {
+		result = p.postWakeUp(&started.Push)
 	}
+	if result == outcomeGone {
+		p.handleGone(started.WakeUp)
+	}
+	p.finishJob(started, result)
 }
 
-// takeJob returns false if the worker must exit.
-func (p *Pusher) takeJob() (next job, found bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.ready.Len() == 0 || p.running.Err() != nil {
-		p.workerCount--
-		return next, false
-	}
-	account := p.ready.PopFront()
-	next, p.jobs[account] = p.jobs[account][0], p.jobs[account][1:]
-	return next, true
-}
-
-func (p *Pusher) finishJob(finished job, result outcome) {
+func (p *Pusher) finishJob(finished *job, result outcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outcomeCounts[result]++
-	remaining := p.jobs[finished.Account]
-	if len(remaining) > 0 {
-		p.ready.PushBack(finished.Account)
-	} else {
-		delete(p.jobs, finished.Account)
-	}
-	isReplaced := slices.ContainsFunc(remaining, func(queued job) bool { return queued.Token == finished.Token })
+	isReplaced := p.jobs[finished.Session] != nil
+	p.releaseJob(finished)
+	p.startJobsLocked()
 	if result != outcomeUnavailable || isReplaced || finished.attemptCount == len(retryDelays) {
 		return
 	}

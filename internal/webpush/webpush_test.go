@@ -152,3 +152,28 @@ func TestPusherRetriesDropsAndIsolatesSlowEndpoints(t *testing.T) {
 		}
 	})
 }
+
+func TestSilentHostsDoNotDelayAnotherHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &fakeService{requestCounts: map[string]int{}}
+		pusher := must(New(t.Context(), Settings{}, []byte("secret"), func(message.WakeUp) bool { return true }, nil))
+		pusher.client.Transport = service
+		wakeDevice := func(account, device int, endpoint string) {
+			wakeUp := message.WakeUp{Session: message.Session{Account: identity.AccountID{byte(account)}, Token: message.TokenHash{byte(device)}}, Push: newSubscription("/")}
+			wakeUp.Push.Endpoint = endpoint
+			pusher.Wake(wakeUp)
+		}
+		for account := range 250 {
+			wakeDevice(account, 0, "https://"+[]string{"a", "b", "c"}[account%3]+".example/silent")
+		}
+		wakeDevice(250, 0, "https://push.example/ok")
+		wakeDevice(249, 1, "https://push.example/ok") // its account's other device is queued at a silent host
+		wakeDevice(248, 0, "https://push.example/ok") // replaces a job that is queued at a silent host
+		service.expectCounts(t, map[string]int{"/silent": maxWorkers * 3 / 4, "/ok": 3})
+		time.Sleep(24 * time.Hour)
+		service.expectCounts(t, map[string]int{"/silent": 249 * 4, "/ok": 3})
+		if count := len(pusher.jobs) + len(pusher.hostJobs) + len(pusher.requestCounts) + len(pusher.deferredJobs); count > 0 {
+			t.Errorf("the queue has %d entries, expected 0", count)
+		}
+	})
+}
