@@ -69,11 +69,26 @@ func (q *wakeUpQueue) noteStoredEvents(now clock.Instant, owner *account) {
 		target.wokenAt, target.wokenThrough, target.wokenNotice = 0, protocol.Sequence{}, protocol.Sequence{}
 	}
 	for _, entry := range slices.Backward(owner.state.mailbox.Entries()) {
-		if entry.Pair != 0 || entry.Class == mailbox.ClassFailed { // a message or a failure
+		if causesWakeUp(entry) {
 			q.noteEvent(now, owner, entry.Stamp)
 			return
 		}
 	}
+}
+
+// causesWakeUp reports whether entry is a message or a failure.
+func causesWakeUp(entry mailbox.Entry) bool {
+	return entry.Pair != 0 || entry.Class == mailbox.ClassFailed
+}
+
+// findCommittedWakeUpStamp returns the stamp of the newest committed event that causes a wake-up, or zero.
+func (a *account) findCommittedWakeUpStamp() protocol.Sequence {
+	for _, entry := range slices.Backward(a.state.mailbox.Entries()) {
+		if causesWakeUp(entry) && !a.state.mailbox.Visible.Events.Less(entry.Stamp) {
+			return entry.Stamp
+		}
+	}
+	return protocol.Sequence{}
 }
 
 func (d *device) hasSubscription() bool { return d.Push.Endpoint != "" }
@@ -95,16 +110,20 @@ func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
 }
 
 // wakeDevices reports whether each device has acknowledged the event, or has now been woken for it.
-// While the event is not committed, it wakes them for any notice that has overtaken the commit.
+// While the event is not committed, it wakes them for earlier events that are, and for any notice that has overtaken the commit.
 func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isComplete bool) {
 	state := check.owner.state
 	visible := state.mailbox.Visible
 	isCommitted := !visible.Events.Less(check.stamp)
 	isComplete = isCommitted
+	committedStamp := check.stamp
+	if !isCommitted {
+		committedStamp = check.owner.findCommittedWakeUpStamp()
+	}
 	for _, target := range state.settings.devices {
 		acknowledged := check.owner.getToken(target.Hash).Acknowledged.Events
-		isDue := acknowledged.Less(check.stamp) && target.wokenThrough.Less(check.stamp)
-		if !isCommitted {
+		isDue := acknowledged.Less(committedStamp) && target.wokenThrough.Less(committedStamp)
+		if !isCommitted && !isDue {
 			isDue = acknowledged.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
 		}
 		switch {
