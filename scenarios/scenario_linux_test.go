@@ -18,8 +18,9 @@ var isEnabled = flag.Bool("scenarios", false, "run the scenario scripts; they ne
 
 // The exit statuses of a script. Any other is a set-up error.
 const (
-	passedStatus = 0
-	failedStatus = 1
+	passedStatus  = 0
+	failedStatus  = 1
+	skippedStatus = 77 // the machine lacks something that the script needs
 )
 
 const (
@@ -93,10 +94,12 @@ func runScript(t *testing.T, name, programDirectory string, environment ...strin
 func checkScript(t *testing.T, name, programDirectory string, environment ...string) {
 	isExpectedFailure := isKnownIssue(t, name)
 	exitStatus, output := runScript(t, name, programDirectory, environment...)
-	for attempt := 1; isExpectedFailure && exitStatus != failedStatus && attempt < maxReproductionAttempts; attempt++ {
+	for attempt := 1; isExpectedFailure && exitStatus != failedStatus && exitStatus != skippedStatus && attempt < maxReproductionAttempts; attempt++ {
 		exitStatus, output = runScript(t, name, programDirectory, environment...)
 	}
 	switch {
+	case exitStatus == skippedStatus:
+		t.Skipf("%s", output)
 	case exitStatus == passedStatus && isExpectedFailure:
 		t.Errorf("expected a failure, but the script passed; remove it from the README's known issues\n%s", output)
 	case exitStatus == failedStatus && isExpectedFailure && strings.Contains(string(output), "FAIL:"):

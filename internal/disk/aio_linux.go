@@ -3,6 +3,7 @@ package disk
 import (
 	"os"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -18,21 +19,22 @@ const (
 	// The queue starts with the first write to a file of aioMinFileSize bytes or more, such as a log
 	// segment. A directory of small registers is seldom written, and needs none.
 	aioMinFileSize = 64 << 10
-	// aioMaxWriteSize bounds the time that a submission spends under the driver's mutex.
+	// aioMaxWriteSize bounds the duration of a submission.
 	aioMaxWriteSize = 2 << 20
 )
 
 // writeQueue submits direct, synchronized writes through Linux AIO, and learns of their completion
-// from an eventfd in Go's poller. It makes only raw system calls that seldom block, so a write
-// neither hands the processor to another thread nor wakes the runtime's monitor thread. That is
-// most of the cost of a sync on a quiet relay (journal/durable-writes.md).
+// from an eventfd in Go's poller. So no thread waits for a working disk (journal/durable-writes.md).
+// A submission blocks on a stalled one, and therefore runs on its own goroutine.
 type writeQueue struct {
 	hasStarted bool
 	context    aio.Context
 	eventFile  *os.File
 	slots      [aioSlotCount]pendingWrite // keeps each buffer alive until its write completes
 	request    aio.Request
-	vectors    [MaxWriteParts]unix.Iovec
+	vectors    [aioSlotCount][MaxWriteParts]unix.Iovec
+	// submissions delays closing the context and the eventfd, whose numbers the kernel reuses.
+	submissions sync.WaitGroup
 }
 
 // openDirect returns a descriptor for writes that bypass the page cache, or nil if the file
@@ -61,7 +63,7 @@ func (q *writeQueue) start(post Post) {
 	go q.collectEvents(q.context, post)
 }
 
-// submit reports whether the kernel has taken write.
+// submit reports whether the queue has taken write.
 func (q *writeQueue) submit(write pendingWrite) bool {
 	if write.file.direct == nil || write.data.getSize() > aioMaxWriteSize {
 		return false
@@ -73,25 +75,31 @@ func (q *writeQueue) submit(write pendingWrite) bool {
 	if q.context == 0 || index < 0 {
 		return false
 	}
-	direct, err := write.file.direct.acquire()
-	if err != nil {
-		return false
-	}
-	defer write.file.direct.release() // the kernel holds the file until the write completes
-	request := &q.request
-	request.Tag, request.Descriptor, request.Offset = uint64(index), uint32(direct.Fd()), write.offset
+	request, vectors, context := q.request, &q.vectors[index], q.context
 	for index, part := range write.data {
-		q.vectors[index].Base = unsafe.SliceData(part)
-		q.vectors[index].SetLen(len(part))
+		vectors[index].Base = unsafe.SliceData(part)
+		vectors[index].SetLen(len(part))
 	}
-	defer clear(q.vectors[:])
-	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(&q.vectors))), MaxWriteParts
-	request.WriteFlags = write.chooseFlags()
-	if !q.context.Submit(request) {
-		return false
-	}
+	request.Tag, request.Offset, request.WriteFlags = uint64(index), write.offset, write.chooseFlags()
+	request.Address, request.Size = uint64(uintptr(unsafe.Pointer(vectors))), MaxWriteParts
 	q.slots[index] = write
+	q.submissions.Go(func() {
+		if !write.file.submitRequest(context, &request) {
+			refusal := aio.Event{Tag: request.Tag, Result: -int64(unix.EAGAIN)}
+			write.file.directory.post(func(now clock.Instant) { q.completeWrite(now, refusal) })
+		}
+	})
 	return true
+}
+
+// submitRequest reports whether the kernel has taken request. The kernel then holds the file until the write completes.
+func (f *osFile) submitRequest(context aio.Context, request *aio.Request) (isSubmitted bool) {
+	_ = f.direct.modifyFile(func(direct *os.File) error { // the blocking path reports an error
+		request.Descriptor = uint32(direct.Fd())
+		isSubmitted = context.Submit(request)
+		return nil
+	})
+	return isSubmitted
 }
 
 // chooseFlags omits RWF_NOWAIT from a write that spans written and unwritten blocks, which ext4 of
@@ -119,6 +127,7 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 		}
 		return false
 	})
+	q.submissions.Wait()
 	context.Close()
 	q.eventFile.Close()
 }
@@ -126,6 +135,7 @@ func (q *writeQueue) collectEvents(context aio.Context, post Post) {
 func (q *writeQueue) completeWrite(now clock.Instant, event aio.Event) {
 	write := q.slots[event.Tag]
 	q.slots[event.Tag] = pendingWrite{}
+	clear(q.vectors[event.Tag][:])
 	errno := unix.Errno(-event.Result)
 	switch {
 	case event.Result == int64(write.data.getSize()):

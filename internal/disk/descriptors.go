@@ -18,6 +18,7 @@ type descriptorCache struct {
 	open      []*cachedFile
 	slotCount int // of open, and of the descriptors that are being opened or closed
 	useClock  uint64
+	modifiers chan struct{} // a semaphore; see modifyFile
 }
 
 // cachedFile is a file that is reopened when it is used. It is safe for concurrent use.
@@ -35,7 +36,7 @@ type cachedFile struct {
 }
 
 func newDescriptorCache() *descriptorCache {
-	cache := &descriptorCache{}
+	cache := &descriptorCache{modifiers: make(chan struct{}, MaxDescriptors/2)}
 	cache.released.L = &cache.mutex
 	return cache
 }
@@ -87,6 +88,13 @@ func (f *cachedFile) use(call func(*os.File) error) error {
 	return call(file)
 }
 
+// modifyFile is use for a call that blocks on a stalled disk. Such calls leave half of the descriptors to reads.
+func (f *cachedFile) modifyFile(call func(*os.File) error) error {
+	f.cache.modifiers <- struct{}{}
+	defer func() { <-f.cache.modifiers }()
+	return f.use(call)
+}
+
 func (f *cachedFile) acquire() (*os.File, error) {
 	f.opening.Lock()
 	defer f.opening.Unlock()
@@ -99,6 +107,7 @@ func (f *cachedFile) acquire() (*os.File, error) {
 		f.cache.freeSlot()
 		return nil, err
 	}
+	disableAccessTime(file)
 	f.flags &^= os.O_CREATE | os.O_TRUNC
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()

@@ -4,7 +4,8 @@
 //
 // Create and Write are called only under the driver's mutex. OS allows the other methods at any time
 // for files that nothing else is using.
-// Completions run later under that mutex, never inside the call that started the operation.
+// Their completions run later under that mutex, never inside the call that started the operation. Those of
+// AwaitRemovals and WriteUnsynced may run inside it. Only ReadAt, and Open of an existing file, wait for the disk.
 package disk
 
 import (
@@ -40,8 +41,11 @@ type Directory interface {
 	Open(name string) (File, error)
 	// Create durably creates or overwrites a file of size zero bytes, with their space reserved.
 	Create(name string, size int64, done func(now clock.Instant, file File, err error))
-	// Remove deletes a file. A power loss before the next Create completes may undo it.
+	// Remove deletes a file in the background, and may return the error of an earlier removal.
+	// A crash or a power loss before the next Create completes may undo it.
 	Remove(name string) error
+	// AwaitRemovals calls done once only a power loss can undo the removals so far.
+	AwaitRemovals(now clock.Instant, done Completion)
 	// FreeBytes returns the space that is available to new files.
 	FreeBytes() (int64, error)
 	// BootID changes whenever the machine restarts. It is zero if the platform has none.
@@ -57,9 +61,9 @@ type File interface {
 	// Write durably writes the concatenation of at most MaxWriteParts parts at offset. Each consists of
 	// whole blocks of a result of NewBuffer, whose bytes the caller must not modify until done runs.
 	Write(parts [][]byte, offset int64, done Completion)
-	// WriteUnsynced overwrites the start of the file's first block, which must exist, without a
-	// system call. The data survives the process. A power loss or an I/O error may undo it.
-	WriteUnsynced(data []byte)
+	// WriteUnsynced overwrites the start of the file's first block, which must exist. The caller must not modify
+	// data until done runs. From then on it survives the process. A power loss or an I/O error may undo it.
+	WriteUnsynced(data []byte, done func())
 	// Info describes the file as it was when it was opened or created.
 	Info() Info
 	// Close releases the file. A Write in progress still completes, possibly with an error.

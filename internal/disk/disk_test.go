@@ -179,13 +179,17 @@ func TestUnsyncedWriteSurvivesTheProcessButNotAPowerLoss(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		file.WriteUnsynced([]byte("first"))
+		isDone := false
+		file.WriteUnsynced([]byte("first"), func() { isDone = true })
+		for !isDone {
+			(<-d.completions)(1)
+		}
 		file.Close()
 		if file, err = d.Open("mark"); err != nil {
 			t.Fatal(err)
 		}
 		if d == memoryDriver {
-			file.WriteUnsynced([]byte("later"))
+			file.WriteUnsynced([]byte("later"), func() {})
 			memory.LosePower()
 		}
 		if content := string(readFile(t, file, 5)); content != "first" {

@@ -90,6 +90,9 @@ func (m *Memory) Remove(name string) error {
 	return nil
 }
 
+// AwaitRemovals implements Directory.
+func (*Memory) AwaitRemovals(now clock.Instant, done Completion) { done(now, nil) }
+
 // FreeBytes implements Directory.
 func (m *Memory) FreeBytes() (int64, error) { return m.countFreeBytes(), nil }
 

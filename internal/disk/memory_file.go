@@ -66,11 +66,12 @@ func (f *memoryFile) Write(parts [][]byte, offset int64, done Completion) {
 	})
 }
 
-func (f *memoryFile) WriteUnsynced(data []byte) {
+func (f *memoryFile) WriteUnsynced(data []byte, done func()) {
 	if f.syncedBlocks == nil {
 		f.syncedBlocks = maps.Clone(f.blocks)
 	}
 	f.storeBytes(data, 0)
+	done()
 }
 
 func (f *memoryFile) loadBytes(buffer []byte, offset int64) {

@@ -6,7 +6,6 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
@@ -25,6 +24,7 @@ type OS struct {
 	path        string
 	post        Post
 	queue       writeQueue
+	names       nameTable
 	descriptors *descriptorCache
 }
 
@@ -33,26 +33,27 @@ func OpenOS(path string, post Post) (*OS, error) {
 	if err := atomicfile.CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
-	return &OS{path: path, post: post, descriptors: newDescriptorCache()}, nil
+	d := &OS{path: path, post: post, descriptors: newDescriptorCache()}
+	if err := d.names.loadNames(path); err != nil {
+		return nil, err
+	}
+	return d, nil
 }
 
-// Close releases the directory's resources. Call it after closing its files.
-func (d *OS) Close() { d.queue.close() }
+// Close waits for removals and releases the directory's resources. Call it after closing its files.
+func (d *OS) Close() {
+	d.queue.close()
+	_ = d.names.awaitRemovals() // the file then remains, as after a crash
+}
 
 // List implements Directory.
-func (d *OS) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
-	var names []string
-	for _, entry := range entries {
-		if entry.Type().IsRegular() {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
-}
+func (d *OS) List() ([]string, error) { return d.names.listRegularFiles(), nil }
 
 // Open implements Directory.
 func (d *OS) Open(name string) (File, error) {
+	if !d.names.hasName(name) {
+		return nil, &os.PathError{Op: "open", Path: filepath.Join(d.path, name), Err: unix.ENOENT}
+	}
 	return d.wrapFile(d.descriptors.newFile(filepath.Join(d.path, name), os.O_RDWR))
 }
 
@@ -60,7 +61,7 @@ func (d *OS) Open(name string) (File, error) {
 // It closes file on failure.
 func (d *OS) wrapFile(file *cachedFile) (File, error) {
 	var info Info
-	err := file.use(func(opened *os.File) (err error) {
+	err := file.modifyFile(func(opened *os.File) (err error) {
 		info, err = readInfo(opened)
 		return errors.Join(err, aio.SyncFile(opened))
 	})
@@ -75,15 +76,21 @@ func (d *OS) wrapFile(file *cachedFile) (File, error) {
 func (d *OS) Create(name string, size int64, done func(clock.Instant, File, error)) {
 	go func() {
 		file, err := d.createFile(filepath.Join(d.path, name), size)
+		if err == nil {
+			d.names.addName(name)
+		}
 		d.post(func(now clock.Instant) { done(now, file, classifyError(err)) })
 	}()
 }
 
 func (d *OS) createFile(path string, size int64) (File, error) {
+	if err := d.names.awaitRemovals(); err != nil {
+		return nil, err
+	}
 	file, directory := d.descriptors.newFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC), d.descriptors.newFile(d.path, os.O_RDONLY)
 	defer directory.close()
-	err := file.use(func(created *os.File) error { return allocateSpace(created, size) })
-	if err = errors.Join(err, directory.use(aio.SyncFile)); err != nil {
+	err := file.modifyFile(func(created *os.File) error { return allocateSpace(created, size) })
+	if err = errors.Join(err, directory.modifyFile(aio.SyncFile)); err != nil {
 		file.close()
 		_ = os.Remove(path) // fails if the file was not created
 		return nil, err
@@ -91,11 +98,17 @@ func (d *OS) createFile(path string, size int64) (File, error) {
 	return d.wrapFile(file)
 }
 
-// Remove implements Directory. It holds the file open, so that its blocks are freed in the background.
+// Remove implements Directory.
 func (d *OS) Remove(name string) error {
-	file := d.descriptors.newFile(filepath.Join(d.path, name), os.O_RDONLY)
-	defer file.close()
-	return file.use(func(*os.File) error { return os.Remove(file.path) })
+	return d.names.removeName(name, func() error { return os.Remove(filepath.Join(d.path, name)) })
+}
+
+// AwaitRemovals implements Directory.
+func (d *OS) AwaitRemovals(_ clock.Instant, done Completion) {
+	go func() {
+		err := d.names.awaitRemovals()
+		d.post(func(now clock.Instant) { done(now, err) })
+	}()
 }
 
 // FreeBytes implements Directory.
@@ -121,8 +134,7 @@ type osFile struct {
 	file       *cachedFile
 	direct     *cachedFile // the same file, for writes that bypass the page cache; may be nil
 	info       Info
-	mapping    []byte // the first block, once WriteUnsynced has been called
-	writtenEnd int64  // the highest end of a Write since the file was opened
+	writtenEnd int64 // the highest end of a Write since the file was opened
 }
 
 func (f *osFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
@@ -160,25 +172,22 @@ func (f *osFile) writeDurably(data []byte, offset int64) error {
 		return aio.SyncData(file)
 	}
 	if f.direct != nil {
-		if err := f.direct.use(write); !errors.Is(err, unix.EINVAL) {
+		if err := f.direct.modifyFile(write); !errors.Is(err, unix.EINVAL) {
 			return err
 		}
 	}
-	return f.file.use(write)
+	return f.file.modifyFile(write)
 }
 
-func (f *osFile) WriteUnsynced(data []byte) {
-	if f.mapping == nil {
-		// After an error the mapping stays nil, and data is dropped.
-		_ = f.file.use(func(file *os.File) (err error) {
-			f.mapping, err = unix.Mmap(int(file.Fd()), 0, BlockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+// WriteUnsynced uses no mapping, because a page fault on a stalled disk blocks the garbage collector and thus every goroutine.
+func (f *osFile) WriteUnsynced(data []byte, done func()) {
+	go func() {
+		_ = f.file.modifyFile(func(file *os.File) error { // after an error, data is dropped
+			_, err := file.WriteAt(data, 0)
 			return err
 		})
-	}
-	// A full copy-on-write file system reports its error as SIGBUS.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }()
-	copy(f.mapping, data)
+		f.directory.post(func(clock.Instant) { done() })
+	}()
 }
 
 func (f *osFile) Info() Info { return f.info }
@@ -187,9 +196,6 @@ func (f *osFile) Close() {
 	f.file.close()
 	if f.direct != nil {
 		f.direct.close()
-	}
-	if f.mapping != nil {
-		go func() { _ = unix.Munmap(f.mapping) }() // it can free a removed file's blocks
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func disableAccessTime(*os.File) {}
+
 func allocateSpace(file *os.File, size int64) error { return writeZeros(file, size) }
 
 func readInfo(file *os.File) (Info, error) {

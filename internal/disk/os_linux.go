@@ -38,6 +38,13 @@ func disableCopyOnWrite(file *os.File) {
 	})
 }
 
+// disableAccessTime keeps reads from waiting for the file system's journal. It has no effect on another user's file.
+func disableAccessTime(file *os.File) {
+	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_NOATIME)
+	}
+}
+
 func allocateSpace(file *os.File, size int64) error {
 	if size == 0 {
 		return nil

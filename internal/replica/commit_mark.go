@@ -22,8 +22,10 @@ const (
 // directory that was rolled back by even one commit. It is never synced: a power loss leaves an earlier
 // value, and the start after one waits for the primary anyway.
 type commitMark struct {
-	file    disk.File // nil until the file exists
-	encoded [commitMarkSize]byte
+	file       disk.File // nil until the file exists
+	encoded    [commitMarkSize]byte
+	writtenEnd store.Position // of the last write of this run that has finished
+	isWriting  bool
 }
 
 func (m *commitMark) openFile(keys disk.Directory) error {
@@ -72,8 +74,5 @@ func (m *commitMark) getPosition(expectedTerm term) store.Position {
 func (m *commitMark) setPosition(currentTerm term, position store.Position) {
 	encoded := binary.LittleEndian.AppendUint64(append(m.encoded[:0], commitMarkVersion), uint64(currentTerm))
 	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(position))
-	encoded = binary.LittleEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-	if m.file != nil {
-		m.file.WriteUnsynced(encoded)
-	}
+	binary.LittleEndian.PutUint32(m.encoded[len(encoded):], crc32.ChecksumIEEE(encoded))
 }

@@ -16,7 +16,7 @@ const MaxRecordSize = 60 << 10
 type Log owner
 
 // IsReady reports whether recovery has finished and all that it recovered is committed.
-func (l *Log) IsReady() bool { return l.committed > 0 }
+func (l *Log) IsReady() bool { return l.Committed() > 0 }
 
 // Generation rises on every start. It is 1 only if the relay has provably never started before.
 func (l *Log) Generation() uint64 { return l.header.term.getGeneration() }
@@ -37,8 +37,8 @@ func (l *Log) End() store.Position { return max(l.log.End(), l.bundles.unsealed.
 // Synced returns the position before which records are on the local disk.
 func (l *Log) Synced() store.Position { return l.log.Synced() }
 
-// Committed returns the position before which records are on the primary replica's disk as well.
-func (l *Log) Committed() store.Position { return l.committed }
+// Committed returns the position before which records are on the primary replica's disk as well, and which the commit marks hold.
+func (l *Log) Committed() store.Position { return l.commitMark.writtenEnd }
 
 // HasRoom reports whether new messages may be accepted: the local disk and a replica have space,
 // and the uncommitted backlog is below its limit. Append works regardless.
@@ -46,7 +46,7 @@ func (l *Log) HasRoom() bool {
 	// A trim of the whole log frees its space only once another record follows.
 	awaitsRecord := l.requestedTrim == l.End() && int64(l.log.End()-l.log.Start()) >= l.Limits.MinSegmentBytes
 	return l.IsReady() && ((*owner)(l).hasSpace() || awaitsRecord) &&
-		int64(l.End()-l.committed) < l.Limits.MaxUncommittedBytes
+		int64(l.End()-l.Committed()) < l.Limits.MaxUncommittedBytes
 }
 
 // Append copies record, of at most MaxRecordSize bytes, to the log and returns its position.
@@ -68,7 +68,7 @@ func (l *Log) Append(now clock.Instant, record []byte, urgent bool) store.Positi
 // IsBacklogged reports whether a record appended now would wait for more than the log has lately
 // committed in backlogDelay. Whatever appends in bulk must then wait, so that other records stay prompt.
 func (l *Log) IsBacklogged(now clock.Instant) bool {
-	return l.End()-l.committed > l.throughput.getBacklogLimit(now)
+	return l.End()-l.Committed() > l.throughput.getBacklogLimit(now)
 }
 
 // Read returns the record at position in buffer's memory, and the position of the next record.

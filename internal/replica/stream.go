@@ -144,14 +144,10 @@ func (o *owner) advanceCommit(now clock.Instant) {
 	if end < o.getRequiredEnd() || o.overtaking != nil || !o.isReady() && !o.findRemoteByID(o.membership.primary).namesPrimary {
 		return
 	}
-	if !o.isReady() {
-		o.Logger.Info("the log is ready", "generation", o.header.term.getGeneration(), "bytes", end-o.log.Start())
-		o.requestReview()
-	}
 	if end > o.committed {
 		o.throughput.addBytes(now, end-o.getRequiredEnd())
 		o.committed = end
-		o.markCommitted(end)
+		o.markCommitted()
 	}
 }
 

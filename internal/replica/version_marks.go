@@ -162,21 +162,29 @@ func (m *versionMarks) writeRegister(done func(now clock.Instant)) {
 	m.isWriting, m.writeAt, m.registerID = true, clock.Never, m.register.CreationID()
 	m.writeCount++
 	m.register.Write(m.encode(), func(now clock.Instant, err error) {
-		m.isWriting, m.isDiskFull = false, errors.Is(err, disk.ErrFull)
 		switch {
-		case m.isDiskFull:
-			m.writeAt = now.Add(fullRetryInterval)
-			m.fail(m.register.Delete())
+		case errors.Is(err, disk.ErrFull):
+			m.deleteRegister(now, done)
+			return
 		case err != nil:
 			m.fail(fmt.Errorf("write %s: %w", versionMarksName, err))
 			return
 		default:
-			m.synced = written
+			m.synced, m.isWriting, m.isDiskFull = written, false, false
 			m.setVolatileMark(m.deriveBootMarkID(versionMarksName), store.Position(m.writeCount))
 			if m.registerID != m.register.CreationID() {
 				m.writeAt = now // the first write has created the files
 			}
 		}
+		done(now)
+	})
+}
+
+func (m *versionMarks) deleteRegister(now clock.Instant, done func(now clock.Instant)) {
+	m.fail(m.register.Delete())
+	m.Keys.AwaitRemovals(now, func(now clock.Instant, err error) {
+		m.fail(err)
+		m.isWriting, m.isDiskFull, m.writeAt = false, true, now.Add(fullRetryInterval)
 		done(now)
 	})
 }

@@ -47,13 +47,36 @@ func (o *owner) resetVolatileMark() {
 	o.setVolatileMark(o.id, max(1, min(o.recovery.committedEnd, o.recoveredEnd)))
 }
 
-// markCommitted sets the keys directory's mark first, so that only a rollback leaves that one behind.
-func (o *owner) markCommitted(end store.Position) {
-	o.commitMark.setPosition(o.header.term, end)
-	if o.commitMark.file == nil {
-		end = 0
+// markCommitted stores o.committed in both marks. Log.Committed reports it only afterwards.
+func (o *owner) markCommitted() {
+	o.commitMark.setPosition(o.header.term, o.committed)
+	o.writeCommitMarks()
+}
+
+// writeCommitMarks sets the keys directory's mark first, so that only a rollback leaves that one behind.
+func (o *owner) writeCommitMarks() {
+	switch mark, end := &o.commitMark, o.committed; {
+	case mark.isWriting || mark.writtenEnd == end:
+	case mark.file == nil:
+		o.setVolatileMark(o.id, 0)
+		o.publishCommit(end)
+	default:
+		mark.isWriting = true
+		mark.file.WriteUnsynced(slices.Clone(mark.encoded[:]), func() {
+			mark.isWriting = false
+			o.setVolatileMark(o.id, end)
+			o.publishCommit(end)
+			o.writeCommitMarks()
+		})
 	}
-	o.setVolatileMark(o.id, end)
+}
+
+func (o *owner) publishCommit(end store.Position) {
+	if !o.isReady() {
+		o.Logger.Info("the log is ready", "generation", o.header.term.getGeneration(), "bytes", end-o.log.Start())
+		o.requestReview()
+	}
+	o.commitMark.writtenEnd = end
 }
 
 // deriveBootMarkID returns the key of this relay's mark called name, which counts only in the present boot.

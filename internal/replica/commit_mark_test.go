@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/disk"
+)
+
+// stalledFile holds back each WriteUnsynced until the test calls finishWrite.
+type stalledFile struct {
+	disk.File
+	finishWrite func()
+}
+
+func (f *stalledFile) WriteUnsynced(data []byte, done func()) {
+	f.finishWrite = func() { f.File.WriteUnsynced(data, done) }
+}
+
+func TestCommitIsReportedOnlyAfterItsMarkIsWritten(t *testing.T) {
+	c := startCluster(t, 4)
+	owner := c.nodes[0]
+	owner.commitRecords(5)
+	log := owner.getLog()
+	file := &stalledFile{File: log.commitMark.file}
+	log.commitMark.file = file
+	expected := log.Committed()
+	for range 2 {
+		owner.appendRecord(true)
+		c.RunFor(time.Second)
+	}
+	if volatileMark := log.getVolatileMark(log.id); log.Committed() != expected || volatileMark > expected {
+		t.Fatalf("Committed is %d and the volatile mark is %d during the stall, expected %d", log.Committed(), volatileMark, expected)
+	}
+	if file.finishWrite(); log.Committed() <= expected || log.Committed() >= log.End() {
+		t.Fatalf("Committed is %d after the first write, expected a position between %d and %d", log.Committed(), expected, log.End())
+	}
+	if file.finishWrite(); log.Committed() != log.End() {
+		t.Fatalf("Committed is %d after the second write, expected %d", log.Committed(), log.End())
+	}
+}

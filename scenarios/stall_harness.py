@@ -1,0 +1,37 @@
+"""An ext4 image in the work directory whose writes can be suspended with fsfreeze. Without support for that, the script is skipped."""
+from record_harness import *
+import contextlib
+
+# The child outlives a killed script, and thaws the file system when its stdin closes or after 8 minutes.
+FREEZE_COMMAND = 'trap "" HUP INT TERM PIPE; fsfreeze --freeze "$0" || exit; echo frozen; read -t 480; fsfreeze --unfreeze "$0"'
+
+
+def skip_trial(reason):
+    log("SKIP:", reason)
+    sys.exit(77)
+
+
+def mount_ext4(path, image_path=None, size="1G"):
+    image_path = image_path or f"{path}.image"
+    os.mkdir(path)
+    try:
+        subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image_path, size], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(["mount", "-o", "loop", image_path, path], check=True)
+    except (OSError, subprocess.CalledProcessError) as error:
+        skip_trial(error)
+    mount_points.insert(0, os.path.abspath(path))
+
+
+@contextlib.contextmanager
+def freeze_disk(path):
+    """Blocks writes to the image that mount_ext4 has mounted at path."""
+    path = os.path.abspath(path)
+    require(path in mount_points and os.path.ismount(path), f"{path} was not mounted by this script")
+    child = subprocess.Popen(["bash", "-c", FREEZE_COMMAND, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+    try:
+        if not child.stdout.readline():
+            skip_trial(f"fsfreeze failed for {path}")
+        yield
+    finally:
+        child.stdin.close()
+        child.wait()
