@@ -276,6 +276,9 @@ func (h *heldLog) sendRecords(now clock.Instant) {
 			h.wakeAt = min(h.wakeAt, now.Add(sendRetryInterval))
 			return
 		}
+		if !h.log.prepareBatch(h.fetchNext, h.Offload, &h.wakeAt) {
+			return
+		}
 		frame := appendPosition(beginFrame(h.frame, kindRecords, h.fetchID), h.fetchNext)
 		frame, next, err := h.log.ReadBatch(frame, h.fetchNext, h.log.Synced())
 		if err != nil {

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
@@ -16,6 +17,9 @@ type indexedLog struct {
 	// The owner's log lists the position of every entry, in order to find the bundle of a record.
 	isOwn   bool
 	entries []store.Position
+
+	isLoading bool
+	loadedEnd store.Position // one more than the position of the batch that was loaded last
 }
 
 func openIndexedLog(name string, options store.Options) (*indexedLog, error) {
@@ -103,4 +107,18 @@ func (l *indexedLog) Truncate(end store.Position) error {
 func (l *indexedLog) Reset(start store.Position) {
 	l.Log.Reset(start)
 	l.history, l.markers, l.entries, l.committed = nil, nil, nil, 0
+}
+
+// prepareBatch reports whether ReadBatch at position from will not wait for the disk. Otherwise a load is in
+// progress, which sets *wakeAt to 0 when it ends. A batch counts as loaded even if that fails.
+func (l *indexedLog) prepareBatch(from store.Position, offload func(work func(), done func(clock.Instant)), wakeAt *clock.Instant) bool {
+	if l.loadedEnd == from+1 {
+		return true
+	}
+	load := l.FindBatchLoad(from)
+	if load != nil && !l.isLoading {
+		l.isLoading = true
+		offload(load, func(clock.Instant) { l.isLoading, l.loadedEnd, *wakeAt = false, from+1, 0 })
+	}
+	return load == nil
 }

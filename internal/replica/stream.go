@@ -209,6 +209,9 @@ func (o *owner) sendAppend(now clock.Instant, r *remote, level urgency, end stor
 			o.streamAt = min(o.streamAt, now.Add(sendRetryInterval))
 			return false
 		}
+		if !o.log.prepareBatch(s.sent, o.Offload, &o.streamAt) {
+			return false
+		}
 		var err error
 		if frame, next, err = o.log.ReadBatch(frame, s.sent, end); err != nil {
 			o.fail(err)

@@ -10,7 +10,10 @@ import (
 )
 
 // readAheadSize is how much a sequential read fetches from the disk.
-const readAheadSize = 64 << 10
+const (
+	readAheadSize = 64 << 10
+	batchLoadSize = 1 << 20
+)
 
 // ErrOutOfRange reports a position outside [Start, End).
 var ErrOutOfRange = errors.New("position is outside the log")
@@ -66,6 +69,37 @@ func (l *Log) FindLoad(position Position) (load func()) {
 	return func() {
 		loadFile()
 		l.lastLoad.Store(uint64(position))
+	}
+}
+
+// FindBatchLoad is disk.File.FindLoad for ReadBatch at position from. The load includes the following batches.
+func (l *Log) FindBatchLoad(from Position) (load func()) {
+	var loads []func()
+	for position, end := from, min(from+MaxEntrySize, l.tail.start); position < end; {
+		segment := l.findSegment(position)
+		if segment == nil || segment.file == nil {
+			break
+		}
+		offset := int64(position - segment.start)
+		if loadBatch := segment.file.FindLoad(offset, int(min(end, segment.getEnd())-position)); loadBatch != nil {
+			loads = append(loads, loadBatch)
+			if loadAhead := segment.file.FindLoad(offset, int(min(from+batchLoadSize, l.tail.start, segment.getEnd())-position)); loadAhead != nil {
+				loads = append(loads, loadAhead)
+			}
+		}
+		position = segment.getEnd()
+	}
+	if loads == nil {
+		return nil
+	}
+	return joinLoads(loads)
+}
+
+func joinLoads(loads []func()) func() {
+	return func() {
+		for _, load := range loads {
+			load()
+		}
 	}
 }
 
