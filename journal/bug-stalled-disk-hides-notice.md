@@ -25,7 +25,8 @@ Real processes on 32 cores: 40 relays, 80 ms round trip, 6 s of load, three alte
 
 ## Tests
 
-`scenarios/stalled-disk-hides-notice`, which is skipped without a loop device or `fsfreeze`, and `TestCommitIsReportedOnlyAfterItsMarkIsWritten`.
+`scenarios/stalled-disk-hides-notice`, which is skipped without a loop device or `fsfreeze`, `TestCommitIsReportedOnlyAfterItsMarkIsWritten`
+and `TestCopiesLoadTheirBatchesInTheBackground`.
 
 ## Open: a device that blocks reads too
 

@@ -17,6 +17,8 @@ type Schedule func(delay time.Duration, event func(now clock.Instant))
 // Memory is a deterministic in-memory Directory with fault injection. It outlives the simulated
 // process that uses it: call Crash or LosePower when that process ends. Zero blocks take no memory.
 type Memory struct {
+	// Load is the result of every File.FindLoad.
+	Load func()
 	// Latency is the mean duration of an operation. Each one takes 0.5 to 1.5 times as long.
 	Latency time.Duration
 	// Capacity limits the sum of the file sizes, in bytes. Growth beyond it fails with ErrFull.

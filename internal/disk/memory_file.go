@@ -30,7 +30,7 @@ func (f *memoryFile) Info() Info { return f.info }
 
 func (f *memoryFile) Close() {}
 
-func (f *memoryFile) FindLoad(int64, int) (load func()) { return nil }
+func (f *memoryFile) FindLoad(int64, int) (load func()) { return f.directory.Load }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	size := int(max(0, min(int64(len(buffer)), f.info.Size-offset)))

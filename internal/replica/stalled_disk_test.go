@@ -39,3 +39,25 @@ func TestCommitIsReportedOnlyAfterItsMarkIsWritten(t *testing.T) {
 		t.Fatalf("Committed is %d after the second write, expected %d", log.Committed(), log.End())
 	}
 }
+
+func TestCopiesLoadTheirBatchesInTheBackground(t *testing.T) {
+	owner := startCluster(t, 7).nodes[0]
+	owner.fillLog(1 << 20)
+	owner.stop()
+	owner.start()
+	owner.waitUntilRecovered()
+	ownLoadCount, heldLoadCount := 0, 0
+	owner.data.Load = func() { ownLoadCount++ }
+	owner.replaceMembers()
+	for _, member := range owner.listMembers() {
+		member.data.Load = func() { heldLoadCount++ }
+	}
+	owner.cluster.RunFor(time.Minute)
+	owner.stop()
+	owner.data.Erase()
+	owner.start()
+	owner.expectRecoveryWithoutLoss(len(owner.committed))
+	if ownLoadCount == 0 || heldLoadCount == 0 {
+		t.Errorf("the owner ran %d loads and its replicas %d, expected some of each", ownLoadCount, heldLoadCount)
+	}
+}
