@@ -235,6 +235,10 @@ func (n *node) buildConfig() Config {
 func (n *node) newOffload() func(work func(), done func(clock.Instant)) {
 	durations := []time.Duration{n.scanDuration, n.heldScanDuration}
 	return func(work func(), done func(clock.Instant)) {
+		if len(durations) == 0 {
+			n.Offload(work, done)
+			return
+		}
 		duration := durations[0]
 		durations = durations[1:]
 		work()
