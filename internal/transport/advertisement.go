@@ -113,6 +113,11 @@ func (a *ownAddress) getObserved() *endpointVote {
 	return &a.observed6
 }
 
+// isForwardedBySymmetricNAT reports whether some peers observe another port than the forwarded one, whichever leads the vote.
+func (a *ownAddress) isForwardedBySymmetricNAT() bool {
+	return a.observed4.hasSeveralPorts && a.verdict.Reached.Addr().Is4() && !slices.Contains(a.local, a.verdict.Reached)
+}
+
 // isDialable reports whether other relays can probably open links to the relay's own endpoint. Until
 // a test says otherwise, they can unless the endpoint that they observe is a router's.
 func (t *Transport) isDialable() bool {
@@ -190,12 +195,12 @@ func (t *Transport) countIfDialled(s *session, used path) {
 }
 
 func (t *Transport) makeAdvertisement() advertisement {
-	if gateway := t.tunnel.gateway; gateway != nil {
-		return advertisement{kind: advertisesGateway, endpoint: packEndpoint(gateway.advertised)}
+	if t.tunnel.gateway != nil {
+		return advertisement{kind: advertisesGateway, endpoint: packEndpoint(t.tunnel.getGatewayEndpoint())}
 	}
 	var made advertisement
 	switch direct := t.getDirectEndpoint(); {
-	case t.own.configured.IsValid() || direct != t.own.getObserved().endpoint:
+	case t.own.configured.IsValid() || direct != t.own.getObserved().endpoint || t.own.isForwardedBySymmetricNAT():
 		made = advertisement{kind: advertisesConfigured, endpoint: packEndpoint(direct)}
 	case t.isDialable() && t.reachedFamilies&familyIPv6 != 0: // peers on IPv4 see it themselves
 		made.endpoint = packEndpoint(t.own.observed4.endpoint)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -47,7 +48,11 @@ func (t *Transport) handleTunnelRequest(now clock.Instant, s *session) {
 		t.sendLinkFrame(now, s, frameTunnelRefusal, t.describeOtherGateway(s))
 		return
 	}
-	t.sendLinkFrame(now, s, frameTunnelGrant, nil)
+	var body []byte
+	if own := t.GetOwnEndpoint(); slices.Contains(t.own.local, own) {
+		body = wire.AppendEndpoint(nil, own)
+	}
+	t.sendLinkFrame(now, s, frameTunnelGrant, body)
 }
 
 // describeOtherGateway returns a random peer with an endpoint in the family that client uses, or nil.

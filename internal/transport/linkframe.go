@@ -12,7 +12,7 @@ const protocolLink link.Protocol = 0
 const (
 	frameAdvertisement = iota + 1
 	frameTunnelRequest
-	frameTunnelGrant
+	frameTunnelGrant   // optionally the gateway's own endpoint
 	frameTunnelRefusal // optionally the ID and endpoint of another relay to ask
 	frameTunnelRelease
 	frameObservation // the endpoint from which the receiver's datagrams come
@@ -32,7 +32,7 @@ func (t *Transport) handleLinkFrame(now clock.Instant, s *session, frame []byte)
 	case frameTunnelRequest:
 		t.handleTunnelRequest(now, s)
 	case frameTunnelGrant:
-		t.handleTunnelGrant(now, s)
+		t.handleTunnelGrant(now, s, &reader)
 	case frameTunnelRefusal:
 		t.handleTunnelRefusal(now, s, &reader)
 	case frameTunnelRelease:

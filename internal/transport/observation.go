@@ -27,6 +27,7 @@ type endpointVote struct {
 	endpoint        netip.AddrPort
 	lead            int
 	hasOutboundVote bool // until then, every peer has dialled this relay
+	hasSeveralPorts bool // of one address have been observed
 }
 
 const maxEndpointLead = 4
@@ -36,6 +37,7 @@ func (v *endpointVote) addVote(observed netip.AddrPort, isInbound bool) {
 	if isInbound && v.hasOutboundVote {
 		return
 	}
+	v.hasSeveralPorts = v.hasSeveralPorts || observed.Addr() == v.endpoint.Addr() && observed != v.endpoint
 	if v.lead == 0 {
 		v.endpoint = observed
 	}

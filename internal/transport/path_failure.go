@@ -75,7 +75,7 @@ func (t *Transport) mayRegainUDP(s *session) bool {
 
 // noteForwarding takes the path of an authenticated datagram. One from another client of the gateway proves nothing.
 func (t *Transport) noteForwarding(now clock.Instant, from path) {
-	if gateway := t.tunnel.gateway; from.isViaGateway && gateway != nil && from.endpoint != gateway.advertised {
+	if from.isViaGateway && t.tunnel.gateway != nil && from.endpoint != t.tunnel.getGatewayEndpoint() {
 		t.tunnel.recordForwarding(now)
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -39,7 +40,17 @@ type tunnel struct {
 	refreshBudget ratelimit.Bucket
 	checkedAt     clock.Instant
 
-	failedStreamFamily families // of the latest unanswered request over TCP
+	failedStreamFamily families       // of the latest unanswered request over TCP
+	grantedEndpoint    netip.AddrPort // the gateway's own, if its grant named one
+}
+
+// getGatewayEndpoint prefers the port in the grant to the gateway's source port. A router that forwards
+// a port rewrites the latter if the two relays have dialled each other at once.
+func (t *tunnel) getGatewayEndpoint() netip.AddrPort {
+	if t.gateway.advertisement.kind == advertisesObserved && t.grantedEndpoint.Addr() == t.gateway.advertised.Addr() {
+		return t.grantedEndpoint
+	}
+	return t.gateway.advertised
 }
 
 // scheduleTunnelCheck follows every event that may change the need for a gateway, or the choice of one.
@@ -152,7 +163,7 @@ func (t *Transport) releaseGateway(now clock.Instant, s *session) {
 	}
 }
 
-func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
+func (t *Transport) handleTunnelGrant(now clock.Instant, s *session, reader *wire.Reader) {
 	if s != t.tunnel.candidate {
 		return
 	}
@@ -161,6 +172,9 @@ func (t *Transport) handleTunnelGrant(now clock.Instant, s *session) {
 		t.releaseGateway(now, former)
 	}
 	t.tunnel.gateway, t.tunnel.candidate, t.tunnel.nextTrialAt = s, nil, now.Add(minGatewayAge)
+	if t.tunnel.grantedEndpoint = reader.Endpoint(); reader.Err() != nil {
+		t.tunnel.grantedEndpoint = netip.AddrPort{}
+	}
 	t.tunnel.recordForwarding(now)
 	t.abandonLostPaths()
 	t.testLostFamily(now)

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,4 +162,66 @@ func TestLinkSurvivesWhenBothEndsReleaseAPausedGateway(t *testing.T) {
 	if actual := a.Transport.Info(a.FindPeer(b.Relay)).Advertised; actual != second.Endpoint {
 		t.Errorf("b advertises %v, expected the second gateway at %v", actual, second.Endpoint)
 	}
+}
+
+// Peers that have dialled the forwarded port observe it, so it can lead the vote.
+func TestForwardedPortOfASymmetricNATIsAdvertisedWhenItLeadsTheVote(t *testing.T) {
+	network := newSlowNetwork()
+	first, second := addGateway(network), addGateway(network)
+	relay := joinThrough(network, simnet.SymmetricNAT, first)
+	relay.dialAdvertised(t, network, second)
+	forwarded := first.Transport.Info(first.FindPeer(relay.Relay)).Endpoint
+	relay.Transport.SetVerdict(relay.Now(), transport.Verdict{Reached: forwarded})
+	network.RunFor(time.Second)
+	if actual := second.Transport.Info(second.FindPeer(relay.Relay)).Advertised; actual != forwarded {
+		t.Errorf("the relay is advertised at %v, expected %v", actual, forwarded)
+	}
+}
+
+func TestClientAdvertisesItsGatewayWhenItsRouterRewritesTheSourcePort(t *testing.T) {
+	network := newSlowNetwork()
+	gateway, client, peer := addRelay(network), addRelay(network), addGateway(network)
+	gateway.SetAccess(simnet.DualStack)
+	gateway.Restart()
+	gateway.dialAdvertised(t, network, peer)
+	rewritten := netip.AddrPortFrom(gateway.Endpoint.Addr(), 44044)
+	network.Filter = func(from *simnet.Host, to netip.AddrPort, datagram []byte) bool {
+		datagram = slices.Clone(datagram)
+		switch {
+		case from == gateway.Host && to == client.Endpoint:
+			network.After(network.Conditions.Latency, func() { client.Transport.HandleDatagram(client.Now(), rewritten, datagram) })
+		case to == rewritten:
+			client.SendDatagram(gateway.Endpoint, datagram)
+		default:
+			return true
+		}
+		return false
+	}
+	client.dialAdvertised(t, network, gateway)
+	client.Transport.SetVerdict(client.Now(), transport.Verdict{IsUnreachable: true})
+	network.RunFor(time.Second)
+	if actual := client.Transport.GetOwnEndpoint(); actual != gateway.Endpoint {
+		t.Fatalf("the client advertises %v, expected %v", actual, gateway.Endpoint)
+	}
+	peer.dialAdvertised(t, network, client)
+}
+
+func TestProbeThroughANewGatewayTriesTheForwardedPort(t *testing.T) {
+	network := newSlowNetwork()
+	first, second := addGateway(network), addGateway(network)
+	client, peer := joinThrough(network, simnet.NoUDP, first), joinThrough(network, simnet.SymmetricNAT, first)
+	peer.Advertise, peer.Limits.MaxTunnels = peer.Endpoint, 0
+	peer.Restart()
+	network.Filter = func(from *simnet.Host, to netip.AddrPort, datagram []byte) bool {
+		if to == peer.Advertise {
+			datagram = slices.Clone(datagram)
+			network.After(network.Conditions.Latency, func() { peer.Transport.HandleDatagram(peer.Now(), from.Endpoint, datagram) })
+		}
+		return to != peer.Advertise
+	}
+	client.dialAdvertised(t, network, second)
+	peer.dialAdvertised(t, network, client)
+	first.Kill()
+	network.RunFor(3 * time.Second)
+	expectExchange(t, network, client, peer)
 }
