@@ -8,7 +8,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// The keys directory can list an import that the log has lost. The account is then served without the import's
+// The keys directory can list an import or a creation that the log has lost. The account is then served without its
 // settings, and can be changed, so a late tail is merged against a record.Baseline.
 
 const (
@@ -72,7 +72,8 @@ func (a *account) overridesSetting(late *record.Record) bool {
 	case record.KindDevice:
 		return a.state.findDevice(late.Device.Hash) != nil || a.getToken(late.Device.Hash).Status == record.TokenRevoked
 	case record.KindBlock:
-		return a.state.blockedIn[late.Peer].GetMoveCounter() >= a.home.MoveCounter
+		incarnation := a.state.blockedIn[late.Peer]
+		return incarnation != 0 && incarnation.GetMoveCounter() >= a.home.MoveCounter
 	}
 	return false
 }
