@@ -24,7 +24,8 @@ type lossHandler struct {
 	hosting   *hosting
 	mover     *mover
 
-	summaries map[identity.AccountID]*lateSummary
+	summaries      map[identity.AccountID]*lateSummary
+	lateGeneration uint64 // see SetLateGeneration
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -101,6 +102,9 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	}
 }
 
+// SetLateGeneration names the log generation that wrote the records that PreviewLateRecord receives next.
+func (l *lossHandler) SetLateGeneration(generation uint64) { l.lateGeneration = generation }
+
 // PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
 // acknowledgement, and its account's move or deletion, follow it.
 func (l *lossHandler) PreviewLateRecord(data []byte) {
@@ -108,7 +112,7 @@ func (l *lossHandler) PreviewLateRecord(data []byte) {
 	if late.Decode(data) != nil || late.Account == (identity.AccountID{}) {
 		return // HandleLateRecord reports an error
 	}
-	l.getSummary(late.Account).addRecord(&late)
+	l.getSummary(late.Account).addRecord(&late, l.lateGeneration)
 }
 
 func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {

@@ -27,16 +27,21 @@ const (
 // isExclusive reports whether no export from before a conflict of homes can hold the event or send at stamp:
 // it was written under the present move counter, and after any data loss.
 func (a *account) isExclusive(stamp protocol.Sequence) bool {
+	return a.isExclusiveAfter(stamp, a.state.moveState.Loss.Stamp)
+}
+
+// isExclusiveAfter is isExclusive for the data loss at lossStamp, which need not be the latest.
+func (a *account) isExclusiveAfter(stamp, lossStamp protocol.Sequence) bool {
 	loss, firstIncarnation := a.state.moveState.Loss, protocol.NewIncarnation(a.home.MoveCounter, 0)
 	wasRaisedHere := loss.ResumedAt > firstIncarnation // by a late tail, without a move
-	return loss.Stamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
+	return lossStamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
 }
 
 // listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
-func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (events []record.Event, err error) {
+func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossStamp protocol.Sequence) (events []record.Event, err error) {
 	var positions []store.Position
 	for _, entry := range owner.getState().mailbox.Entries() {
-		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusive(entry.Stamp)) {
+		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusiveAfter(entry.Stamp, lossStamp)) {
 			positions = append(positions, entry.Position)
 		}
 	}
@@ -50,7 +55,7 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 		}
 		event := *stored
 		event.PeerHandle, event.Content, event.Reason = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content), record.ReasonNone
-		if !owner.isExclusive(event.Stamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(owner.state.moveState.Loss.Stamp) {
+		if !owner.isExclusiveAfter(event.Stamp, lossStamp) || event.Roles&record.RoleLate != 0 && event.LostStamp.Less(lossStamp) {
 			event.Reason = reasonInherited
 		}
 		if event.Type == record.TypeSent { // its client may not have read a notice, and gets another
@@ -65,14 +70,23 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope) (event
 
 // strandRecords must precede the purge of an account that has lost a conflict of homes.
 func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
+	return h.strandRecordsAfter(now, owner, scope, owner.getState().moveState.Loss.Stamp)
+}
+
+// strandRecordsAfter is strandRecords for the data loss at lossStamp.
+func (h *hosting) strandRecordsAfter(now clock.Instant, owner *account, scope handoverScope, lossStamp protocol.Sequence) error {
 	for _, token := range owner.getState().tokens {
 		if token.Status == record.TokenRevoked {
 			h.stranded.strandRevocation(now, owner, token.Hash)
 		}
 	}
-	h.strandBlocks(now, owner)
-	events, err := h.listHandoverEvents(owner, scope)
+	h.strandBlocks(now, owner, lossStamp)
+	events, err := h.listHandoverEvents(owner, scope, lossStamp)
 	for _, event := range events {
+		// Without a destination the message returns to this log, where markSurvivors has barred its stamp.
+		if owner.home.Destination == 0 && event.Type == record.TypeMessage && event.Reason != reasonInherited && !owner.isExclusive(event.Stamp) {
+			event.Stamp = h.events.allocateSequence(owner)
+		}
 		h.stranded.strandRecord(now, owner, &record.Record{Kind: record.KindEvent, Event: event})
 	}
 	h.strandCancellations(now, owner)
@@ -90,9 +104,9 @@ func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
 }
 
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
-func (h *hosting) strandBlocks(now clock.Instant, owner *account) {
+func (h *hosting) strandBlocks(now clock.Instant, owner *account, lossStamp protocol.Sequence) {
 	for _, peer := range owner.state.blocked {
-		if incarnation := owner.state.blockedIn[peer]; incarnation != 0 && owner.isExclusive(protocol.Sequence{Incarnation: incarnation, Counter: math.MaxUint64}) {
+		if incarnation := owner.state.blockedIn[peer]; incarnation != 0 && owner.isExclusiveAfter(protocol.Sequence{Incarnation: incarnation, Counter: math.MaxUint64}, lossStamp) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
 			h.stranded.strandRecord(now, owner, &block)
 			h.settings.appendBlock(now, owner, &block)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -70,12 +71,23 @@ func (l *lossHandler) wasExportedInTail(owner *account, late *lateSummary) bool 
 	return isMoved && (late.home.Phase == record.PhaseDiscarded || owner.home.Phase == record.PhaseSuperseded)
 }
 
+// findLossStamp returns the stamp after which the account's events are later than late. The latest data_loss event
+// follows some of them if there was a second loss, or if the loss was unknown until its tail turned up.
+func (a *account) findLossStamp(late *lateHome) protocol.Sequence {
+	notified := a.getState().moveState.Loss.Stamp
+	if next := (protocol.Sequence{Incarnation: protocol.NewIncarnation(a.home.MoveCounter, late.generation+1)}); late.generation > 0 && next.Less(notified) {
+		return next
+	}
+	return notified
+}
+
 // repeatDiscard ends an account that the backup has revived. Messages that it has confirmed since are not deleted with it.
 func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lateSummary) {
 	l.mover.SupersedeAccount(now, owner.id, late.movedTo)
 	if owner.home.Phase == record.PhaseSuperseded {
-		exclusive, err := l.hosting.listHandoverEvents(owner, handOverExclusive)
-		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || late.movedTo != 0 && l.hosting.strandRecords(now, owner, handOverExclusive) != nil {
+		lossStamp := owner.findLossStamp(&late.home)
+		exclusive, err := l.hosting.listHandoverEvents(owner, handOverExclusive, lossStamp)
+		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || late.movedTo != 0 && l.hosting.strandRecordsAfter(now, owner, handOverExclusive, lossStamp) != nil {
 			return
 		}
 	}
@@ -89,7 +101,7 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 func (l *lossHandler) restoreAccount(now clock.Instant, owner *account, late *lateSummary) {
 	if owner.home.Lineage != late.home.Lineage && len(owner.keys) > 0 {
 		l.mover.SupersedeAccount(now, owner.id, 0)
-		if l.hosting.strandRecords(now, owner, handOverExclusive) != nil {
+		if l.hosting.strandRecordsAfter(now, owner, handOverExclusive, owner.findLossStamp(&late.home)) != nil {
 			return
 		}
 		l.hosting.discardAccount(now, owner)

@@ -50,6 +50,7 @@ type settingSubject struct {
 type lateHome struct {
 	record.Home
 	record.Credentials
+	generation uint64 // of the log that wrote it, or 0 if unknown
 }
 
 func (h *lateHome) hasReplaced(lineage identity.Lineage) bool {
@@ -72,11 +73,11 @@ func newLateSummary() *lateSummary {
 }
 
 // addRecord takes ownership of late, except of its byte slices.
-func (s *lateSummary) addRecord(late *record.Record) {
+func (s *lateSummary) addRecord(late *record.Record, generation uint64) {
 	s.freed.raiseTo(late.Freed)
 	switch late.Kind {
 	case record.KindHome:
-		s.addHome(late)
+		s.addHome(late, generation)
 	case record.KindEvent:
 		s.written.raiseTo(late.Event.Stamp)
 		if s.hasHome && s.home.Phase == record.PhaseImporting {
@@ -110,11 +111,11 @@ func (s *lateSummary) addSetting(subject settingSubject, late *record.Record) {
 	s.settings[index], s.bySubject[subject] = *late, index
 }
 
-func (s *lateSummary) addHome(late *record.Record) {
+func (s *lateSummary) addHome(late *record.Record, generation uint64) {
 	if late.Credentials == nil { // the account is as the keys directory lists it
 		return
 	}
-	added := lateHome{late.Home, *late.Credentials}
+	added := lateHome{late.Home, *late.Credentials, generation}
 	isLater := !s.home.hasReplaced(added.Lineage)
 	if added.Lineage == s.home.Lineage {
 		isLater = cmp.Or(compareHomes(added.Home, s.home.Home), cmp.Compare(len(added.Keys), len(s.home.Keys))) > 0

@@ -207,6 +207,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
+		SetLateGeneration:  func(generation uint64) { n.Delivery.SetLateGeneration(generation) },
 		HandleLateRecord:   n.handleLateRecord,
 	})
 	if err != nil {

@@ -87,7 +87,11 @@ func (o *owner) spoolEntry(now clock.Instant, position store.Position, sealed []
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
-		for record := range o.readSpool(&s.previewed).listRecords() {
+		previewed, generation := o.readSpool(&s.previewed)
+		if o.SetLateGeneration != nil {
+			o.SetLateGeneration(generation)
+		}
+		for record := range previewed.listRecords() {
 			if o.PreviewLateRecord != nil {
 				o.PreviewLateRecord(record)
 			}
@@ -95,7 +99,8 @@ func (o *owner) drainSpool(now clock.Instant) {
 	}
 	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
 	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
-		for record := range o.readSpool(&s.next).listRecords() {
+		handled, _ := o.readSpool(&s.next)
+		for record := range handled.listRecords() {
 			o.counters.lateRecords.Increment()
 			o.HandleLateRecord(now, record)
 			s.handledEnd = (*Log)(o).End()
@@ -111,14 +116,16 @@ func (o *owner) drainSpool(now clock.Instant) {
 	}
 }
 
-// readSpool returns the bundle at *position, and advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) *bundle {
+// readSpool returns the bundle at *position and its generation, and advances position unless the read fails.
+func (o *owner) readSpool(position *store.Position) (opened *bundle, generation uint64) {
 	entry, err := o.spool.Read(*position)
 	if err != nil {
 		o.fail(fmt.Errorf("read a late record: %w", err))
-		return &bundle{}
+		return &bundle{}, 0
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
-	return new(o.keyring.openBundle(nil, readPosition(&reader), reader.Rest()))
+	origin, sealed := readPosition(&reader), reader.Rest()
+	generation = parseRecordHeader(sealed).term.getGeneration()
+	return new(o.keyring.openBundle(nil, origin, sealed)), generation
 }
