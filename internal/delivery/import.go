@@ -181,6 +181,9 @@ func (m *mover) AbandonExport(now clock.Instant, id identity.AccountID) {
 
 // resumeAccount activates an account with the data that this log holds of it.
 func (m *mover) resumeAccount(now clock.Instant, owner *account, done func(error)) {
+	for _, resumed := range m.outbox.listOwnMessages(owner) {
+		resumed.mayHaveArrived = true // another copy of the account may have transmitted it
+	}
 	m.hosting.suspendMessages(owner)    // a late tail may have added some while it had no keys
 	for range m.outbox.failures.Len() { // activateAccount queues the account's failures again
 		if failed := m.outbox.failures.PopFront(); failed.sender != owner {
