@@ -22,7 +22,7 @@ const minBindingLookahead = 256
 
 // awaitsKeyBinding reports whether the message at index must wait for an answer to an earlier one.
 func (c *conversation) awaitsKeyBinding(index int) bool {
-	return index > 0 && c.queue.At(index).needsKeyBinding
+	return index > 0 && c.queue.At(index).isPending() && c.queue.At(index).needsKeyBinding
 }
 
 // sendsOnlyOldest reports whether an outage or a deferral limits the window to one message.
