@@ -20,11 +20,10 @@ func computeFingerprint(id message.ID) Fingerprint {
 }
 
 // Released lists the messages that have recently left State.Accepted, oldest first. Their sender remembers
-// their idempotency keys, unless it loses data or is created again: its client may then repeat them under a new
-// incarnation or lineage.
+// their idempotency keys, unless it is created again: its client may then repeat them under a new lineage.
 type Released struct {
 	Fingerprints []Fingerprint
-	FormerCount  int // of the first Fingerprints, which are from earlier lineages, or incarnations before that of State.Floor
+	FormerCount  int // of the first Fingerprints, which are from earlier lineages
 }
 
 // releasedList keeps a fingerprint for one to two retentions.
@@ -57,22 +56,11 @@ func (t *Table) RestoreReleased(now clock.Instant, pair *Pair, offset int, part 
 	pair.released = &releasedList{Released: Released{kept, min(part.FormerCount, len(kept))}, rotatedAt: now.Add(t.addedAge)}
 }
 
-func (p *Pair) markReleasedAsFormer() {
-	if p.released != nil {
-		p.released.FormerCount = len(p.released.Fingerprints)
-	}
-}
-
-// hasAcceptedFromFormerRun reports whether an earlier lineage or incarnation than descriptor's has released its ID.
-func (p *Pair) hasAcceptedFromFormerRun(descriptor *protocol.Descriptor) bool {
+func (p *Pair) hasAcceptedFromFormerLineage(descriptor *protocol.Descriptor) bool {
 	if p.released == nil || descriptor.Lineage != p.Lineage {
 		return false
 	}
-	candidates := p.released.Fingerprints
-	if descriptor.Sequence.Incarnation <= p.Floor.Incarnation {
-		candidates = candidates[:p.released.FormerCount]
-	}
-	return slices.Contains(candidates, computeFingerprint(descriptor.ID))
+	return slices.Contains(p.released.Fingerprints[:p.released.FormerCount], computeFingerprint(descriptor.ID))
 }
 
 // addReleased takes an uptime, which includes addedAge.
@@ -99,17 +87,13 @@ func (t *Table) expireReleased(uptime clock.Instant, pair *Pair) {
 		return
 	}
 	if uptime.Sub(list.rotatedAt) >= 2*t.retention || list.expiringCount == len(list.Fingerprints) {
-		t.clearReleased(pair)
+		t.releasedCount -= len(list.Fingerprints)
+		pair.released = nil
 		return
 	}
 	t.dropReleased(list, list.expiringCount)
 	list.Fingerprints = slices.Clone(list.Fingerprints)
 	list.expiringCount, list.rotatedAt = len(list.Fingerprints), list.rotatedAt.Add(t.retention)
-}
-
-func (t *Table) clearReleased(pair *Pair) {
-	t.releasedCount -= len(pair.GetReleased().Fingerprints)
-	pair.released = nil
 }
 
 func (t *Table) dropReleased(list *releasedList, count int) {

@@ -157,7 +157,7 @@ func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
 // has already merged a lineage that replaces the pair's. horizon includes the table's.
 func (p *Pair) Classify(descriptor *protocol.Descriptor, horizon protocol.Timestamp) protocol.Verdict {
 	switch {
-	case p.hasAccepted(descriptor) || p.hasAcceptedFromFormerRun(descriptor):
+	case p.hasAccepted(descriptor) || p.hasAcceptedFromFormerLineage(descriptor):
 		return protocol.VerdictDelivered
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
@@ -175,8 +175,9 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	now = now.Add(t.addedAge)
 	t.acceptedCount -= len(pair.Accepted)
 	if change.Lineage != pair.Lineage {
-		t.addReleased(now, pair, pair.Accepted)
-		pair.markReleasedAsFormer()
+		if t.addReleased(now, pair, pair.Accepted); pair.released != nil {
+			pair.released.FormerCount = len(pair.released.Fingerprints)
+		}
 		pair.State = State{Lineage: change.Lineage, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0]}
 		pair.incarnation = 0
 	}
@@ -185,9 +186,6 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	pair.Watermark.RaiseTo(change.Watermark)
 	pair.Newest.RaiseTo(change.Newest)
 	if pair.Floor.Less(change.Floor) {
-		if pair.Floor.Incarnation < change.Floor.Incarnation {
-			pair.markReleasedAsFormer()
-		}
 		pair.Floor = change.Floor
 		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)
 		if pair.hasExpiringIDs() && now.Sub(pair.incarnatedAt) >= t.retention {
@@ -217,7 +215,6 @@ func (t *Table) Rewind(pair *Pair, rewound *State) {
 	pair.incarnation = min(pair.incarnation, rewound.Watermark.Incarnation)
 	if rewound.Floor.Less(pair.Floor) {
 		pair.Floor = rewound.Floor
-		t.clearReleased(pair) // the forged floor may have released forged IDs
 	}
 }
 
@@ -243,7 +240,7 @@ func (t *Table) Sweep(slotCount int, idleSince clock.Instant, autoRetryPeriod ti
 		}
 		t.Gaps.Horizon.RaiseTo(pair.Newest)
 		t.acceptedCount -= len(pair.Accepted)
-		t.clearReleased(pair)
+		t.releasedCount -= len(pair.GetReleased().Fingerprints)
 		t.freeSlots = append(t.freeSlots, pair.Slot)
 		t.slots.Delete(pair.Key)
 		t.unlinkPair(pair)
