@@ -290,3 +290,43 @@ func TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock(t *testing.T) {
 		})
 	}
 }
+
+func TestMeasuredRebootSurvivesLaterStartsWithoutItsReport(t *testing.T) {
+	for _, isUnconfirmed := range []bool{false, true} {
+		w, sender, recipient := newPair(t, nil)
+		home := sender.home
+		home.setBootID(1)
+		recipient.home.crash()
+		saved := sender.send(recipient, "a")
+		home.clockSkew, home.hasUnconfirmedBoots = -720*time.Hour, isUnconfirmed
+		for _, bootID := range []uint32{2, 2, 3, 3} {
+			w.runFor(30 * time.Second)
+			home.measuredBoots = map[uint32]clock.Boot{home.bootID: {ID: home.bootID}}
+			home.bootID = bootID
+			home.restart()
+		}
+		w.runFor(140 * time.Second)
+		expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
+		w.runFor(10 * time.Second)
+		expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+	}
+}
+
+func TestWrongUnconfirmedReportYieldsToRightCalendarClocks(t *testing.T) {
+	for reportError, knowsClockOffsets := range map[time.Duration]bool{-50 * time.Second: true, 50 * time.Second: false} {
+		w, sender, recipient := newPair(t, nil)
+		w.knowsClockOffsets = knowsClockOffsets
+		home := sender.home
+		home.setBootID(1)
+		recipient.home.crash()
+		saved := sender.send(recipient, "a")
+		w.runFor(time.Minute)
+		home.measuredBoots = map[uint32]clock.Boot{1: {ID: 1, StartedAt: clock.Instant(reportError)}}
+		home.bootID, home.hasUnconfirmedBoots = 2, true
+		home.restart()
+		w.runFor(200 * time.Second)
+		expectEqual(t, "state after 260 s", sender.getStatus(saved.ID).State, message.StatePending)
+		w.runFor(10 * time.Second)
+		expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
+	}
+}

@@ -82,20 +82,42 @@ func (e *environment) boundRemainingTime(now clock.Instant, remaining time.Durat
 // is still within 5 minutes, with the default timeout.
 func (e *environment) getGracePeriod() time.Duration { return 5 * e.limits.getNoticeMargin() }
 
-// convertEarlierExpiries makes a reboot that the peers have measured equal to a restart. It leaves a deadline that
-// seems to have passed to the calendar clocks: either the peers are wrong, or the deadline was the notice.
+// convertEarlierExpiries makes a reboot that the peers have measured equal to a restart.
 func (o *outbox) convertEarlierExpiries(now clock.Instant) {
-	if o.findEarlierBoot == nil {
-		return
+	for _, stored := range o.listUnconvertedMessages() {
+		stored.expiresAt = o.computeMeasuredExpiry(now, stored)
 	}
-	for _, stored := range o.listMessages(func(stored *outgoing) bool {
-		return stored.isPending() && !stored.isOverdue && stored.storedExpiry.BootID != o.boot.ID
-	}) {
-		expiresAt := o.findEarlierBoot(stored.storedExpiry.BootID).ConvertToInstant(stored.storedExpiry)
-		if expiresAt != 0 && o.isWithinLifetime(expiresAt.Sub(now)+o.limits.getNoticeMargin()) {
-			stored.expiresAt = expiresAt
+}
+
+// computeMeasuredExpiry returns the expiry of stored by the peers' reports of its boot, or 0. An unconfirmed report
+// yields to two known offsets. A deadline that seems to have passed is left to the calendar clocks too: either the
+// peers are wrong, or the deadline was the notice.
+func (e *environment) computeMeasuredExpiry(now clock.Instant, stored *outgoing) clock.Instant {
+	if e.findEarlierBoot == nil {
+		return 0
+	}
+	boot, isConfirmed := e.findEarlierBoot(stored.storedExpiry.BootID)
+	if !isConfirmed && stored.clockOffset.IsKnown() && e.measureClockOffset(now).IsKnown() {
+		return 0
+	}
+	if expiresAt := boot.ConvertToInstant(stored.storedExpiry); e.isWithinLifetime(expiresAt.Sub(now) + e.limits.getNoticeMargin()) {
+		return expiresAt
+	}
+	return 0
+}
+
+// listMeasuredBoots returns the boots of messages that the peers have reported.
+func (e *environment) listMeasuredBoots(now clock.Instant, messages []*outgoing) (boots []record.EarlierBoot) {
+	isListed := map[uint32]bool{}
+	for _, stored := range messages {
+		if id := stored.storedExpiry.BootID; !isListed[id] && e.findEarlierBoot != nil {
+			isListed[id] = true
+			if boot, isConfirmed := e.findEarlierBoot(id); boot.ID != 0 {
+				boots = append(boots, record.EarlierBoot{Uptime: boot.ConvertToBootTime(now), IsConfirmed: isConfirmed})
+			}
 		}
 	}
+	return boots
 }
 
 // listUnconvertedMessages returns the pending messages whose expiry is of another boot.
@@ -103,13 +125,14 @@ func (o *outbox) listUnconvertedMessages() []*outgoing {
 	return o.listMessages(func(stored *outgoing) bool { return stored.isPending() && !stored.isOverdue && stored.expiresAt == 0 })
 }
 
-// appendClock records what restoreExpiry has measured for messages, so that the later starts of this boot convert
+// appendClock records what restoreExpiry has measured for messages, so that later starts convert
 // them alike. It is one record for any number of them, because the disk may be full.
 func (o *outbox) appendClock(now clock.Instant, messages []*outgoing) {
 	if o.boot.ID == 0 || len(messages) == 0 {
 		return
 	}
 	reading := &record.Clock{BootTime: o.boot.ConvertToBootTime(now), UnixMicro: o.wall(now).UnixMicro(), Offset: o.measureClockOffset(now)}
+	reading.Boots = o.listMeasuredBoots(now, messages)
 	isMeasured := map[clock.Offset]bool{0: true}
 	for _, stored := range messages {
 		if isMeasured[stored.clockOffset] || len(reading.Steps) == record.MaxClockSteps {
@@ -125,23 +148,30 @@ func (o *outbox) appendClock(now clock.Instant, messages []*outgoing) {
 	o.applyClock(reading, slices.DeleteFunc(messages, func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive }))
 }
 
-// applyClock gives messages the expiry that they had at reading, if that is of this boot and preceded the expiry.
+// applyClock gives messages the expiry that they had at reading, on the clock of its boot. If that is an earlier one,
+// a later reading or the peers' reports convert it again.
 func (e *environment) applyClock(reading *record.Clock, messages []*outgoing) {
-	readAt := e.boot.ConvertToInstant(reading.BootTime)
-	if readAt == 0 {
-		return
-	}
+	recordedBoot := clock.Boot{ID: reading.BootTime.BootID}
+	readAt := recordedBoot.ConvertToInstant(reading.BootTime)
 	recorded := environment{
 		limits:             e.limits,
 		wall:               func(clock.Instant) time.Time { return time.UnixMicro(reading.UnixMicro) },
 		measureClockOffset: func(clock.Instant) clock.Offset { return reading.Offset },
 		measureClockStep:   func(_ clock.Instant, stored clock.Offset) (time.Duration, bool) { return reading.FindStep(stored) },
+		findEarlierBoot:    reading.FindEarlierBoot,
 	}
 	for _, stored := range messages {
-		converted := *stored
-		if recorded.restoreExpiry(readAt, &converted); converted.expiresAt > readAt {
-			stored.expiresAt = converted.expiresAt
+		if stored.storedExpiry.BootID == recordedBoot.ID {
+			continue
 		}
+		converted := *stored
+		if converted.expiresAt = recorded.computeMeasuredExpiry(readAt, stored); converted.expiresAt == 0 {
+			if recorded.restoreExpiry(readAt, &converted); converted.expiresAt <= readAt {
+				continue
+			}
+		}
+		stored.storedExpiry = recordedBoot.ConvertToBootTime(converted.expiresAt)
+		stored.expiresAt = e.boot.ConvertToInstant(stored.storedExpiry)
 	}
 }
 

@@ -91,7 +91,7 @@ type Dependencies struct {
 	// MeasureClockStep returns how far Wall is ahead of the clock that had the offset stored, which need not be known.
 	MeasureClockStep func(now clock.Instant, stored clock.Offset) (step time.Duration, isMeasured bool)
 	// FindEarlierBoot, if set, returns the boot with that ID as the peers have measured it, or the zero Boot.
-	FindEarlierBoot func(id uint32) clock.Boot
+	FindEarlierBoot func(id uint32) (boot clock.Boot, isConfirmed bool)
 	// CheckAdmission returns why the relay accepts no new message at present, or nil.
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
@@ -115,7 +115,7 @@ type environment struct {
 	random             *rand.Rand
 	wall               clock.Wall
 	boot               clock.Boot
-	findEarlierBoot    func(id uint32) clock.Boot
+	findEarlierBoot    func(id uint32) (boot clock.Boot, isConfirmed bool)
 	measureClockOffset func(clock.Instant) clock.Offset
 	measureClockStep   func(clock.Instant, clock.Offset) (time.Duration, bool)
 	logger             *slog.Logger

@@ -56,23 +56,24 @@ type capturedRequest struct {
 }
 
 type testRelay struct {
-	world         *world
-	index         int
-	engine        *delivery.Engine // nil while the relay is down
-	log           fakeLog
-	counters      *counter.Set
-	clockSkew     time.Duration
-	bootID        uint32                // 0 makes every start a reboot
-	measuredBoots map[uint32]clock.Boot // by peers that keep running
-	startedAt     clock.Instant
-	startSkew     time.Duration
-	offloadDelay  time.Duration
-	isCutOff      bool
-	isOutdated    bool
-	refusal       *message.Refusal
-	congestion    ratelimit.Congestion
-	wakeUps       []message.WakeUp
-	homeLink      fakeShortcuts
+	world               *world
+	index               int
+	engine              *delivery.Engine // nil while the relay is down
+	log                 fakeLog
+	counters            *counter.Set
+	clockSkew           time.Duration
+	bootID              uint32 // 0 makes every start a reboot
+	hasUnconfirmedBoots bool
+	measuredBoots       map[uint32]clock.Boot // by peers that keep running
+	startedAt           clock.Instant
+	startSkew           time.Duration
+	offloadDelay        time.Duration
+	isCutOff            bool
+	isOutdated          bool
+	refusal             *message.Refusal
+	congestion          ratelimit.Congestion
+	wakeUps             []message.WakeUp
+	homeLink            fakeShortcuts
 }
 
 func newWorld(t testing.TB, seed uint64, relayCount, userCount int, adjust func(*delivery.Limits)) *world {
@@ -281,7 +282,7 @@ func (r *testRelay) startWithoutRecovery() {
 		Sender:    r, Log: &r.log, Random: rand.NewChaCha8(seed), Counters: r.counters, Wall: r.readClock,
 		Logger: slog.New(slog.DiscardHandler), Limits: w.limits,
 		MeasureClockOffset:   r.measureClockOffset,
-		FindEarlierBoot:      func(id uint32) clock.Boot { return r.measuredBoots[id] },
+		FindEarlierBoot:      func(id uint32) (clock.Boot, bool) { return r.measuredBoots[id], !r.hasUnconfirmedBoots },
 		MeasureClockStep:     r.measureClockStep,
 		WakeDevice:           func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
 		MayEpochBeOutdated:   func() bool { return r.isOutdated },

@@ -41,12 +41,13 @@ type bootReport struct {
 // SetBoot enables announcements. It must precede the first link.
 func (c *Clock) SetBoot(boot clock.Boot) { c.boot = boot }
 
-// FindEarlierBoot returns the boot with that ID on this run's clock. It returns the zero Boot unless
-// all reports agree, and they are from two peers or from the only one that has answered.
-func (c *Clock) FindEarlierBoot(id uint32) clock.Boot {
+// FindEarlierBoot returns the boot with that ID on this run's clock, or the zero Boot if no peer has reported it. It takes
+// the earliest report, because a delayed announcement makes one later. The result is confirmed if all reports agree,
+// and they are from two peers or from the only one that has answered.
+func (c *Clock) FindEarlierBoot(id uint32) (boot clock.Boot, isConfirmed bool) {
 	var first bootReport
 	var earliest, latest clock.Instant
-	isConfirmed := len(c.samples) == 1
+	isConfirmed = len(c.samples) == 1
 	for _, report := range c.reports {
 		if report.boot.ID != id {
 			continue
@@ -57,10 +58,7 @@ func (c *Clock) FindEarlierBoot(id uint32) clock.Boot {
 		isConfirmed = isConfirmed || report.endpoint != first.endpoint
 		earliest, latest = min(earliest, report.boot.StartedAt), max(latest, report.boot.StartedAt)
 	}
-	if !isConfirmed || latest > earliest.Add(tolerance) {
-		return clock.Boot{}
-	}
-	return clock.Boot{ID: first.boot.ID, StartedAt: earliest}
+	return clock.Boot{ID: first.boot.ID, StartedAt: earliest}, isConfirmed && first.boot.ID != 0 && latest <= earliest.Add(tolerance)
 }
 
 func (c *Clock) sendAnnouncement(now clock.Instant, peer link.Peer) {
@@ -84,7 +82,7 @@ func (c *Clock) handleAnnouncement(now clock.Instant, peer link.Peer, frame []by
 	c.storeAnnouncement(announced)
 }
 
-// storeAnnouncement keeps announcements of one boot that disagree, so that their report is not used, until two in a
+// storeAnnouncement keeps announcements of one boot that disagree, so that their report is unconfirmed, until two in a
 // row agree. Either one was delayed, or a monotonic clock was stopped or rewound with its virtual machine.
 func (c *Clock) storeAnnouncement(added announcement) {
 	isSameBoot := func(stored announcement) bool { return stored.relay == added.relay && stored.boot.ID == added.boot.ID }

@@ -42,7 +42,13 @@ func TestEarlierBootIsFoundOnlyIfItsAnnouncementsAgree(t *testing.T) {
 			}
 			relays[0].After(0, func() { measured.boot, measured.isRefreshDue = clock.Boot{ID: 2}, true })
 			network.RunFor(time.Second)
-			actual := measured.FindEarlierBoot(1)
+			actual, isConfirmed := measured.FindEarlierBoot(1)
+			if !isConfirmed {
+				if len(c.announced) > 0 && actual.StartedAt.Sub(original.StartedAt).Abs() > 100*time.Millisecond {
+					t.Errorf("the unconfirmed boot is %+v, expected the earliest, %+v", actual, original)
+				}
+				actual = clock.Boot{}
+			}
 			if actual.ID != c.expected.ID || actual.StartedAt.Sub(c.expected.StartedAt).Abs() > 100*time.Millisecond {
 				t.Errorf("FindEarlierBoot(1) is %+v, expected %+v", actual, c.expected)
 			}
