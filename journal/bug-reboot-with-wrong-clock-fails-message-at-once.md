@@ -1,6 +1,6 @@
 # A reboot with a far wrong clock failed waiting messages at once
 
-This bug is **open** where the peers neither keep running nor agree on the time.
+This bug is **open** where the peers neither keep running nor agree on the time. A peer of an earlier version sends no report, and so counts as restarted.
 
 - **Found by** a comparison of the promises with those of 748df51, which has the bug too.
 - **Symptom.** A relay with one peer rebooted with its clock 30 days behind or ahead. A message that was 3 s old failed at the start.
