@@ -73,3 +73,7 @@ Three testers checked these as they landed, and a developer who wrote none of th
 | `scenarios/upgrade-on-full-disk-refuses-acks` | All relays are upgraded, as the first release requires. The assertion is the same. |
 | `scenarios/forced-redirect-shares-move-counter` | One more account, and 60 s to arrive instead of 80. A refused send is repeated; the bug was an arrival at the wrong home. |
 | `scenarios/failed-import-fills-log`, `scenarios/notice-in-transit-gives-no-wake-up` | Longer timeouts in the set-up only, and a shared function |
+
+Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
+`TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
+That test now needs its dip in one of five runs, as the scenarios do. Two changes remain less strict: [launchers wait for two replicas](bug-new-relay-depends-on-first-replica.md), and `send_wait_test.go` no longer covers the fallback to `Date`.
