@@ -24,8 +24,8 @@ type lossHandler struct {
 	hosting   *hosting
 	mover     *mover
 
-	summaries      map[identity.AccountID]*lateSummary
-	lateGeneration uint64 // see SetLateGeneration
+	summaries  map[identity.AccountID]*lateSummary
+	lateOrigin protocol.Sequence // see SetLateOrigin
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -37,6 +37,7 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 	}
 	for _, owner := range l.accounts.all {
 		if owner.isServed() || owner.lacksKeys() || owner.home.HasDestination() {
+			l.recordLossBaseline(now, owner)
 			l.notifyAccount(now, owner)
 		}
 	}
@@ -102,8 +103,10 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	}
 }
 
-// SetLateGeneration names the log generation that wrote the records that PreviewLateRecord receives next.
-func (l *lossHandler) SetLateGeneration(generation uint64) { l.lateGeneration = generation }
+// SetLateOrigin names the log generation and position of the records that PreviewLateRecord receives next.
+func (l *lossHandler) SetLateOrigin(generation, position uint64) {
+	l.lateOrigin = protocol.Sequence{Incarnation: protocol.Incarnation(generation), Counter: position}
+}
 
 // PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's
 // acknowledgement, and its account's move or deletion, follow it.
@@ -112,7 +115,7 @@ func (l *lossHandler) PreviewLateRecord(data []byte) {
 	if late.Decode(data) != nil || late.Account == (identity.AccountID{}) {
 		return // HandleLateRecord reports an error
 	}
-	l.getSummary(late.Account).addRecord(&late, l.lateGeneration)
+	l.getSummary(late.Account).addRecord(&late, l.lateOrigin)
 }
 
 func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {

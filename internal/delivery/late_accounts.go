@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -137,7 +138,8 @@ func (l *lossHandler) mergeAccount(now clock.Instant, owner *account, late *late
 	if len(keys) == len(owner.keys) && !isRaised {
 		return
 	}
-	if isLatest && late.hasDiscard { // it was imported again, with every token that was valid then
+	// It was imported again, with every token that was valid then. A loss that an earlier version reported has no baseline.
+	if isLatest && late.hasDiscard && !owner.getState().moveState.Baseline.IsSet {
 		l.restoreSettings(now, owner, late)
 	}
 	l.accounts.setKeys(owner, keys)
@@ -167,16 +169,32 @@ func (l *lossHandler) restoreSettings(now clock.Instant, owner *account, late *l
 	}
 	l.accounts.addInitialTokens(owner, late.home.InitialTokens)
 	for _, setting := range late.settings {
-		l.restoreSetting(now, owner, late, &setting)
+		l.restoreSetting(now, owner, late, &setting.Record)
 	}
-	l.hosting.setBaseline(now, owner, record.Baseline{})
+	baseline := newBaseline(owner)
+	baseline.MergedThrough = late.latestOrigin
+	l.hosting.setBaseline(now, owner, baseline)
 }
 
 func (l *lossHandler) restoreSetting(now clock.Instant, owner *account, late *lateSummary, setting *record.Record) {
-	if setting.Kind != record.KindToken || !slices.Contains(late.revoked, setting.Token.Hash) {
-		setting.Freed = owner.getState().mailbox.Freed
-		l.mover.replayer.applySetting(owner, setting, l.events.appendSetting(now, owner, setting, true))
+	if token := &setting.Token; setting.Kind == record.KindToken {
+		current := owner.getToken(token.Hash)
+		if owner.coversEventsSinceLoss(token.Acknowledged, late) {
+			token.Acknowledged = current.Acknowledged
+		}
+		if *token == current || slices.Contains(late.revoked, token.Hash) {
+			return
+		}
 	}
+	setting.Freed = owner.getState().mailbox.Freed
+	l.mover.replayer.applySetting(owner, setting, l.events.appendSetting(now, owner, setting, true))
+}
+
+// coversEventsSinceLoss reports whether acknowledged, a cursor in late, passes events that its client cannot have
+// seen. A cursor under a lost move counter passes all of them.
+func (a *account) coversEventsSinceLoss(acknowledged mailbox.Cursor, late *lateSummary) bool {
+	lossStamp := a.findLossStamp(&late.home)
+	return !late.hasRestoredAccount && !lossStamp.IsZero() && (!acknowledged.Events.Less(lossStamp) || !acknowledged.Notices.Less(lossStamp))
 }
 
 // revokeLateToken also bars a token that only a later backup of the keys directory lists.

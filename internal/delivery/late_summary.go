@@ -16,13 +16,15 @@ type lateSummary struct {
 	home      lateHome                   // the latest; see hasHome
 	keys      []*identity.PrivateKey     // of the latest home that had any
 	movedTo   identity.RelayTag          // of the latest export
-	settings  []record.Record            // the latest of each token, device, blocked sender and policy since the last discard
+	settings  []lateSetting              // the latest of each token, device, blocked sender and policy since the last discard
 	revoked   []message.TokenHash        // in any lineage
 	bySubject map[settingSubject]int     // indexes of settings
 	freed     stampLimits                // acknowledged by every token
 	written   stampLimits                // of any event
 	discarded stampLimits                // deleted, or moved away, with their account
 	imported  map[protocol.Sequence]bool // stamps that an import has brought back since
+
+	latestOrigin, discardOrigin protocol.Sequence // of the latest setting and discard
 
 	hasHome, hasDiscard bool
 	isApplied           bool // see applySummary
@@ -38,6 +40,11 @@ func (l stampLimits) raiseTo(stamp protocol.Sequence) {
 
 func (l stampLimits) covers(stamp protocol.Sequence) bool {
 	return stamp.Counter <= l[stamp.Incarnation]
+}
+
+type lateSetting struct {
+	record.Record
+	origin protocol.Sequence // see SetLateOrigin
 }
 
 type settingSubject struct {
@@ -73,11 +80,11 @@ func newLateSummary() *lateSummary {
 }
 
 // addRecord takes ownership of late, except of its byte slices.
-func (s *lateSummary) addRecord(late *record.Record, generation uint64) {
+func (s *lateSummary) addRecord(late *record.Record, origin protocol.Sequence) {
 	s.freed.raiseTo(late.Freed)
 	switch late.Kind {
 	case record.KindHome:
-		s.addHome(late, generation)
+		s.addHome(late, origin)
 	case record.KindEvent:
 		s.written.raiseTo(late.Event.Stamp)
 		if s.hasHome && s.home.Phase == record.PhaseImporting {
@@ -87,14 +94,14 @@ func (s *lateSummary) addRecord(late *record.Record, generation uint64) {
 		if isRevocation(late.Token) && !slices.Contains(s.revoked, late.Token.Hash) {
 			s.revoked, s.isApplied = append(s.revoked, late.Token.Hash), false
 		}
-		s.addSetting(settingSubject{kind: late.Kind, token: late.Token.Hash}, late)
+		s.addSetting(settingSubject{kind: late.Kind, token: late.Token.Hash}, late, origin)
 	case record.KindDevice:
-		s.addSetting(settingSubject{kind: late.Kind, token: late.Device.Hash}, late)
+		s.addSetting(settingSubject{kind: late.Kind, token: late.Device.Hash}, late, origin)
 	case record.KindBlock:
-		s.addSetting(settingSubject{kind: late.Kind, peer: late.Peer}, late)
+		s.addSetting(settingSubject{kind: late.Kind, peer: late.Peer}, late, origin)
 	case record.KindPolicy:
 		if s.movedTo = cmp.Or(late.Policy.MovedTo, s.movedTo); late.Policy.MovedTo == 0 {
-			s.addSetting(settingSubject{kind: late.Kind}, late)
+			s.addSetting(settingSubject{kind: late.Kind}, late, origin)
 		}
 	}
 }
@@ -103,19 +110,25 @@ func isRevocation(token record.Token) bool {
 	return token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}
 }
 
-func (s *lateSummary) addSetting(subject settingSubject, late *record.Record) {
+func (s *lateSummary) addSetting(subject settingSubject, late *record.Record, origin protocol.Sequence) {
 	index, found := s.bySubject[subject]
-	if !found {
-		index, s.settings = len(s.settings), append(s.settings, record.Record{})
+	if origin.Less(s.discardOrigin) || found && origin.Less(s.settings[index].origin) {
+		return
 	}
-	s.settings[index], s.bySubject[subject] = *late, index
+	if s.latestOrigin.Less(origin) {
+		s.latestOrigin, s.isApplied = origin, false
+	}
+	if !found {
+		index, s.settings = len(s.settings), append(s.settings, lateSetting{})
+	}
+	s.settings[index], s.bySubject[subject] = lateSetting{*late, origin}, index
 }
 
-func (s *lateSummary) addHome(late *record.Record, generation uint64) {
+func (s *lateSummary) addHome(late *record.Record, origin protocol.Sequence) {
 	if late.Credentials == nil { // the account is as the keys directory lists it
 		return
 	}
-	added := lateHome{late.Home, *late.Credentials, generation}
+	added := lateHome{late.Home, *late.Credentials, uint64(origin.Incarnation)}
 	isLater := !s.home.hasReplaced(added.Lineage)
 	if added.Lineage == s.home.Lineage {
 		isLater = cmp.Or(compareHomes(added.Home, s.home.Home), cmp.Compare(len(added.Keys), len(s.home.Keys))) > 0
@@ -131,7 +144,8 @@ func (s *lateSummary) addHome(late *record.Record, generation uint64) {
 		s.movedTo = added.Destination
 		return
 	}
-	s.hasDiscard, s.settings = true, nil
+	s.hasDiscard, s.discardOrigin, s.settings = true, origin, nil
+	s.latestOrigin.RaiseTo(origin)
 	clear(s.bySubject)
 	clear(s.imported)
 	for incarnation, counter := range s.written {

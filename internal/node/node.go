@@ -207,7 +207,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
-		SetLateGeneration:  func(generation uint64) { n.Delivery.SetLateGeneration(generation) },
+		SetLateOrigin:      func(generation, position uint64) { n.Delivery.SetLateOrigin(generation, position) },
 		HandleLateRecord:   n.handleLateRecord,
 	})
 	if err != nil {

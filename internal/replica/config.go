@@ -35,8 +35,8 @@ type Config struct {
 	HandleLateRecord func(now clock.Instant, record []byte)
 	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
 	PreviewLateRecord func(record []byte)
-	// SetLateGeneration, if set, receives the generation that wrote the records that PreviewLateRecord receives next.
-	SetLateGeneration func(generation uint64)
+	// SetLateOrigin, if set, receives the generation and log position of the records that PreviewLateRecord receives next.
+	SetLateOrigin func(generation, position uint64)
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
 	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.

@@ -87,9 +87,9 @@ func (o *owner) spoolEntry(now clock.Instant, position store.Position, sealed []
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
-		previewed, generation := o.readSpool(&s.previewed)
-		if o.SetLateGeneration != nil {
-			o.SetLateGeneration(generation)
+		previewed, generation, origin := o.readSpool(&s.previewed)
+		if o.SetLateOrigin != nil {
+			o.SetLateOrigin(generation, uint64(origin))
 		}
 		for record := range previewed.listRecords() {
 			if o.PreviewLateRecord != nil {
@@ -99,7 +99,7 @@ func (o *owner) drainSpool(now clock.Instant) {
 	}
 	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
 	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
-		handled, _ := o.readSpool(&s.next)
+		handled, _, _ := o.readSpool(&s.next)
 		for record := range handled.listRecords() {
 			o.counters.lateRecords.Increment()
 			o.HandleLateRecord(now, record)
@@ -116,16 +116,16 @@ func (o *owner) drainSpool(now clock.Instant) {
 	}
 }
 
-// readSpool returns the bundle at *position and its generation, and advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) (opened *bundle, generation uint64) {
+// readSpool returns the bundle at *position, its generation and its log position, and advances position unless the read fails.
+func (o *owner) readSpool(position *store.Position) (opened *bundle, generation uint64, origin store.Position) {
 	entry, err := o.spool.Read(*position)
 	if err != nil {
 		o.fail(fmt.Errorf("read a late record: %w", err))
-		return &bundle{}, 0
+		return &bundle{}, 0, 0
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
 	origin, sealed := readPosition(&reader), reader.Rest()
 	generation = parseRecordHeader(sealed).term.getGeneration()
-	return new(o.keyring.openBundle(nil, origin, sealed)), generation
+	return new(o.keyring.openBundle(nil, origin, sealed)), generation, origin
 }

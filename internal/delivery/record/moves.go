@@ -23,19 +23,31 @@ type MoveState struct {
 	Baseline             Baseline
 }
 
-// Baseline holds an account's settings as of a start at which the keys directory listed a move that the log lacked.
-// It distinguishes them from later changes. It is zero once a late tail has restored the settings, or may not.
+// Baseline holds an account's settings as of a data loss, and what late tails have restored since. It distinguishes
+// them from later changes. It is zero once no late tail may restore the settings.
 type Baseline struct {
 	IsSet         bool
 	TokenPrefixes string // the first 8 bytes of each valid token's hash, concatenated
 	Policy        Policy
+	MergedThrough protocol.Sequence // the log generation and position of the latest late setting that was merged
+	// RequiresDiscard is false if the log lacked the account's import or creation. Otherwise only a tail in which the account was imported again is merged.
+	RequiresDiscard bool
+}
+
+// HasMerged reports whether a late tail that includes the record at origin was merged.
+func (b *Baseline) HasMerged(origin protocol.Sequence) bool {
+	return !b.MergedThrough.IsZero() && !b.MergedThrough.Less(origin)
 }
 
 func readBaseline(reader *wire.Reader) Baseline {
 	if reader.Len() == 0 {
 		return Baseline{}
 	}
-	return Baseline{true, string(reader.Bytes()), readPolicy(reader)}
+	baseline := Baseline{IsSet: true, TokenPrefixes: string(reader.Bytes()), Policy: readPolicy(reader)}
+	if reader.Len() > 0 {
+		baseline.MergedThrough, baseline.RequiresDiscard = protocol.ReadSequence(reader), reader.Bool()
+	}
+	return baseline
 }
 
 // Renunciation bars the files of one export that were written before its old home had made RequestCount requests
@@ -73,6 +85,7 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
 	if s.Baseline.IsSet {
 		buffer = s.Baseline.Policy.append(wire.AppendBytes(buffer, s.Baseline.TokenPrefixes))
+		buffer = wire.AppendBool(s.Baseline.MergedThrough.Append(buffer), s.Baseline.RequiresDiscard)
 	}
 	return buffer
 }

@@ -51,7 +51,7 @@ func listTestRecords() []Record {
 		{Kind: KindTick},
 		{Kind: KindKeyBinding, Account: account, KeyBinding: KeyBinding{Key: 5, IDs: []message.ID{{7}, {8}}}},
 		{Kind: KindMoveState, Account: account, MoveState: MoveState{Renunciation{5, 6, 7}, Renunciation{8, 9, 10}, 2, 1, 4, Loss{sequence, 9, true}, Baseline{}}},
-		{Kind: KindMoveState, Account: account, MoveState: MoveState{Baseline: Baseline{true, "12345678", Policy{MovedTo: 3}}}},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{Baseline: Baseline{true, "12345678", Policy{MovedTo: 3}, sequence, true}}},
 		{Kind: KindStranded, Account: account, Stranded: Stranded{3, []byte("record")}},
 		{Kind: KindForwardingKey, Account: account, ForwardingKey: ForwardingKey{identity.PublicKey{1}, [32]byte{2}}},
 		{Kind: KindHome, Account: account, Home: Home{0, 2, PhaseSuperseded, 7}},
