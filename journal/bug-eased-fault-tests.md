@@ -76,4 +76,4 @@ Three testers checked these as they landed, and a developer who wrote none of th
 
 Independent tests of later fixes checked the tests that those changed, mostly by reading. They found three weaker, and each was then corrected: `upgrade-auto-retry-outlasts-epoch` never left its first epoch,
 `TestOnePeerKeepsTheDeadlineThroughARebootWithAFarWrongClock` was given its measurement at every start, and the overload's expected failure compared with a floor instead of the measured capacity.
-That test now needs its dip in one of five runs, as the scenarios do. Two changes remain less strict: [launchers wait for two replicas](bug-new-relay-depends-on-first-replica.md), and `send_wait_test.go` no longer covers the fallback to `Date`.
+That test now needs its dip in one of five runs, as the scenarios do. Three changes remain less strict: `late-tail-repeats-acknowledged-message` waits until neither replica lags, which avoids an open repetition, [launchers wait for two replicas](bug-new-relay-depends-on-first-replica.md), and `send_wait_test.go` no longer covers the fallback to `Date`.
