@@ -182,55 +182,86 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 
 - [/metrics is public behind a loopback proxy that leaves no trace](bug-metrics-public-behind-proxy.md)
 - [A Follower kept an invalid opener while its relay could not commit](bug-unconfirmed-refusal-stalls-follower.md)
+- [A Go Follower gave no checkpoints for an account that it polled](bug-polled-account-gets-no-checkpoints.md)
+- [A Sender behind nginx saved nothing on a slow uplink](bug-sender-batch-times-out-on-slow-uplink.md)
 - [A cancelled message's status said that the relay still retries](bug-cancelled-message-shows-retry-until.md)
+- [A cancelled move gave a false "no"](bug-cancelled-move-gives-false-no.md)
 - [A client read `settled: no` after its retry's 202, and the message then arrived](bug-settled-no-after-retry.md)
 - [A client's own failure notice hid the automatic retry](bug-unreachable-notice-hides-automatic-retry.md)
+- [A client's own notice of a retry looked final, and named no recipient](bug-unreachable-notice-of-retry-hides-automatic-retry.md)
 - [A clock step across a restart moved the deadline](bug-clock-step-delays-notice.md)
+- [A clock that was corrected after a restart ended automatic retries](bug-corrected-clock-ends-auto-retry.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
 - [A co-signer without its ledger signed an epoch twice](bug-cosigner-ignores-missing-ledger.md)
 - [A confirmed key was on one disk only](bug-created-account-lost-with-disk.md)
 - [A correct relay that kept crashing was banned](bug-crashing-relay-is-banned.md)
+- [A corrected reference clock delayed the notice after a reboot](bug-corrected-reference-delays-notice.md)
 - [A crash lost an epoch that had been published](bug-published-epoch-lost-in-crash.md)
 - [A cut-off gateway with two clients was never replaced](bug-shared-cut-off-gateway-is-never-replaced.md)
 - [A data loss lowered an account's move counter](bug-data-loss-resets-move-counter.md)
+- [A data loss that was accepted in an outdated epoch gave a false "no"](bug-data-loss-in-old-epoch-gives-false-no.md)
 - [A dead HTTP/2 connection stopped all wake-ups](bug-dead-push-connection-stops-wake-ups.md)
 - [A dead recipient filled its sender's second share once others had shrunk it](bug-dead-recipient-fills-second-share.md)
 - [A deleted account's token opened its replacement after a late tail](bug-late-tail-keeps-deleted-accounts-token.md)
+- [A denial on a full disk blamed the replicas](bug-denial-hides-full-disk.md)
 - [A discard that waited behind an export destroyed the only copy](bug-discard-races-export.md)
 - [A filter of long incoming datagrams ended a working TCP fallback](bug-one-way-filter-ends-tcp-fallback.md)
 - [A finished import was accepted again](bug-finished-import-accepted-again.md)
 - [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
+- [A former home that holds the key stops the real home](bug-former-home-stops-real-home.md)
+- [A full keys disk gave 500, and left an import's data in the log](bug-full-keys-disk-answers-500.md)
 - [A gateway that could not forward was never replaced](bug-cut-off-gateway-is-never-replaced.md)
 - [A handle in the form of an ID defeated a redirect's check](bug-id-shaped-handle-defeats-redirect-check.md)
 - [A handle in the form of an ID redirected messages and blocks](bug-id-shaped-handle.md)
+- [A home that had not imported an export barred its cancellation](bug-recreated-account-bars-cancellation.md)
+- [A lagging replica's late tail ended the merge of an import's settings](bug-shorter-late-tail-ends-import-merge.md)
 - [A late key handover stranded restarted relays](bug-late-handover-strands-restarted-relay.md)
 - [A late peer confirmed an epoch that a restarted relay had left](bug-late-peer-confirms-old-epoch.md)
+- [A late relay took a handle for its former account](bug-late-relay-resolves-passed-handle.md)
+- [A late tail deleted the messages that an imported account had received since the loss](bug-late-tail-deletes-messages-of-imported-account.md)
+- [A late tail did not restore a created account's tokens if the keys directory was current](bug-late-creation-lacks-tokens-with-current-keys.md)
+- [A late tail did not restore an import's tokens if the keys directory was current](bug-late-import-lacks-tokens-with-current-keys.md)
 - [A late tail preceded its `data_loss` event](bug-late-tail-precedes-data-loss.md)
 - [A late tail restored no keys](bug-late-tail-restores-no-keys.md)
 - [A late tail revived a deleted account](bug-late-tail-revives-deleted-account.md)
 - [A late tail revived an account that was deleted on another shard](bug-late-tail-revives-account-of-other-shard.md)
+- [A late tail revoked a token that was created after the loss](bug-late-tail-revokes-token-created-since-loss.md)
 - [A late tail took back an account that had moved](bug-late-tail-takes-back-moved-account.md)
+- [A late tail undid an unblocking from after the loss](bug-late-tail-undoes-unblock.md)
 - [A late tail was dropped after its account had moved](bug-late-tail-dropped-after-move.md)
+- [A late tail with a recreation deleted the messages that were delivered between two losses](bug-late-recreation-drops-messages-between-losses.md)
+- [A late tail with a recreation deletes tokens that were created since the loss](bug-late-recreation-drops-later-token.md)
+- [A late tail with a recreation hid the messages that were delivered since the loss](bug-late-recreation-hides-delivered-messages.md)
 - [A line that named an ID overtook a refused line that named the handle](bug-handle-and-id-reorder-on-stream.md)
 - [A lost handover could not be published again](bug-archived-handover-cannot-be-published.md)
 - [A message that was read was settled as `no`, and seen twice](bug-unsaved-send-repeated-after-pair-drop.md)
 - [A message waited for minutes after its recipient was back](bug-backlog-waits-after-lost-hint.md)
 - [A message with `delivery: "no"` arrived when its key was repeated](bug-evicted-failure-forgets-key.md)
 - [A mistyped handle stalled every pair of a Go Sender](bug-unknown-handle-stalls-sender.md)
+- [A move after a clock correction ended automatic retries](bug-move-after-clock-correction-ends-auto-retry.md)
 - [A network that dropped long UDP datagrams stalled a relay's links](bug-lost-large-datagrams-stall-links.md)
+- [A new account refuses an earlier version's automatic retries](bug-upgrade-old-sender-auto-retry-refused.md)
 - [A new base got 5 minutes instead of 30](bug-new-base-gets-short-lead-time.md)
+- [A new relay was ready while it could not replace its first replica](bug-new-relay-depends-on-first-replica.md)
+- [A new shard of an IPv6-only relay found no peer while the bootstrap relay was down](bug-new-shard-of-ipv6-only-relay-finds-no-peer.md)
+- [A new shard of the only bootstrap relay never got a peer](bug-new-shard-of-bootstrap-finds-no-peer.md)
 - [A new shard without a replica blocked account commands](bug-new-shard-without-replica-blocks-accounts.md)
 - [A notice in transit rewound its cursor](bug-transit-notice-rewinds-cursor.md)
 - [A notice that overtook the commit woke no device, and lacked `retry_until`](bug-uncommitted-receipt-gives-no-wake-up.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
+- [A peer answered on a closed TCP connection](bug-peer-answers-on-closed-tcp-connection.md)
+- [A peer's earlier pause invalidated the measurement of a reboot](bug-earlier-pause-voids-measured-reboot.md)
 - [A peer's stepped clock dropped the epoch of a relay with an empty disk](bug-stepped-peer-drops-epoch-of-empty-disk.md)
 - [A primary with a suffix never got the whole log if it was the only peer](bug-suffix-on-only-peer-stays-partial.md)
 - [A proxy's 500 or 52x was final for the Go client](bug-proxy-error-ends-go-client.md)
+- [A publication that had failed replaced the publishers' keys](bug-failed-publish-still-hands-over.md)
 - [A push retry was posted after its token was revoked](bug-push-retry-outlives-revocation.md)
+- [A rebalance took a large account offline for minutes](bug-rebalance-takes-large-account-offline.md)
 - [A rebalance without room locked accounts out](bug-rebalance-on-low-disk-locks-accounts.md)
+- [A reboot with a far wrong clock failed waiting messages at once](bug-reboot-with-wrong-clock-fails-message-at-once.md)
 - [A reboot without the reference peer failed messages early](bug-missing-reference-fails-messages-early.md)
 - [A reboot's expiry records exhausted a full disk's reserve](bug-reboot-exhausts-full-disk-reserve.md)
-- [A recreated recipient refuses automatic retries that never arrived](bug-restart-drops-untransmitted-auto-retries.md)
+- [A recreated recipient refused automatic retries that never arrived](bug-restart-drops-untransmitted-auto-retries.md)
 - [A redirect needed an existing link](bug-redirect-needs-existing-link.md)
 - [A redirect stranded delivered messages](bug-redirect-strands-delivered-messages.md)
 - [A refused export still moved accounts](bug-refused-export-moves-accounts.md)
@@ -240,21 +271,32 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A relay went on advertising its old address](bug-changed-address-stays-advertised.md)
 - [A relay with a conflicting manifest said that it was ready](bug-conflicting-manifest-looks-ready.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
+- [A relay with an erased cache never loaded an epoch with the same snapshot](bug-erased-cache-strands-relay.md)
 - [A relay without UDP recovered late from a short outage](bug-tcp-client-recovers-late-from-short-outage.md)
 - [A relay without a lease refused the reads that would have shown a notice](bug-event-stream-refused-without-lease.md)
+- [A relay without the snapshot resolved a passed handle while its survey lagged](bug-late-relay-without-snapshot-resolves-passed-handle.md)
 - [A rename split the queue of a pair in the Go Sender](bug-rename-splits-sender-queue.md)
 - [A repeated key is seen twice after both accounts were created again](bug-repeated-key-repeats-after-two-recreations.md)
 - [A repeated key was seen twice after its sender was created again](bug-recreated-account-sees-duplicate.md)
+- [A repeated key was seen twice after its sender's data loss](bug-sender-data-loss-repeats-key.md)
 - [A repetition that added `auto_retry` was silently ignored](bug-repetition-ignores-auto-retry.md)
 - [A rerun of send reported a failed message as pending](bug-send-reports-failed-message-as-pending.md)
 - [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
+- [A restart discarded the measurement of the preceding reboot](bug-restart-forgets-measured-reboot.md)
 - [A restart forgot which key an automatic retry was first sent to](bug-restart-forgets-rebound-key.md)
+- [A restart invalidated a ticket before its expiry](bug-restart-invalidates-ticket.md)
 - [A restart lost the push wake-up for a failed event](bug-restart-loses-wake-up-for-failed-event.md)
 - [A restart of the old home reopened the mailbox](bug-old-home-restart-reopens-mailbox.md)
+- [A restart on a full disk dropped the relay's only epoch](bug-restart-on-full-disk-drops-only-epoch.md)
+- [A restart refilled `messages_per_hour`](bug-restart-refills-send-limit.md)
+- [A restart refunded the retries of `messages_per_hour`](bug-restart-refunds-retries.md)
+- [A restart with one answering peer ended automatic retries](bug-restart-with-one-peer-ends-auto-retry.md)
 - [A restore at a new address lost a shard](bug-restore-on-new-address-loses-shard.md)
+- [A restored acknowledgement covered messages that arrived after the loss](bug-late-acknowledgement-covers-later-messages.md)
 - [A restored relay created a shard again, empty](bug-restore-recreates-shard-empty.md)
 - [A retry at a superseded home was dropped silently](bug-superseded-home-drops-retry.md)
 - [A retry was seen twice after its recipient was created again](bug-retry-repeats-in-recreated-account.md)
+- [A returning peer invalidated the measurement of a reboot](bug-returning-peer-voids-measured-reboot.md)
 - [A returning relay blocked a followed account's message](bug-followed-sender-blocked-after-return.md)
 - [A revocation during a restore got a final 404](bug-revocation-during-restore-gets-404.md)
 - [A revoked token kept its streams and locked the owner out](bug-revoked-token-locks-out-owner.md)
@@ -262,11 +304,16 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
 - [A second process with one key missed the first one's failover](bug-later-run-misses-failover.md)
 - [A send arrived although it was never saved](bug-unsaved-send-arrives.md)
+- [A send that never connected could report "may have been sent"](bug-ended-context-gives-unknown-delivery.md)
 - [A sender that was created again got `no` for messages that had arrived](bug-recreated-sender-gets-false-no.md)
 - [A sender's backlog kept it from being its recipient's only replica](bug-full-replica-blocks-its-own-backlog.md)
+- [A settlement showed `retry_until` again for a cancelled message](bug-settlement-revives-retry-until.md)
 - [A shard was created again after a data loss](bug-late-registry-entry-ignored.md)
+- [A short outage while loading made the console show delivered messages as failed](bug-console-fails-delivered-messages-while-loading.md)
+- [A stalled disk stopped the whole relay](bug-stalled-disk-hides-notice.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
 - [A start waited for a witness that had seen the whole outage](bug-early-power-loss-needs-operator.md)
+- [A step of the peers' clocks during a reboot moved the notice](bug-peer-clock-step-fails-message-early.md)
 - [A stepped clock dropped an epoch that messages still needed](bug-clock-step-drops-retained-epoch.md)
 - [A stopped worker blocked all later epochs](bug-stopped-worker-blocks-epochs.md)
 - [A stored cursor skipped the messages of an account that was created again](bug-old-cursor-skips-new-mailbox.md)
@@ -278,21 +325,31 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A superseded home's revocations were dropped](bug-discard-drops-superseded-revocation.md)
 - [A table's ruler was imported as an account](bug-table-ruler-becomes-account.md)
 - [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
+- [Accepting the loss of a witness also gave up a live primary](bug-accepted-witness-loss-skips-live-primary.md)
 - [Acknowledgements exhaust a full primary's room](bug-acks-exhaust-full-primary.md)
 - [After a failed rebalance, `delete` and `retire` acted on the wrong shard](bug-delete-during-failed-rebalance-keeps-account.md)
 - [After a reboot, a restart took the deadline from the calendar clock again](bug-restart-after-reboot-trusts-calendar.md)
 - [After a reload, the console's notice hid an automatic retry](bug-console-hides-automatic-retry-after-reload.md)
+- [After a rename, a sharded relay refused valid tickets](bug-ticket-uses-wrong-shard-after-rename.md)
+- [After a restart, a message with an expired key was delivered to no mailbox](bug-restart-drops-message-of-expired-key.md)
+- [After a restart, a periodically reused key is dropped every time](bug-periodic-key-is-dropped-indefinitely.md)
 - [After a restart, an old home gave notices before it had asked the new one](bug-restart-skips-probe-of-new-home.md)
 - [After a restore, retire omitted rebalanced accounts](bug-retire-after-restore-omits-account.md)
 - [After a start, expired epochs took every slot](bug-restart-pins-expired-epochs.md)
+- [After an upgrade, handles were resolved in a superseded epoch](bug-upgrade-resumes-superseded-epoch.md)
 - [After congestion, a backlog filled its link](bug-backlog-fills-link-after-congestion.md)
+- [An IPv6-only relay behind a filter of long datagrams never got a tunnel](bug-ipv6-only-relay-behind-size-filter.md)
+- [An IPv6-only relay that restarted while its bootstrap relay was down found no peer](bug-ipv6-only-restart-depends-on-bootstrap.md)
+- [An IPv6-only relay without UDP was isolated once its bootstrap relay stopped](bug-ipv6-only-tcp-relay-depends-on-bootstrap.md)
 - [An abandoned move gave out a cursor that a restore invalidated](bug-abandoned-move-expires-cursor.md)
 - [An account created after a failed import was never served](bug-create-after-failed-import-is-unusable.md)
 - [An account returned from a late tail without its tokens](bug-late-tail-restores-account-without-tokens.md)
 - [An account that returned with a late tail got no `data_loss`](bug-late-account-gets-no-data-loss.md)
 - [An account that was created again showed uncommitted events](bug-recreated-account-shows-uncommitted-events.md)
+- [An account whose recreation was lost cannot send to its recent correspondents](bug-lost-recreation-fails-sends.md)
 - [An account's second copy was served once the first had moved](bug-second-copy-is-served-after-move.md)
 - [An answered hello ended a working TCP fallback](bug-hello-ends-working-tcp-fallback.md)
+- [An automatic retry from before the upgrade was seen twice](bug-upgrade-auto-retry-repeats.md)
 - [An automatic retry was seen twice after its recipient was created again](bug-auto-retry-repeats-in-recreated-account.md)
 - [An earlier cancellation ended a later retry](bug-late-cancel-overrides-later-retry.md)
 - [An earlier lineage counted as an import](bug-earlier-lineage-counts-as-import.md)
@@ -305,6 +362,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An idle Follower ended with `cursor_expired`](bug-initial-cursor-expires-follower.md)
 - [An import adopted another lineage's key](bug-former-home-key-gives-false-no.md)
 - [An import that did not fit stopped the shard's other accounts](bug-failed-import-fills-log.md)
+- [An import that took over 30 s always failed](bug-large-import-always-times-out.md)
 - [An old log was served without `data_loss`](bug-old-log-served-without-data-loss.md)
 - [An outcome's `deadline` did not tell which send it was about](bug-outcome-names-other-deadline.md)
 - [An unenrolled account was not found by its handle after a restore](bug-restored-account-lacks-handle.md)
@@ -313,40 +371,56 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Anonymous clients kept a new relay from getting the snapshot](bug-anonymous-clients-hold-upload-slots.md)
 - [Anonymous connections kept relays without UDP from joining](bug-anonymous-connections-block-tcp-fallback.md)
 - [Another home's export was imported as a cancellation](bug-returning-export-imported-as-cancellation.md)
+- [Behind nginx, a console on a slow downlink never loaded its mailbox](bug-console-page-times-out-behind-nginx.md)
+- [Bound automatic retries that never arrived end as forgotten](bug-bound-auto-retries-are-forgotten.md)
+- [Busy links stalled after a change of gateway](bug-new-gateway-stalls-busy-links.md)
+- [Cancelled messages throttled a backlog](bug-cancelled-messages-throttle-backlog.md)
 - [Cancelled moves exhausted a Go Follower's streams](bug-cancelled-moves-exhaust-follower-streams.md)
 - [Cancelling a move lifted a suspension](bug-cancelled-move-lifts-suspension.md)
 - [Cancelling a move with a truncated file destroyed the account](bug-truncated-cancel-destroys-account.md)
+- [Clients compared a deadline with the browser's or a proxy's clock](bug-clients-convert-deadline-with-wrong-clock.md)
 - [Clients missed a notice between export and import](bug-clients-miss-notice-in-transit.md)
+- [Commands with `--dir` refused their relay after a certificate's renewal](bug-commands-refuse-renewed-certificate.md)
 - [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
 - [Deleting a failed import left the account without a home](bug-delete-after-failed-import-bars-export.md)
 - [Failure notices exhausted a full disk's reserve](bug-notices-exhaust-full-disk-reserve.md)
 - [Failure notices filled the storage of other accounts](bug-outcome-events-overrun-storage.md)
+- [False queue reports stalled busy pairs](bug-false-queue-report-stalls-busy-pair.md)
 - [Fault tests and a checker had been eased](bug-eased-fault-tests.md)
 - [Four statements for clients contradicted others](bug-client-docs-contradict.md)
 - [Goodput dips at the start of an overload](bug-overload-test-fails.md)
 - [No notice came between export and import](bug-no-notice-between-export-and-import.md)
 - [Notices and settings exhausted a full primary's room](bug-notices-exhaust-full-primary.md)
 - [Notices are late on a relay with almost no CPU time](bug-starved-relay-notice-is-late.md)
+- [Notices without a reserve kept a relay from starting](bug-upgrade-notices-exceed-full-disk.md)
 - [On a full disk, compaction used up the reserve for acknowledgements](bug-compaction-exhausts-full-disk-reserve.md)
 - [One account came to exist on two shards](bug-create-after-restore-splits-account.md)
 - [One answer activated an unspread epoch after a restart](bug-first-answer-activates-unspread-epoch.md)
 - [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
 - [One large message from each of many small accounts filled the log](bug-small-accounts-overrun-storage.md)
+- [One silent push service delayed the wake-ups of every other](bug-silent-push-service-delays-other-accounts.md)
+- [One stalled upload stopped a Follower, or failed all of a Sender's messages](bug-stalled-upload-is-a-permanent-error.md)
 - [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
 - [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
+- [Peers took a translated port for one that they could dial](bug-translated-port-is-advertised.md)
 - [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
 - [Relays behind one router could not deliver to each other](bug-relays-behind-one-router-cannot-deliver.md)
 - [Relays beyond the tunnel limit were ready but cut off](bug-relays-beyond-max-tunnels-deliver.md)
 - [Relays without accounts never carried a message](bug-one-blocked-pair-is-not-routed-around.md)
 - [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
+- [Restarts gave the notices' room to acknowledgements](bug-restarts-exhaust-full-disk-reserve.md)
 - [Six simulator seeds failed](bug-failing-simulator-seeds.md)
 - [Slow backlogs, and relays that wait for departed peers](bug-slow-backlogs-and-starts.md)
 - [Small replicas barred an import for good](bug-small-replicas-bar-import.md)
+- [Steady traffic and slow commits suppressed wake-ups](bug-slow-commits-starve-wake-ups.md)
 - [The Event of a SocketEvent had no Deadline](bug-socket-event-lacks-deadline.md)
+- [The Follower gave no notice for a retry on a released relay](bug-upgrade-client-misses-retry-notice.md)
 - [The Go Follower dropped a renamed account that had had no event](bug-follower-loses-idle-renamed-account.md)
 - [The Go Follower missed a notice while the old home rebooted](bug-follower-ends-during-old-home-restart.md)
 - [The Go Follower raised no notice for a retry](bug-follower-misses-retry-deadline.md)
+- [The Go Follower raised no notice for a reused idempotency key](bug-follower-misses-notice-of-reused-key.md)
+- [The Go Follower raised no notice for a send on a stream or socket](bug-follower-ignores-stream-sends.md)
 - [The Go Follower replaced a cursor with an older one](bug-follower-keeps-older-cursor.md)
 - [The Go Follower silently stopped acknowledging](bug-follower-drops-acks.md)
 - [The Go Sender reordered a pair that was named by handle and by ID](bug-sender-reorders-handle-and-id.md)
@@ -355,28 +429,41 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The console acknowledged messages that it had not shown](bug-console-acknowledges-unshown-messages.md)
 - [The console could not send after a rate limit, or in six tabs](bug-console-cannot-send.md)
 - [The console could not send to the handles `.` and `..`](bug-console-cannot-send-to-dot-handle.md)
+- [The console could not sign in as, or trace, the handles `.` and `..`](bug-console-cannot-sign-in-as-dot-handle.md)
 - [The console did not clear a message that it showed as delivered](bug-console-keeps-acknowledged-delivery.md)
 - [The console gave no notice while its relay was down](bug-console-gives-no-notice-while-relay-is-down.md)
+- [The console joined a reused key to the earlier message's lone outcome](bug-console-merges-reused-key-after-partial-ack.md)
 - [The console lost a pending message after an acknowledgement and a reload](bug-console-loses-pending-message.md)
 - [The console lost drafts and unsent messages when its account was renamed](bug-console-rename-drops-unsent-text.md)
 - [The console reordered messages after a long outage](bug-console-reorders-after-outage.md)
+- [The console sent to a handle's former holder after a failed lookup](bug-console-uses-cached-holder.md)
 - [The console showed a failed message as delivered after its key was reused](bug-console-shows-failed-send-as-delivered.md)
 - [The console showed a pending message as failed, or one message twice](bug-console-shows-pending-as-failed.md)
 - [The console showed two messages with one ID as one](bug-console-merges-messages-of-reused-key.md)
+- [The console's notice hid an automatic retry if no status had arrived](bug-console-hides-automatic-retry-without-status.md)
 - [The console's reply reached the next holder of a handle](bug-console-reply-reaches-other-account.md)
+- [The echo bot replied twice after a long absence](bug-echobot-repeats-reply-after-retention.md)
+- [The echo bot skipped a new message with a reused key](bug-echobot-skips-message-of-reused-key.md)
+- [The handle `/` got 404 in every path](bug-slash-handle-gets-404.md)
 - [The manual advised storing a token that then filled the mailbox](bug-stored-owner-token-fills-mailbox.md)
 - [The model test missed an outcome at seed 2956](bug-failing-delivery-seed.md)
+- [The release of a tunnel made links time out](bug-released-tunnel-loses-links.md)
 - [The rename of a Sender's opener failed the messages of all its accounts](bug-renamed-opener-stops-sender.md)
 - [The repetition of a delivered send was refused after a rename](bug-repeated-key-refused-after-rename.md)
 - [The retry of an earlier version's message was seen twice](bug-upgrade-retry-repeats-in-recreated-account.md)
 - [The test of a saturated machine was eased](bug-saturation-test-was-eased.md)
+- [The unstarted original of a copied keys directory served an empty log](bug-unstarted-original-serves-empty-log.md)
 - [Two fault tests timed out with -full](bug-full-fault-tests-time-out.md)
 - [Two homes shared a move counter after a forced redirect](bug-forced-redirect-shares-move-counter.md)
+- [Two interrupted starts made the keys look rolled back](bug-interrupted-restore-distrusts-keys.md)
+- [Two new relays with one `data_dir` both started](bug-shared-data-directory-overwrites-log.md)
 - [Two peers' filters kept a healthy relay off UDP](bug-filtered-peers-disable-udp.md)
 - [Two submissions in one second stopped publishing](bug-tied-enrolments-stop-publishing.md)
 - [Unknown outcomes were dropped without an event](bug-settlement-misses-returned-relay.md)
 - [Unspread epochs kept a restarted relay from activating any](bug-unspread-epochs-block-restart.md)
 - [What hostile peers and publishers can still do](bug-hostile-peers-and-clients.md)
+- [While loading, the console showed a failed message as delivered](bug-console-shows-later-status-while-loading.md)
+- [With two relays left, every reboot waited for the third](bug-reboot-waits-for-retired-third-relay.md)
 - [Without a consensus of peers, a clock that went back delayed the notice](bug-clock-step-across-reboot-delays-notice.md)
 - [Without free inodes, sends were admitted again every second](bug-exhausted-inodes-admit-sends.md)
 - [`accept-data-loss` with a wrong clock lowered the generation](bug-wrong-clock-lowers-generation.md)
@@ -385,18 +472,22 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [`confirm-first-start` started a lost shard empty](bug-first-start-confirmed-for-lost-shard.md)
 - [`discard` deleted a superseded home's imported messages](bug-discard-drops-superseded-imported-messages.md)
 - [`discard` trusted an outdated home](bug-discard-trusts-outdated-home.md)
+- [`epoch publish` said that a handover cannot activate, and it did](bug-handover-reported-as-unable-to-activate.md)
 - [`failed` followed `delivered`](bug-failed-follows-delivered.md)
 - [`inbox --ack` deleted a binary message that it had not printed](bug-inbox-ack-deletes-unshown-binary-message.md)
 - [`leave` reported a truncated download as complete](bug-leave-reports-truncated-export-as-complete.md)
 - [`moved_to` named the relay of an earlier lineage](bug-moved-to-names-earlier-lineage.md)
 - [`rebalance` lost push wake-ups](bug-rebalance-loses-wake-up.md)
 - [`retire` ignored a mailbox without its key](bug-retire-omits-keyless-account.md)
+- [`retire` overlooked held logs that were not yet verified](bug-retire-overlooks-unverified-held-log.md)
 - [`send --wait` compared the relay's deadline with its own clock](bug-send-wait-uses-local-clock.md)
+- [`send --wait` gave no outcome after its sender was renamed](bug-send-wait-ends-at-rename.md)
 - [`unknown` stayed unsettled behind a message that waited for a full mailbox](bug-unknown-waits-behind-full-mailbox.md)
 - [`unknown` was never settled behind a waiting automatic retry](bug-unknown-never-settled-behind-auto-retry.md)
 - [cancel printed only "failed" for a message that then arrived](bug-cancel-hides-unknown-delivery.md)
 - [inbox printed a message that was still being tried as a final failure](bug-inbox-hides-automatic-retry.md)
 - [moved_to named the old home's own shard](bug-former-home-names-wrong-relay.md)
 - [retire called the only copy of another relay's log safe to delete](bug-retire-drops-absent-owners-log.md)
+- [retire deleted a new key because the home of an earlier one answered](bug-retire-trusts-former-home-of-new-key.md)
 - [retire omitted an account whose record was damaged](bug-retire-omits-account-with-damaged-frame.md)
 - [retire took a recreated account for proof of an import](bug-retire-trusts-recreated-account.md)

@@ -13,8 +13,10 @@ import (
 )
 
 func (s *accountState) searchBlocked(id identity.AccountID) (index int, found bool) {
-	return slices.BinarySearchFunc(s.blocked, id, func(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.BinarySearchFunc(s.blocked, id, compareAccountIDs)
 }
+
+func compareAccountIDs(a, b identity.AccountID) int { return bytes.Compare(a[:], b[:]) }
 
 func (s *accountState) isBlocked(id identity.AccountID) bool {
 	_, found := s.searchBlocked(id)
@@ -42,9 +44,12 @@ func (s *settings) applyBlock(owner *account, applied *record.Record) {
 }
 
 // changeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
+// An unblocking gets it where a late tail may restore the block, up to blocked_per_account entries.
 func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.AccountID, blocked bool) {
 	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
-	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) {
+	state := owner.getState()
+	hasRoom := state.blockedIn[peer] != 0 || len(state.blockedIn) < s.limits.BlockedPerAccount
+	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) || !blocked && state.moveState.Baseline.IsSet && hasRoom {
 		change.BlockedIn = s.events.getIncarnation(owner)
 	}
 	s.appendBlock(now, owner, &change)

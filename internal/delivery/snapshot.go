@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
@@ -46,6 +47,11 @@ func emitClientSettings(owner *account, tokens []record.Token, blockedIn map[ide
 	for _, block.Peer = range state.blocked {
 		block.BlockedIn = blockedIn[block.Peer]
 		emit(&block)
+	}
+	for _, peer := range slices.SortedFunc(maps.Keys(blockedIn), compareAccountIDs) {
+		if !state.isBlocked(peer) {
+			emit(&record.Record{Kind: record.KindBlock, Account: owner.id, Peer: peer, BlockedIn: blockedIn[peer]})
+		}
 	}
 	for stamps := range slices.Chunk(state.absorbed, record.MaxAccepted) {
 		emit(&record.Record{Kind: record.KindAbsorbed, Account: owner.id, Absorbed: stamps})

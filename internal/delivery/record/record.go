@@ -104,7 +104,7 @@ type Record struct {
 	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
 	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
-	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or 0
+	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or an unblocking that a late tail must not undo, or 0
 	MoveState          MoveState
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
