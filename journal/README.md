@@ -215,6 +215,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A handle in the form of an ID redirected messages and blocks](bug-id-shaped-handle.md)
 - [A home that had not imported an export barred its cancellation](bug-recreated-account-bars-cancellation.md)
 - [A lagging replica's late tail ended the merge of an import's settings](bug-shorter-late-tail-ends-import-merge.md)
+- [A lagging replica's late tail revived a revoked token](bug-lagging-tail-revives-revoked-token.md)
 - [A late key handover stranded restarted relays](bug-late-handover-strands-restarted-relay.md)
 - [A late peer confirmed an epoch that a restarted relay had left](bug-late-peer-confirms-old-epoch.md)
 - [A late relay took a handle for its former account](bug-late-relay-resolves-passed-handle.md)
@@ -222,6 +223,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A late tail did not restore a created account's tokens if the keys directory was current](bug-late-creation-lacks-tokens-with-current-keys.md)
 - [A late tail did not restore an import's tokens if the keys directory was current](bug-late-import-lacks-tokens-with-current-keys.md)
 - [A late tail preceded its `data_loss` event](bug-late-tail-precedes-data-loss.md)
+- [A late tail restored a suspension that was lifted after the loss](bug-late-tail-undoes-lifted-suspension.md)
 - [A late tail restored no keys](bug-late-tail-restores-no-keys.md)
 - [A late tail revived a deleted account](bug-late-tail-revives-deleted-account.md)
 - [A late tail revived an account that was deleted on another shard](bug-late-tail-revives-account-of-other-shard.md)
@@ -338,6 +340,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [After a start, expired epochs took every slot](bug-restart-pins-expired-epochs.md)
 - [After an upgrade, handles were resolved in a superseded epoch](bug-upgrade-resumes-superseded-epoch.md)
 - [After congestion, a backlog filled its link](bug-backlog-fills-link-after-congestion.md)
+- [After two losses, the later tail hides the earlier one's settings](bug-later-tail-hides-settings-of-earlier-tail.md)
 - [An IPv6-only relay behind a filter of long datagrams never got a tunnel](bug-ipv6-only-relay-behind-size-filter.md)
 - [An IPv6-only relay that restarted while its bootstrap relay was down found no peer](bug-ipv6-only-restart-depends-on-bootstrap.md)
 - [An IPv6-only relay without UDP was isolated once its bootstrap relay stopped](bug-ipv6-only-tcp-relay-depends-on-bootstrap.md)

@@ -69,13 +69,12 @@ func (h *hosting) applyListings(now clock.Instant) {
 		keyCount            int
 		isChanged, isBehind bool
 	}
-	hasUnreportedLoss := h.log.DataLossGeneration() > h.settings.inbox.notifiedGeneration
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
 		compared, logged := &comparisons[owner.index], owner.home
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
-		if (listed.MoveCounter > 0 || hasUnreportedLoss) && owner.home != logged {
+		if listed.MoveCounter > 0 && owner.home != logged {
 			h.recordBaseline(now, owner)
 		}
 		compared.keyCount++

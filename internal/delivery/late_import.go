@@ -9,7 +9,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 )
 
-// The keys directory can list an import or a creation that the log has lost. The account is then served without its
+// The keys directory can list an import that the log has lost. The account is then served without its
 // settings, and can be changed, so a late tail is merged against a record.Baseline. So is a tail in which a served
 // account left and returned.
 

@@ -30,7 +30,7 @@ type Baseline struct {
 	TokenPrefixes string // the first 8 bytes of each valid token's hash, concatenated
 	Policy        Policy
 	MergedThrough protocol.Sequence // the log generation and position of the latest late setting that was merged
-	// RequiresDiscard is false if the log lacked the account's import or creation. Otherwise only a tail in which the account was imported again is merged.
+	// RequiresDiscard is false if the log lacked the account's import. Otherwise only a tail in which the account was imported again is merged.
 	RequiresDiscard bool
 }
 
