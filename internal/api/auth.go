@@ -53,16 +53,25 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 	authenticate := func(service message.Service) (message.Session, error) { return service.Authenticate(handle, token) }
 	session, err := queryService(shard, authenticate)
 	// Only the shard of a token's own account can tell that it was presented for another.
-	for index := 0; message.HasCode(err, message.CodeUnauthorized) && index < h.backend.ShardCount(); index++ {
+	for index := 0; isUnknownToken(err) && index < h.backend.ShardCount(); index++ {
 		if index == shard.index {
 			continue
 		}
-		_, otherError := queryService(h.getShard(index), authenticate)
-		if message.HasCode(otherError, message.CodeForbidden) || errors.Is(otherError, message.ErrOutdatedHandle) {
+		switch _, otherError := queryService(h.getShard(index), authenticate); {
+		case errors.Is(err, message.ErrTokenNotOnShard) && !isUnknownToken(otherError):
+			err = message.ErrOutdatedHandle
+		case message.HasCode(otherError, message.CodeForbidden) || errors.Is(otherError, message.ErrOutdatedHandle):
 			err = otherError
 		}
 	}
+	if errors.Is(err, message.ErrTokenNotOnShard) {
+		err = message.Refuse(message.CodeUnauthorized, "the token opens no account of this relay")
+	}
 	return caller{handle: handle, session: session, shard: shard}, err
+}
+
+func isUnknownToken(err error) bool {
+	return message.HasCode(err, message.CodeUnauthorized) || errors.Is(err, message.ErrTokenNotOnShard)
 }
 
 func (h *Handler) requireAccount(handle accountHandlerFunc) handlerFunc {

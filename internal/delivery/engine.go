@@ -96,6 +96,8 @@ type Dependencies struct {
 	CheckAdmission func(now clock.Instant) *message.Refusal
 	// MayEpochBeOutdated reports whether the network may use a later epoch than the active one.
 	MayEpochBeOutdated func() bool
+	// IsHandleCurrent reports whether the active epoch is known to resolve handle as the network does.
+	IsHandleCurrent func(handle string) bool
 	// GetNewestEpochNumber returns the number of the newest published epoch that the relay knows of, or 0.
 	GetNewestEpochNumber func() uint64
 	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
@@ -187,6 +189,7 @@ func New(dependencies Dependencies) *Engine {
 		measureClockOffset: dependencies.MeasureClockOffset, measureClockStep: dependencies.MeasureClockStep,
 		loader: loader{offload: dependencies.Offload}, logger: dependencies.Logger, limits: dependencies.Limits, counters: registerCounters(dependencies.Counters),
 	}
+	shared.epochs.isHandleCurrent = dependencies.IsHandleCurrent
 	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName
 	shared.epochs.getNewestNumber = dependencies.GetNewestEpochNumber
 	limits := &shared.limits

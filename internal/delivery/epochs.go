@@ -17,6 +17,7 @@ type epochSet struct {
 	held            []*epoch.Epoch
 	active          *epoch.Epoch
 	mayBeOutdated   func() bool
+	isHandleCurrent func(handle string) bool
 	getNewestNumber func() uint64
 	checkName       func(now clock.Instant, name string) *message.Refusal
 }

@@ -36,15 +36,23 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	index, isKnown := s.accounts.tokenOwners[[8]byte(token[:])]
 	opensOtherAccount := isKnown && s.accounts.all[index].acceptsToken(token)
 	_, isID := identity.ParseAccountID(handle)
-	switch isUncertain := !isID && s.epochs.mayBeOutdated(); {
+	switch isUncertain := !isID && !s.epochs.isHandleCurrent(handle); {
 	case isUncertain && opensOtherAccount:
 		return message.Session{}, message.ErrOutdatedHandle
-	case isUncertain: // the token's account can be on another shard
+	case isUncertain && (s.accounts.byID.Get(id).findDestination() != 0 || s.hasUnsettledShard()):
+		// The token may have left with its account, or be in the log of a shard that has not started.
 		return message.Session{}, errOutdatedEpoch
+	case isUncertain:
+		return message.Session{}, message.ErrTokenNotOnShard
 	case opensOtherAccount:
 		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)
+}
+
+// hasUnsettledShard asks about an ID that no account has, which only a shard with an unread log may host.
+func (s *sessions) hasUnsettledShard() bool {
+	return s.isOnOtherShard != nil && s.isOnOtherShard(identity.AccountID{})
 }
 
 // checkSession returns the session's account, whose state is then allocated.

@@ -285,6 +285,7 @@ func (r *testRelay) startWithoutRecovery() {
 		FindEarlierBoot:      func(id uint32) (clock.Boot, bool) { return r.measuredBoots[id], !r.hasUnconfirmedBoots },
 		MeasureClockStep:     r.measureClockStep,
 		WakeDevice:           func(wakeUp message.WakeUp) { r.wakeUps = append(r.wakeUps, wakeUp) },
+		IsHandleCurrent:      func(string) bool { return !r.isOutdated },
 		MayEpochBeOutdated:   func() bool { return r.isOutdated },
 		GetNewestEpochNumber: func() uint64 { return 0 },
 		CheckAccountName:     func(clock.Instant, string) *message.Refusal { return nil },

@@ -3,3 +3,8 @@ package message
 // ErrOutdatedHandle refuses a request whose result depends on which account has a handle.
 var ErrOutdatedHandle = RefuseTemporarily(CodeNotReady,
 	"the network may use a later epoch than this relay, in which the handle belongs to another account; try again, or name the account by its ID")
+
+// ErrTokenNotOnShard is a shard's answer to an unknown token with a handle that may have changed its account.
+// The token is invalid if every shard gives this answer.
+var ErrTokenNotOnShard = RefuseTemporarily(CodeNotReady,
+	"the token is invalid, or the handle has passed to its account in a later epoch than this relay's; try again, or name the account by its ID")

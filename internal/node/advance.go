@@ -45,6 +45,7 @@ func (n *Node) DetectResume(now clock.Instant) bool {
 // Advance runs due timers and queued work. The transport comes last, so that all frames of one
 // batch of inputs share datagrams.
 func (n *Node) Advance(now clock.Instant) {
+	n.advancedAt = now
 	n.DetectResume(now)
 	advanceDue(now, &n.siblings, n.Clock, n.Epochs, n.Overlay, n.Tracer, n.Shortcuts)
 	n.handleLaterHomes(now)

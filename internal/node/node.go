@@ -95,6 +95,7 @@ type Node struct {
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
 	secondRelayDeadline    clock.Instant    // zero until all else is ready
+	advancedAt             clock.Instant    // the time for calls that carry none
 	isReplayed             bool
 	recovered              bool
 	draining               bool
@@ -223,6 +224,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		GetLinkCongestion:    n.Transport.GetCongestion,
 		IsOnOtherShard:       config.IsOnOtherShard,
 		WakeDevice:           config.WakeDevice,
+		IsHandleCurrent:      func(handle string) bool { return n.Epochs.IsHandleCurrent(n.advancedAt, handle) },
 		MayEpochBeOutdated:   func() bool { return n.Epochs.MayBeOutdated() },
 		GetNewestEpochNumber: func() uint64 { return n.Epochs.GetNewestNumber() },
 		CheckAccountName:     n.CheckAccountName,
