@@ -6,4 +6,3 @@
 - **Open.** For a message in flight, the sender gets the same inputs whether the request or the receipt was lost, and the only record is lost with the key. After a crash, the log does not say which bound messages left.
 - **Not attempted.** Unbinding at a clean shutdown or an export. Unbinding after a deferral, which is safe only if no delayed copy can still be accepted.
 - **Test.** `scenarios/full-mailbox-keeps-auto-retries-bound`, an expected failure.
-  `scenarios/restart-keeps-unsent-messages-bound` is one too.

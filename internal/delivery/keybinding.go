@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/admission"
@@ -56,6 +57,8 @@ func (t *transmitter) requestKeyBinding(now clock.Instant, c *conversation, inde
 	switch {
 	case c.awaitsKeyBinding(index):
 		return sendAwaited
+	case t.scheduler.shutdown != nil:
+		return sendBlocked
 	case !t.hasBindingRoom():
 		c.reason = record.ReasonStorageError
 		return sendBlocked
@@ -93,6 +96,9 @@ func (d *dispatcher) applyPingAnswer(now clock.Instant, c *conversation, sequenc
 
 // bindMessages binds the next messages of c to the key of c.channel, whose holder has just answered.
 func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
+	if t.scheduler.shutdown != nil {
+		return
+	}
 	end := 2*c.sentCount + minBindingLookahead
 	if c.sendsOnlyOldest() {
 		end = 1
@@ -135,16 +141,31 @@ func (t *transmitter) bindMessages(now clock.Instant, c *conversation) {
 
 // unbindMessages undoes the bindings of the untransmitted messages that wait behind a stalled one.
 func (t *transmitter) unbindMessages(now clock.Instant, c *conversation) {
-	for c.boundCount > 1 && c.sendsOnlyOldest() && t.log.HasRoom() {
+	if c.boundCount <= 1 || !c.sendsOnlyOldest() || !t.log.HasRoom() {
+		return
+	}
+	var untransmitted []*outgoing
+	for index := 1; index < c.boundCount; index++ {
+		if queued := c.queue.At(index); queued.isBoundInAdvance() {
+			untransmitted = append(untransmitted, queued)
+		}
+	}
+	c.boundCount = 1
+	t.appendUnbindings(now, c, untransmitted)
+}
+
+func (m *outgoing) isBoundInAdvance() bool {
+	return m.isPending() && m.isKeyUnbound && !m.needsKeyBinding
+}
+
+// appendUnbindings unbinds messages of c, of which no copy has arrived or can arrive.
+func (t *transmitter) appendUnbindings(now clock.Instant, c *conversation, messages []*outgoing) {
+	for batch := range slices.Chunk(messages, record.MaxBindingIDs) {
 		var binding record.KeyBinding
-		for ; c.boundCount > 1 && len(binding.IDs) < record.MaxBindingIDs; c.boundCount-- {
-			if queued := c.queue.At(c.boundCount - 1); queued.isPending() && queued.isKeyUnbound {
-				queued.needsKeyBinding, binding.IDs = true, append(binding.IDs, queued.ID)
-			}
+		for _, unbound := range batch {
+			unbound.needsKeyBinding, unbound.isKeyUnbound, binding.IDs = true, true, append(binding.IDs, unbound.ID)
 		}
-		if len(binding.IDs) > 0 {
-			t.appendKeyBinding(now, c, binding)
-		}
+		t.appendKeyBinding(now, c, binding)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 func TestOnlyUntransmittedMessagesReachARecreatedRecipient(t *testing.T) {
@@ -87,4 +88,36 @@ func TestAutomaticRetriesDrainFromAFullDisk(t *testing.T) {
 	sender.home.log.isFull, recipient.home.isCutOff = true, false
 	w.runFor(30 * time.Second)
 	recipient.expectBodies("a", "b")
+}
+
+func TestMessagesBoundInAdvanceAreUnboundWhenTheirSenderStops(t *testing.T) {
+	interruptions := map[string]func(*user){
+		"shutdown": func(sender *user) {
+			for !sender.home.engine.UnbindForShutdown(sender.world.now) {
+				sender.world.runFor(time.Millisecond)
+			}
+			sender.home.restart()
+		},
+		"move": func(sender *user) { sender.moveTo(sender.world.relays[2]) },
+	}
+	for name, interruptSender := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.WindowBytes = 32 << 10 })
+			var bodies []string
+			for number := range 200 {
+				bodies = append(bodies, fmt.Sprint(number))
+				sender.submit(&message.Submission{To: recipient.handle, AutoRetry: true, Content: message.Content{Body: []byte(bodies[number])}})
+			}
+			for sender.home.getCount("attempts.first") == 0 {
+				w.runFor(time.Millisecond)
+			}
+			recipient.home.isCutOff = true
+			interruptSender(sender)
+			recipient.createAgain(w.relays[2])
+			w.runFor(time.Minute)
+			refusedCount := sender.home.getCount("messages_forgotten")
+			expectBetween(t, "refused messages, at most one window", refusedCount, 1, 64)
+			recipient.expectBodies(bodies[refusedCount:]...)
+		})
+	}
 }

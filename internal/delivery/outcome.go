@@ -145,6 +145,7 @@ func (o *outbox) suspendMessage(suspended *outgoing) {
 		o.stopSettling(suspended)
 		return
 	}
+	suspended.needsKeyBinding = suspended.isKeyUnbound // so that an export does not count it as transmitted
 	o.scheduler.detachMessage(suspended)
 	c.rewindWindow()
 	c.queue.Clear()

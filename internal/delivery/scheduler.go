@@ -36,6 +36,7 @@ type scheduler struct {
 	timers      clock.TimerHeap[*conversation]
 	expiries    expiryQueue
 	uncommitted deque.Deque[uncommittedMessage]
+	shutdown    *bindingShutdown // nil until Engine.UnbindForShutdown
 }
 
 // uncommittedMessage is a queued message that may be transmitted once Log.Committed reaches end.

@@ -101,7 +101,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
 		AdminToken: loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
-	relay.pollUntil(running, func(n *node.Node) bool { return n.Replicator.Shutdown() })
+	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replicator.Shutdown() })
 	return errors.Join(context.Cause(running), err)
 }
 
@@ -121,19 +121,20 @@ func newRelay(running context.Context, fail context.CancelCauseFunc, loaded conf
 // in the log, and resume on the next start.
 func (r *Relay) drain(ctx context.Context) {
 	r.logger.Info("relay is draining")
-	r.pollUntil(ctx, func(n *node.Node) bool {
+	r.pollUntil(ctx, func(_ clock.Instant, n *node.Node) bool {
 		n.StartDraining()
 		return !n.Delivery.HasMessagesInFlight()
 	})
+	r.pollUntil(ctx, func(now clock.Instant, n *node.Node) bool { return n.Delivery.UnbindForShutdown(now) })
 }
 
 // pollUntil calls isFinished for every shard until it returns true for all, ctx ends or drainTimeout passes.
-func (r *Relay) pollUntil(ctx context.Context, isFinished func(*node.Node) bool) {
+func (r *Relay) pollUntil(ctx context.Context, isFinished func(clock.Instant, *node.Node) bool) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for {
 		hasFinished := true
-		r.postToAll(func(_ clock.Instant, n *node.Node) { hasFinished = isFinished(n) && hasFinished })
+		r.postToAll(func(now clock.Instant, n *node.Node) { hasFinished = isFinished(now, n) && hasFinished })
 		if hasFinished || !clock.Sleep(ctx, drainPollInterval) {
 			return
 		}

@@ -1,0 +1,45 @@
+package delivery
+
+import (
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// bindingShutdown is what a stopping relay waits for, so that no message stays bound needlessly.
+type bindingShutdown struct {
+	unbindingEnd store.Position // the unbindings are committed once Log.Committed reaches it
+	inFlight     []*outgoing
+}
+
+func (m *outgoing) isBoundInFlight() bool {
+	return m.HasAutoRetry && !m.isKeyUnbound && m.state != attemptNone && !m.conversation.sendsOnlyOldest()
+}
+
+// UnbindForShutdown unbinds every untransmitted message, because a replayed binding counts as a transmission, and binds
+// no more. It reports whether that is committed and the transmitted ones have their answers, and is called until then.
+func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
+	if !e.isRecovered() {
+		return true
+	}
+	shutdown := e.scheduler.shutdown
+	if shutdown == nil {
+		shutdown = &bindingShutdown{inFlight: e.outbox.listMessages((*outgoing).isBoundInFlight)}
+		e.scheduler.shutdown = shutdown
+		for remaining := e.outbox.listMessages((*outgoing).isBoundInAdvance); len(remaining) > 0 && e.log.HasRoom(); {
+			count := 1
+			for count < len(remaining) && remaining[count].conversation == remaining[0].conversation {
+				count++
+			}
+			e.dispatcher.transmitter.appendUnbindings(now, remaining[0].conversation, remaining[:count])
+			remaining, shutdown.unbindingEnd = remaining[count:], e.events.commits.urgentEnd
+		}
+	}
+	if len(shutdown.inFlight) > 0 {
+		e.log.ScheduleCommit(now) // of their receipts
+	}
+	committed := e.log.Committed()
+	return shutdown.unbindingEnd <= committed &&
+		!slices.ContainsFunc(shutdown.inFlight, func(sent *outgoing) bool { return sent.isBoundInFlight() || sent.outcomeEnd > committed })
+}
