@@ -12,6 +12,9 @@ import (
 // cut off. Most links are idle and never probed, so their state alone cannot show that.
 const isolationTimeout = 5 * time.Second
 
+// diskStallTimeout is how long a local write may take before the relay is not ready. Clients wait as long for a commit.
+const diskStallTimeout = 10 * time.Second
+
 // secondRelayTimeout limits how long a start's readiness waits for a second replica or witness.
 const secondRelayTimeout = 20 * time.Second
 
@@ -25,6 +28,7 @@ var (
 	refusalBehind      = message.RefuseTemporarily(message.CodeNotReady, "the relay has not loaded the epoch that its peers use, so its accounts cannot receive")
 	refusalIsolated    = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer")
 	refusalNoReplica   = message.RefuseTemporarily(message.CodeNotReady, "the relay can reach no peer that stores a replica of its log")
+	refusalStalledDisk = message.RefuseTemporarily(message.CodeNotReady, "the disk of the relay's data or keys directory does not finish a write")
 	refusalJoining     = message.RefuseTemporarily(message.CodeNotReady, "the relay is still linking to its ring neighbours")
 	refusalSoleReplica = message.RefuseTemporarily(message.CodeNotReady, "the relay is still adding a peer that can take over from its only replica")
 )
@@ -86,6 +90,8 @@ func (n *Node) hasResponsivePeer() bool {
 // otherwise a *message.Refusal.
 func (n *Node) CheckReady(now clock.Instant) error {
 	switch refusal := n.checkAdmission(now); {
+	case n.progress.diskWaitPosition != 0 && now.Sub(n.progress.diskWaitingSince) > diskStallTimeout:
+		return refusalStalledDisk
 	case refusal != nil:
 		return refusal
 	case n.Epochs.IsBehind(now):

@@ -36,7 +36,7 @@ func advanceDue(now clock.Instant, machines ...stateMachine) (advanced bool) {
 func (n *Node) DetectResume(now clock.Instant) bool {
 	isResuming := n.Transport.DetectResume(now)
 	if isResuming {
-		n.progress.waitingSince = now // the pause says nothing about the replicas
+		n.progress.waitingSince, n.progress.diskWaitingSince = now, now // the pause says nothing about the replicas or the disk
 		n.Delivery.HandleResume(now, n.Transport.IsStarved())
 	}
 	return isResuming
@@ -57,6 +57,16 @@ func (n *Node) Advance(now clock.Instant) {
 	}
 	advanceDue(now, n.Transport)
 	n.refusal = n.findRefusal(now)
+	n.trackDiskWait(now)
+}
+
+func (n *Node) trackDiskWait(now clock.Instant) {
+	if !n.recovered {
+		return
+	}
+	if position := n.Replicator.Log().GetDiskWaitPosition(); position != n.progress.diskWaitPosition {
+		n.progress.diskWaitPosition, n.progress.diskWaitingSince = position, now
+	}
 }
 
 // Deadline returns when Advance is next needed.
@@ -72,6 +82,9 @@ func (n *Node) Deadline() clock.Instant {
 type logProgress struct {
 	synced, committed store.Position
 	waitingSince      clock.Instant // for a replica, if committed < synced
+
+	diskWaitPosition store.Position // see replica.Log.GetDiskWaitPosition
+	diskWaitingSince clock.Instant
 }
 
 func (n *Node) hasLogProgress() bool {

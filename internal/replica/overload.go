@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // An owner that is short of CPU or disk, or has just been paused, sees every member as slow or silent.
@@ -82,4 +83,17 @@ func (d *failoverDelay) recordFalseAlarm(now clock.Instant, lateness time.Durati
 	if lateness < 2*maxOverloadedFailoverDelay && 2*duration >= d.getDuration(now) {
 		d.duration, d.expiresAt = max(duration, d.getDuration(now)), now.Add(failoverDelayMemory)
 	}
+}
+
+// GetDiskWaitPosition returns a position that stays the same until the local write in progress has finished, or 0 without one.
+func (l *Log) GetDiskWaitPosition() store.Position {
+	switch {
+	case l.commitMark.isWriting:
+		return l.Committed()
+	case l.saving != nil && l.saving.retryAt == clock.Never:
+		return l.saving.state.synced
+	case l.Synced() < l.flushed:
+		return l.Synced()
+	}
+	return 0
 }
