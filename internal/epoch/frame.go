@@ -21,6 +21,10 @@ const (
 	frameInventoryReply
 	// frameManifest holds an age and a signed manifest.
 	frameManifest
+	// frameRenamesRequest holds a snapshotPair. A receiver that has compared it answers with a frameRenamesReply.
+	frameRenamesRequest
+	// frameRenamesReply holds a snapshotPair and the accounts that lose their handles.
+	frameRenamesReply
 )
 
 // inventory lists what a relay knows:

@@ -57,6 +57,9 @@ func (g *gossipState) getPeerBudget(peer link.Peer) *peerBudget {
 
 func (m *Manager) runGossipRound(now clock.Instant) {
 	g, idleInterval := &m.gossip, m.config.Limits.AntiEntropyInterval.Duration
+	if m.IsConfirmed(now) && !m.hasAnswerWithin(now, maxUnansweredRounds/2) { // before IsHandleCurrent fails
+		g.round = min(g.round, pushRoundCount-1)
+	}
 	peers := slices.Collect(m.config.Links.Peers())
 	contactCount, delay := m.config.Limits.Fanout+len(peers)/peersPerExtraContact, time.Duration(0)
 	switch {
@@ -90,7 +93,7 @@ func (m *Manager) isPolling(now clock.Instant) bool {
 	if index := m.findNewestDue(now); index >= 0 && m.records[index] != m.active && m.records[index].adoptedByPeersAt == clock.Never {
 		return true
 	}
-	return slices.ContainsFunc(m.records, func(r *record) bool { return r.supported && r.stage == stageManifest })
+	return slices.ContainsFunc(m.records, func(r *record) bool { return r.stage == stageManifest && m.needsSnapshot(now, r) })
 }
 
 func (m *Manager) startExchange(now clock.Instant, peer link.Peer) {
@@ -127,6 +130,9 @@ func (m *Manager) HandlePeerSilent(now clock.Instant, peer link.Peer, silent boo
 // HandlePeerDown implements link.Handler.
 func (m *Manager) HandlePeerDown(_ clock.Instant, peer link.Peer) {
 	delete(m.gossip.peers, peer)
+	for _, r := range m.records {
+		r.reports.removePeer(peer)
+	}
 	m.survey.removePeer(peer)
 }
 
@@ -141,6 +147,14 @@ func (m *Manager) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 	case frameManifest:
 		if received := readAgedManifest(&reader); reader.Finish() == nil {
 			m.handleManifest(now, peer, received)
+		}
+	case frameRenamesRequest:
+		if pair := readSnapshotPair(&reader); reader.Finish() == nil {
+			m.handleRenamesRequest(now, peer, pair)
+		}
+	case frameRenamesReply:
+		if pair, accounts := readSnapshotPair(&reader), readAccounts(&reader); reader.Finish() == nil {
+			m.handleRenamesReply(peer, pair, accounts)
 		}
 	default:
 		reader.Fail()

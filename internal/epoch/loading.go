@@ -40,11 +40,17 @@ func (m *Manager) selectRecord(now clock.Instant, current stage) *record {
 		}
 	}
 	for _, r := range candidates {
-		if r.stage == current && r.supported && !r.busy && m.isDue(now, r.retryAt) {
+		isNeeded := r.supported || current == stageManifest && m.needsSnapshot(now, r)
+		if r.stage == current && isNeeded && !r.busy && m.isDue(now, r.retryAt) {
 			return r
 		}
 	}
 	return nil
+}
+
+// needsSnapshot is true of an unsupported epoch too while the relay still sends, because it has to compare the handles.
+func (m *Manager) needsSnapshot(now clock.Instant, r *record) bool {
+	return r.supported || m.active != nil && r.manifest.Number > m.active.manifest.Number && !m.IsRetired(now)
 }
 
 // findNewestDue returns the index of the record that should be active, or -1.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 const (
@@ -43,12 +44,16 @@ type record struct {
 	mayHaveBeenActive               bool // it was due at the start, and the saved state has no adoptions
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
+	// These serve IsHandleCurrent, here and on peers.
+	receivedAt, heldByHalfAt clock.Instant
+	renames                  map[graph.Hash][]graph.Index // the result of a ListRenamedFunc for each earlier snapshot
+	reports                  renameReports
+
 	stage        stage
 	epoch        *Epoch // set once it is loaded, which is at or before stageHeld
 	busy         bool   // the Loader is working on it, or it awaits addsAt
 	supported    bool
-	wasCached    bool // the relay had its snapshot before the start
-	renames      renames
+	wasCached    bool          // the relay had its snapshot before the start
 	sources      []Source      // not tried yet
 	fallback     Source        // the latest tunnelled peer that has offered the snapshot
 	fallbackAt   clock.Instant // when it may be used; 0 if there is none
@@ -71,6 +76,7 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 	r := &record{
 		manifest: manifest, hash: manifest.Hash(), supported: manifest.CheckSupport() == nil,
 		publishedAt: now.Add(-age), expiresAt: clock.Never, adoptedHereAt: clock.Never, adoptedByPeersAt: clock.Never,
+		receivedAt: now, renames: map[graph.Hash][]graph.Index{},
 	}
 	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
 	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))

@@ -12,22 +12,20 @@ const (
 	comparisonRetryDelay = 5 * time.Second
 	// maxSurveyLag is how long after an epoch is due the survey may not show its adoption yet.
 	maxSurveyLag = time.Minute
+	// comparisonLead is how long before an activation a relay that lacks the epoch starts to compare handles.
+	comparisonLead = 10 * time.Second
+	// After maxUnansweredRounds idle gossip intervals, an unknown epoch may be close to its activation.
+	maxUnansweredRounds = 8
 )
 
 // ListRenamedFunc finds the accounts of the earlier snapshot that lose their handles in the later one, in
 // ascending order. Both were fetched. It calls done as a Loader does.
 type ListRenamedFunc func(earlier, later graph.Hash, done func(now clock.Instant, accounts []graph.Index, err error))
 
-// renames is the result of a ListRenamedFunc for an epoch that is not loaded.
-type renames struct {
-	since    graph.Hash // the earlier snapshot
-	accounts []graph.Index
-}
-
 // IsHandleCurrent reports whether the active epoch resolves handle as the network does. A relay that is late
-// knows that only from the snapshot of the epoch that most peers use.
+// knows that from the snapshot of the epoch that most peers use, or from their reports on it.
 func (m *Manager) IsHandleCurrent(now clock.Instant, handle string) bool {
-	if !m.hasCaughtUp || !m.IsConfirmed(now) {
+	if !m.hasCaughtUp || !m.IsConfirmed(now) || !m.hasAnswerWithin(now, maxUnansweredRounds) {
 		return false
 	}
 	isCurrent := m.hasReachedPeers()
@@ -36,10 +34,8 @@ func (m *Manager) IsHandleCurrent(now clock.Instant, handle string) bool {
 			break
 		}
 		isAdopted := r.manifest.Number == m.survey.adoptedNumber
-		isNewlyDue := r.dueAt <= now && now.Sub(r.dueAt) <= maxSurveyLag
-		// A majority of the survey shows an adoption only several polls after it.
-		mayBeAdopted := r.dueAt <= now && r.manifest.Number > m.survey.adoptedNumber &&
-			(isNewlyDue && m.survey.isHeldByHalf(r.manifest.Number) || m.survey.hasAdopterSince(r.manifest.Number, now.Add(-maxSurveyLag)))
+		isNewlyDue := r.activatesAt <= now && now.Sub(r.dueAt) <= maxSurveyLag
+		mayBeAdopted := m.mayBeAdopted(now, r)
 		if !isAdopted && !isNewlyDue && !mayBeAdopted {
 			continue
 		}
@@ -50,6 +46,25 @@ func (m *Manager) IsHandleCurrent(now clock.Instant, handle string) bool {
 		isCurrent = isCurrent || isAdopted && isKnown
 	}
 	return isCurrent
+}
+
+// hasAnswerWithin reports whether a peer has answered within roundCount idle gossip intervals.
+func (m *Manager) hasAnswerWithin(now clock.Instant, roundCount int) bool {
+	return now.Sub(m.survey.answeredAt) < time.Duration(roundCount)*max(m.config.Limits.AntiEntropyInterval.Duration, time.Second)
+}
+
+// mayBeAdopted reports whether most peers may use r although the survey, which lags by several polls, does not show it.
+// Peers activate r at activatesAt, but report that only from dueAt.
+func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
+	if r.activatesAt > now || r.manifest.Number <= m.survey.adoptedNumber {
+		return false
+	}
+	lag := maxSurveyLag
+	if now.Sub(r.receivedAt) <= answerTimeout { // most answers predate the manifest
+		lag = maxTimeDifference
+	}
+	return m.survey.isHeldByHalf(r.manifest.Number) && now.Sub(max(r.dueAt, r.heldByHalfAt)) <= maxSurveyLag ||
+		m.survey.hasAdopterSince(r.manifest.Number, now.Add(-lag))
 }
 
 // compareHandle reports whether the account that has handle in the active epoch keeps it in later.
@@ -63,31 +78,49 @@ func (m *Manager) compareHandle(later *record, handle string) (isKept, isKnown b
 		holder, found := later.epoch.Snapshot.FindHandle(handle)
 		return found && later.epoch.Snapshot.ID(holder) == active.ID(account), true
 	}
-	_, isRenamed := slices.BinarySearch(later.renames.accounts, account)
-	return !isRenamed, later.renames.since == m.active.manifest.Snapshot
+	renamed, isKnown := later.renames[m.active.manifest.Snapshot]
+	if !isKnown {
+		return later.reports.compareAccount(m.active.manifest.Snapshot, account, len(m.survey.answers))
+	}
+	_, isRenamed := slices.BinarySearch(renamed, account)
+	return !isRenamed, true
 }
 
-// startComparison has the handles of the active epoch compared with those of a late one.
+// needsComparison reports whether r is late, or may soon be, and its snapshot has not been compared with the active one.
+func (m *Manager) needsComparison(now clock.Instant, r *record) bool {
+	if m.active == nil || r.epoch != nil || r.manifest.Number <= m.active.manifest.Number || r.manifest.Number < m.survey.adoptedNumber {
+		return false
+	}
+	_, isCompared := r.renames[m.active.manifest.Snapshot]
+	return !isCompared && m.isDue(now, r.activatesAt.Add(-comparisonLead))
+}
+
+// startComparison has the handles of the active epoch compared with those of each late one.
 func (m *Manager) startComparison(now clock.Instant) {
-	if m.active == nil || m.config.ListRenamed == nil || !m.isDue(now, m.comparesAt) {
-		return
-	}
-	since := m.active.manifest.Snapshot
 	for _, r := range m.records {
-		isNeeded := r.manifest.Number > m.active.manifest.Number && r.manifest.Number >= m.survey.adoptedNumber && r.renames.since != since
-		if !isNeeded || r.stage != stageSnapshot || r.epoch != nil || !m.isDue(now, r.activatesAt) {
-			continue
+		switch {
+		case !m.needsComparison(now, r):
+		case r.stage == stageSnapshot:
+			m.compareSnapshots(now, m.active.manifest.Snapshot, r)
+		default:
+			m.requestRenames(now, r)
 		}
-		m.comparesAt = clock.Never
-		m.config.ListRenamed(since, r.manifest.Snapshot, func(now clock.Instant, accounts []graph.Index, err error) {
-			m.comparesAt, m.scheduleAt = now, now
-			if err != nil {
-				m.comparesAt = now.Add(comparisonRetryDelay)
-				m.config.Logger.Warn("cannot read the handles of epoch", "epoch", r.manifest.Number, "error", err)
-				return
-			}
-			r.renames = renames{since, accounts}
-		})
+	}
+}
+
+// compareSnapshots starts to compute later.renames[since], unless a comparison is running or has just failed.
+func (m *Manager) compareSnapshots(now clock.Instant, since graph.Hash, later *record) {
+	if m.config.ListRenamed == nil || !m.isDue(now, m.comparesAt) {
 		return
 	}
+	m.comparesAt = clock.Never
+	m.config.ListRenamed(since, later.manifest.Snapshot, func(now clock.Instant, accounts []graph.Index, err error) {
+		m.comparesAt, m.scheduleAt = now, now
+		if err != nil {
+			m.comparesAt = now.Add(comparisonRetryDelay)
+			m.config.Logger.Warn("cannot read the handles of epoch", "epoch", later.manifest.Number, "error", err)
+			return
+		}
+		later.renames[since] = accounts
+	})
 }

@@ -99,7 +99,11 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 	m.survey.addAnswer(surveyAnswer{peer, now, theirs.entries}, now.Add(-m.config.Limits.getSurveyLifetime()))
 	for _, r := range m.records {
 		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
-		r.wasLackedByPeers = !m.survey.isHeldByHalf(r.manifest.Number)
+		isLacked := !m.survey.isHeldByHalf(r.manifest.Number)
+		if r.wasLackedByPeers && !isLacked {
+			r.heldByHalfAt = now
+		}
+		r.wasLackedByPeers = isLacked
 		m.followAdoption(now, r)
 	}
 	m.updateExpiries(now)

@@ -78,11 +78,15 @@ func (s *survey) removePeer(peer link.Peer) {
 	s.answers = slices.DeleteFunc(s.answers, func(answer surveyAnswer) bool { return answer.peer == peer })
 }
 
+func isHeld(entries []inventoryEntry, number uint64) bool {
+	return slices.ContainsFunc(entries, func(entry inventoryEntry) bool { return entry.number == number && entry.stage == stageHeld })
+}
+
 // isHeldByHalf reports whether at least half of the surveyed peers hold the epoch with that number.
 func (s *survey) isHeldByHalf(number uint64) bool {
 	holderCount := 0
 	for _, answer := range s.answers {
-		if slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool { return entry.number == number && entry.stage == stageHeld }) {
+		if isHeld(answer.entries, number) {
 			holderCount++
 		}
 	}
