@@ -3,5 +3,5 @@
 - **Found by** an independent test of a fix.
 - **Symptom.** A key that had expired was reused with the same content after the sender's relay restarted. The sender got `delivered`, and the recipient nothing.
 - **Cause.** The fix of [repeated keys after a data loss](bug-sender-data-loss-repeats-key.md) compared every later incarnation with fingerprints that outlive the key.
-- **Fix.** That fix was undone. The cost is that its duplicate, which needs an accepted data loss, is open again.
+- **Fix.** That fix was undone. Its replacement compares only the sends of a relay that has lost keys.
 - **Test.** `scenarios/restart-drops-message-of-expired-key`.

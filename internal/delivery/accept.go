@@ -87,7 +87,9 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 	case (verdict == protocol.VerdictBarred || verdict == protocol.VerdictBlocked) && r.isInGap(from, subject):
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject) && !from.recipient.isCreatedAfter(subject):
-		answer.Horizon = r.inbox.getGaps(from.recipient).GetHorizon(subject)
+		if horizon := r.inbox.getGaps(from.recipient).GetHorizon(subject); !horizon.Less(subject.SavedAt) {
+			answer.Horizon = horizon
+		}
 	}
 	var watermark protocol.Sequence
 	if subject.Lineage == pair.Lineage {
@@ -157,7 +159,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		// The ID arrived under another sequence. Its successors name this one, so it must count.
 		r.counters.duplicate.Increment()
 		r.changePair(now, pair, &attempt.Descriptor, dedup.State{
-			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{{Sequence: attempt.Sequence, ID: attempt.ID}},
+			Watermark: attempt.Sequence, Accepted: []dedup.Accepted{dedup.NewAccepted(&attempt.Descriptor)},
 		})
 	case isBlocked:
 		r.counters.blocked.Increment()
@@ -173,7 +175,7 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 		r.acceptMessage(now, from.recipient, pair, &record.Event{
 			Descriptor: attempt.Descriptor, Peer: from.sender, PeerHandle: []byte(from.senderHandle),
 			Epoch: from.epochNumber, Floor: attempt.Floor, Hops: uint32(from.hops), Content: attempt.Content,
-		})
+		}, attempt.KeyRetention)
 		r.markPossibleRepetition(now, from, attempt)
 		return protocol.VerdictDelivered
 	}
@@ -188,7 +190,7 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 		r.early.dropQueue(pair.Key)
 		r.changePair(now, pair, descriptor, dedup.State{})
 	}
-	verdict := pair.Classify(descriptor, horizon)
+	verdict := pair.Classify(now, descriptor, horizon, r.limits.Retention.Duration)
 	if verdict != protocol.VerdictDelivered && recipient.isCreatedAfter(descriptor) {
 		return protocol.VerdictForgotten
 	}
@@ -217,18 +219,20 @@ func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor pro
 }
 
 // acceptMessage puts a message in the mailbox and advances the watermark, in one record.
-func (r *receiver) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event) {
+func (r *receiver) acceptMessage(now clock.Instant, recipient *account, pair *dedup.Pair, event *record.Event, keyRetention time.Duration) {
 	event.Roles, event.Type, event.Stamp = event.Roles|record.RoleMailbox|record.RoleState, record.TypeMessage, r.events.allocateSequence(recipient)
 	r.events.appendEvent(now, recipient, event, pair.Slot, nil)
-	r.inbox.pairs.Merge(now, pair, describeAcceptance(event))
+	accepted := dedup.NewAccepted(&event.Descriptor)
+	accepted.KeyValidUntil = now.Add(keyRetention)
+	r.inbox.pairs.Merge(now, pair, describeAcceptance(event, accepted))
 	r.counters.received.Increment()
 }
 
 // describeAcceptance returns the change that a received message makes to its pair.
-func describeAcceptance(event *record.Event) *dedup.State {
+func describeAcceptance(event *record.Event, accepted dedup.Accepted) *dedup.State {
 	return &dedup.State{
 		Lineage: event.Lineage, HasAutoRetry: event.HasAutoRetry, Watermark: event.Sequence, Floor: event.Floor, Newest: event.SavedAt,
-		Accepted: []dedup.Accepted{{Sequence: event.Sequence, ID: event.ID}},
+		Accepted: []dedup.Accepted{accepted},
 	}
 }
 

@@ -34,8 +34,8 @@ const (
 	// Estimates of sizes in the log, in bytes.
 	recordOverhead   = 40
 	pairSize         = recordOverhead + 56
-	acceptedSize     = 22
-	fingerprintSize  = 8
+	acceptedSize     = 27
+	fingerprintSize  = 12
 	historyEntrySize = 44
 	settingSize      = recordOverhead + 64
 )

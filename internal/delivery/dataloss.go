@@ -84,6 +84,7 @@ func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
 }
 
 func (l *lossHandler) appendLossEvent(now clock.Instant, owner *account) protocol.Sequence {
+	l.outbox.recordLostKeys(now, owner)
 	event := record.Event{Roles: record.RoleMailbox, Type: record.TypeDataLoss, Stamp: l.events.allocateSequence(owner)}
 	l.events.appendEvent(now, owner, &event, 0, nil)
 	return event.Stamp
@@ -236,10 +237,10 @@ func (s *accountState) markAbsorbed(stamp protocol.Sequence) bool {
 func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, event *record.Event, how absorption) {
 	pair := l.inbox.restorePair(now, recipient, event.Peer, l.log.End())
 	switch {
-	case how.trustsPair && pair.Classify(&event.Descriptor, protocol.Timestamp{}) == protocol.VerdictDelivered:
+	case how.trustsPair && pair.Classify(now, &event.Descriptor, protocol.Timestamp{}, l.limits.Retention.Duration) == protocol.VerdictDelivered:
 	case !how.isOwnArrival && recipient.state.hasArrivedSinceLoss(&event.Descriptor):
 	case how.isAcknowledged:
-		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event))
+		l.receiver.changePair(now, pair, &event.Descriptor, *describeAcceptance(event, dedup.NewAccepted(&event.Descriptor)))
 	default:
 		event.Roles, event.LostStamp = record.RoleLate, event.Stamp
 		// restoreAccount can purge a message and append a data_loss event in the same incarnation. A cursor then
@@ -247,7 +248,7 @@ func (l *lossHandler) absorbReceived(now clock.Instant, recipient *account, even
 		if recipient.state.moveState.Loss.Stamp.Covers(event.Stamp) {
 			event.LostStamp.Counter = math.MaxUint64
 		}
-		l.receiver.acceptMessage(now, recipient, pair, event)
+		l.receiver.acceptMessage(now, recipient, pair, event, 0)
 		l.counters.lateRecords.Increment()
 	}
 }

@@ -99,6 +99,9 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		redirected := owner.state.moveState
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
 		m.hosting.setMoveState(now, owner, redirected)
+		if move.IsForced {
+			m.outbox.recordLostKeys(now, owner)
+		}
 		owner.home.MoveCounter++
 		if !move.IsCancellation {
 			m.skipUnconfirmedMoveCounters(owner)

@@ -79,7 +79,7 @@ func (r *receiver) rewindPair(now clock.Instant, pair *dedup.Pair, attempt *prot
 	rewound := dedup.State{Watermark: attempt.Sequence, Floor: attempt.Origin}
 	rewound.Watermark.Counter--
 	r.appendPairChange(now, record.KindRewoundPair, pair, &rewound)
-	r.inbox.pairs.Rewind(pair, &rewound)
+	r.inbox.pairs.Rewind(now, pair, &rewound)
 	r.early.dropQueue(pair.Key)
 	r.counters.rewoundPairs.Increment()
 }

@@ -137,6 +137,10 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 		done(err)
 		return
 	}
+	// The lost records may hold an earlier import of the same export.
+	if m.log.DataLossGeneration() >= m.events.generation && now.Sub(m.recoveredAt) < m.limits.Retention.Duration {
+		m.outbox.recordLostKeys(now, owner)
+	}
 	m.activateAccount(now, owner, done)
 }
 

@@ -31,7 +31,7 @@ func (l *lossHandler) absorbSent(now clock.Instant, sender *account, late *recor
 		if hasLaterDeadline && l.outbox.raiseAnnouncedDeadline(now, known, late.GetAnnouncedDeadline()) != nil {
 			l.appendFinalNotice(now, sender, late)
 		}
-		known.mayHaveArrived = true
+		known.mayHaveArrived, known.MayRepeatLostSend = true, true
 	case hasLaterDeadline || known.Sequence.Less(late.Sequence):
 		mergeFailedSend(late, known)
 		l.failLateSend(now, sender, late)

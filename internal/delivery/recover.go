@@ -136,7 +136,7 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 		pair := r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position)
 		r.inbox.pairs.RestoreReleased(now, pair, applied.Released.Offset, applied.Released.Released)
 	case record.KindRewoundPair:
-		r.inbox.pairs.Rewind(r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position), &applied.Pair)
+		r.inbox.pairs.Rewind(now, r.inbox.restorePair(now, r.accounts.getOrCreate(applied.Account), applied.Peer, position), &applied.Pair)
 	case record.KindEvent:
 		r.applyEvent(now, r.accounts.getOrCreate(applied.Account), &applied.Event, position, size)
 	case record.KindPurge:
@@ -194,7 +194,7 @@ func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.E
 	switch {
 	case event.Roles&record.RoleState == 0:
 	case event.Type == record.TypeMessage:
-		r.inbox.pairs.Merge(now, pair, describeAcceptance(event))
+		r.inbox.pairs.Merge(now, pair, describeAcceptance(event, dedup.NewAccepted(&event.Descriptor)))
 	case event.Type == record.TypeSent:
 		r.outbox.recordReplacedSend(owner, event)
 		r.outbox.retainMessage(r.outbox.createMessage(owner, event, entry))

@@ -79,6 +79,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	if mayHaveArrived && failed.reason != record.ReasonLost { // the floor has passed the origin of a lost one
 		event.Origin = failed.Origin
 	}
+	event.MayRepeatLostSend = failed.MayRepeatLostSend || failed.reason == record.ReasonLost || s.outbox.hasLostKeys(now, sender)
 	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
 	retried.mayHaveArrived = mayHaveArrived
 	return retried.summarize(), nil

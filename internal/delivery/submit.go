@@ -90,6 +90,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 	return submission{
 		sender: sender, recipient: recipient, recipientKey: recipientKey, handle: handle, id: id, content: content,
 		mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry,
+		mayRepeatLostSend: mayHaveArrived && s.outbox.hasLostKeys(now, sender),
 	}, nil
 }
 
@@ -107,6 +108,7 @@ func (s *submitter) mayLackKeys(now clock.Instant, sender *account) bool {
 func (s *submitter) saveSubmission(now clock.Instant, added *submission, done func(message.Saved, error)) {
 	event := record.Event{Roles: record.RoleMailbox | record.RoleState, Peer: added.recipient, Content: added.content, NeedsKeyBinding: added.hasAutoRetry}
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
+	event.MayRepeatLostSend = added.mayRepeatLostSend
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
 	saved.mayHaveArrived = added.mayHaveArrived
 	if done != nil {

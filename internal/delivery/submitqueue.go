@@ -59,6 +59,7 @@ type submission struct {
 	content                      []byte
 	mayHaveArrived, hasAutoRetry bool
 	isInSecondShare              bool
+	mayRepeatLostSend            bool
 	arrival                      arrivalKind
 }
 

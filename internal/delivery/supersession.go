@@ -75,7 +75,9 @@ func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destinat
 // ReclaimAccount serves a superseded account again. The caller has just added a key that no other home has.
 func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
 	if m.hosting.IsSuperseded(id) {
-		m.resumeAccount(now, m.accounts.byID.Get(id), func(error) {})
+		owner := m.accounts.byID.Get(id)
+		m.outbox.recordLostKeys(now, owner)
+		m.resumeAccount(now, owner, func(error) {})
 	}
 }
 

@@ -126,6 +126,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
 		Forgery: c.forgery, Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
+		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention),
 	}
 	if c.channel.local != nil {
 		t.source = source{

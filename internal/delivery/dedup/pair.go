@@ -16,6 +16,20 @@ import (
 type Accepted struct {
 	Sequence protocol.Sequence
 	ID       message.ID
+	SavedAt  SaveTime
+	// MayBeLost means that a later incarnation may lack the send without knowing of a loss. It is from an earlier
+	// version, which forwarded before its commit, or from a relay that has lost records and may be a former home.
+	MayBeLost bool
+	// KeyValidUntil precedes the expiry of the idempotency key at the sender. It is not stored, so it is 0 after a replay.
+	KeyValidUntil clock.Instant
+}
+
+// NewAccepted returns the entry of an accepted message.
+func NewAccepted(descriptor *protocol.Descriptor) Accepted {
+	return Accepted{
+		Sequence: descriptor.Sequence, ID: descriptor.ID, SavedAt: NewSaveTime(descriptor.SavedAt),
+		MayBeLost: descriptor.RecipientKey == 0 || descriptor.MayRepeatLostSend,
+	}
 }
 
 // State is the durable state of a pair, or a change to it. States merge by maximum and union, so
@@ -30,7 +44,7 @@ type State struct {
 	Newest       protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
-	// the sender may have crashed before it committed those, and its client may send them again.
+	// the sender may have lost those, and its client may send them again.
 	// Some entries are tombstones; see NewTombstone.
 	Accepted []Accepted
 }
@@ -99,18 +113,16 @@ func (p *Pair) searchAccepted(sequence protocol.Sequence) (index int, found bool
 	})
 }
 
-// hasAccepted reports whether the message's ID is remembered. Within one incarnation only a retry
-// reuses an ID under a new sequence, so the usual message needs no scan.
+// hasAccepted reports whether a send of the message from its origin on is remembered. Only a retry needs a scan.
 func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 	if index, found := p.searchAccepted(descriptor.Sequence); found && p.Accepted[index].ID == descriptor.ID {
 		return true
 	}
-	candidates := p.Accepted
 	if !descriptor.IsRetry() {
-		end, _ := p.searchAccepted(protocol.Sequence{Incarnation: descriptor.Sequence.Incarnation})
-		candidates = candidates[:end]
+		return false
 	}
-	return slices.ContainsFunc(candidates, func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
+	start, _ := p.searchAccepted(descriptor.Origin)
+	return slices.ContainsFunc(p.Accepted[start:], func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
 }
 
 // releaseAccepted keeps only the fingerprints of the messages from start up to, but excluding, limit.

@@ -1,7 +1,7 @@
 package dedup
 
 import (
-	"encoding/binary"
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -12,15 +12,16 @@ import (
 // maxReleasedPerPair covers all messages that a pair can have pending, whose sends may be unanswered.
 const maxReleasedPerPair = 1 << 16
 
-// Fingerprint abbreviates a message ID. It depends on the idempotency key, the recipient and the content.
-type Fingerprint uint64
-
-func computeFingerprint(id message.ID) Fingerprint {
-	return Fingerprint(binary.LittleEndian.Uint64(id[protocol.StableIDSize-8:]))
+// Fingerprint abbreviates an Accepted.
+type Fingerprint struct {
+	Hash    [8]byte // depends on the idempotency key, the recipient and the content
+	SavedAt SaveTime
 }
 
+func computeHash(id message.ID) [8]byte { return [8]byte(id[protocol.StableIDSize-8:]) }
+
 // Released lists the messages that have recently left State.Accepted, oldest first. Their sender remembers
-// their idempotency keys, unless it is created again: its client may then repeat them under a new lineage.
+// their idempotency keys, unless it loses records or is created again: its client may then repeat them.
 type Released struct {
 	Fingerprints []Fingerprint
 	FormerCount  int // of the first Fingerprints, which are from earlier lineages
@@ -52,15 +53,11 @@ func (t *Table) RestoreReleased(now clock.Instant, pair *Pair, offset int, part 
 	kept := pair.GetReleased().Fingerprints
 	t.releasedCount -= len(kept)
 	kept = append(kept[:min(offset, len(kept))], part.Fingerprints...)
+	for index := len(kept) - len(part.Fingerprints); index < len(kept); index++ {
+		kept[index].SavedAt = cmp.Or(kept[index].SavedAt, NewSaveTime(pair.Newest)) // earlier versions stored none
+	}
 	t.releasedCount += len(kept)
 	pair.released = &releasedList{Released: Released{kept, min(part.FormerCount, len(kept))}, rotatedAt: now.Add(t.addedAge)}
-}
-
-func (p *Pair) hasAcceptedFromFormerLineage(descriptor *protocol.Descriptor) bool {
-	if p.released == nil || descriptor.Lineage != p.Lineage {
-		return false
-	}
-	return slices.Contains(p.released.Fingerprints[:p.released.FormerCount], computeFingerprint(descriptor.ID))
 }
 
 // addReleased takes an uptime, which includes addedAge.
@@ -74,7 +71,7 @@ func (t *Table) addReleased(uptime clock.Instant, pair *Pair, released []Accepte
 	}
 	list := pair.released
 	for _, accepted := range released {
-		list.Fingerprints = append(list.Fingerprints, computeFingerprint(accepted.ID))
+		list.Fingerprints = append(list.Fingerprints, Fingerprint{computeHash(accepted.ID), accepted.SavedAt})
 	}
 	t.releasedCount += len(released)
 	excessCount := min(t.releasedCount-t.maxReleasedCount, len(released))

@@ -154,11 +154,15 @@ func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
 }
 
 // Classify returns the final verdict on a message, or 0 if the pair can still accept it. The caller
-// has already merged a lineage that replaces the pair's. horizon includes the table's.
-func (p *Pair) Classify(descriptor *protocol.Descriptor, horizon protocol.Timestamp) protocol.Verdict {
-	switch {
-	case p.hasAccepted(descriptor) || p.hasAcceptedFromFormerLineage(descriptor):
+// has already merged a lineage that replaces the pair's. horizon includes the table's. A sender keeps an
+// idempotency key for at least keyRetention.
+func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, horizon protocol.Timestamp, keyRetention time.Duration) protocol.Verdict {
+	if p.hasAccepted(descriptor) {
 		return protocol.VerdictDelivered
+	}
+	switch verdict := p.classifyRepetition(now, descriptor, keyRetention); {
+	case verdict != 0:
+		return verdict
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
 		return protocol.VerdictForgotten
 	case !p.Watermark.Less(descriptor.Sequence) || p.hasTombstone(descriptor):
@@ -204,12 +208,13 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	t.acceptedCount += len(pair.Accepted)
 }
 
-// Rewind lowers the watermark and floor of pair to those of rewound, and forgets the IDs above.
-func (t *Table) Rewind(pair *Pair, rewound *State) {
+// Rewind lowers the watermark and floor of pair to those of rewound, and releases the IDs above.
+func (t *Table) Rewind(now clock.Instant, pair *Pair, rewound *State) {
 	keptCount := len(pair.Accepted)
 	for keptCount > 0 && rewound.Watermark.Less(pair.Accepted[keptCount-1].Sequence) {
 		keptCount--
 	}
+	t.addReleased(now.Add(t.addedAge), pair, pair.Accepted[keptCount:])
 	t.acceptedCount -= len(pair.Accepted) - keptCount
 	pair.Accepted, pair.Watermark = pair.Accepted[:keptCount], rewound.Watermark
 	pair.incarnation = min(pair.incarnation, rewound.Watermark.Incarnation)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -11,6 +12,9 @@ import (
 
 // MaxCancels is the limit on the number of messages that one cancel request names.
 const MaxCancels = 32
+
+// MaxKeyRetention is the limit on Message.KeyRetention.
+const MaxKeyRetention = time.Hour
 
 // Kind is the type of a Request.
 type Kind uint8
@@ -34,6 +38,9 @@ type Message struct {
 	Attempt  uint32        // echoed in the answer, which makes round-trip samples unambiguous
 	Home     shortcut.Home // of the sender
 	Content  []byte        // encoded by AppendContent
+	// KeyRetention is how long, at least, the sender keeps the idempotency key after the outcome. The encoding has
+	// the seconds by which it is below MaxKeyRetention, in bits that earlier versions ignore.
+	KeyRetention time.Duration
 }
 
 // Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
@@ -50,7 +57,8 @@ func (m *Message) Append(buffer []byte) []byte {
 		buffer = m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(append(buffer, byte(kindRewindingMessage))))
 	}
 	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(buffer)))
-	return append(m.Home.Append(binary.AppendUvarint(buffer, uint64(m.Attempt))), m.Content...)
+	missingSeconds := uint64(max(0, MaxKeyRetention/time.Second-m.KeyRetention/time.Second))
+	return append(m.Home.Append(binary.AppendUvarint(buffer, missingSeconds<<32|uint64(m.Attempt))), m.Content...)
 }
 
 // AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
@@ -162,7 +170,8 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
 	m.Descriptor = readValidDescriptor(reader, epochNumber)
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
-	m.Attempt = uint32(reader.Uvarint())
+	packed := reader.Uvarint()
+	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(packed>>32)*time.Second)
 	m.Home = shortcut.ReadHome(reader)
 	m.Content = reader.Rest()
 	content, err := DecodeContent(m.Content)

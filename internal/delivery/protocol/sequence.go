@@ -133,7 +133,12 @@ type Descriptor struct {
 	RecipientKey KeyTag
 	// HasAutoRetry says that attempts may go on for days, so the recipient must remember the message as long.
 	HasAutoRetry bool
+	// MayRepeatLostSend says that ID may also have arrived by a send of which the sender has no record.
+	MayRepeatLostSend bool
 }
+
+// flagMayRepeatLostSend is the bit above Descriptor.RecipientKey in the encoding.
+const flagMayRepeatLostSend = 1 << 63
 
 // IsRetry reports whether the message may have arrived under an earlier sequence number.
 func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
@@ -141,19 +146,24 @@ func (d *Descriptor) IsRetry() bool { return d.Origin != d.Sequence }
 // Append appends the encoding of d.
 func (d *Descriptor) Append(buffer []byte) []byte {
 	buffer = d.SavedAt.Append(d.Origin.Append(d.Sequence.Append(append(buffer, d.ID[:]...))))
-	return wire.AppendBool(binary.AppendUvarint(buffer, uint64(d.RecipientKey)<<32|uint64(d.Lineage)), d.HasAutoRetry)
+	packed := uint64(d.RecipientKey)<<32 | uint64(d.Lineage)
+	if d.MayRepeatLostSend {
+		packed |= flagMayRepeatLostSend
+	}
+	return wire.AppendBool(binary.AppendUvarint(buffer, packed), d.HasAutoRetry)
 }
 
 // Read decodes a Descriptor into d.
 func (d *Descriptor) Read(reader *wire.Reader) {
 	d.ReadVersion1(reader)
 	packed := reader.Uvarint()
-	d.Lineage, d.RecipientKey, d.HasAutoRetry = identity.Lineage(packed), KeyTag(packed>>32), reader.Bool()
+	d.Lineage, d.RecipientKey, d.HasAutoRetry = identity.Lineage(packed), KeyTag(packed&^flagMayRepeatLostSend>>32), reader.Bool()
+	d.MayRepeatLostSend = packed&flagMayRepeatLostSend != 0
 }
 
 // ReadVersion1 decodes the Descriptor of a log record of version 1, which ends after SavedAt.
 func (d *Descriptor) ReadVersion1(reader *wire.Reader) {
 	reader.Fill(d.ID[:])
 	d.Sequence, d.Origin, d.SavedAt = ReadSequence(reader), ReadSequence(reader), ReadTimestamp(reader)
-	d.Lineage, d.RecipientKey, d.HasAutoRetry = 0, 0, false
+	d.Lineage, d.RecipientKey, d.HasAutoRetry, d.MayRepeatLostSend = 0, 0, false, false
 }

@@ -128,12 +128,7 @@ func (r *Record) Append(buffer []byte) []byte {
 		}
 		fallthrough
 	case KindPair, KindRewoundPair:
-		buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
-		buffer = wire.AppendBool(buffer, r.Pair.HasAutoRetry)
-		for _, accepted := range r.Pair.Accepted {
-			buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
-		}
+		buffer = r.appendPair(buffer)
 	case KindAgedHistory:
 		buffer = binary.AppendUvarint(buffer, uint64(r.HistoryAge/time.Second))
 		fallthrough
@@ -259,22 +254,6 @@ func (r *Record) Decode(data []byte) error {
 		}
 	}
 	return reader.Finish()
-}
-
-func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
-	reader.Fill(r.Peer[:])
-	r.Pair = dedup.State{
-		Watermark: protocol.ReadSequence(reader), Floor: protocol.ReadSequence(reader),
-		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
-	}
-	if foundVersion > 1 {
-		r.Pair.Lineage, r.Pair.FirstEpoch, r.Pair.HasAutoRetry = identity.Lineage(reader.Uvarint()), reader.Uvarint(), reader.Bool()
-	}
-	for reader.Len() > 0 {
-		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
-		reader.Fill(accepted.ID[:])
-		r.Pair.Accepted = append(r.Pair.Accepted, accepted)
-	}
 }
 
 func (r *Record) readHistory(reader *wire.Reader) {

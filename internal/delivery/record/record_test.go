@@ -20,7 +20,7 @@ import (
 func listTestRecords() []Record {
 	account, peer := identity.AccountID{1}, identity.AccountID{2}
 	sequence, timestamp := protocol.Sequence{Incarnation: 3, Counter: 400}, protocol.Timestamp{Epoch: 5, UnixMicro: 6}
-	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31}
+	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31, MayRepeatLostSend: true}
 	return []Record{
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleMailbox | RoleState, Stamp: sequence, Descriptor: descriptor, Peer: peer, PeerHandle: []byte("peer"),
@@ -33,8 +33,9 @@ func listTestRecords() []Record {
 			Roles: RoleState | RoleOverdue, Type: TypeSent, PeerHandle: []byte("peer"), NeedsKeyBinding: true, ClockOffset: 3, BootExpiry: clock.BootTime{BootID: 7, Milliseconds: 1 << 33}, Content: []byte{0, 0},
 		}},
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
-			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}}},
+			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}, SavedAt: 9, MayBeLost: true}},
 		}},
+		{Kind: KindReleased, Account: account, Peer: peer, Released: Released{2, dedup.Released{Fingerprints: []dedup.Fingerprint{{Hash: [8]byte{7}, SavedAt: 9}}, FormerCount: 1}}},
 		{Kind: KindHistory, History: []HistoryEntry{{account, history.Entry{ID: message.ID{7}, Epoch: 5, Deadline: 8, Attempts: 9}}}},
 		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
 		{Kind: KindGaps, Gaps: dedup.Gaps{CompleteFrom: 6, IsOpen: true}},

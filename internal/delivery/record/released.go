@@ -10,6 +10,9 @@ import (
 // MaxFingerprints is the limit on the number of fingerprints in one record of KindReleased.
 const MaxFingerprints = 2048
 
+// flagFingerprintTimes shares the field of FormerCount. Earlier versions stored no Fingerprint.SavedAt.
+const flagFingerprintTimes = 1 << 31
+
 // Released is a part of a pair's dedup.Released. It replaces the fingerprints from Offset on.
 type Released struct {
 	Offset int
@@ -17,20 +20,25 @@ type Released struct {
 }
 
 func (r *Released) append(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Offset)), uint32(r.FormerCount))
+	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(r.Offset)), uint32(r.FormerCount)|flagFingerprintTimes)
 	for _, fingerprint := range r.Fingerprints {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(fingerprint))
+		buffer = binary.LittleEndian.AppendUint32(append(buffer, fingerprint.Hash[:]...), uint32(fingerprint.SavedAt))
 	}
 	return buffer
 }
 
 func readReleased(reader *wire.Reader) (released Released) {
-	released.Offset, released.FormerCount = int(reader.Uint32()), int(reader.Uint32())
-	if released.Offset < 0 || released.FormerCount < 0 { // on a 32-bit platform
+	offset, packed := reader.Uint32(), reader.Uint32()
+	released.Offset, released.FormerCount = int(offset), int(packed&^flagFingerprintTimes)
+	if released.Offset < 0 { // on a 32-bit platform
 		reader.Fail()
 	}
 	for reader.Len() > 0 {
-		released.Fingerprints = append(released.Fingerprints, dedup.Fingerprint(reader.Uint64()))
+		var fingerprint dedup.Fingerprint
+		if reader.Fill(fingerprint.Hash[:]); packed&flagFingerprintTimes != 0 {
+			fingerprint.SavedAt = dedup.SaveTime(reader.Uint32())
+		}
+		released.Fingerprints = append(released.Fingerprints, fingerprint)
 	}
 	return released
 }

@@ -1,0 +1,116 @@
+package delivery_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/delivery"
+	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// homeChanges lose nothing that the user's relay has committed.
+var homeChanges = map[string]func(u *user){
+	"none":    func(*user) {},
+	"restart": func(u *user) { u.home.restart() },
+	"move":    func(u *user) { u.moveTo(u.world.relays[(u.home.index+1)%len(u.world.relays)]) },
+}
+
+// runHomeChanges runs test with each combination of a change of the sender's home and one of the recipient's.
+func runHomeChanges(t *testing.T, test func(t *testing.T, sender, recipient *user, changeHomes func())) {
+	for senderName, changeSender := range homeChanges {
+		for recipientName, changeRecipient := range homeChanges {
+			for _, compactionSlack := range []int64{256, 1 << 30} {
+				t.Run(fmt.Sprint(senderName, ",", recipientName, ",", compactionSlack), func(t *testing.T) {
+					_, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.CompactionSlackBytes = compactionSlack })
+					test(t, sender, recipient, func() {
+						changeSender(sender)
+						changeRecipient(recipient)
+					})
+				})
+			}
+		}
+	}
+}
+
+// expireKeys runs for just over the retention, with enough traffic for u's keys to stay expired after a restart.
+func (u *user) expireKeys() {
+	for range 32 {
+		for range history.ChunkSize {
+			u.submit(&message.Submission{To: u.handle})
+		}
+		u.world.runFor(time.Minute)
+		u.readNewEvents()
+		u.acknowledge()
+		u.submit(&message.Submission{To: u.handle})
+		u.world.runFor(time.Minute)
+	}
+}
+
+func TestExpiredKeyGivesANewMessageDespiteAClockStep(t *testing.T) {
+	runHomeChanges(t, func(t *testing.T, sender, recipient *user, changeHomes func()) {
+		sender.deliverEach(recipient, "a", "b")
+		recipient.expectBodies("a", "b")
+		sender.expireKeys()
+		changeHomes()
+		sender.home.clockSkew = -time.Hour
+		sender.deliverEach(recipient, "b", "a")
+		expectEqual(t, "repeated submissions", sender.home.getCount("submissions_repeated"), 0)
+		recipient.expectBodies("b", "a")
+	})
+}
+
+func TestKeyRepeatedAfterADataLossAddsNoCopy(t *testing.T) {
+	runHomeChanges(t, func(t *testing.T, sender, recipient *user, changeHomes func()) {
+		sender.deliverEach(recipient, "a", "b", "c")
+		sender.home.loseTail(0)
+		for _, body := range []string{"a", "c", "b"} {
+			sender.deliverEach(recipient, "before "+body)
+			changeHomes()
+			sender.deliverEach(recipient, body)
+		}
+		recipient.expectBodies("a", "b", "c", "before a", "before c", "before b")
+		expectEqual(t, "failed messages", sender.home.engine.Status().FailedMessages, 0)
+	})
+}
+
+func TestKeyThatMayHaveExpiredBeforeADataLossFailsWithANotice(t *testing.T) {
+	runHomeChanges(t, func(t *testing.T, sender, recipient *user, changeHomes func()) {
+		sender.deliverEach(recipient, "a")
+		sender.expireKeys()
+		sender.deliverEach(recipient, "b")
+		sender.home.loseTail(0)
+		sender.world.runFor(time.Second)
+		changeHomes()
+		saved := sender.send(recipient, "a")
+		sender.deliverEach(recipient, "b", "c")
+		expectEqual(t, "reason", sender.getStatus(saved.ID).Reason, "forgotten")
+		recipient.expectBodies("a", "b", "c")
+	})
+}
+
+func TestKeyExpiresAfterADataLoss(t *testing.T) {
+	runHomeChanges(t, func(_ *testing.T, sender, recipient *user, changeHomes func()) {
+		sender.deliverEach(recipient, "a")
+		sender.home.loseTail(0)
+		sender.deliverEach(recipient, "b")
+		sender.expireKeys()
+		changeHomes()
+		sender.deliverEach(recipient, "b", "a")
+		recipient.expectBodies("a", "b", "b", "a")
+	})
+}
+
+func TestKeyRepeatedAfterALostImportAddsNoCopy(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	moveCounter, pieces := sender.exportPieces()
+	formerHome, home := sender.home, w.relays[2]
+	w.check(sender.importPieces(home, moveCounter, pieces))
+	sender.deliverEach(recipient, "a", "b")
+	sender.home = formerHome // the keys directory lacks the import too
+	home.loseTail(0)
+	w.check(sender.importPieces(home, moveCounter, pieces))
+	sender.deliverEach(recipient, "a", "c")
+	recipient.expectBodies("a", "b", "c")
+}

@@ -1,0 +1,55 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/dedup"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// The flags of a stored pair.
+const (
+	pairHasAutoRetry uint8 = 1 << iota
+	pairHasSaveTimes       // each dedup.Accepted has SavedAt and MayBeLost, which earlier versions did not store
+	pairFlagsLimit
+)
+
+func (r *Record) appendPair(buffer []byte) []byte {
+	buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
+	flags := pairHasSaveTimes
+	if r.Pair.HasAutoRetry {
+		flags |= pairHasAutoRetry
+	}
+	buffer = append(buffer, flags)
+	for _, accepted := range r.Pair.Accepted {
+		buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
+		buffer = wire.AppendBool(binary.LittleEndian.AppendUint32(buffer, uint32(accepted.SavedAt)), accepted.MayBeLost)
+	}
+	return buffer
+}
+
+func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
+	reader.Fill(r.Peer[:])
+	r.Pair = dedup.State{
+		Watermark: protocol.ReadSequence(reader), Floor: protocol.ReadSequence(reader),
+		Newest: protocol.ReadTimestamp(reader), Accepted: r.Pair.Accepted[:0],
+	}
+	var flags uint8
+	if foundVersion > 1 {
+		r.Pair.Lineage, r.Pair.FirstEpoch, flags = identity.Lineage(reader.Uvarint()), reader.Uvarint(), readEnum(reader, pairFlagsLimit)
+	}
+	r.Pair.HasAutoRetry = flags&pairHasAutoRetry != 0
+	for reader.Len() > 0 {
+		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
+		reader.Fill(accepted.ID[:])
+		if flags&pairHasSaveTimes != 0 {
+			accepted.SavedAt, accepted.MayBeLost = dedup.SaveTime(reader.Uint32()), reader.Bool()
+		} else { // Newest is close to the sends of the latest incarnation only
+			accepted.SavedAt, accepted.MayBeLost = dedup.NewSaveTime(r.Pair.Newest), r.Pair.Watermark.Covers(accepted.Sequence)
+		}
+		r.Pair.Accepted = append(r.Pair.Accepted, accepted)
+	}
+}
