@@ -28,10 +28,4 @@ Real processes on 32 cores: 40 relays, 80 ms round trip, 6 s of load, three alte
 `scenarios/stalled-disk-hides-notice`, which is skipped without a loop device or `fsfreeze`, `TestCommitIsReportedOnlyAfterItsMarkIsWritten`
 and `TestCopiesLoadTheirBatchesInTheBackground`.
 
-## Open: a device that blocks reads too
-
-A step still reads single old records from the device: for a retry, a history lookup, or the comparison with a replica's copy.
-`scenarios/stalled-read-hides-notice` shows the first, as an expected failure. A page of events that includes old ones also waits for the device.
-
-A timeout on these reads was rejected without a trial: their callers take a failed read for damage, and a replica then discards records.
-Each caller needs its own background load, as the copy of a log now has. That work remains.
+A device that blocks reads too was [another bug](bug-stalled-read-hides-notice.md).

@@ -35,3 +35,34 @@ def freeze_disk(path):
     finally:
         child.stdin.close()
         child.wait()
+
+
+def start_mesh_on_nested_disk(relay_count):
+    """As start_mesh. The data of relay 3 is on a device whose image is in "backing", and its message_timeout is 20 s."""
+    def prepare_relay(index):
+        if index == 3:
+            relay = Relay(index)
+            relay.update_settings(data_dir=os.path.abspath("disk/data"), limits={"delivery": {"message_timeout": "20s"}})
+            return relay
+
+    mount_ext4("backing", size="2G")
+    mount_ext4("disk", "backing/image")
+    return start_mesh(relay_count, prepare_relay)
+
+
+def displace_records_from_memory(sender, recipient):
+    for _ in range(600):
+        send_until_saved(sender, recipient, "x" * 16000)
+    require(wait_until(lambda: sender.deliver_message(recipient) == "delivered", 90), "the probe was not delivered")
+
+
+@contextlib.contextmanager
+def stall_reads(account):
+    """Blocks every read and write of the device of start_mesh_on_nested_disk, unless IS_CONTROL. account is on its relay."""
+    for entry in os.scandir("disk/data"):
+        if entry.is_file():
+            with contextlib.suppress(FileNotFoundError), open(entry) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    with contextlib.nullcontext() if IS_CONTROL else freeze_disk("backing"):
+        account.relay.send_request("POST", account.path + "/messages", account.token, {"to": "user0", "body": "blocks the loop device"}, timeout=3)
+        yield

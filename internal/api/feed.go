@@ -112,11 +112,15 @@ type feed struct {
 	gate   *leaseGate // nil if the subscriptions need none
 	// sendsInitialCursor makes a subscription without a cursor start with a checkpoint, unless it starts with an event.
 	sendsInitialCursor bool
+	// isStream lets a batch be empty while a subscription waits for a stalled disk.
+	isStream bool
 
 	// Guarded by the shard's mutex, as are the subscriptions.
 	subscriptions map[string]*subscription   // by handle
 	queue         deque.Deque[*subscription] // those that may have events or have a failure
 	drained       signal                     // if not nil, the reader of commands waits for the queue to shrink
+	// stalled is nil unless a load has exceeded stalledLoadTimeout. It holds the subscriptions that wait for the disk.
+	stalled map[*subscription]struct{}
 	// Scratch space of prefetchLocked.
 	upcoming         []*subscription
 	upcomingSessions []*message.Session
@@ -175,6 +179,7 @@ func (f *feed) endLocked(service message.Service, source *subscription) {
 	if f.gate != nil {
 		delete(f.gate.held, source)
 	}
+	delete(f.stalled, source)
 	delete(f.subscriptions, source.handle)
 	service.Unwatch(source.session, source)
 }
@@ -198,9 +203,7 @@ func (f *feed) readBatch(batch *eventBatch, limit int) {
 	} else {
 		f.starvedBatchCount = max(0, f.starvedBatchCount-1)
 	}
-	for _, load := range batch.loads {
-		load.run() // for the next batch, which fillBatchLocked has announced
-	}
+	f.runLoads(batch.loads) // for the next batch, which fillBatchLocked has announced
 	batch.loads = nil
 }
 
@@ -283,7 +286,7 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 		}
 		source.cursor, source.failure, hasMore = cursor, err, len(page.Events) == previousCount+limit
 		if page.Load != nil {
-			f.batch.loads = append(f.batch.loads, pendingLoad{source, page.Load})
+			f.addLoadLocked(pendingLoad{source, page.Load})
 			page.Load, hasMore = nil, false
 		}
 	}

@@ -39,6 +39,7 @@ func (p *pump) attachFeed(shard Shard, filter typeFilter) {
 		p.hasEvents.Store(true)
 		p.notify()
 	})
+	p.events.isStream = true
 }
 
 func (p *pump) run() {

@@ -64,6 +64,8 @@ func (l *ringLog) ScheduleCommit(clock.Instant) {}
 
 func (l *ringLog) FindLoad(store.Position) func() { return nil }
 
+func (l *ringLog) AwaitLoad(store.Position) bool { return true }
+
 func (l *ringLog) Read(position store.Position, buffer []byte) ([]byte, store.Position, error) {
 	data := l.data[position%ringSize:]
 	end := 2 + binary.LittleEndian.Uint16(data)

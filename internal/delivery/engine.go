@@ -34,6 +34,8 @@ type Log interface {
 	// FindLoad returns nil if Read(position) would not wait for the disk, and otherwise a function that
 	// waits in its place, on any goroutine.
 	FindLoad(position store.Position) (load func())
+	// AwaitLoad waits briefly for the disk. It reports whether Read(position) then would not, as it does on a stalled one.
+	AwaitLoad(position store.Position) (isLoaded bool)
 	// Trim discards the records that precede before.
 	Trim(now clock.Instant, before store.Position)
 	// Start returns the position of the first record.

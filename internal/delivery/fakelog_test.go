@@ -97,6 +97,8 @@ func (l *fakeLog) FindLoad(position store.Position) func() {
 	return func() { l.loaded[position] = true }
 }
 
+func (l *fakeLog) AwaitLoad(store.Position) bool { return true }
+
 func (l *fakeLog) isCold(position store.Position) bool {
 	const coldSize = 2 << 10
 	return l.loaded != nil && position+coldSize < l.end && !l.loaded[position]

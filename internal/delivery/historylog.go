@@ -22,6 +22,9 @@ type historyReader struct {
 
 // readRecord is history.Config.ReadRecord.
 func (r *historyReader) readRecord(position store.Position) ([]history.Entry, error) {
+	if r.isRecovered() && !r.log.AwaitLoad(position) {
+		return nil, errDiskStalled
+	}
 	data, _, err := r.log.Read(position, r.data)
 	if err == nil {
 		r.data, r.record.History = data, r.record.History[:0]

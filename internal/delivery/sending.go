@@ -9,6 +9,8 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
+var errDiskStalled = message.RefuseTemporarily(message.CodeNotReady, "a read of the relay's disk has timed out")
+
 // buildSendingSide connects the parts that take a message from its client to its outcome. Each uses only
 // parts that are built before it.
 func (e *Engine) buildSendingSide(dependencies Dependencies) {
@@ -49,6 +51,10 @@ func (e *Engine) Retry(now clock.Instant, session message.Session, id message.ID
 	sender, err := e.checkSession(session)
 	if err != nil {
 		done(message.Saved{}, err)
+		return
+	}
+	if retained := e.outbox.findMessage(sender, id); retained != nil && !e.log.AwaitLoad(retained.position) {
+		done(message.Saved{}, errDiskStalled)
 		return
 	}
 	e.submitter.retryMessage(now, sender, id, done)

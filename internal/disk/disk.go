@@ -58,6 +58,9 @@ type File interface {
 	// FindLoad returns nil if reading size bytes at offset would not wait for the device. Otherwise it
 	// returns a function that does that waiting, and that may run on any goroutine, even after Close.
 	FindLoad(offset int64, size int) (load func())
+	// AwaitLoad runs the result of FindLoad, and reports whether that has finished within a second. While an
+	// earlier one of the directory has not, it fails at once. So a stalled device blocks its caller only once.
+	AwaitLoad(offset int64, size int) (isLoaded bool)
 	// Write durably writes the concatenation of at most MaxWriteParts parts at offset. Each consists of
 	// whole blocks of a result of NewBuffer, whose bytes the caller must not modify until done runs.
 	Write(parts [][]byte, offset int64, done Completion)

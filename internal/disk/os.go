@@ -6,6 +6,8 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +16,9 @@ import (
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/rawio"
 )
+
+// loadTimeout is below the margin by which a failure notice precedes its deadline.
+const loadTimeout = time.Second
 
 // Post runs completion under the driver's mutex, and then advances the state machines that are
 // due. OS calls it from its own goroutines, never from inside one of its methods.
@@ -26,6 +31,7 @@ type OS struct {
 	queue       writeQueue
 	names       nameTable
 	descriptors *descriptorCache
+	isLoading   atomic.Bool // for File.AwaitLoad
 }
 
 // OpenOS opens the directory at path, and creates it if it does not exist.
@@ -154,6 +160,25 @@ func (f *osFile) FindLoad(offset int64, size int) (load func()) {
 		return nil
 	})
 	return load
+}
+
+func (f *osFile) AwaitLoad(offset int64, size int) (isLoaded bool) {
+	load := f.FindLoad(offset, size)
+	if load == nil || !f.directory.isLoading.CompareAndSwap(false, true) {
+		return load == nil
+	}
+	done := make(chan struct{})
+	go func() {
+		load()
+		f.directory.isLoading.Store(false)
+		close(done)
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(loadTimeout):
+		return !f.directory.isLoading.Load()
+	}
 }
 
 func (f *osFile) Write(parts [][]byte, offset int64, done Completion) {

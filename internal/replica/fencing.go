@@ -108,8 +108,11 @@ func (s *service) hasWriteQuorum(w *namingOwner) bool {
 // fenceOwner gives up the token of an owner to which there is no link. Every later link has the new one.
 func (s *service) fenceOwner(now clock.Instant, w *namingOwner) {
 	t := s.witnessTable
-	w.isFenced = true
 	stored, h := s.findStoredVersion(w.id)
+	if h != nil && !h.awaitStatementRecords() {
+		return // until the next contact
+	}
+	w.isFenced = true
 	if stored == (version{}) {
 		return // the membership is from a restored disk
 	}

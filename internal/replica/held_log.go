@@ -203,6 +203,10 @@ func (h *heldLog) sendReports(now clock.Instant) {
 	if !h.versionMarks.ensureMark(h.ownerID, h.metadata.version) {
 		return
 	}
+	if !h.log.AwaitLoad(h.log.Synced()) {
+		h.wakeAt = min(h.wakeAt, now.Add(retryInterval))
+		return
+	}
 	current := report{state: copyIncomplete, sealedMembership: h.metadata.sealedMembership, extent: h.log.getExtent()}
 	current.fingerprint, current.isSuffix = h.log.ReadFingerprint(current.end), h.metadata.isSuffix
 	if h.metadata.isRetired {

@@ -87,11 +87,20 @@ func (l *Log) Read(position store.Position, buffer []byte) (record []byte, next 
 
 // FindLoad is disk.File.FindLoad for Read(position).
 func (l *Log) FindLoad(position store.Position) (load func()) {
-	recent := &l.bundles.recent
-	if position >= l.log.End() || recent.Len() > 0 && position >= recent.Front().start || l.bundles.loaded.containsPosition(position) {
+	if l.isBundleInMemory(position) {
 		return nil
 	}
 	return l.log.FindLoad(l.log.findEntryStart(position))
+}
+
+// AwaitLoad is disk.File.AwaitLoad for Read(position).
+func (l *Log) AwaitLoad(position store.Position) (isLoaded bool) {
+	return l.isBundleInMemory(position) || l.log.AwaitLoad(l.log.findEntryStart(position))
+}
+
+func (l *Log) isBundleInMemory(position store.Position) bool {
+	recent := &l.bundles.recent
+	return position >= l.log.End() || recent.Len() > 0 && position >= recent.Front().start || l.bundles.loaded.containsPosition(position)
 }
 
 // Trim declares the records before position before dead. It must be a record's position or End,

@@ -166,6 +166,8 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case r.report == nil:
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:
+	case r.stream.id == 0 && r.fetch == nil && !o.awaitComparedRecords(r.report):
+		o.scheduleReview(now.Add(retryInterval))
 	case r.stream.id == 0 && o.mayHoldOtherBranch(r.report):
 		o.compareBranches(now, r)
 	case o.overtaking != nil:

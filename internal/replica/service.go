@@ -224,8 +224,10 @@ func (s *service) limitRetiredLogs() {
 func (s *service) handleRewind(now clock.Instant, peer link.Peer, id requestID, frame rewindFrame) {
 	if h := s.findHeldLog(peer); h == nil || h.metadata.isRetired || frame.term != h.metadata.version.term {
 		s.counters.rejectedStale.Increment()
-	} else {
+	} else if frame.isReset || h.log.AwaitLoad(frame.position) {
 		h.rewind(id, frame)
+	} else {
+		return // the owner repeats its request
 	}
 	s.handleQuery(now, peer, id)
 }

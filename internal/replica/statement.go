@@ -80,6 +80,17 @@ func encodeStatement(stored version, h *heldLog) []byte {
 	return body
 }
 
+// awaitStatementRecords reports whether encodeStatement can read h without waiting for the disk.
+func (h *heldLog) awaitStatementRecords() bool {
+	held := h.log.getExtent()
+	for position := max(held.start, held.committed); position < held.end; position += store.MaxEntrySize {
+		if !h.log.AwaitLoad(position) {
+			return false
+		}
+	}
+	return true
+}
+
 // openStatement fails unless signed is well-formed and made with the token that the membership names.
 func (o *owner) openStatement(signed signedStatement) (s statement, isAuthentic bool) {
 	named, reader := o.membership.tokens[signed.issuer].token, wire.NewReader(signed.body)

@@ -58,6 +58,12 @@ func (o *owner) isPrimaryCurrent() bool {
 	return o.getCountedEnd(o.membership.primary) >= o.getRequiredEnd()
 }
 
+// awaitComparedRecords reports whether mayHoldOtherBranch and sendRewind can read the log without waiting for the disk.
+func (o *owner) awaitComparedRecords(held *report) bool {
+	fork, _ := held.findFork(o.membership.lineage)
+	return o.log.AwaitLoad(held.end) && o.log.AwaitLoad(fork)
+}
+
 // sendRewind opens a stream at the end of what r's copy has in common with the log.
 func (o *owner) sendRewind(now clock.Instant, r *remote) {
 	fork, isRelated := r.report.findFork(o.membership.lineage)

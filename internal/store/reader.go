@@ -15,6 +15,9 @@ const (
 	batchLoadSize = 1 << 20
 )
 
+// fingerprintSpan is the size of a fingerprint and the entry's trailer.
+const fingerprintSpan = 8 + 1
+
 // ErrOutOfRange reports a position outside [Start, End).
 var ErrOutOfRange = errors.New("position is outside the log")
 
@@ -95,6 +98,25 @@ func (l *Log) FindBatchLoad(from Position) (load func()) {
 	return joinLoads(loads)
 }
 
+// AwaitLoad is disk.File.AwaitLoad for Read, ReadFingerprint and Truncate at position.
+func (l *Log) AwaitLoad(position Position) (isLoaded bool) {
+	if position < l.start || position > l.end {
+		return true
+	}
+	end := min(position+max(readAheadSize, MaxEntrySize), l.tail.start)
+	for position = disk.AlignDown(max(position, l.start+fingerprintSpan) - fingerprintSpan); position < end; {
+		segment := l.findSegment(position)
+		if segment == nil || segment.file == nil {
+			break
+		}
+		if !segment.file.AwaitLoad(int64(position-segment.start), int(min(end, segment.getEnd())-position)) {
+			return false
+		}
+		position = segment.getEnd()
+	}
+	return true
+}
+
 func joinLoads(loads []func()) func() {
 	return func() {
 		for _, load := range loads {
@@ -134,7 +156,7 @@ func (l *Log) ReadBatch(buffer []byte, from, to Position) (extended []byte, next
 // ReadFingerprint returns the last 8 bytes of the record that ends at position end, or 0 if the log
 // does not have them.
 func (l *Log) ReadFingerprint(end Position) uint64 {
-	var last [8 + 1]byte // with the entry's trailer
+	var last [fingerprintSpan]byte
 	if end < l.start+Position(len(last)) || end > l.end || l.copyBytes(last[:], end-Position(len(last))) < len(last) {
 		return 0
 	}
