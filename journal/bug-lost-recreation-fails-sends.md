@@ -1,7 +1,9 @@
-# An account whose recreation was lost cannot send to its recent correspondents
+# An account whose recreation was lost could not send to its recent correspondents
 
 - **Found by** an independent check of a client record.
-- **Symptom.** After `accept-data-loss`, sends fail at once as `forgotten`, with a notice, to peers that the account had written to since its recreation. It still receives.
-- **Cause.** The log has the deleted account, so the key in the keys directory continues that lineage, as a rotated one does. A peer has seen the new lineage, and accepts another only from a later epoch. The tail restores the new lineage.
-- **Fix.** Open, and none was implemented. The same files result when an operator restores old keys and creates an account that the log already has. Taking the directory's lineage would then fail that account's sends in the same way, and a late tail would no longer purge the deleted account's mailbox and tokens. A fix needs a lineage for each key, in the log and in exports.
-- **Test.** `scenarios/lost-recreation-fails-sends`, an expected failure.
+- **Symptom.** After `accept-data-loss`, sends failed at once as `forgotten`, with a notice, to peers that the account had written to since its recreation. It still received.
+- **Cause.** The log has the deleted account, so the key in the keys directory continues that lineage, as a rotated one does. A peer had seen the new lineage, and accepted another only from a later epoch. A late tail that restores the new lineage has the same effect in reverse.
+- **Fix.** An epoch lists one key of an account, so two lineages that send in one epoch are the same creation. The recipient takes them as one. A lower move counter is rewound, as after any data loss. The next epoch replaces the lineage, but only by a message with no pending predecessor, which would otherwise become `forgotten`.
+- **Rejected.** Taking the directory's lineage at the sender. The same files result when an operator restores old keys and creates an account that the log already has, whose sends would then fail, and a late tail would no longer purge the deleted account.
+- **Cost.** If a new lineage's first message is overtaken, the others are answered "busy" and repeated instead of buffered. An outcome that is still unsettled at the replacement ends as `forgotten`.
+- **Test.** `scenarios/lost-recreation-fails-sends`, `TestSenderWhoseRecreationIsLostAndRegainedReachesItsPeer` and `TestMessagesAfterALostRecreationOutlastAnEpochChange`.

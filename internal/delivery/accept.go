@@ -68,6 +68,7 @@ func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *prot
 		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
+	pair.UnifyLineage(&attempt.Descriptor)
 	if attempt.Forgery != nil {
 		r.rewindPair(now, pair, attempt)
 	}
@@ -134,6 +135,9 @@ func (a *account) isCreatedAfter(subject *protocol.Descriptor) bool {
 }
 
 func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
+	if pair.IsReplacedBy(&attempt.Descriptor) && !attempt.Previous.IsZero() {
+		return protocol.VerdictBusy // the replacement would make an earlier message of a unified lineage forgotten
+	}
 	verdict := r.classifyMessage(now, pair, &attempt.Descriptor)
 	isBlocked := r.refusesSender(from)
 	switch {
@@ -255,6 +259,7 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, kind protocol
 	}
 	for index := range cancels {
 		cancelled := &cancels[index]
+		pair.UnifyLineage(cancelled)
 		verdict := r.classifyMessage(now, pair, cancelled)
 		if verdict == 0 && !r.log.HasRoom() {
 			r.counters.noRoom.Increment()

@@ -2,8 +2,11 @@ package delivery_test
 
 import (
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
+	"mosaiccommons.example/hypermesh/internal/forward"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -35,4 +38,38 @@ func TestCursorOfAnotherLineageSkipsNothing(t *testing.T) {
 			recipient.expectBodies("new0", "new1")
 		})
 	}
+}
+
+// loseRecreation creates u again, delivers "before" to peer, and loses the records of both.
+func (u *user) loseRecreation(peer *user) (tail [][]byte) {
+	u.moveTo(u.world.relays[2]) // the log then has its key, and a move counter above the next lineage's
+	u.world.runFor(time.Second)
+	survivingEnd := u.home.log.committed
+	u.deleteAccount()
+	u.createAgain(u.home)
+	u.deliverEach(peer, "before")
+	return u.home.loseTail(survivingEnd)
+}
+
+func TestSenderWhoseRecreationIsLostAndRegainedReachesItsPeer(t *testing.T) {
+	_, sender, recipient := newPair(t, nil)
+	tail := sender.loseRecreation(recipient)
+	sender.deliverEach(recipient, "lost", "before")
+	sender.home.receiveLateTail(tail)
+	sender.deliverEach(recipient, "regained", "lost")
+	recipient.expectBodies("before", "lost", "regained")
+}
+
+func TestMessagesAfterALostRecreationOutlastAnEpochChange(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	sender.loseRecreation(recipient)
+	sender.deliverEach(recipient, "first")
+	w.dropRequest = func(forward.Request) bool { return true }
+	sender.send(recipient, "overtaken")
+	w.runFor(50 * time.Millisecond)
+	w.dropRequest = nil
+	w.changeEpoch(epochtest.Change{})
+	sender.send(recipient, "next epoch")
+	w.runFor(time.Minute)
+	recipient.expectBodies("before", "first", "overtaken", "next epoch")
 }

@@ -85,6 +85,14 @@ func (p *Pair) IsReplacedBy(descriptor *protocol.Descriptor) bool {
 	return descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0 && p.Newest.Epoch < descriptor.SavedAt.Epoch
 }
 
+// UnifyLineage gives descriptor the pair's lineage if both have sent in one epoch. An epoch lists one key of the sender,
+// so both name the same creation: its home has lost the record of that creation, or has regained it.
+func (p *Pair) UnifyLineage(descriptor *protocol.Descriptor) {
+	if p.Newest.Epoch > 0 && descriptor.SavedAt.Epoch == p.Newest.Epoch {
+		descriptor.Lineage = p.Lineage
+	}
+}
+
 // HasReleased reports whether the pair itself has given up the evidence of the message's arrival.
 func (p *Pair) HasReleased(descriptor *protocol.Descriptor) bool {
 	return descriptor.Origin.Less(p.Floor) || descriptor.SavedAt.Epoch < p.FirstEpoch || descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0
