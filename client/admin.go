@@ -44,14 +44,14 @@ func (a *Admin) TraceRoute(ctx context.Context, target string) (Trace, error) {
 // ConfirmFirstStart tells a relay whose keys could be an early backup that it has never been ready.
 // It fails if the relay knows of an earlier commit.
 func (a *Admin) ConfirmFirstStart(ctx context.Context) error {
-	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/confirm-first-start"), nil)
+	_, err := callWhileHealthy[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/confirm-first-start"), nil)
 	return err
 }
 
 // AcceptDataLoss lets a relay whose restore is blocked continue without the replicas that it
 // waits for. The affected accounts get an EventDataLoss.
 func (a *Admin) AcceptDataLoss(ctx context.Context) error {
-	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accept-data-loss"), nil)
+	_, err := callWhileHealthy[struct{}](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accept-data-loss"), nil)
 	return err
 }
 
@@ -73,17 +73,17 @@ func (a *Admin) ListAccounts(ctx context.Context) ([]HostedAccount, error) {
 
 // CreateAccount generates an account's key and first token.
 func (a *Admin) CreateAccount(ctx context.Context, account NewAccount) (Enrolment, error) {
-	return callJSON[Enrolment](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accounts"), account)
+	return callWhileHealthy[Enrolment](ctx, a.client, a.newRequest(http.MethodPost, "/v1/admin/accounts"), account)
 }
 
 // SignEnrolment returns a new enrolment record for an account's latest key.
 func (a *Admin) SignEnrolment(ctx context.Context, account string) (Enrolment, error) {
-	return callJSON[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/enrolment"), nil)
+	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/enrolment"), nil)
 }
 
 // RotateKey generates another key for an account. It takes effect in the epochs that list it.
 func (a *Admin) RotateKey(ctx context.Context, account string) (Enrolment, error) {
-	return callJSON[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
+	return callWhileHealthy[Enrolment](ctx, a.client, a.newAccountRequest(http.MethodPost, account, "/keys"), nil)
 }
 
 // CreateToken returns a new restricted token of an account.

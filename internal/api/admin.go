@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 )
@@ -40,15 +41,15 @@ func (h *Handler) listAdminRoutes() []route {
 		return nil
 	}
 	routes := []route{
-		{http.MethodPost, "/v1/admin/confirm-first-start", serveOverride(admin.ConfirmFirstStart)},
-		{http.MethodPost, "/v1/admin/accept-data-loss", serveOverride(admin.AcceptDataLoss)},
+		{http.MethodPost, "/v1/admin/confirm-first-start", allowVerification(serveOverride(admin.ConfirmFirstStart))},
+		{http.MethodPost, "/v1/admin/accept-data-loss", allowVerification(serveOverride(admin.AcceptDataLoss))},
 		{http.MethodPost, "/v1/admin/rebalance", serveOverride(admin.Rebalance)},
 		{http.MethodGet, "/v1/admin/accounts", h.listAccounts},
-		{http.MethodPost, "/v1/admin/accounts", h.createAccount},
+		{http.MethodPost, "/v1/admin/accounts", allowVerification(h.createAccount)},
 		{http.MethodDelete, accountPath, h.discardAccount},
 		{http.MethodPost, accountPath + "/delete", h.deleteAccount},
-		{http.MethodPost, accountPath + "/enrolment", serveAccountCall(admin.SignEnrolment)},
-		{http.MethodPost, accountPath + "/keys", serveAccountCall(admin.RotateKey)},
+		{http.MethodPost, accountPath + "/enrolment", allowVerification(serveAccountCall(admin.SignEnrolment))},
+		{http.MethodPost, accountPath + "/keys", allowVerification(serveAccountCall(admin.RotateKey))},
 		{http.MethodPost, accountPath + "/tokens", h.createToken},
 		{http.MethodGet, accountPath + "/tokens", h.listTokens},
 		{http.MethodDelete, accountPath + "/tokens/{token_id}", h.revokeToken},
@@ -61,6 +62,16 @@ func (h *Handler) listAdminRoutes() []route {
 		routes[index].handle = h.requireAdmin(routes[index].handle)
 	}
 	return routes
+}
+
+// maxVerificationTime replaces requestTimeout for the response of a command that waits for a start to verify its log.
+const maxVerificationTime = 24 * time.Hour
+
+func allowVerification(handle handlerFunc) handlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(maxVerificationTime)) // a failure shows in the write
+		return handle(w, r)
+	}
 }
 
 func serveAccountCall[T any](call func(ctx context.Context, account string) (T, error)) handlerFunc {

@@ -60,6 +60,9 @@ func (r *Relay) checkCommits(ctx context.Context, home *shard) error {
 // commitEnrolment returns the result of command once the keys that it names are committed.
 func (a settledAdministration) commitEnrolment(ctx context.Context, command func() (client.Enrolment, error)) (client.Enrolment, error) {
 	a.relay.primary.waitUntil(ctx, func(n *node.Node) bool { return !n.Replicator.IsVerifying() })
+	if ctx.Err() != nil {
+		return client.Enrolment{}, ctx.Err()
+	}
 	if a.relay.isFirstStart() {
 		return command()
 	}
