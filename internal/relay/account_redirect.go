@@ -73,12 +73,12 @@ func (r *Relay) mayHaveImported(subject renunciation.Subject) bool {
 
 // renounceExport answers an old home. The first shard's log has the renunciations of all shards.
 func (a *administration) renounceExport(subject renunciation.Subject) renunciation.Answer {
-	if a.lockAccount(a.relay.running, subject.Account) != nil { // an import is in progress
-		return renunciation.AnswerNone
-	}
+	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	r := a.relay
 	switch {
+	case a.transfers[subject.Account] != nil: // waiting for its end would delay the answers for all other accounts
+		return renunciation.AnswerTransferring
 	case r.checkSettled() != nil:
 		return renunciation.AnswerNone
 	case r.mayHaveImported(subject):
@@ -127,6 +127,9 @@ func (r *Relay) obtainRenunciation(ctx context.Context, home *shard, subject ren
 		return nil
 	case renunciation.AnswerImported:
 		return message.Refuse(message.CodeConflict, "relay %s has imported the earlier export of account %s; export the account from its present home", subject.Destination, subject.Account)
+	case renunciation.AnswerTransferring:
+		return message.Refuse(message.CodeConflict, "relay %s is importing account %s, or moving it between its shards; "+
+			"once that has ended, export the account from there, or repeat this if the import has failed", subject.Destination, subject.Account)
 	default:
 		return message.Refuse(message.CodeConflict, "relay %s has not confirmed that it never imported the earlier export of account %s, so it may hold messages that this relay lacks; "+
 			"it is down, or no peer of this relay has a link to it. Repeat this, or finish the move with a new export and then move the account on from there. "+

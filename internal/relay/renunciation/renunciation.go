@@ -37,12 +37,12 @@ const (
 	AnswerNone      Answer = iota
 	AnswerRenounced        // the promise is committed
 	AnswerImported
-	answerLimit
+	AnswerTransferring = Answer(kindLocation) + 1 // an import is in progress, so the request is repeated
 )
 
 // These frames have a kind in place of an Answer.
 const (
-	kindLocate = byte(answerLimit) + iota
+	kindLocate = byte(AnswerImported) + 1 + iota
 	kindLocation
 )
 
@@ -94,25 +94,29 @@ type Service struct {
 // New returns a Service.
 func New(config Config) *Service { return &Service{config: config} }
 
-// RequestRenunciation returns the answer of subject.Destination, or AnswerNone once ctx ends. key is the
-// account's listed one. The caller excludes concurrent calls for one account.
+// RequestRenunciation returns the answer of subject.Destination, or once ctx ends AnswerTransferring
+// or AnswerNone. key is the account's listed one. The caller excludes concurrent calls for one account.
 func (s *Service) RequestRenunciation(ctx context.Context, subject Subject, key *identity.PrivateKey) Answer {
 	answers := make(chan Answer, 1)
 	s.waiters.Store(subject, answers)
 	defer s.waiters.Delete(subject)
 	signature := key.Sign(subject.encodeStatement())
-	for attemptCount := 0; ; attemptCount++ {
+	lastAnswer := AnswerNone
+	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		if !s.config.SendFrame(subject.Destination, append(subject.encodeFrame(AnswerNone), signature[:]...)) && attemptCount%locateInterval == 0 {
 			s.config.BroadcastFrame(binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolRenunciation), kindLocate}, uint64(subject.Destination)))
 		}
 		select {
-		case answer := <-answers:
-			return answer
+		case lastAnswer = <-answers:
+			if lastAnswer != AnswerTransferring {
+				return lastAnswer
+			}
+			clock.Sleep(ctx, requestInterval)
 		case <-ctx.Done():
-			return AnswerNone
 		case <-time.After(requestInterval):
 		}
 	}
+	return lastAnswer
 }
 
 func (s *Service) answerRequest(requester identity.RelayTag, subject Subject, signature identity.Signature) {
@@ -177,7 +181,7 @@ func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *
 		reader.Fill(signature[:])
 	}
 	switch waiter, _ := h.service.waiters.Load(subject); {
-	case reader.Finish() != nil || answer >= answerLimit || subject.MoveCounter == 0 || subject.RequestCount == 0:
+	case reader.Finish() != nil || answer > AnswerTransferring || subject.MoveCounter == 0 || subject.RequestCount == 0:
 	case answer != AnswerNone:
 		answers, _ := waiter.(chan Answer)
 		select {
