@@ -98,13 +98,33 @@ func parseUnicodeEscape(text []byte) rune {
 	return rune(unit)
 }
 
+// minProgressSize is how much of a request body restarts requestTimeout.
+const minProgressSize = 32 << 10
+
+// progressingBody lets a large body take as long as a slow uplink needs.
+type progressingBody struct {
+	source       io.Reader
+	response     http.ResponseWriter
+	receivedSize int // since the deadlines were last set
+}
+
+func (b *progressingBody) Read(buffer []byte) (int, error) {
+	if b.receivedSize >= minProgressSize {
+		b.receivedSize = 0
+		extendDeadlines(b.response, requestTimeout)
+	}
+	size, err := b.source.Read(buffer)
+	b.receivedSize += size
+	return size, err
+}
+
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	body, err := io.ReadAll(&progressingBody{source: http.MaxBytesReader(w, r.Body, limit), response: w})
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, message.Refuse(message.CodeTooLarge, "the request exceeds the limit of %d bytes", limit)
 	} else if errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(headerTimeout)) // it has passed too, or is about to
-		return nil, message.RefuseTemporarily(message.CodeNotReady, "timeout: the request body did not arrive within %v", requestTimeout)
+		return nil, message.RefuseTemporarily(message.CodeNotReady, "timeout: neither the end of the request body nor %d more bytes arrived within %v", minProgressSize, requestTimeout)
 	} else if err != nil {
 		return nil, message.Refuse(message.CodeInvalid, "the request body is incomplete")
 	}

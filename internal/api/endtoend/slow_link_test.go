@@ -153,7 +153,12 @@ func TestFollowerReconnectsAfterTheReadTimeoutOfAnEarlierRelay(t *testing.T) {
 }
 
 // The subscriptions take 19 s to upload, and all acknowledgements together 17 s.
-func TestFollowerSubscribesAndAcknowledgesOnASlowUplink(t *testing.T) {
+func TestFollowerSubscribesAndAcknowledgesOnASlowUplink(t *testing.T) { followOnSlowUplink(t, 17) }
+
+// The subscriptions take 38 s to upload.
+func TestFollowerSubscribesForLongerThanTheRequestTimeout(t *testing.T) { followOnSlowUplink(t, 34) }
+
+func followOnSlowUplink(t *testing.T, uploadSeconds int) {
 	t.Parallel()
 	server := apitest.StartServer(t, api.Config{})
 	var options client.FollowOptions
@@ -164,7 +169,7 @@ func TestFollowerSubscribesAndAcknowledgesOnASlowUplink(t *testing.T) {
 	}
 	encoded, err := json.Marshal(options.Accounts)
 	apitest.RequireNoError(t, err)
-	relay, err := client.New(server.URL, client.Options{Transport: slowUplinkTransport{bytesPerSecond: len(encoded) / 17}})
+	relay, err := client.New(server.URL, client.Options{Transport: slowUplinkTransport{bytesPerSecond: len(encoded) / uploadSeconds}})
 	apitest.RequireNoError(t, err)
 	follower := relay.Account("alice", apitest.DeriveToken("alice")).Follow(options)
 	defer follower.Close()
