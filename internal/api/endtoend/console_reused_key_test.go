@@ -76,3 +76,45 @@ func TestConsoleShowsNoStatusOfAReusedKeyBeforeItsLastPage(t *testing.T) {
 	page.waitForText(".outgoing:nth-child(2) .delivered", "delivered")
 	page.waitForText(".outgoing:first-child .failed", "failed")
 }
+
+func TestConsoleShowsNoStatusOfAKeyThatIsReusedDuringTheRequest(t *testing.T) {
+	c := startCluster(t, 3)
+	c.setLimit(c.findHome("alice").Index, "delivery", "message_timeout", "8s")
+	c.setLimit(c.findHome("alice").Index, "delivery", "retention", "16s")
+	alice, reminder := c.openAccount("alice"), client.Message{To: "carol", Body: "daily", IdempotencyKey: "reminder"}
+	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", true))
+	saved := sendMessage(t, alice, reminder)
+	waitForKeyExpiry(t, alice, saved.ID)
+	page := startBrowser(t, c.findHome("alice").APIURL)
+	page.evaluateExpression(`{
+		const originalFetch = fetch, decodeBody = Response.prototype.json;
+		const status = new Promise((resolve) => { window.resumeStatus = resolve; }), events = new Promise((resolve) => { window.resumeEvents = resolve; });
+		window.fetch = async (url, options) => {
+			if (url.endsWith(%[1]q)) await (window.requestedStatus = status);
+			const response = await originalFetch(url, { ...options, signal: undefined });
+			if (window.hasReadAllEvents && url.includes("/events?")) await events;
+			return response;
+		};
+		Response.prototype.json = async function () {
+			const body = await decodeBody.call(this);
+			window.hasReadAllEvents ||= body.events?.length === 0;
+			if (body.id === %[1]q && body.state === "delivered") requestAnimationFrame(() => requestAnimationFrame(() => { window.hasStatus = true; }));
+			return body;
+		};
+	}`, saved.ID)
+	c.signIn(page)
+	page.waitForExpression(`Boolean(window.requestedStatus && window.hasReadAllEvents)`)
+	apitest.RequireNoError(t, c.openAccount("carol").SetBlocked(t.Context(), "alice", false))
+	sendMessage(t, alice, reminder)
+	apitest.WaitUntil(t, "the second message is delivered", func() bool {
+		status, err := alice.GetMessageStatus(t.Context(), saved.ID)
+		return err == nil && status.State == client.StateDelivered
+	})
+	page.evaluateExpression(`resumeStatus()`)
+	page.waitForExpression(`window.hasStatus`)
+	page.waitForText(".outgoing", "daily")
+	page.expectValue(`document.querySelectorAll(".delivered").length`, 0.0)
+	page.evaluateExpression(`resumeEvents()`)
+	page.waitForText(".outgoing:nth-child(2) .delivered", "delivered")
+	page.waitForText(".outgoing:first-child .failed", "failed")
+}

@@ -56,6 +56,8 @@ export class Account {
   backlogTime; // the relay's time at the last page of events, if more may follow it
   #position = { cursor: "" };
   #hasNewestEvents = false;
+  #startedReadCount = 0;
+  #handledReadNumber = 0; // reads of followEvents are numbered from 1
   #readWaiters = []; // each gets the error of the next read of followEvents, if any
 
   // name is a handle or an ID.
@@ -77,9 +79,10 @@ export class Account {
     this.#hasNewestEvents = false;
   }
 
-  // Returns once followEvents has handled the last page, and rejects if a read fails first.
+  // Returns once followEvents has handled every event that exists now, and rejects if a read fails first.
   async waitForNewestEvents() {
-    while (!this.#hasNewestEvents) {
+    const openReadNumber = this.#startedReadCount; // its page may be older than this call
+    while (!this.#hasNewestEvents || this.#handledReadNumber <= openReadNumber) {
       const error = await new Promise((resolve) => this.#readWaiters.push(resolve));
       if (error && error.code !== "cursor_expired") throw error;
     }
@@ -98,14 +101,16 @@ export class Account {
   // handleConnection gets null or the error that is being retried. After handleGap, events were
   // skipped or will be repeated.
   async followEvents({ handleEvents, handleConnection, handleGap }) {
-    for (let isConnected = false; ;) {
-      const position = this.#position, startedAt = performance.now();
-      const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected ? pollWait : "0s" })}`;
+    for (let isConnected = false, isAwaited = false; ;) {
+      const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
+      const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected && !isAwaited ? pollWait : "0s" })}`;
       const options = { priority: "low", timeoutMillis: pollTimeoutMillis }; // a send gets the next free connection
       const [page, error] = await callRelay("GET", path, this.token, undefined, options).then((result) => [result], (cause) => [null, cause]);
       isConnected = !error;
       if (position !== this.#position) continue;
       this.#hasNewestEvents = Boolean(page) && !mayBeFull(page, performance.now() - startedAt);
+      this.#handledReadNumber = readNumber;
+      isAwaited = this.#readWaiters.length > 0;
       for (const resolve of this.#readWaiters.splice(0)) resolve(error); // they continue after handleEvents
       if (page) {
         position.cursor = page.cursor;
