@@ -31,14 +31,20 @@ const (
 func (r *Relay) maintainEndpoints(ctx context.Context) {
 	checker := reachabilityChecker{Relay: r}
 	defer checker.removeMapping(context.WithoutCancel(ctx))
-	var saved []netip.AddrPort
+	saved := rememberedEndpoints{Version: endpointsFileVersion, IPv6Endpoints: r.readEndpointsFile().IPv6Endpoints}
 	warnOfOverflow := sync.OnceFunc(func() {
 		r.logger.Warn("the UDP receive buffer has overflowed; raise net.core.rmem_max and restart the relay", "required_bytes", udp.BufferSize)
 	})
 	for interval := firstMaintenanceInterval; clock.Sleep(ctx, interval/2+rand.N(interval)); interval = checker.limitInterval(min(4*interval, maxMaintenanceInterval)) {
 		remembered := saved
-		r.primary.post(func(clock.Instant) { remembered = r.primary.node.Overlay.ListRememberedEndpoints() })
-		if len(remembered) > 0 && !slices.Equal(remembered, saved) {
+		r.primary.post(func(clock.Instant) {
+			remembered.Endpoints = r.primary.node.Overlay.ListRememberedEndpoints()
+			remembered.IPv6Endpoints = r.primary.node.Transport.ListIPv6Endpoints(remembered.Endpoints)
+		})
+		if len(remembered.IPv6Endpoints) == 0 { // as during an outage
+			remembered.IPv6Endpoints = saved.IPv6Endpoints
+		}
+		if len(remembered.Endpoints) > 0 && (!slices.Equal(remembered.Endpoints, saved.Endpoints) || !slices.Equal(remembered.IPv6Endpoints, saved.IPv6Endpoints)) {
 			r.writeRememberedEndpoints(remembered)
 			saved = remembered
 		}
@@ -125,21 +131,31 @@ func (r *Relay) followNames(ctx context.Context) {
 type rememberedEndpoints struct {
 	Version   int              `json:"version"`
 	Endpoints []netip.AddrPort `json:"endpoints"`
+	// IPv6Endpoints belong to the same peers, and serve a start without an IPv4 address.
+	IPv6Endpoints []netip.AddrPort `json:"ipv6_endpoints,omitempty"`
 }
 
-// readRememberedEndpoints ignores a missing or damaged file, because the endpoints are only hints.
 func (r *Relay) readRememberedEndpoints() []netip.AddrPort {
+	file := r.readEndpointsFile()
+	if slices.ContainsFunc(r.listLocalAddresses(), func(address netip.Addr) bool { return address.Is4() && address.IsGlobalUnicast() }) {
+		return file.Endpoints
+	}
+	return append(file.Endpoints, slices.DeleteFunc(file.IPv6Endpoints, func(endpoint netip.AddrPort) bool { return slices.Contains(file.Endpoints, endpoint) })...)
+}
+
+// readEndpointsFile ignores a missing or damaged file, because the endpoints are only hints.
+func (r *Relay) readEndpointsFile() rememberedEndpoints {
 	var file rememberedEndpoints
 	data, err := smallfile.Read(filepath.Join(r.getDataDirectory(), endpointsFile))
 	if err != nil || json.Unmarshal(data, &file) != nil || file.Version != endpointsFileVersion {
-		return nil
+		return rememberedEndpoints{}
 	}
-	return file.Endpoints
+	return file
 }
 
-func (r *Relay) writeRememberedEndpoints(endpoints []netip.AddrPort) {
+func (r *Relay) writeRememberedEndpoints(endpoints rememberedEndpoints) {
 	err := atomicfile.Write(filepath.Join(r.getDataDirectory(), endpointsFile), 0o600, func(file *os.File) error {
-		return json.NewEncoder(file).Encode(rememberedEndpoints{endpointsFileVersion, endpoints})
+		return json.NewEncoder(file).Encode(endpoints)
 	})
 	if err != nil {
 		r.logger.Warn("peer endpoints were not saved", "error", err)

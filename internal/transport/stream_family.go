@@ -74,6 +74,18 @@ func (t *Transport) findAlternative(s *session) netip.AddrPort {
 	return s.getIPv6Endpoint()
 }
 
+// ListIPv6Endpoints returns the IPv6 endpoints of the peers that advertise one of the IPv4 ones in advertised, in ascending order.
+func (t *Transport) ListIPv6Endpoints(advertised []netip.AddrPort) (endpoints []netip.AddrPort) {
+	for peer := range t.Peers() {
+		s := t.peers[peer]
+		if endpoint := s.getIPv6Endpoint(); endpoint.IsValid() && s.advertised.Addr().Is4() && slices.Contains(advertised, s.advertised) {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	slices.SortFunc(endpoints, netip.AddrPort.Compare)
+	return slices.Compact(endpoints)
+}
+
 // rememberIPv6Endpoint takes a link that closes. Callers of Connect know only its IPv4 endpoint.
 func (t *Transport) rememberIPv6Endpoint(s *session) {
 	if t.needsTunnel() && !s.isSibling && s.advertised.Addr().Is4() && s.getIPv6Endpoint().IsValid() {
