@@ -202,7 +202,8 @@ func (t *Transport) makeAdvertisement() advertisement {
 	switch direct := t.getDirectEndpoint(); {
 	case t.own.configured.IsValid() || direct != t.own.getObserved().endpoint || t.own.isForwardedBySymmetricNAT():
 		made = advertisement{kind: advertisesConfigured, endpoint: packEndpoint(direct)}
-	case t.isDialable() && t.reachedFamilies&familyIPv6 != 0: // peers on IPv4 see it themselves
+	case t.isDialable() && (t.reachedFamilies&familyIPv6 != 0 || slices.Contains(t.own.local, t.own.observed4.endpoint)):
+		// A peer on IPv6 does not see it, and one behind a gateway may see a port that the gateway's router has rewritten.
 		made.endpoint = packEndpoint(t.own.observed4.endpoint)
 	}
 	for _, local := range t.own.local {

@@ -93,8 +93,8 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	case t.canSendTo(s.getAlternative()):
 		return path{endpoint: s.getAlternative()}
 	}
-	if hasGateway && s.advertisement.kind == advertisesConfigured && s.probeCount%2 == 1 && s.advertised.Addr() == s.endpoint.Addr() {
-		return path{endpoint: s.advertised, isViaGateway: true} // the peer's source port may be open only to a former gateway
+	if stated := s.advertisement.endpoint.unpack(); hasGateway && s.advertisement.kind != advertisesGateway && s.probeCount%2 == 1 && stated.Addr() == s.endpoint.Addr() {
+		return path{endpoint: stated, isViaGateway: true} // the peer's source port may be open only to a former gateway
 	}
 	return path{endpoint: s.endpoint, isViaGateway: hasGateway}
 }
