@@ -195,6 +195,9 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 		r.changePair(now, pair, descriptor, dedup.State{})
 	}
 	verdict := pair.Classify(now, descriptor, horizon, r.limits.Retention.Duration)
+	if verdict == protocol.VerdictBarred && pair.HasAcceptedAnySend(descriptor) { // the sender may have lost the record of that retry
+		return protocol.VerdictDelivered
+	}
 	if verdict != protocol.VerdictDelivered && recipient.isCreatedAfter(descriptor) {
 		return protocol.VerdictForgotten
 	}

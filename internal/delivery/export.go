@@ -100,7 +100,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 		redirected.Loss.HasForcedRedirect = redirected.Loss.HasForcedRedirect || move.IsForced
 		m.hosting.setMoveState(now, owner, redirected)
 		if move.IsForced {
-			m.outbox.recordLostKeys(now, owner)
+			m.recordUnknownHome(now, owner)
 		}
 		owner.home.MoveCounter++
 		if !move.IsCancellation {

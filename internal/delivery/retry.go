@@ -81,7 +81,7 @@ func (s *submitter) saveRetry(now clock.Instant, sender *account, id message.ID)
 	}
 	event.MayRepeatLostSend = failed.MayRepeatLostSend || failed.reason == record.ReasonLost || s.outbox.hasLostKeys(now, sender)
 	retried := s.saveMessage(now, sender, &event, snapshot.Handle(recipient), arrivalNew, isInSecondShare)
-	retried.mayHaveArrived = mayHaveArrived
+	retried.mayHaveArrived = mayHaveArrived || event.MayRepeatLostSend
 	return retried.summarize(), nil
 }
 

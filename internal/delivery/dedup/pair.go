@@ -126,9 +126,11 @@ func (p *Pair) hasAccepted(descriptor *protocol.Descriptor) bool {
 	if index, found := p.searchAccepted(descriptor.Sequence); found && p.Accepted[index].ID == descriptor.ID {
 		return true
 	}
-	if !descriptor.IsRetry() {
-		return false
-	}
+	return descriptor.IsRetry() && p.HasAcceptedAnySend(descriptor)
+}
+
+// HasAcceptedAnySend is hasAccepted, and also finds the retry of a first send.
+func (p *Pair) HasAcceptedAnySend(descriptor *protocol.Descriptor) bool {
 	start, _ := p.searchAccepted(descriptor.Origin)
 	return slices.ContainsFunc(p.Accepted[start:], func(accepted Accepted) bool { return protocol.IsSameMessage(accepted.ID, descriptor.ID) })
 }
