@@ -155,6 +155,8 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	case verdict == 0 && r.mayRepeatFormerArrival(from, &attempt.Descriptor):
 		r.counters.forgotten.Increment()
 		return protocol.VerdictLost
+	case pair.IsFenced(attempt):
+		return protocol.VerdictFenced
 	case pair.Watermark.Less(attempt.Previous):
 		return r.holdEarly(now, from, pair, attempt)
 	case !r.hasRoomForPair(now, pair, attempt.Floor):

@@ -66,6 +66,10 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		d.expireForLostKey(now, c, answered)
 		return
 	}
+	if answer.Verdict == protocol.VerdictFenceSet {
+		d.transmitter.unbindFencedMessages(now, c, answered)
+		return
+	}
 	if d.isForged(c.sender, answer.Verdict, watermark) {
 		d.disownWatermark(now, c, watermark)
 		answer.Verdict = protocol.VerdictBusy
@@ -145,6 +149,9 @@ func (d *dispatcher) applyVerdict(now clock.Instant, c *conversation, index int,
 		d.scheduler.applyDeferral(now, c, record.ReasonMailboxFull)
 		if index == 0 {
 			d.sendSelectiveCancels(now, c)
+			d.transmitter.requestFence(now, c)
 		}
+	case protocol.VerdictFenced:
+		d.passFence(now, c)
 	}
 }

@@ -126,6 +126,8 @@ func (r *receiver) openRequest(now clock.Instant, from *source, sealed sealing.S
 		r.answerKeyQuery(now, from, &request.KeyQuery)
 	case request.Kind == protocol.KindTransfer:
 		r.receiveTransfer(now, from, &request.Transfer)
+	case request.Kind == protocol.KindFence:
+		r.receiveFence(now, from, &request.Cancels[0])
 	case request.Kind == protocol.KindCancel || request.Kind == protocol.KindSelectiveCancel:
 		r.receiveCancels(now, from, request.Kind, request.Cancels)
 	default:

@@ -78,7 +78,7 @@ func (r *replier) reportQueued(now clock.Instant, path forward.ReturnPath) {
 // committed, even if this request did not change it: the first copy may have just arrived.
 func (r *replier) queueAnswer(now clock.Instant, from *source, watermark protocol.Sequence, answer protocol.Answer) {
 	queue := &r.interim
-	if answer.Verdict.IsFinal() {
+	if answer.Verdict.IsFinal() || answer.Verdict == protocol.VerdictFenceSet {
 		queue = &r.final
 	}
 	if queue.Len() >= maxQueuedAnswers {

@@ -33,6 +33,7 @@ type transmitter struct {
 type localReceiver interface {
 	receiveMessage(now clock.Instant, from *source, attempt *protocol.Message)
 	receiveCancels(now clock.Instant, from *source, kind protocol.Kind, cancels []protocol.Descriptor)
+	receiveFence(now clock.Instant, from *source, oldest *protocol.Descriptor)
 }
 
 // channel is how a conversation reaches its recipient in one epoch.
@@ -127,6 +128,9 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
 		Forgery: c.forgery, Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
 		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention),
+	}
+	if c.fence != nil && t.attempt.Floor.Less(c.fence.oldestPending) {
+		t.attempt.OldestPending = c.fence.oldestPending
 	}
 	if c.channel.local != nil {
 		t.source = source{

@@ -42,6 +42,8 @@ type State struct {
 	Watermark    protocol.Sequence  // nothing at or below it will be accepted any more
 	Floor        protocol.Sequence  // the highest protocol.Message.Floor seen
 	Newest       protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
+	// Fence bars the copies of later messages that were transmitted while the message at that sequence was pending.
+	Fence protocol.Sequence
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also
 	// keeps, for a while, what earlier incarnations of the sender left above their last floors:
 	// the sender may have lost those, and its client may send them again.
@@ -96,6 +98,11 @@ func (p *Pair) UnifyLineage(descriptor *protocol.Descriptor) {
 // HasReleased reports whether the pair itself has given up the evidence of the message's arrival.
 func (p *Pair) HasReleased(descriptor *protocol.Descriptor) bool {
 	return descriptor.Origin.Less(p.Floor) || descriptor.SavedAt.Epoch < p.FirstEpoch || descriptor.Lineage != p.Lineage && p.Newest.Epoch > 0
+}
+
+// IsFenced reports whether State.Fence bars attempt.
+func (p *Pair) IsFenced(attempt *protocol.Message) bool {
+	return !p.Fence.IsZero() && p.Fence.Less(attempt.Sequence) && !p.Fence.Less(attempt.Floor) && !p.Fence.Less(attempt.OldestPending)
 }
 
 func (p *Pair) hasExpiringIDs() bool {

@@ -189,6 +189,7 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 	pair.FirstEpoch = max(pair.FirstEpoch, change.FirstEpoch)
 	pair.Watermark.RaiseTo(change.Watermark)
 	pair.Newest.RaiseTo(change.Newest)
+	pair.Fence.RaiseTo(change.Fence)
 	if pair.Floor.Less(change.Floor) {
 		pair.Floor = change.Floor
 		t.releaseAccepted(now, pair, protocol.Sequence{Incarnation: pair.Floor.Incarnation}, pair.Floor)

@@ -22,6 +22,8 @@ const (
 	VerdictBusy                         // retry later: the relay has no room
 	VerdictFull                         // retry later: the sender's share of the mailbox is full
 	VerdictKeyLost                      // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
+	VerdictFenceSet                     // the answer to KindFence, after the commit: no later message has arrived
+	VerdictFenced                       // retry later, with Message.OldestPending
 	verdictLimit
 )
 

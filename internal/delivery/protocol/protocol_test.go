@@ -53,6 +53,9 @@ func FuzzRequest(f *testing.F) {
 	f.Add(seed.Append(nil))
 	seed.Forgery = &Forgery{Sequence{9, 9}, Timestamp{5, 1}}
 	f.Add(seed.Append(nil))
+	seed.OldestPending = seed.Previous
+	f.Add(seed.Append(nil))
+	f.Add(AppendCancels(nil, KindFence, []Descriptor{testDescriptor}))
 	f.Add((&KeyQuery{ID: seed.ID, Sequence: seed.Sequence}).Append(nil))
 	f.Add(AppendCancels(nil, KindSelectiveCancel, []Descriptor{testDescriptor}))
 	f.Add(AppendCancels(nil, KindCancel, []Descriptor{testDescriptor, testDescriptor}))
@@ -63,7 +66,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		encoded := first.Message.Append(nil)
 		switch first.Kind {
-		case KindCancel, KindSelectiveCancel:
+		case KindCancel, KindSelectiveCancel, KindFence:
 			encoded = AppendCancels(nil, first.Kind, first.Cancels)
 		case KindKeyQuery:
 			encoded = first.KeyQuery.Append(nil)

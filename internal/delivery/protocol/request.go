@@ -27,6 +27,8 @@ const (
 	kindRewindingMessage // the encoding of KindMessage if Message.Forgery is set
 	KindTransfer
 	KindSelectiveCancel // unlike KindCancel, it bars no earlier message of the pair
+	KindFence           // one descriptor, encoded like a cancel; see dedup.State.Fence
+	kindOldestPending   // precedes the encoding of KindMessage if Message.OldestPending is set
 )
 
 // Message is one attempt to deliver a message.
@@ -41,6 +43,8 @@ type Message struct {
 	// KeyRetention is how long, at least, the sender keeps the idempotency key after the outcome. The encoding has
 	// the seconds by which it is below MaxKeyRetention, in bits that earlier versions ignore.
 	KeyRetention time.Duration
+	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
+	OldestPending Sequence
 }
 
 // Forgery is a watermark that the recipient has reported, and that the sender had not issued at SeenAt.
@@ -51,6 +55,9 @@ type Forgery struct {
 
 // Append appends a request that carries m.
 func (m *Message) Append(buffer []byte) []byte {
+	if !m.OldestPending.IsZero() {
+		buffer = m.OldestPending.Append(append(buffer, byte(kindOldestPending)))
+	}
 	if m.Forgery == nil {
 		buffer = append(buffer, byte(KindMessage))
 	} else {
@@ -62,6 +69,7 @@ func (m *Message) Append(buffer []byte) []byte {
 }
 
 // AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
+// It also encodes KindFence.
 func AppendCancels(buffer []byte, kind Kind, cancels []Descriptor) []byte {
 	buffer = append(buffer, byte(kind))
 	for index := range cancels {
@@ -142,6 +150,13 @@ type Request struct {
 func (r *Request) Decode(data []byte, epochNumber uint64) error {
 	reader := wire.NewReader(data)
 	r.Kind, r.Cancels, r.Message.Forgery = Kind(reader.Uint8()), r.Cancels[:0], nil
+	r.Message.OldestPending = Sequence{}
+	if r.Kind == kindOldestPending {
+		r.Message.OldestPending, r.Kind = ReadSequence(&reader), Kind(reader.Uint8())
+		if r.Kind != KindMessage && r.Kind != kindRewindingMessage {
+			reader.Fail()
+		}
+	}
 	switch r.Kind {
 	case KindMessage:
 		r.Message.read(&reader, epochNumber)
@@ -157,6 +172,8 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		reader.Fill(r.KeyQuery.ID[:])
 		r.KeyQuery.Sequence = ReadSequence(&reader)
 		reader.Fill(r.KeyQuery.Key[:])
+	case KindFence:
+		r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 	case KindCancel, KindSelectiveCancel:
 		for more := true; more; more = reader.Len() > 0 && len(r.Cancels) < MaxCancels {
 			r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))

@@ -13,6 +13,7 @@ import (
 const (
 	pairHasAutoRetry uint8 = 1 << iota
 	pairHasSaveTimes       // each dedup.Accepted has SavedAt and MayBeLost, which earlier versions did not store
+	pairHasFence
 	pairFlagsLimit
 )
 
@@ -23,7 +24,11 @@ func (r *Record) appendPair(buffer []byte) []byte {
 	if r.Pair.HasAutoRetry {
 		flags |= pairHasAutoRetry
 	}
-	buffer = append(buffer, flags)
+	if r.Pair.Fence.IsZero() {
+		buffer = append(buffer, flags)
+	} else {
+		buffer = r.Pair.Fence.Append(append(buffer, flags|pairHasFence))
+	}
 	for _, accepted := range r.Pair.Accepted {
 		buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
 		buffer = wire.AppendBool(binary.LittleEndian.AppendUint32(buffer, uint32(accepted.SavedAt)), accepted.MayBeLost)
@@ -42,6 +47,9 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 		r.Pair.Lineage, r.Pair.FirstEpoch, flags = identity.Lineage(reader.Uvarint()), reader.Uvarint(), readEnum(reader, pairFlagsLimit)
 	}
 	r.Pair.HasAutoRetry = flags&pairHasAutoRetry != 0
+	if flags&pairHasFence != 0 {
+		r.Pair.Fence = protocol.ReadSequence(reader)
+	}
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
 		reader.Fill(accepted.ID[:])
