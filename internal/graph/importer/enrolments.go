@@ -123,7 +123,8 @@ func (m *importer) applySubmissions(submissions []submission) error {
 		case current.err != nil:
 			return lineError{current.lineNumber, current.err}
 		case current.record.Account != accounts[current.ordinal].ID:
-			return lineError{current.lineNumber, errors.New("enrolment record was created for a different account")}
+			return lineError{current.lineNumber, errors.New("enrolment record was created for a different account; " +
+				"delete the row if a former holder of the handle submitted it, or else correct the account's id")}
 		default:
 			byAccount[current.ordinal] = append(byAccount[current.ordinal], current)
 		}

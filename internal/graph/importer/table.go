@@ -98,6 +98,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if current.isComment() {
 		if fields := trySplit(current.text, r.layout.separator); len(fields) > 0 && len(fields) <= r.layout.fieldCount {
 			r.commentedWords[string(fields[0])] = current.number
+			return false, r.checkComment(current, fields)
 		}
 		return false, nil
 	}
@@ -132,6 +133,9 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 			return false, fmt.Errorf("%s %.80q is not valid UTF-8; save the file as UTF-8", name, value)
 		}
 		r.values[column] = value
+	}
+	if err := r.checkJoinedLines(current); err != nil {
+		return false, err
 	}
 	r.rowCount++
 	return true, nil
