@@ -100,6 +100,9 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 	case result == sendAwaited:
 	case result == sendBlocked:
 		d.scheduler.deferConversation(now, c)
+		if index == 0 {
+			d.settleBehindBlockedMessage(now, c)
+		}
 	case result == sendRejected && isPathWorking:
 		next.attempts-- // backpressure is no reason to vary the path
 		c.pausedUntil = now.Add(backpressurePause)
@@ -118,7 +121,7 @@ func (d *dispatcher) sendMessage(now clock.Instant, c *conversation, grant flow.
 // sendCancels asks the recipient to settle the oldest unknown outcomes.
 func (d *dispatcher) sendCancels(now clock.Instant, c *conversation, grant flow.Grant) {
 	d.outbox.expireOutbox(now)
-	d.outbox.abandonSettlements(now, c)
+	d.outbox.abandonSettlements(now, c, c.countCancellable())
 	if c.countCancellable() == 0 {
 		return
 	}

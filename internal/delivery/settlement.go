@@ -58,7 +58,7 @@ func computeCancelInterval(age time.Duration, destinationCount int) time.Duratio
 	return max(min(age/4, maxCancelInterval), min(2*age, time.Duration(destinationCount)*flow.ProbeSpacing))
 }
 
-// sendSelectiveCancels settles the messages behind a pending one that a full mailbox has just refused. Each refusal
+// sendSelectiveCancels settles the messages behind a pending one that has just been deferred. Each deferral
 // repeats the requests, so they have no timeout, which would count against a recipient of an earlier version.
 func (d *dispatcher) sendSelectiveCancels(now clock.Instant, c *conversation) {
 	blocked := c.unsettled[c.countCancellable():]
@@ -69,14 +69,28 @@ func (d *dispatcher) sendSelectiveCancels(now clock.Instant, c *conversation) {
 	}
 }
 
-// abandonSettlements forgets the messages whose final cancel requests had no answer. Time alone ends no
+// settleBehindBlockedMessage handles an oldest message that cannot be transmitted, which with auto-retry can last for days.
+func (d *dispatcher) settleBehindBlockedMessage(now clock.Instant, c *conversation) {
+	d.outbox.expireOutbox(now)
+	if len(c.unsettled) == 0 || c.countCancellable() > 0 {
+		return
+	}
+	d.outbox.abandonSettlements(now, c, len(c.unsettled))
+	if len(c.unsettled) > 0 && c.unsettled[0].isPastRetention && c.settlement.dueAt <= now {
+		c.settlement.dueAt = now.Add(d.limits.ProbeInterval.Duration << c.settlement.finalRequestCount)
+		c.settlement.finalRequestCount++
+	}
+	d.sendSelectiveCancels(now, c)
+}
+
+// abandonSettlements forgets those of the first maxCount messages whose final cancel requests had no answer. Time alone ends no
 // settlement: the recipient may have returned since the latest request, or a pending message may have prevented any.
-func (o *outbox) abandonSettlements(now clock.Instant, c *conversation) {
+func (o *outbox) abandonSettlements(now clock.Instant, c *conversation, maxCount int) {
 	if c.settlement.finalRequestCount < maxFinalRequests {
 		return
 	}
 	c.settlement.finalRequestCount = 0
-	for c.countCancellable() > 0 && c.unsettled[0].isPastRetention {
+	for ; maxCount > 0 && c.unsettled[0].isPastRetention; maxCount-- {
 		abandoned := c.unsettled[0]
 		o.abandonSettlement(now, abandoned)
 		o.forgetMessage(abandoned)
