@@ -222,11 +222,22 @@ func (o *outbox) expireOutbox(now clock.Instant) {
 				entry := expired.summarize()
 				entry.Attempts = history.StatusDropped
 				o.history.Add(now, entry, expired.position)
+				o.forgetMessage(expired)
+			} else {
+				o.expireFailure(now, expired)
 			}
-			o.forgetMessage(expired)
 		}
 	}
 	o.history.ExpireChunk(now)
+}
+
+// expireFailure forgets a failed message durably, because its client may then use the idempotency key again.
+func (o *outbox) expireFailure(now clock.Instant, expired *outgoing) {
+	if o.log.HasRoom() {
+		event := record.Event{Roles: record.RoleExpired, Type: record.TypeSettled, Outcome: expired.outcome, Descriptor: expired.Descriptor}
+		o.events.appendRecord(now, &record.Record{Kind: record.KindEvent, Account: expired.sender.id, Event: event}, false)
+	}
+	o.forgetMessage(expired)
 }
 
 // listOwnMessages returns the pending and failed messages of sender, in order of sequence.

@@ -56,6 +56,7 @@ func (e *Engine) Recover(now clock.Instant) error {
 	messages := e.outbox.listMessages(func(stored *outgoing) bool { return stored.sender.home.Phase == record.PhaseActive })
 	e.outbox.restoreSendBudgets(now, e.accounts.all, messages)
 	e.resumeMessages(now, messages)
+	e.restoreFailureAges(now)
 	e.reportDataLoss(now)
 	e.reserveDueRoom()
 	e.compactor.checkCompaction(now)
@@ -74,8 +75,10 @@ type replayer struct {
 	hosting   *hosting
 	stored    historyReader
 
-	next       store.Position
-	replayedAt clock.Instant // 0 before the first call of ReplayRecords
+	next         store.Position
+	replayedAt   clock.Instant // 0 before the first call of ReplayRecords
+	tickCount    int
+	failureTicks map[*outgoing]int // the tickCount at each replayed failure, until Recover
 }
 
 // ReplayRecords does the work of Recover for at most maxCount records, so that a large log need not
@@ -192,12 +195,19 @@ func (r *replayer) applyEvent(now clock.Instant, owner *account, event *record.E
 		state.mailbox.Add(entry)
 	}
 	switch {
+	case event.Roles&record.RoleExpired != 0:
+		if expired := r.outbox.findMessage(owner, event.ID); expired != nil && !expired.isPending() && expired.Sequence == event.Sequence {
+			delete(r.failureTicks, expired)
+			r.outbox.forgetMessage(expired)
+		}
 	case event.Roles&record.RoleState == 0:
 	case event.Type == record.TypeMessage:
 		r.inbox.pairs.Merge(now, pair, describeAcceptance(event, dedup.NewAccepted(&event.Descriptor)))
 	case event.Type == record.TypeSent:
 		r.outbox.recordReplacedSend(owner, event)
-		r.outbox.retainMessage(r.outbox.createMessage(owner, event, entry))
+		stored := r.outbox.createMessage(owner, event, entry)
+		r.outbox.retainMessage(stored)
+		r.noteFailureTick(stored)
 	default:
 		r.applyOutcome(now, owner, event, position)
 	}
@@ -225,6 +235,7 @@ func (r *replayer) applyOutcome(now clock.Instant, sender *account, event *recor
 	resolved.reason = cmp.Or(event.Reason, resolved.reason)
 	if event.Roles&record.RoleOverdue == 0 {
 		r.outbox.setOutcome(resolved, event.Outcome)
+		r.noteFailureTick(resolved)
 	} else if resolved.isPending() && !resolved.isOverdue {
 		resolved.isOverdue = true
 		r.outbox.overdueCount++

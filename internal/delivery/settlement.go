@@ -93,7 +93,7 @@ func (o *outbox) abandonSettlements(now clock.Instant, c *conversation, maxCount
 	for ; maxCount > 0 && c.unsettled[0].isPastRetention; maxCount-- {
 		abandoned := c.unsettled[0]
 		o.abandonSettlement(now, abandoned)
-		o.forgetMessage(abandoned)
+		o.expireFailure(now, abandoned)
 	}
 }
 

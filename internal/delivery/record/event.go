@@ -21,6 +21,7 @@ const (
 	RoleState                     // changes the state of the pair or of the outgoing message
 	RoleLate                      // marks a received message from a late log tail, which has a LostStamp
 	RoleOverdue                   // marks a message, or its failure notice, after which attempts go on
+	RoleExpired                   // ends the retention of a failed message
 	roleLimit
 )
 
