@@ -72,7 +72,7 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	if err != nil {
 		return err
 	}
-	status, err := queryService(account.shard, func(service message.Service) (message.Status, error) {
+	status, err := QueryCommitted(r.Context(), account.shard.shard, account.session.Account, id, func(service message.Service) (message.Status, error) {
 		return service.GetStatus(account.session, id)
 	})
 	h.setTimeHeader(w)
@@ -82,8 +82,8 @@ func (h *Handler) getMessageStatus(w http.ResponseWriter, r *http.Request, accou
 	}, err)
 }
 
-func (h *Handler) listBlocked(w http.ResponseWriter, _ *http.Request, account caller) error {
-	handles, err := queryService(account.shard, func(service message.Service) ([]string, error) {
+func (h *Handler) listBlocked(w http.ResponseWriter, r *http.Request, account caller) error {
+	handles, err := querySettings(r.Context(), account, func(service message.Service) ([]string, error) {
 		return service.ListBlocked(account.session)
 	})
 	return writeResult(w, client.BlockList{Blocked: replaceNil(handles)}, err)

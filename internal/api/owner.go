@@ -68,8 +68,8 @@ func convertDevice(device message.Device, account caller) client.Device {
 	}
 }
 
-func listDevices(w http.ResponseWriter, _ *http.Request, account caller) error {
-	devices, err := queryService(account.shard, func(service message.Service) ([]message.Device, error) { return service.ListDevices(account.session) })
+func listDevices(w http.ResponseWriter, r *http.Request, account caller) error {
+	devices, err := querySettings(r.Context(), account, func(service message.Service) ([]message.Device, error) { return service.ListDevices(account.session) })
 	var list client.DeviceList
 	for _, device := range devices {
 		list.Tokens = append(list.Tokens, convertDevice(device, account))
@@ -143,8 +143,8 @@ func convertPreferences(stored message.Preferences) client.Preferences {
 	return preferences
 }
 
-func getPreferences(w http.ResponseWriter, _ *http.Request, account caller) error {
-	stored, err := queryService(account.shard, func(service message.Service) (message.Preferences, error) {
+func getPreferences(w http.ResponseWriter, r *http.Request, account caller) error {
+	stored, err := querySettings(r.Context(), account, func(service message.Service) (message.Preferences, error) {
 		return service.GetPreferences(account.session)
 	})
 	return writeResult(w, convertPreferences(stored), err)

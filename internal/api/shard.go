@@ -169,6 +169,24 @@ func queryService[T any](queue *shardQueue, query func(message.Service) (T, erro
 	return result, err
 }
 
+// QueryCommitted returns the result of query once no restart can undo it. query reads the status of account's
+// message id or, if that is zero, the account's settings.
+func QueryCommitted[T any](ctx context.Context, shard Shard, account identity.AccountID, id message.ID, query func(message.Service) (T, error)) (result T, err error) {
+	isUncommitted := false
+	shard.Query(func(service message.Service) {
+		result, err = query(service)
+		isUncommitted = err == nil && service.HasUncommittedChange(account, id)
+	})
+	if isUncommitted {
+		err = AwaitCommit(ctx, shard, func(now clock.Instant, service message.Service, done func(error)) { service.AwaitCommit(now, done) })
+	}
+	return result, err
+}
+
+func querySettings[T any](ctx context.Context, account caller, query func(message.Service) (T, error)) (T, error) {
+	return QueryCommitted(ctx, account.shard.shard, account.session.Account, message.ID{}, query)
+}
+
 // AwaitResult starts a call under a shard's mutex and waits for its done callback.
 func AwaitResult[T any](ctx context.Context, executor Executor, start func(now clock.Instant, service message.Service, done func(T, error))) (T, error) {
 	var result T

@@ -21,6 +21,7 @@ type commitQueues struct {
 	publications    deque.Deque[publication]
 	overdueAt       clock.Instant // no later than that of any publication
 	unnotified      []*account
+	changeEnds      map[changeSubject]store.Position // each is committed once Log.Committed reaches its value
 }
 
 // completion is a client's callback. It has either done, or doneSaving and saved.
@@ -169,6 +170,7 @@ func (e *Engine) HandleLogProgress(now clock.Instant) {
 		waiter := queues.completions.PopFront()
 		waiter.finish(nil)
 	}
+	queues.dropCommittedChanges(committed)
 	e.scheduler.releaseCommitted(now, committed)
 	queues.notifyAccounts()
 	e.replier.committed = committed

@@ -40,6 +40,9 @@ func (l *eventLog) appendSetting(now clock.Instant, owner *account, setting *rec
 	state := owner.getState()
 	position := l.appendRecord(now, setting, urgent)
 	state.settingsPosition = min(state.settingsPosition, position)
+	if kind := setting.Kind; urgent && (kind == record.KindToken || kind == record.KindDevice || kind == record.KindBlock || kind == record.KindPolicy) {
+		l.commits.noteChange(changeSubject{account: owner.id})
+	}
 	return position
 }
 

@@ -13,7 +13,11 @@ import (
 )
 
 func (s *submitter) retryMessage(now clock.Instant, sender *account, id message.ID, done func(message.Saved, error)) {
+	formerEnd := s.events.commits.urgentEnd
 	saved, err := s.saveRetry(now, sender, id)
+	if s.events.commits.urgentEnd != formerEnd {
+		s.events.commits.noteChange(changeSubject{sender.id, id})
+	}
 	if err != nil {
 		done(message.Saved{}, err)
 		return

@@ -42,6 +42,12 @@ type Service interface {
 	// GetStatus describes a message that the session's account sent.
 	GetStatus(session Session, id ID) (Status, error)
 
+	// HasUncommittedChange reports whether a restart could undo a retry of the message id or, if that is zero,
+	// a change to the tokens, block list, preferences or restriction of account.
+	HasUncommittedChange(account identity.AccountID, id ID) bool
+	// AwaitCommit calls done once every change so far is committed.
+	AwaitCommit(now clock.Instant, done func(error))
+
 	// ReadEvents appends to page at most limit events that follow after, and returns the cursor
 	// to continue from. It appends fewer than limit only if no more events are visible, or it sets page.Load.
 	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)

@@ -9,11 +9,13 @@ import (
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
-func (a *administration) GetRestriction(_ context.Context, account string) (client.Restriction, error) {
+func (a *administration) GetRestriction(ctx context.Context, account string) (client.Restriction, error) {
 	var stored message.Restriction
 	record, err := a.findRecord(account)
 	if err == nil {
-		a.relay.getShard(record).Query(func(service message.Service) { stored, err = service.GetRestriction(record.ID) })
+		stored, err = api.QueryCommitted(ctx, a.relay.getShard(record), record.ID, message.ID{}, func(service message.Service) (message.Restriction, error) {
+			return service.GetRestriction(record.ID)
+		})
 	}
 	return convertRestriction(stored), err
 }

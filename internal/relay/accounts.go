@@ -230,7 +230,7 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 		return client.Enrolment{}, err
 	}
 	defer a.changeMutex.Unlock()
-	record, _, err = a.findTokens(record.ID.String()) // fails unless this relay is the account's home
+	record, _, err = a.findTokens(ctx, record.ID.String()) // fails unless this relay is the account's home
 	var isSuperseded bool
 	a.relay.getShard(record).query(func(n *node.Node) { isSuperseded = n.Delivery.IsSuperseded(record.ID) })
 	if err != nil && !isSuperseded {
@@ -255,16 +255,18 @@ func (a *administration) RotateKey(ctx context.Context, account string) (client.
 	return a.describeEnrolment(record, ""), nil
 }
 
-func (a *administration) findTokens(account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
+func (a *administration) findTokens(ctx context.Context, account string) (record accountstore.Record, hashes []message.TokenHash, err error) {
 	record, err = a.findRecord(account)
 	if err == nil {
-		a.relay.getShard(record).Do(func(_ clock.Instant, service message.Service) { hashes, err = service.ListTokens(record.ID) })
+		hashes, err = api.QueryCommitted(ctx, a.relay.getShard(record), record.ID, message.ID{}, func(service message.Service) ([]message.TokenHash, error) {
+			return service.ListTokens(record.ID)
+		})
 	}
 	return record, hashes, err
 }
 
-func (a *administration) ListTokens(_ context.Context, account string) (tokens []client.Token, err error) {
-	_, hashes, err := a.findTokens(account)
+func (a *administration) ListTokens(ctx context.Context, account string) (tokens []client.Token, err error) {
+	_, hashes, err := a.findTokens(ctx, account)
 	for _, hash := range hashes {
 		tokens = append(tokens, client.Token{ID: hash.FormatID()})
 	}
@@ -280,7 +282,7 @@ func (a *administration) CreateUnrestrictedToken(ctx context.Context, account st
 }
 
 func (a *administration) addToken(ctx context.Context, account, token string) (client.Token, error) {
-	record, _, err := a.findTokens(account)
+	record, _, err := a.findTokens(ctx, account)
 	if err != nil {
 		return client.Token{}, err
 	}
@@ -299,7 +301,7 @@ func (a *administration) addToken(ctx context.Context, account, token string) (c
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
-	record, hashes, err := a.findTokens(account)
+	record, hashes, err := a.findTokens(ctx, account)
 	if err != nil {
 		return err
 	}

@@ -267,3 +267,8 @@ func (service) PrefetchSessions([]*message.Session)          {}
 
 // DoInBatch implements api.Shard.
 func (b *Backend) DoInBatch(work func(clock.Instant, message.Service)) { b.Do(work) }
+
+// HasUncommittedChange is false, because a Backend has no restarts.
+func (service) HasUncommittedChange(identity.AccountID, message.ID) bool { return false }
+
+func (service) AwaitCommit(_ clock.Instant, done func(error)) { done(nil) }
