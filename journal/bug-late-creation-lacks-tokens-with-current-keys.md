@@ -3,5 +3,6 @@
 - **Found by** a review of the [same fix for imports](bug-late-import-lacks-tokens-with-current-keys.md).
 - **Symptom.** After the late tail, only the first token of an account that was created in the lost records was valid, and its block list was empty.
 - **Cause.** Only an account with a move counter above 0 got a baseline. At move counter 0, an absent block also counted as one that was set since the loss.
-- **Open.** A baseline for every account that the keys directory lists fixed it, but was undone: its cost was [a revived token](bug-lagging-tail-revives-revoked-token.md), which is worse.
-- **Test.** `scenarios/late-creation-lacks-tokens-with-current-keys`, an expected failure.
+- **Fix.** Every served account is merged by [the versions of its settings](late-settings.md).
+- **Failed attempt.** A baseline for every account that the keys directory lists [revived a token](bug-lagging-tail-revives-revoked-token.md).
+- **Test.** `scenarios/late-creation-lacks-tokens-with-current-keys`.

@@ -27,6 +27,12 @@ def return_late_tail(home, replicas):
         relay.start()
     require(wait_until(lambda: "had lost" in home.read_log(1000), 90), "no late tail was fetched")
     time.sleep(8)
+    wait_for_merge(home)
+
+
+def wait_for_merge(home):
+    """Waits until home has merged every tail that it has fetched. An earlier program does not log that."""
+    wait_until(lambda: "had lost" not in home.read_log(1000).rpartition("merged the late records")[2], 40)
 
 
 def describe_events(account, relay=None, query=""):

@@ -41,15 +41,15 @@ type accountState struct {
 	inlineWatchers [1]message.Watcher
 	location       location
 
-	tokens     []record.Token
-	blocked    []identity.AccountID                        // sorted
-	blockedIn  map[identity.AccountID]protocol.Incarnation // see record.Record.BlockedIn; may be nil
-	absorbed   []protocol.Sequence                         // sorted; see record.Record.Absorbed
-	settings   *accountSettings                            // may be nil
-	departures []record.Departure
-	moveState  record.MoveState
-	stranded   *strandedState // may be nil
-	gaps       dedup.Gaps     // of earlier homes; see also dedup.Table.Gaps
+	tokens       []record.Token
+	blocked      []identity.AccountID               // sorted
+	blockChanges map[identity.AccountID]blockChange // may be nil
+	absorbed     []protocol.Sequence                // sorted; see record.Record.Absorbed
+	settings     *accountSettings                   // may be nil
+	departures   []record.Departure
+	moveState    record.MoveState
+	stranded     *strandedState // may be nil
+	gaps         dedup.Gaps     // of earlier homes; see also dedup.Table.Gaps
 	// The fields above, home and mailbox.Freed can be rebuilt from the records from
 	// settingsPosition on. It is noPosition if there is no such record.
 	settingsPosition store.Position

@@ -23,15 +23,26 @@ func (s *accountState) isBlocked(id identity.AccountID) bool {
 	return found
 }
 
-// applyBlock applies a record of KindBlock.
+// blockChange describes the latest record of KindBlock about one sender.
+type blockChange struct {
+	blockedIn protocol.Incarnation
+	version   record.Version
+}
+
+// precedes reports whether the change is earlier than late. That of an earlier program has at most a generation.
+func (c blockChange) precedes(late record.Version) bool {
+	return c.version.Less(late) && (!c.version.IsZero() || !followsGeneration(c.blockedIn, late))
+}
+
+// applyBlock applies a record of KindBlock. An unblocking is remembered only if it has BlockedIn.
 func (s *settings) applyBlock(owner *account, applied *record.Record) {
 	state, id, blocked := owner.state, applied.Peer, applied.Blocked
-	delete(state.blockedIn, id)
-	if applied.BlockedIn != 0 {
-		if state.blockedIn == nil {
-			state.blockedIn = map[identity.AccountID]protocol.Incarnation{}
+	delete(state.blockChanges, id)
+	if blocked || applied.BlockedIn != 0 {
+		if state.blockChanges == nil {
+			state.blockChanges = map[identity.AccountID]blockChange{}
 		}
-		state.blockedIn[id] = applied.BlockedIn
+		state.blockChanges[id] = blockChange{applied.BlockedIn, applied.BlockVersion}
 	}
 	switch index, found := state.searchBlocked(id); {
 	case blocked && !found:
@@ -44,18 +55,25 @@ func (s *settings) applyBlock(owner *account, applied *record.Record) {
 }
 
 // changeBlock sets BlockedIn only where a later home may exist: after a move or a data loss.
-// An unblocking gets it where a late tail may restore the block, up to blocked_per_account entries.
 func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.AccountID, blocked bool) {
-	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked}
-	state := owner.getState()
-	hasRoom := state.blockedIn[peer] != 0 || len(state.blockedIn) < s.limits.BlockedPerAccount
-	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) || !blocked && state.moveState.Baseline.IsSet && hasRoom {
+	change := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: blocked, BlockVersion: s.events.getVersion()}
+	if blocked && (owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0) {
 		change.BlockedIn = s.events.getIncarnation(owner)
 	}
 	s.appendBlock(now, owner, &change)
 }
 
+// appendBlock remembers up to Limits.BlockedPerAccount unblockings after a data loss. Any other raises a barrier.
 func (s *settings) appendBlock(now clock.Instant, owner *account, change *record.Record) {
+	state := owner.getState()
+	isRemembered := state.blockChanges[change.Peer] != blockChange{} && !state.isBlocked(change.Peer)
+	switch hasRoom := isRemembered || len(state.blockChanges)-len(state.blocked) < s.limits.BlockedPerAccount; {
+	case change.Blocked:
+	case hasRoom && s.log.DataLossGeneration() > 0:
+		change.BlockedIn = s.events.getIncarnation(owner)
+	default:
+		s.events.raiseBarriers(now, owner, record.Barriers{Unblocking: change.BlockVersion})
+	}
 	s.applyBlock(owner, change)
 	s.events.appendSetting(now, owner, change, true)
 }

@@ -25,7 +25,7 @@ type lossHandler struct {
 	mover     *mover
 
 	summaries  map[identity.AccountID]*lateSummary
-	lateOrigin protocol.Sequence // see SetLateOrigin
+	lateOrigin lateOrigin // see SetLateOrigin
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -37,7 +37,6 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 	}
 	for _, owner := range l.accounts.all {
 		if owner.isServed() || owner.lacksKeys() || owner.home.HasDestination() {
-			l.recordLossBaseline(now, owner)
 			l.notifyAccount(now, owner)
 		}
 	}
@@ -102,11 +101,6 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 	for chunk := range slices.Chunk(stamps, record.MaxAccepted) {
 		l.events.appendSetting(now, owner, &record.Record{Kind: record.KindAbsorbed, Absorbed: chunk}, true)
 	}
-}
-
-// SetLateOrigin names the log generation and position of the records that PreviewLateRecord receives next.
-func (l *lossHandler) SetLateOrigin(generation, position uint64) {
-	l.lateOrigin = protocol.Sequence{Incarnation: protocol.Incarnation(generation), Counter: position}
 }
 
 // PreviewLateRecord must see a whole late tail before HandleLateRecord does, because a message's

@@ -66,7 +66,7 @@ func (s *accountState) deleteDevice(hash message.TokenHash) {
 }
 
 func (l *eventLog) appendDevice(now clock.Instant, owner *account, stored record.Device, urgent bool) {
-	owner.state.setDevice(stored)
+	owner.getState().setDevice(stored)
 	l.appendSetting(now, owner, &record.Record{Kind: record.KindDevice, Device: &stored}, urgent)
 }
 
@@ -127,7 +127,10 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 		done(err)
 		return
 	}
-	s.events.appendDevice(now, s.accounts.byID.Get(session.Account), record.Device{Hash: added.Token, Name: strings.Clone(added.Name)}, true)
+	owner, version := s.accounts.byID.Get(session.Account), s.events.getVersion()
+	provenance := cmp.Or(owner.state.getDevice(session.Token).Provenance, owner.newOperatorProvenance(session.Token, record.Version{}))
+	provenance.CreatedAt = version
+	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name), Version: version, Provenance: provenance}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 
@@ -151,7 +154,7 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 	}
 	owner := s.accounts.byID.Get(session.Account)
 	stored := owner.state.getDevice(found.Token)
-	stored.Name = strings.Clone(name)
+	stored.Name, stored.Version = strings.Clone(name), s.events.getVersion()
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
 }

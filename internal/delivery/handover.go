@@ -106,9 +106,10 @@ func (h *hosting) strandCancellations(now clock.Instant, owner *account) {
 // strandBlocks hands over each exclusive block once. The later home may have lifted an inherited one, or one that it was given earlier.
 func (h *hosting) strandBlocks(now clock.Instant, owner *account, lossStamp protocol.Sequence) {
 	for _, peer := range owner.state.blocked {
-		if incarnation := owner.state.blockedIn[peer]; incarnation != 0 && owner.isExclusiveAfter(protocol.Sequence{Incarnation: incarnation, Counter: math.MaxUint64}, lossStamp) {
+		if change := owner.state.blockChanges[peer]; change.blockedIn != 0 && owner.isExclusiveAfter(protocol.Sequence{Incarnation: change.blockedIn, Counter: math.MaxUint64}, lossStamp) {
 			block := record.Record{Kind: record.KindBlock, Peer: peer, Blocked: true}
 			h.stranded.strandRecord(now, owner, &block)
+			block.BlockVersion = change.version
 			h.settings.appendBlock(now, owner, &block)
 		}
 	}

@@ -72,10 +72,17 @@ func (h *hosting) applyListings(now clock.Instant) {
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
-		compared, logged := &comparisons[owner.index], owner.home
+		compared, logged, tokenCount := &comparisons[owner.index], owner.home, len(owner.initialTokens)
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
-		if listed.MoveCounter > 0 && owner.home != logged {
-			h.recordBaseline(now, owner)
+		if owner.home != logged && h.events.generation > 1 {
+			h.events.raiseBarriers(now, owner, record.Barriers{Home: h.events.getVersion()})
+		}
+		if listed.Lineage != owner.home.Lineage { // a late tail of the log's lineage must not void these
+			for _, hash := range owner.initialTokens[min(tokenCount, len(owner.initialTokens)):] {
+				device := record.Device{Hash: hash, Provenance: owner.newOperatorProvenance(hash, record.Version{})}
+				device.CreatedAt = h.events.getVersion()
+				h.events.appendDevice(now, owner, device, true)
+			}
 		}
 		compared.keyCount++
 		compared.isBehind = compared.isBehind || listed.Lineage != owner.home.Lineage ||
@@ -282,6 +289,7 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	if destination != 0 {
 		h.stranded.keepForwardingKeys(now, owner, owner.keys)
 	}
+	h.events.raiseBarriers(now, owner, record.Barriers{Purge: h.events.getVersion()})
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
@@ -310,5 +318,5 @@ func (h *hosting) purgeAccount(owner *account) {
 	state := owner.getState()
 	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.settings, state.blockedIn, state.gaps.CompleteFrom, state.gaps.IsOpen = nil, nil, 0, false
+	state.settings, state.blockChanges, state.gaps.CompleteFrom, state.gaps.IsOpen = nil, nil, 0, false
 }

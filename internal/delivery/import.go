@@ -102,6 +102,7 @@ func (m *mover) AbortImport(now clock.Instant, id identity.AccountID) {
 
 // adaptRecord makes a record of the old home, whose clock read writtenAt, a record of this one.
 func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.Record, writtenAt int64) {
+	m.events.replaceVersions(imported)
 	switch event := &imported.Event; {
 	case imported.Kind == record.KindHome:
 		freed := imported.Freed

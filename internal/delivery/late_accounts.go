@@ -8,7 +8,6 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
-	"mosaiccommons.example/hypermesh/internal/message"
 )
 
 // A late tail is later than the backup that the relay started from, and earlier than every command since the loss.
@@ -21,7 +20,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 		return
 	}
 	late.isApplied = true
-	home, keyCount := owner.home, len(owner.keys)
+	home, keyCount, tokenCount := owner.home, len(owner.keys), len(owner.initialTokens)
 	isLatest := late.hasHome && !l.hosting.hasChangedSinceLoss(owner) && owner.precedes(&late.home)
 	switch phase := late.home.Phase; {
 	case !late.hasHome || phase == record.PhaseImporting:
@@ -30,8 +29,10 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	case isLatest && (!owner.isServed() || owner.home.Lineage != late.home.Lineage):
 		l.restoreAccount(now, owner, late)
 	case owner.isServed() && phase != record.PhaseDiscarded && !owner.hasLeft(late.home.Lineage, late.home.MoveCounter):
-		l.mergeImportedSettings(now, owner, late)
 		l.mergeAccount(now, owner, late, isLatest)
+	}
+	if owner.isServed() {
+		l.mergeSettings(now, owner, late)
 	}
 	if len(owner.keys) == 0 && owner.findDestination() != 0 {
 		l.hosting.stranded.keepForwardingKeys(now, owner, late.keys)
@@ -42,7 +43,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 			l.hosting.stranded.strandRevocation(now, owner, hash)
 		}
 	}
-	if owner.home != home || len(owner.keys) != keyCount {
+	if owner.home != home || len(owner.keys) != keyCount || len(owner.initialTokens) != tokenCount {
 		l.hosting.outdated = append(l.hosting.outdated, owner.id)
 	}
 }
@@ -94,13 +95,25 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 	}
 	owner.adoptLineage(&late.home)
 	owner.home.Phase, owner.home.Destination = record.PhaseExported, late.movedTo // for discardAccount
+	revocations := owner.listRevocations()                                        // a longer copy can restore the account
 	l.hosting.discardAccount(now, owner)
+	for index := range revocations {
+		l.restoreSetting(now, owner, &revocations[index])
+	}
 }
 
 // restoreAccount serves an account that was created, imported or taken back in the tail. One that the tail ends
 // with an export of is served too, since this may be its only copy, until a later home supersedes it.
 func (l *lossHandler) restoreAccount(now clock.Instant, owner *account, late *lateSummary) {
+	var receipts []record.Event
+	settings := owner.listLaterSettings(late.homeCopy)
 	if owner.home.Lineage != late.home.Lineage && len(owner.keys) > 0 {
+		receipts = l.listReceiptsAfter(owner, owner.findLossStamp(&late.home))
+		for peer, change := range owner.state.blockChanges {
+			if !change.version.IsZero() && change.version.Less(late.homeCopy.end) { // a shorter copy's block is not stranded
+				owner.state.blockChanges[peer] = blockChange{version: change.version}
+			}
+		}
 		l.mover.SupersedeAccount(now, owner.id, 0)
 		if l.hosting.strandRecordsAfter(now, owner, handOverExclusive, owner.findLossStamp(&late.home)) != nil {
 			return
@@ -109,16 +122,39 @@ func (l *lossHandler) restoreAccount(now clock.Instant, owner *account, late *la
 	}
 	if owner.home.Phase == record.PhaseDiscarded {
 		l.hosting.deleteAccountData(now, owner) // its destination
+		for index := range settings {
+			l.restoreSetting(now, owner, &settings[index])
+		}
 	}
+	owner.state.moveState.Barriers.Purge = late.homeCopy.purgedAt // which this log has only repeated
+	l.events.raiseBarriers(now, owner, record.Barriers{Home: l.events.getVersion()})
 	late.hasRestoredAccount = len(owner.keys) == 0
 	owner.adoptLineage(&late.home)
-	l.restoreSettings(now, owner, late)
 	l.accounts.setKeys(owner, mergeKeys(owner.keys, late.home.Keys))
 	l.mover.resumeAccount(now, owner, func(error) {}) // last, so that a crash leaves this to be repeated
 	if late.hasRestoredAccount {                      // any earlier data_loss event was purged
 		owner.state.moveState.NotifiedGeneration = 0
 	}
 	l.notifyAccount(now, owner)
+	for _, receipt := range receipts {
+		receipt.Roles, receipt.Stamp = record.RoleMailbox, l.events.allocateSequence(owner)
+		l.events.appendEvent(now, owner, &receipt, 0, nil)
+	}
+}
+
+// listReceiptsAfter returns the unacknowledged receipts that follow lossStamp. It omits one that cannot be read.
+func (l *lossHandler) listReceiptsAfter(owner *account, lossStamp protocol.Sequence) (receipts []record.Event) {
+	for _, entry := range owner.state.mailbox.GetEntriesAfter(lossStamp) {
+		if entry.Pair != 0 || entry.Class == mailbox.ClassSent {
+			continue
+		}
+		if stored, err := l.events.readEvent(entry.Position); err == nil && isReceipt(stored) {
+			receipt := *stored
+			receipt.PeerHandle, receipt.Content = slices.Clone(stored.PeerHandle), slices.Clone(stored.Content)
+			receipts = append(receipts, receipt)
+		}
+	}
+	return receipts
 }
 
 func (a *account) adoptLineage(late *lateHome) {
@@ -138,16 +174,12 @@ func (l *lossHandler) mergeAccount(now clock.Instant, owner *account, late *late
 	if len(keys) == len(owner.keys) && !isRaised {
 		return
 	}
-	// It was imported again, with every token that was valid then. A loss that an earlier version reported has no baseline.
-	if isLatest && late.hasDiscard && !owner.getState().moveState.Baseline.IsSet {
-		l.restoreSettings(now, owner, late)
-	}
 	l.accounts.setKeys(owner, keys)
 	if isRaised {
 		l.notifyAccount(now, owner)
 		owner.home.MoveCounter = late.home.MoveCounter
 		raised := owner.state.moveState
-		raised.Loss.ResumedAt = l.events.getIncarnation(owner)
+		raised.Loss.ResumedAt, raised.Barriers.Home = l.events.getIncarnation(owner), l.events.getVersion()
 		l.hosting.setMoveState(now, owner, raised)
 	}
 	l.hosting.setPhase(now, owner, record.PhaseActive)
@@ -158,49 +190,4 @@ func mergeKeys(earlier, later []*identity.PrivateKey) []*identity.PrivateKey {
 	return append(slices.DeleteFunc(slices.Clone(earlier), func(key *identity.PrivateKey) bool {
 		return slices.ContainsFunc(later, func(other *identity.PrivateKey) bool { return other.Public() == key.Public() })
 	}), later...)
-}
-
-// restoreSettings applies the tail's tokens, devices, block list and policy. After a discard in the tail, no other token is valid.
-func (l *lossHandler) restoreSettings(now clock.Instant, owner *account, late *lateSummary) {
-	if late.hasDiscard {
-		for _, token := range slices.Collect(owner.getValidTokens) {
-			l.revokeLateToken(now, owner, token.Hash)
-		}
-	}
-	l.accounts.addInitialTokens(owner, late.home.InitialTokens)
-	for _, setting := range late.settings {
-		l.restoreSetting(now, owner, late, &setting.Record)
-	}
-	baseline := newBaseline(owner)
-	baseline.MergedThrough = late.latestOrigin
-	l.hosting.setBaseline(now, owner, baseline)
-}
-
-func (l *lossHandler) restoreSetting(now clock.Instant, owner *account, late *lateSummary, setting *record.Record) {
-	if token := &setting.Token; setting.Kind == record.KindToken {
-		current := owner.getToken(token.Hash)
-		if owner.coversEventsSinceLoss(token.Acknowledged, late) {
-			token.Acknowledged = current.Acknowledged
-		}
-		if *token == current || slices.Contains(late.revoked, token.Hash) {
-			return
-		}
-	}
-	setting.Freed = owner.getState().mailbox.Freed
-	l.mover.replayer.applySetting(owner, setting, l.events.appendSetting(now, owner, setting, true))
-}
-
-// coversEventsSinceLoss reports whether acknowledged, a cursor in late, passes events that its client cannot have
-// seen. A cursor under a lost move counter passes all of them.
-func (a *account) coversEventsSinceLoss(acknowledged mailbox.Cursor, late *lateSummary) bool {
-	lossStamp := a.findLossStamp(&late.home)
-	return !late.hasRestoredAccount && !lossStamp.IsZero() && (!acknowledged.Events.Less(lossStamp) || !acknowledged.Notices.Less(lossStamp))
-}
-
-// revokeLateToken also bars a token that only a later backup of the keys directory lists.
-func (l *lossHandler) revokeLateToken(now clock.Instant, owner *account, hash message.TokenHash) {
-	if owner.acceptsToken(hash) || len(owner.keys) == 0 && owner.home.Phase == record.PhaseActive {
-		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, true)
-		owner.notifyWatchers()
-	}
 }

@@ -16,19 +16,17 @@ type lateSummary struct {
 	home      lateHome                   // the latest; see hasHome
 	keys      []*identity.PrivateKey     // of the latest home that had any
 	movedTo   identity.RelayTag          // of the latest export
-	settings  []lateSetting              // the latest of each token, device, blocked sender and policy since the last discard
+	copies    []*lateCopy                // in order of arrival
+	homeCopy  *lateCopy                  // the one that has home
 	revoked   []message.TokenHash        // in any lineage
-	bySubject map[settingSubject]int     // indexes of settings
 	freed     stampLimits                // acknowledged by every token
 	written   stampLimits                // of any event
 	discarded stampLimits                // deleted, or moved away, with their account
 	imported  map[protocol.Sequence]bool // stamps that an import has brought back since
 
-	latestOrigin, discardOrigin protocol.Sequence // of the latest setting and discard
-
-	hasHome, hasDiscard bool
-	isApplied           bool // see applySummary
-	hasRestoredAccount  bool // so the account has received nothing since the tail
+	hasHome            bool
+	isApplied          bool // see applySummary
+	hasRestoredAccount bool // so the account has received nothing since the tail
 }
 
 // stampLimits holds the highest counter of each incarnation. An earlier incarnation may belong to the tail of another loss.
@@ -40,17 +38,6 @@ func (l stampLimits) raiseTo(stamp protocol.Sequence) {
 
 func (l stampLimits) covers(stamp protocol.Sequence) bool {
 	return stamp.Counter <= l[stamp.Incarnation]
-}
-
-type lateSetting struct {
-	record.Record
-	origin protocol.Sequence // see SetLateOrigin
-}
-
-type settingSubject struct {
-	kind  record.Kind
-	token message.TokenHash
-	peer  identity.AccountID
 }
 
 // lateHome is a record of KindHome.
@@ -74,17 +61,25 @@ func compareHomes(a, b record.Home) int {
 
 func newLateSummary() *lateSummary {
 	return &lateSummary{
-		bySubject: map[settingSubject]int{}, imported: map[protocol.Sequence]bool{},
-		freed: stampLimits{}, written: stampLimits{}, discarded: stampLimits{},
+		imported: map[protocol.Sequence]bool{},
+		freed:    stampLimits{}, written: stampLimits{}, discarded: stampLimits{},
 	}
 }
 
 // addRecord takes ownership of late, except of its byte slices.
-func (s *lateSummary) addRecord(late *record.Record, origin protocol.Sequence) {
+func (s *lateSummary) addRecord(late *record.Record, origin lateOrigin) {
+	source := s.findCopy(origin.copyID)
+	if source == nil {
+		source = &lateCopy{id: origin.copyID, start: origin.version, bySubject: map[settingSubject]int{}}
+		s.copies = append(s.copies, source)
+	}
+	if source.addRecord(late, origin.version) {
+		s.isApplied = false
+	}
 	s.freed.raiseTo(late.Freed)
 	switch late.Kind {
 	case record.KindHome:
-		s.addHome(late, origin)
+		s.addHome(late, source)
 	case record.KindEvent:
 		s.written.raiseTo(late.Event.Stamp)
 		if s.hasHome && s.home.Phase == record.PhaseImporting {
@@ -92,43 +87,31 @@ func (s *lateSummary) addRecord(late *record.Record, origin protocol.Sequence) {
 		}
 	case record.KindToken:
 		if isRevocation(late.Token) && !slices.Contains(s.revoked, late.Token.Hash) {
-			s.revoked, s.isApplied = append(s.revoked, late.Token.Hash), false
+			s.revoked = append(s.revoked, late.Token.Hash)
 		}
-		s.addSetting(settingSubject{kind: late.Kind, token: late.Token.Hash}, late, origin)
-	case record.KindDevice:
-		s.addSetting(settingSubject{kind: late.Kind, token: late.Device.Hash}, late, origin)
-	case record.KindBlock:
-		s.addSetting(settingSubject{kind: late.Kind, peer: late.Peer}, late, origin)
 	case record.KindPolicy:
-		if s.movedTo = cmp.Or(late.Policy.MovedTo, s.movedTo); late.Policy.MovedTo == 0 {
-			s.addSetting(settingSubject{kind: late.Kind}, late, origin)
+		if source.isDiscarded() { // an account that has returned can still have MovedTo
+			s.movedTo = cmp.Or(late.Policy.MovedTo, s.movedTo)
 		}
 	}
+}
+
+func (s *lateSummary) findCopy(id uint64) *lateCopy {
+	if index := slices.IndexFunc(s.copies, func(source *lateCopy) bool { return source.id == id }); index >= 0 {
+		return s.copies[index]
+	}
+	return nil
 }
 
 func isRevocation(token record.Token) bool {
 	return token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}
 }
 
-func (s *lateSummary) addSetting(subject settingSubject, late *record.Record, origin protocol.Sequence) {
-	index, found := s.bySubject[subject]
-	if origin.Less(s.discardOrigin) || found && origin.Less(s.settings[index].origin) {
-		return
-	}
-	if s.latestOrigin.Less(origin) {
-		s.latestOrigin, s.isApplied = origin, false
-	}
-	if !found {
-		index, s.settings = len(s.settings), append(s.settings, lateSetting{})
-	}
-	s.settings[index], s.bySubject[subject] = lateSetting{*late, origin}, index
-}
-
-func (s *lateSummary) addHome(late *record.Record, origin protocol.Sequence) {
+func (s *lateSummary) addHome(late *record.Record, source *lateCopy) {
 	if late.Credentials == nil { // the account is as the keys directory lists it
 		return
 	}
-	added := lateHome{late.Home, *late.Credentials, uint64(origin.Incarnation)}
+	added := *source.home
 	isLater := !s.home.hasReplaced(added.Lineage)
 	if added.Lineage == s.home.Lineage {
 		isLater = cmp.Or(compareHomes(added.Home, s.home.Home), cmp.Compare(len(added.Keys), len(s.home.Keys))) > 0
@@ -136,7 +119,7 @@ func (s *lateSummary) addHome(late *record.Record, origin protocol.Sequence) {
 	if s.hasHome && !isLater {
 		return
 	}
-	s.home, s.hasHome, s.isApplied = added, true, false
+	s.home, s.hasHome, s.homeCopy = added, true, source
 	if len(added.Keys) > 0 {
 		s.keys = added.Keys
 	}
@@ -144,9 +127,6 @@ func (s *lateSummary) addHome(late *record.Record, origin protocol.Sequence) {
 		s.movedTo = added.Destination
 		return
 	}
-	s.hasDiscard, s.discardOrigin, s.settings = true, origin, nil
-	s.latestOrigin.RaiseTo(origin)
-	clear(s.bySubject)
 	clear(s.imported)
 	for incarnation, counter := range s.written {
 		s.discarded[incarnation] = counter

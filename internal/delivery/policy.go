@@ -59,19 +59,21 @@ func emitOwnerSettings(owner *account, leavesRelay bool, emit emitRecord) {
 	if leavesRelay {
 		policy = record.Policy{Preferences: policy.Preferences}
 	}
-	emit(&record.Record{Kind: record.KindPolicy, Account: owner.id, Policy: policy})
+	if policy != (record.Policy{}) {
+		emit(&record.Record{Kind: record.KindPolicy, Account: owner.id, Policy: policy})
+	}
 	for _, described := range settings.devices {
 		stored := described.Device
 		if leavesRelay {
-			stored.Push = message.PushSubscription{}
+			stored.Push, stored.Version, stored.Provenance = message.PushSubscription{}, record.Version{}, record.Provenance{}
 		}
 		emit(&record.Record{Kind: record.KindDevice, Account: owner.id, Device: &stored})
 	}
 }
 
-// measureOwnerSettings estimates the size of what emitOwnerSettings and emitStranded emit.
+// measureOwnerSettings estimates the size of what emitOwnerSettings and emitStranded emit, and of the unblockings.
 func measureOwnerSettings(state *accountState) (size int64) {
-	size = measureStranded(state.stranded)
+	size = measureStranded(state.stranded) + int64(len(state.blockChanges)-len(state.blocked))*settingSize
 	if state.settings == nil {
 		return size
 	}
@@ -98,7 +100,7 @@ func (s *settings) SetPreferences(now clock.Instant, session message.Session, pr
 		return
 	}
 	policy := owner.state.getPolicy()
-	policy.Preferences = preferences
+	policy.Preferences, policy.PreferencesVersion = preferences, s.events.getVersion()
 	s.events.appendPolicy(now, owner, policy)
 	s.events.awaitCommit(now, completion{done: done})
 }
@@ -120,7 +122,7 @@ func (s *settings) SetRestriction(now clock.Instant, id identity.AccountID, rest
 		return
 	}
 	policy := owner.getState().getPolicy()
-	policy.Restriction = restriction
+	policy.Restriction, policy.RestrictionVersion = restriction, s.events.getVersion()
 	s.events.appendPolicy(now, owner, policy)
 	s.events.awaitCommit(now, completion{done: done})
 }

@@ -99,7 +99,7 @@ func (h *hosting) ListSupersededAccounts() (ids []identity.AccountID) {
 // markChanged records that a command has changed the keys or the home of owner, which no late tail then undoes.
 func (h *hosting) markChanged(now clock.Instant, owner *account) {
 	changed := owner.getState().moveState
-	changed.ChangedGeneration, changed.Baseline = h.log.DataLossGeneration(), record.Baseline{}
+	changed.ChangedGeneration, changed.Barriers.Command = h.log.DataLossGeneration(), h.events.getVersion()
 	h.setMoveState(now, owner, changed)
 }
 

@@ -116,9 +116,17 @@ func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash messa
 		return
 	}
 	owner := s.accounts.byID.Get(id)
+	if device := owner.getState().getDevice(hash); device.CreatedAt.IsZero() && !owner.acceptsToken(hash) { // AddDevice has not preceded this
+		device.Provenance = owner.newOperatorProvenance(hash, s.events.getVersion())
+		s.events.appendDevice(now, owner, device, true)
+	}
 	token := owner.getToken(hash)
 	token.Status = record.TokenAdded
 	s.saveToken(now, owner, token, done)
+}
+
+func (a *account) newOperatorProvenance(hash message.TokenHash, createdAt record.Version) record.Provenance {
+	return record.Provenance{CreatedAt: createdAt, Root: record.TokenPrefix(hash[:]), IssuedAt: createdAt, Lineage: a.home.Lineage}
 }
 
 func newTokenLimitError(id identity.AccountID, limit int) error {
@@ -135,12 +143,9 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 		done(err)
 		return
 	}
-	token := record.Token{Hash: hash}
-	// Another home may have the token too, and must be told if it supersedes this one.
-	if slices.Contains(owner.initialTokens, hash) || owner.home.MoveCounter > 0 || s.log.DataLossGeneration() > 0 {
-		token.Status = record.TokenRevoked
-		s.limitRevocations(now, owner)
-	}
+	// The revocation is kept, because a late tail or a home that supersedes this one may have the token too.
+	token := record.Token{Hash: hash, Status: record.TokenRevoked}
+	s.limitRevocations(now, owner)
 	delete(s.accounts.tokenOwners, [8]byte(hash[:]))
 	s.saveToken(now, owner, token, done)
 	owner.notifyWatchers()
@@ -153,6 +158,7 @@ func (s *settings) limitRevocations(now clock.Instant, owner *account) {
 		return token.Status != record.TokenRevoked || slices.Contains(owner.initialTokens, token.Hash)
 	})
 	if len(revoked) > s.limits.TokensPerAccount {
+		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
 		s.appendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
 	}
 }

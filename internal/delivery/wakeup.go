@@ -149,7 +149,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 		return
 	}
 	stored := owner.state.getDevice(session.Token)
-	stored.Push, stored.Push.Endpoint = push, strings.Clone(push.Endpoint)
+	stored.Push, stored.Push.Endpoint, stored.Version = push, strings.Clone(push.Endpoint), s.events.getVersion()
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
 }

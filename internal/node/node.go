@@ -208,7 +208,8 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
-		SetLateOrigin:      func(generation, position uint64) { n.Delivery.SetLateOrigin(generation, position) },
+		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },
+		CompleteLateCopy:   func(copyID, start uint64) { n.Delivery.CompleteLateCopy(copyID, start) },
 		HandleLateRecord:   n.handleLateRecord,
 	})
 	if err != nil {

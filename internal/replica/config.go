@@ -36,7 +36,10 @@ type Config struct {
 	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
 	PreviewLateRecord func(record []byte)
 	// SetLateOrigin, if set, receives the generation and log position of the records that PreviewLateRecord receives next.
-	SetLateOrigin func(generation, position uint64)
+	// The records of one copyID are in log order, and from one transfer.
+	SetLateOrigin func(copyID, generation, position uint64)
+	// CompleteLateCopy, if set, follows the last preview of a copy that lacks no commit from the position start on.
+	CompleteLateCopy func(copyID, start uint64)
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
 	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.

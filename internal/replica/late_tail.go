@@ -2,13 +2,25 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-const spoolName = "log-late"
+const (
+	spoolName = "log-late"
+	// completeTailTimeout is how long a copy that may be lagging waits for the primary's. It exceeds a replica's dial interval.
+	completeTailTimeout = 20 * time.Second
+)
+
+// A control entry of the spool is the header of a marker, with a copy's ID as its term and one of these as its salt.
+const (
+	controlSelectCopy   uint32 = iota // the following records are from that copy
+	controlCompleteCopy               // see Config.CompleteLateCopy; the entry's position is start
+)
 
 // spool is a local queue of late records: each is its original position and its sealed form. It lets
 // a replica give up a late tail before the log is ready, which may need that very replica.
@@ -17,6 +29,10 @@ type spool struct {
 	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
 	next       store.Position // the first record that Config.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
+
+	appendedCopyID, previewedCopyID uint64                 // of the last record appended and previewed
+	primaries                       map[term]namedPrimary  // see notePrimary; may be nil
+	deadlines                       map[term]clock.Instant // of the wait for a primary's tail, by lostRun.successor; may be nil
 }
 
 // findLateTail returns where a replica's copy leaves the lineage, if records after that point may
@@ -47,9 +63,13 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 		return false
 	}
 	if r.fetch == nil {
+		runs, run := o.updateLostRuns(&o.membership, r.report.history.getLastTerm())
+		if !slices.Equal(runs, o.membership.lostRuns) {
+			o.saveLostRuns(runs)
+			return false
+		}
 		o.Logger.Warn("a replica holds records that this relay had lost", "replica", r.id, "bytes", r.report.end-start)
-		o.beginFetch(now, r, start, r.report.end)
-		r.fetch.acceptRecord = o.spoolRecord
+		o.fetchLateTail(now, r, start, run)
 	}
 	o.continueFetch(now, r, o.spool.Synced()+fetchWindow >= o.spool.End())
 	o.scheduleReview(now.Add(spoolPollInterval))
@@ -66,30 +86,72 @@ func (o *owner) recordDataLoss() {
 	}
 }
 
-// spoolRecord queues the authentic record at f.next, unless it belongs to the lineage.
-func (o *owner) spoolRecord(now clock.Instant, f *fetch, sealed, _ []byte) bool {
-	header := parseRecordHeader(sealed)
-	if header.term == o.membership.lineage.getTermAt(f.next) || o.isTermForgotten(header.term) {
-		return false
+func (o *owner) saveLostRuns(runs []lostRun) {
+	if next := o.deriveMembership(); o.saving == nil {
+		next.lostRuns = runs
+		o.saveMembership(next)
 	}
-	o.spoolEntry(now, f.next, sealed)
-	return true
 }
 
-func (o *owner) spoolEntry(now clock.Instant, position store.Position, sealed []byte) {
-	if !parseRecordHeader(sealed).isMarker() {
-		o.spool.Append(append(appendPosition(nil, position), sealed...))
+// fetchLateTail begins to spool r's records from start on, none of which may belong to the lineage.
+func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position, run lostRun) {
+	if o.spool.deadlines == nil {
+		o.spool.deadlines = map[term]clock.Instant{}
+	}
+	if _, found := o.spool.deadlines[run.successor.term]; !found {
+		o.spool.deadlines[run.successor.term] = now.Add(completeTailTimeout)
+	}
+	copyID := o.Random.Uint64()
+	completeStart, isComplete := o.findCompleteStart(r, run)
+	o.beginFetch(now, r, start, r.report.end)
+	r.fetch.acceptRecord = func(now clock.Instant, f *fetch, sealed, _ []byte) bool {
+		if header := parseRecordHeader(sealed); header.term == o.membership.lineage.getTermAt(f.next) || o.isTermForgotten(header.term) {
+			return false
+		}
+		o.spoolEntry(now, copyID, f.next, sealed)
+		if isComplete && f.next.Next(sealed) >= f.end {
+			o.spoolCompletion(now, copyID, completeStart)
+			o.spool.deadlines[run.successor.term] = now
+		}
+		return true
+	}
+}
+
+func (o *owner) spoolEntry(now clock.Instant, copyID uint64, position store.Position, sealed []byte) {
+	if parseRecordHeader(sealed).isMarker() {
+		return
+	}
+	if o.spool.appendedCopyID != copyID {
+		o.spool.appendedCopyID = copyID
+		o.spool.appendControlEntry(controlSelectCopy, copyID, 0)
+	}
+	o.spool.Append(append(appendPosition(nil, position), sealed...))
+	o.spool.ScheduleSync(now)
+}
+
+func (o *owner) spoolCompletion(now clock.Instant, copyID uint64, start store.Position) {
+	if o.spool.End() > 0 {
+		o.spool.appendControlEntry(controlCompleteCopy, copyID, start)
 		o.spool.ScheduleSync(now)
 	}
+}
+
+func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Position) {
+	s.Append(recordHeader{term(copyID), kind, markerLag}.appendTo(appendPosition(nil, position)))
 }
 
 // drainSpool passes late records on, and empties the spool once their effects are committed.
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
-		previewed, generation, origin := o.readSpool(&s.previewed)
-		if o.SetLateOrigin != nil {
-			o.SetLateOrigin(generation, uint64(origin))
+		previewed, header, origin := o.readSpool(&s.previewed)
+		switch {
+		case header.isMarker() && header.salt == controlSelectCopy:
+			s.previewedCopyID = uint64(header.term)
+		case header.isMarker() && o.CompleteLateCopy != nil:
+			o.CompleteLateCopy(uint64(header.term), uint64(origin))
+		case !header.isMarker() && o.SetLateOrigin != nil:
+			o.SetLateOrigin(s.previewedCopyID, header.term.getGeneration(), uint64(origin))
 		}
 		for record := range previewed.listRecords() {
 			if o.PreviewLateRecord != nil {
@@ -98,6 +160,9 @@ func (o *owner) drainSpool(now clock.Instant) {
 		}
 	}
 	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
+	for _, deadline := range s.deadlines {
+		isPreviewed = isPreviewed && now >= deadline
+	}
 	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
 		handled, _, _ := o.readSpool(&s.next)
 		for record := range handled.listRecords() {
@@ -110,22 +175,26 @@ func (o *owner) drainSpool(now clock.Instant) {
 	case s.End() == 0:
 	case s.next == s.End() && o.committed >= s.handledEnd:
 		s.Reset(0)
-		s.previewed, s.next = 0, 0
+		s.previewed, s.next, s.appendedCopyID = 0, 0, 0
+		o.Logger.Info("merged the late records into the log")
 	default:
 		o.scheduleReview(now.Add(spoolPollInterval))
 	}
 }
 
-// readSpool returns the bundle at *position, its generation and its log position, and advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) (opened *bundle, generation uint64, origin store.Position) {
+// readSpool returns the bundle at *position, which is empty for a control entry, its header and its log position.
+// It advances position unless the read fails.
+func (o *owner) readSpool(position *store.Position) (opened *bundle, header recordHeader, origin store.Position) {
 	entry, err := o.spool.Read(*position)
 	if err != nil {
 		o.fail(fmt.Errorf("read a late record: %w", err))
-		return &bundle{}, 0, 0
+		return &bundle{}, header, 0
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
 	origin, sealed := readPosition(&reader), reader.Rest()
-	generation = parseRecordHeader(sealed).term.getGeneration()
-	return new(o.keyring.openBundle(nil, origin, sealed)), generation, origin
+	if header = parseRecordHeader(sealed); header.isMarker() {
+		return &bundle{}, header, origin
+	}
+	return new(o.keyring.openBundle(nil, origin, sealed)), header, origin
 }

@@ -47,6 +47,7 @@ type membership struct {
 	lineage history
 	// lossTerm is the last term that started without a required replica or found a late tail, or 0.
 	lossTerm term
+	lostRuns []lostRun // by successor; immutable
 	// witnesses hold no records. They store the latest membership.
 	witnesses []member
 	// newcomers are the members and witnesses that an earlier membership may not lead to. The others
@@ -160,7 +161,7 @@ func (m *membership) encode() []byte {
 		named := m.tokens[relay.id]
 		buffer = wire.AppendBool(append(buffer, named.token[:]...), named.isUnconfirmed)
 	}
-	return buffer
+	return appendLostRuns(buffer, m.lostRuns)
 }
 
 // decodeMembership also accepts an encoding that ends before the witnesses, the base or the quorum term.
@@ -190,5 +191,6 @@ func decodeMembership(encoded []byte) (membership, error) {
 			m.tokens[relay.id] = named
 		}
 	}
+	m.lostRuns = readLostRuns(&reader)
 	return m, reader.Finish()
 }

@@ -92,6 +92,7 @@ func (o *owner) beginTerm(now clock.Instant) {
 		seconds := o.readCalendarBound(now).Sub(generationEpoch) / time.Second
 		generation = max(generation, uint64(min(max(seconds, 2), math.MaxInt32)))
 	}
+	o.notePrimary(&o.membership)
 	random := o.Random.Uint64()
 	o.header = recordHeader{term: term(generation<<32 | random>>32), salt: uint32(random)}
 	next := o.deriveMembership()
@@ -191,6 +192,7 @@ func (o *owner) beginRunning() {
 	next := o.deriveMembership()
 	next.lineage = o.log.history.addAncestors(next.lineage).getRecentSpans()
 	if next.lossTerm == next.term {
+		next.lostRuns, _ = o.updateLostRuns(&next, next.term-1)
 		o.Logger.Error("starting from a log that may lack committed records; every account is told of a data loss")
 	}
 	o.admitTokens(&next)

@@ -20,34 +20,33 @@ type MoveState struct {
 	// ConfirmedMoveCounter is that of the latest export whose new home has answered, or 0.
 	ConfirmedMoveCounter uint32
 	Loss                 Loss // the only field that an export has
-	Baseline             Baseline
+	Barriers             Barriers
 }
 
-// Baseline holds an account's settings as of a data loss, and what late tails have restored since. It distinguishes
-// them from later changes. It is zero once no late tail may restore the settings.
-type Baseline struct {
-	IsSet         bool
-	TokenPrefixes string // the first 8 bytes of each valid token's hash, concatenated
-	Policy        Policy
-	MergedThrough protocol.Sequence // the log generation and position of the latest late setting that was merged
-	// RequiresDiscard is false if the log lacked the account's import. Otherwise only a tail in which the account was imported again is merged.
-	RequiresDiscard bool
+// Barriers holds the versions of an account's latest changes that no setting records. Each bars a part of the
+// late tails that do not follow it.
+type Barriers struct {
+	Command    Version // changed the keys or the home; bars all settings
+	Home       Version // a start or a late tail changed the home; bars the settings of a tail that names none
+	Revocation Version // a revoked token was forgotten; bars new tokens
+	Unblocking Version // an unblocked sender was forgotten; bars new blocks
+	Purge      Version // bars nothing; in a tail, it shows a discard whose record was trimmed
 }
 
-// HasMerged reports whether a late tail that includes the record at origin was merged.
-func (b *Baseline) HasMerged(origin protocol.Sequence) bool {
-	return !b.MergedThrough.IsZero() && !b.MergedThrough.Less(origin)
-}
-
-func readBaseline(reader *wire.Reader) Baseline {
+// readBarriers skips the baseline of tokens and policy that an earlier program stored in their place.
+func readBarriers(reader *wire.Reader) Barriers {
 	if reader.Len() == 0 {
-		return Baseline{}
+		return Barriers{}
 	}
-	baseline := Baseline{IsSet: true, TokenPrefixes: string(reader.Bytes()), Policy: readPolicy(reader)}
-	if reader.Len() > 0 {
-		baseline.MergedThrough, baseline.RequiresDiscard = protocol.ReadSequence(reader), reader.Bool()
+	nested := wire.NewReader(reader.Bytes())
+	if len(reader.Rest()) > 0 {
+		return Barriers{}
 	}
-	return baseline
+	barriers := Barriers{protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested)}
+	if nested.Finish() != nil {
+		reader.Fail()
+	}
+	return barriers
 }
 
 // Renunciation bars the files of one export that were written before its old home had made RequestCount requests
@@ -83,9 +82,8 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, s.NotifiedGeneration), s.ChangedGeneration)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
-	if s.Baseline.IsSet {
-		buffer = s.Baseline.Policy.append(wire.AppendBytes(buffer, s.Baseline.TokenPrefixes))
-		buffer = wire.AppendBool(s.Baseline.MergedThrough.Append(buffer), s.Baseline.RequiresDiscard)
+	if b := s.Barriers; b != (Barriers{}) {
+		buffer = wire.AppendBytes(buffer, b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil))))))
 	}
 	return buffer
 }
@@ -94,7 +92,7 @@ func readMoveState(reader *wire.Reader) MoveState {
 	return MoveState{
 		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(), reader.Uint32(),
 		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
-		readBaseline(reader),
+		readBarriers(reader),
 	}
 }
 

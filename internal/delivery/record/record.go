@@ -39,7 +39,7 @@ const (
 	KindHistory                   // History: delivered messages of any accounts
 	KindGaps                      // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
 	KindToken                     // Token, Freed
-	KindBlock                     // Peer, Blocked, BlockedIn
+	KindBlock                     // Peer, Blocked, BlockedIn, BlockVersion
 	KindHome                      // Home, Freed, Credentials
 	KindPurge                     // deletes the account's events, outgoing messages, tokens and settings
 	KindAbsorbed                  // Absorbed
@@ -105,6 +105,7 @@ type Record struct {
 	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
 	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or an unblocking that a late tail must not undo, or 0
+	BlockVersion       Version
 	MoveState          MoveState
 	Stranded           Stranded
 	ForwardingKey      ForwardingKey
@@ -156,8 +157,8 @@ func (r *Record) Append(buffer []byte) []byte {
 		buffer = r.Policy.append(buffer)
 	case KindBlock:
 		buffer = wire.AppendBool(append(buffer, r.Peer[:]...), r.Blocked)
-		if r.BlockedIn != 0 {
-			buffer = binary.AppendUvarint(buffer, uint64(r.BlockedIn))
+		if r.BlockedIn != 0 || !r.BlockVersion.IsZero() {
+			buffer = r.BlockVersion.Append(binary.AppendUvarint(buffer, uint64(r.BlockedIn)))
 		}
 	case KindHome:
 		buffer = r.appendHome(buffer)
@@ -226,9 +227,12 @@ func (r *Record) Decode(data []byte) error {
 		r.Policy = readPolicy(&reader)
 	case KindBlock:
 		reader.Fill(r.Peer[:])
-		r.Blocked, r.BlockedIn = reader.Bool(), 0
+		r.Blocked, r.BlockedIn, r.BlockVersion = reader.Bool(), 0, Version{}
 		if reader.Len() > 0 {
 			r.BlockedIn = protocol.Incarnation(reader.Uvarint())
+		}
+		if reader.Len() > 0 {
+			r.BlockVersion = protocol.ReadSequence(&reader)
 		}
 	case KindHome:
 		r.readHome(&reader)

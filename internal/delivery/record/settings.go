@@ -3,10 +3,26 @@ package record
 import (
 	"encoding/binary"
 
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
+
+// Version orders the changes of one relay's settings, even across a data loss. It is the log generation and position
+// of the change, which compaction and merges preserve. It is zero in a record of an earlier program.
+type Version = protocol.Sequence
+
+// TokenPrefix is the start of a token's hash.
+type TokenPrefix [8]byte
+
+// Provenance says when a token was created, and on whose authority. It is zero for an initial or imported token.
+type Provenance struct {
+	CreatedAt Version
+	Root      TokenPrefix      // the first of the tokens that created one another, and at last this one
+	IssuedAt  Version          // when the operator created Root, or zero
+	Lineage   identity.Lineage // of the account in this log when Root opened it first
+}
 
 // Device is what is stored about a token besides its Token, which every acknowledgement rewrites.
 type Device struct {
@@ -16,6 +32,8 @@ type Device struct {
 	// acknowledged more. MissedDay is the latest day that was counted, in days since 1970.
 	MissedDayCount, MissedDay uint32
 	Push                      message.PushSubscription
+	Version                   Version // of Name and Push
+	Provenance
 }
 
 // Policy holds the settings of a whole account.
@@ -23,16 +41,27 @@ type Policy struct {
 	message.Preferences
 	message.Restriction
 	MovedTo identity.RelayTag // the destination of the export after which the account was discarded, or 0
+
+	PreferencesVersion, RestrictionVersion Version
+}
+
+// HasVersion reports whether either part has a version.
+func (p *Policy) HasVersion() bool {
+	return !p.PreferencesVersion.IsZero() || !p.RestrictionVersion.IsZero()
 }
 
 func (d *Device) append(buffer []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBytes(append(buffer, d.Hash[:]...), d.Name), !d.Hash.IsUnrestricted())
 	buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, d.MissedDayCount), d.MissedDay)
 	buffer = wire.AppendBytes(buffer, d.Push.Endpoint)
-	if d.Push.Endpoint == "" {
+	if d.Push.Endpoint != "" {
+		buffer = append(append(buffer, d.Push.PublicKey[:]...), d.Push.AuthSecret[:]...)
+	}
+	if d.Version.IsZero() && d.Provenance == (Provenance{}) {
 		return buffer
 	}
-	return append(append(buffer, d.Push.PublicKey[:]...), d.Push.AuthSecret[:]...)
+	buffer = append(d.IssuedAt.Append(d.CreatedAt.Append(d.Version.Append(buffer))), d.Root[:]...)
+	return binary.LittleEndian.AppendUint32(buffer, uint32(d.Lineage))
 }
 
 func readDevice(reader *wire.Reader) *Device {
@@ -46,6 +75,11 @@ func readDevice(reader *wire.Reader) *Device {
 		reader.Fill(d.Push.PublicKey[:])
 		reader.Fill(d.Push.AuthSecret[:])
 	}
+	if reader.Len() > 0 {
+		d.Version, d.CreatedAt, d.IssuedAt = protocol.ReadSequence(reader), protocol.ReadSequence(reader), protocol.ReadSequence(reader)
+		reader.Fill(d.Root[:])
+		d.Lineage = identity.Lineage(reader.Uint32())
+	}
 	if len(d.Name) > message.MaxDeviceNameSize || len(d.Push.Endpoint) > message.MaxPushEndpointSize {
 		reader.Fail()
 	}
@@ -55,12 +89,19 @@ func readDevice(reader *wire.Reader) *Device {
 func (p *Policy) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.RefusesStrangers), p.StrangerQuota)
 	buffer = binary.LittleEndian.AppendUint32(wire.AppendBool(buffer, p.IsSuspended), p.MessagesPerHour)
-	return binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(p.MovedTo))
+	if !p.HasVersion() {
+		return buffer
+	}
+	return p.RestrictionVersion.Append(p.PreferencesVersion.Append(buffer))
 }
 
 func readPolicy(reader *wire.Reader) (p Policy) {
 	p.RefusesStrangers, p.StrangerQuota = reader.Bool(), reader.Uint32()
 	p.IsSuspended, p.MessagesPerHour = reader.Bool(), reader.Uint32()
 	p.MovedTo = identity.RelayTag(reader.Uint64())
+	if reader.Len() > 0 {
+		p.PreferencesVersion, p.RestrictionVersion = protocol.ReadSequence(reader), protocol.ReadSequence(reader)
+	}
 	return p
 }

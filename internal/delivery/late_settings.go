@@ -1,0 +1,225 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// One rule merges the settings of late tails, in any order and any number of times: if a copy describes the account
+// that is served, the later record.Version of each setting wins. A revocation is final, and only a complete copy adds a token.
+
+// mergeSettings merges late into a served account.
+func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lateSummary) {
+	for _, source := range late.copies {
+		if l.hosting.hasChangedSinceLoss(owner) || !owner.isDescribedBy(source) {
+			continue
+		}
+		resetAt := owner.findReset(source)
+		l.mergePolicy(now, owner, source, resetAt)
+		l.mergeBlocks(now, owner, source, resetAt)
+		for _, hash := range source.listTokens() {
+			if !slices.Contains(late.revoked, hash) {
+				l.addLateToken(now, owner, source, hash)
+			}
+		}
+		for _, token := range slices.Collect(owner.getValidTokens) { // after the additions, since a revocation frees events
+			if !resetAt.IsZero() && !source.ownsToken(owner.state.getDevice(token.Hash), resetAt) {
+				l.revokeLateToken(now, owner, token.Hash)
+			} else {
+				l.mergeDevice(now, owner, source, token.Hash)
+			}
+		}
+	}
+}
+
+// isDescribedBy reports whether source is about the account's lineage, and about its present stay on this relay.
+func (a *account) isDescribedBy(source *lateCopy) bool {
+	moveState := &a.getState().moveState
+	switch home := source.home; {
+	case !moveState.Barriers.Command.Less(source.start) || moveState.ChangedGeneration > uint64(source.end.Incarnation):
+		return false
+	case home == nil:
+		return moveState.Barriers.Home.Less(source.start)
+	default:
+		return home.Phase != record.PhaseImporting && home.Phase != record.PhaseDiscarded && home.Lineage == a.home.Lineage && home.MoveCounter >= a.home.MoveCounter
+	}
+}
+
+// findReset returns the version before which a setting is void unless source has it, or zero. A purge that is
+// neither in source nor in this log was trimmed, so compaction has put all settings into source.
+func (a *account) findReset(source *lateCopy) record.Version {
+	switch {
+	case source.home == nil:
+		return record.Version{}
+	case source.discardedAt.IsZero() && source.purgedAt.Less(source.start) && a.getState().moveState.Barriers.Purge.Less(source.purgedAt):
+		return source.purgedAt
+	}
+	return source.discardedAt
+}
+
+func (l *lossHandler) mergePolicy(now clock.Instant, owner *account, source *lateCopy, resetAt record.Version) {
+	var late record.Policy
+	merged := owner.state.getPolicy()
+	if setting := source.findSetting(settingSubject{kind: record.KindPolicy}); setting != nil {
+		// Of two policies that an earlier program wrote, the one in this log may be the later.
+		if late = setting.Policy; !late.HasVersion() && (merged.HasVersion() || merged == record.Policy{MovedTo: merged.MovedTo} || !resetAt.IsZero()) {
+			version := source.resolveVersion(setting, record.Version{})
+			late.PreferencesVersion, late.RestrictionVersion = version, version
+		}
+	}
+	if version := cmp.Or(late.PreferencesVersion, resetAt); merged.PreferencesVersion.Less(version) {
+		merged.Preferences, merged.PreferencesVersion = late.Preferences, version
+	}
+	if version := cmp.Or(late.RestrictionVersion, resetAt); merged.RestrictionVersion.Less(version) {
+		merged.Restriction, merged.RestrictionVersion = late.Restriction, version
+	}
+	if merged != owner.state.getPolicy() {
+		l.events.appendPolicy(now, owner, merged)
+	}
+}
+
+func (l *lossHandler) mergeBlocks(now clock.Instant, owner *account, source *lateCopy, resetAt record.Version) {
+	state := owner.state
+	mayLackUnblocking := !state.moveState.Barriers.Unblocking.Less(source.start)
+	mergeBlock := func(late record.Record) {
+		current := state.blockChanges[late.Peer]
+		if current.precedes(late.BlockVersion) && (current != blockChange{} || !late.Blocked || !mayLackUnblocking) {
+			l.hosting.settings.appendBlock(now, owner, &late)
+		}
+	}
+	for _, peer := range slices.Clone(state.blocked) {
+		if source.findSetting(settingSubject{kind: record.KindBlock, peer: peer}) == nil {
+			mergeBlock(record.Record{Kind: record.KindBlock, Peer: peer, BlockVersion: resetAt})
+		}
+	}
+	for _, setting := range source.settings {
+		if setting.Kind == record.KindBlock {
+			setting.BlockVersion = source.resolveVersion(&setting, setting.BlockVersion)
+			mergeBlock(setting.Record)
+		}
+	}
+}
+
+// addLateToken makes a token valid that was so at the last commit of source. An account that had left by then may
+// have revoked it at its next home.
+func (l *lossHandler) addLateToken(now clock.Instant, owner *account, source *lateCopy, hash message.TokenHash) {
+	token, createdAt := record.Token{Hash: hash}, source.start
+	isInitial := source.home != nil && slices.Contains(source.home.InitialTokens, hash)
+	if setting := source.findSetting(settingSubject{kind: record.KindToken, token: hash}); setting != nil {
+		if token = setting.Token; !isInitial {
+			createdAt = setting.firstOrigin
+		}
+	}
+	device := record.Device{Hash: hash}
+	if setting := source.findSetting(settingSubject{kind: record.KindDevice, token: hash}); setting != nil {
+		device.Provenance = setting.Device.Provenance
+	}
+	switch {
+	case !source.isComplete || createdAt.Counter < source.completeStart,
+		source.home == nil && device.CreatedAt.IsZero(), // see resolveVersion
+		source.home != nil && source.home.Phase != record.PhaseActive,
+		token.Status != record.TokenAdded && !isInitial,
+		owner.acceptsToken(hash),
+		owner.getToken(hash).Status == record.TokenRevoked || !owner.state.moveState.Barriers.Revocation.Less(source.start):
+		return
+	}
+	if !isInitial {
+		device.Provenance = cmp.Or(device.Provenance, owner.newOperatorProvenance(hash, createdAt))
+		l.events.appendDevice(now, owner, device, true)
+	}
+	if owner.coversEventsSinceLoss(token.Acknowledged, source) {
+		token.Acknowledged = mailbox.Cursor{}
+	}
+	if !isRevocation(token) {
+		l.restoreSetting(now, owner, &record.Record{Kind: record.KindToken, Token: token})
+	}
+	if isInitial {
+		l.accounts.addInitialTokens(owner, []message.TokenHash{hash})
+		l.hosting.logCredentials(now, owner)
+	}
+}
+
+// mergeDevice keeps the present count of missed days, so that no token becomes dormant by a merge.
+func (l *lossHandler) mergeDevice(now clock.Instant, owner *account, source *lateCopy, hash message.TokenHash) {
+	late, merged := source.findSetting(settingSubject{kind: record.KindDevice, token: hash}), owner.state.getDevice(hash)
+	if late == nil {
+		return
+	}
+	if version := source.resolveVersion(late, late.Device.Version); merged.Version.Less(version) {
+		merged.Name, merged.Push, merged.Version = late.Device.Name, late.Device.Push, version
+		l.events.appendDevice(now, owner, merged, true)
+	}
+}
+
+func (l *lossHandler) restoreSetting(now clock.Instant, owner *account, setting *record.Record) {
+	setting.Freed = owner.getState().mailbox.Freed
+	l.mover.replayer.applySetting(owner, setting, l.events.appendSetting(now, owner, setting, true))
+}
+
+// coversEventsSinceLoss reports whether acknowledged, a cursor in source, passes events that its client cannot have
+// seen. A cursor under a lost move counter passes all of them.
+func (a *account) coversEventsSinceLoss(acknowledged mailbox.Cursor, source *lateCopy) bool {
+	last, lossStamp := acknowledged.Events, a.state.moveState.Loss.Stamp
+	last.RaiseTo(acknowledged.Notices)
+	return !lossStamp.IsZero() && !last.Less(lossStamp) || slices.ContainsFunc(a.state.mailbox.Entries(), func(entry mailbox.Entry) bool {
+		return !last.Less(entry.Stamp) && followsGeneration(entry.Stamp.Incarnation, source.end)
+	})
+}
+
+// followsGeneration reports whether incarnation has a later log generation than version.
+func followsGeneration(incarnation protocol.Incarnation, version record.Version) bool {
+	return incarnation > protocol.NewIncarnation(incarnation.GetMoveCounter(), uint64(version.Incarnation))
+}
+
+// listLaterSettings returns the records that must outlast the purge by which the account becomes that of source.
+func (a *account) listLaterSettings(source *lateCopy) []record.Record {
+	state, resetAt, kept := a.getState(), cmp.Or(a.findReset(source), source.start), a.listRevocations()
+	for _, token := range state.tokens {
+		if device := state.getDevice(token.Hash); token.Status == record.TokenAdded && source.ownsToken(device, resetAt) {
+			kept = append(kept, record.Record{Kind: record.KindDevice, Device: &device},
+				record.Record{Kind: record.KindToken, Token: record.Token{Hash: token.Hash, Status: token.Status}})
+		}
+	}
+	emitBlocks(a, state.blockChanges, func(block *record.Record) {
+		if resetAt.Less(block.BlockVersion) {
+			kept = append(kept, *block)
+		}
+	})
+	var later record.Policy
+	policy := state.getPolicy()
+	if resetAt.Less(policy.PreferencesVersion) {
+		later.Preferences, later.PreferencesVersion = policy.Preferences, policy.PreferencesVersion
+	}
+	if resetAt.Less(policy.RestrictionVersion) {
+		later.Restriction, later.RestrictionVersion = policy.Restriction, policy.RestrictionVersion
+	}
+	if later.HasVersion() {
+		kept = append(kept, record.Record{Kind: record.KindPolicy, Policy: later})
+	}
+	return kept
+}
+
+func (a *account) listRevocations() (revocations []record.Record) {
+	for _, token := range a.getState().tokens {
+		if token.Status == record.TokenRevoked {
+			revocations = append(revocations, record.Record{Kind: record.KindToken, Token: token})
+		}
+	}
+	return revocations
+}
+
+// revokeLateToken also bars a token that only a later backup of the keys directory lists and, up to
+// Limits.TokensPerAccount revocations, one that the tail of another loss may add.
+func (l *lossHandler) revokeLateToken(now clock.Instant, owner *account, hash message.TokenHash) {
+	if owner.getToken(hash).Status != record.TokenRevoked && (owner.acceptsToken(hash) ||
+		owner.home.Phase == record.PhaseActive && (len(owner.keys) == 0 || len(owner.listRevocations()) < l.limits.TokensPerAccount)) {
+		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, true)
+		owner.notifyWatchers()
+	}
+}

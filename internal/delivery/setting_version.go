@@ -1,0 +1,36 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+func newVersion(generation, position uint64) record.Version {
+	return record.Version{Incarnation: protocol.Incarnation(generation), Counter: position}
+}
+
+// getVersion returns the version of a change that is appended next.
+func (l *eventLog) getVersion() record.Version { return newVersion(l.generation, uint64(l.log.End())) }
+
+// replaceVersions gives an imported setting a version of this log, because those of two logs have no order.
+func (l *eventLog) replaceVersions(imported *record.Record) {
+	switch version := l.getVersion(); imported.Kind {
+	case record.KindBlock:
+		imported.BlockVersion = version
+	case record.KindPolicy:
+		imported.Policy.PreferencesVersion, imported.Policy.RestrictionVersion = version, version
+	case record.KindDevice:
+		imported.Device.Version, imported.Device.Provenance = version, record.Provenance{}
+	}
+}
+
+// raiseBarriers raises each of the account's barriers to the one in raised.
+func (l *eventLog) raiseBarriers(now clock.Instant, owner *account, raised record.Barriers) {
+	moveState := &owner.getState().moveState
+	moveState.Barriers.Home.RaiseTo(raised.Home)
+	moveState.Barriers.Revocation.RaiseTo(raised.Revocation)
+	moveState.Barriers.Unblocking.RaiseTo(raised.Unblocking)
+	moveState.Barriers.Purge.RaiseTo(raised.Purge)
+	l.appendSetting(now, owner, &record.Record{Kind: record.KindMoveState, MoveState: *moveState}, true)
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/store"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// Only the last primary before a data loss has every committed record. Any other copy can end before a revocation or
+// an acknowledgement, and that of a former primary still names itself. So the membership remembers the last one.
+
+// maxLostRuns bounds the lost runs in a membership; the oldest are omitted.
+const maxLostRuns = 8
+
+// lostRun describes the last run before a data loss.
+type lostRun struct {
+	successor span // the first one after the loss
+	namedPrimary
+}
+
+// namedPrimary is the primary of the membership that has version.
+type namedPrimary struct {
+	version version
+	primary identity.RelayID
+}
+
+func appendLostRuns(buffer []byte, runs []lostRun) []byte {
+	for _, run := range runs {
+		buffer = appendPosition(binary.LittleEndian.AppendUint64(buffer, uint64(run.successor.term)), run.successor.start)
+		buffer = append(appendVersion(buffer, run.version), run.primary[:]...)
+	}
+	return buffer
+}
+
+func readLostRuns(reader *wire.Reader) (runs []lostRun) {
+	for reader.Len() > 0 && len(runs) < maxLostRuns {
+		run := lostRun{span{term(reader.Uint64()), readPosition(reader)}, namedPrimary{version: readVersion(reader)}}
+		reader.Fill(run.primary[:])
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// notePrimary keeps the latest known primary of each run. A start that never finished counts as the run before it.
+func (o *owner) notePrimary(m *membership) {
+	noted := namedPrimary{version{m.lineage.getLastTerm(), m.number}, m.primary}
+	if o.spool.primaries == nil {
+		o.spool.primaries = map[term]namedPrimary{}
+	}
+	if m.primary != noRelay && o.spool.primaries[noted.version.term].version.isBefore(noted.version) {
+		o.spool.primaries[noted.version.term] = noted
+	}
+}
+
+// updateLostRuns returns the lost runs of m with the latest known primaries, and the one that ended the branch of lostTerm.
+func (o *owner) updateLostRuns(m *membership, lostTerm term) (runs []lostRun, found lostRun) {
+	runs = slices.Clone(m.lostRuns)
+	index := 0
+	for index < len(runs) && runs[index].successor.term <= lostTerm {
+		index++
+	}
+	spanIndex, _ := m.lineage.findTerm(lostTerm + 1)
+	if spanIndex == len(m.lineage) {
+		return runs, found
+	}
+	if successor := m.lineage[spanIndex]; index == len(runs) || successor.term < runs[index].successor.term {
+		runs = slices.Insert(runs, index, lostRun{successor: successor})
+	}
+	for notedTerm, noted := range o.spool.primaries {
+		isInBranch := notedTerm < runs[index].successor.term && (index == 0 || notedTerm >= runs[index-1].successor.term)
+		if isInBranch && runs[index].version.isBefore(noted.version) {
+			runs[index].namedPrimary = noted
+		}
+	}
+	return runs[max(0, len(runs)-maxLostRuns):], runs[index]
+}
+
+// findCompleteStart reports whether r's copy reaches the last commit of run. Its records before start may also have
+// been in the successor's log, which a later loss has taken, so the copy need not have their last state.
+func (o *owner) findCompleteStart(r *remote, run lostRun) (start store.Position, isComplete bool) {
+	isComplete = r.id == run.primary && r.report.state == copyComplete
+	if _, hasSuccessor := o.membership.lineage.findTerm(run.successor.term); hasSuccessor || run.successor.start == 0 {
+		return 0, isComplete
+	}
+	fork, _ := r.report.findFork(o.membership.lineage)
+	return run.successor.start, isComplete && r.report.start <= fork // compaction moves records past start
+}

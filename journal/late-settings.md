@@ -1,0 +1,43 @@
+# Merging the settings of late tails
+
+## Problem
+
+A late tail's tokens, devices, blocks and policy were merged by special cases: all of them into a restored account, none into a served one, and against a
+baseline of values into an imported one. Each fix caused another bug, because three facts were missing: which of two values is the later, whether a copy
+reaches the last commit, and which account a record belongs to.
+
+## Rule
+
+If a copy describes the account that is served, the later version of each setting wins. A revocation is final, and only a complete copy adds a token.
+
+| Fact | Source |
+|---|---|
+| Order | A setting's **version** is the log generation and position of the command that set it. Compaction and merges keep it, and an import assigns a new one. |
+| Changes that leave no record | Four **barriers** for each account: the versions of the last command on its keys or home, of the last other change of home, and of the last forgotten revocation and unblocking. A copy that does not follow a barrier adds nothing of that kind. |
+| Completeness | The membership names the last primary of each lost run. The spool marks that relay's copy once its last record is in, so an interrupted transfer does not count. |
+| Identity | Each copy is summarised by itself, with its own lineage and move counter. A purge in it voids the earlier settings that it lacks. |
+
+Merging is then idempotent, so a kill needs no more than a repetition.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| A baseline of values | A change back to the earlier value is invisible. |
+| A watermark for each generation | It applies each record once, but in the order of arrival. |
+| The position of the record itself as its version | Compaction after a first loss would make an old value later than that loss's tail. It serves only for records of earlier programs. |
+| Trusting a copy whose own membership names it as the primary | So does that of a primary that was replaced while it was off. |
+| Tokens from a tail that ends with an export | The next home may have revoked them. |
+
+## What stays conservative
+
+These lose settings instead of guessing, and never add a token:
+
+- Tokens whose last primary never returns, or that precede the suffix that it held.
+- After two losses, the second tail's settings if the first has already replaced the account's home, and the first tail's tokens if compaction trimmed it and the second loss went further back.
+- Settings that an earlier program wrote, in a tail without the account's home.
+
+## Test
+
+`TestLateTailsMergeSettingsInAnyOrder` runs seeded orders of token, block and policy changes, moves, recreations, restarts, compaction, one or two losses with old or
+current keys, and lagging and complete copies whose merge is cut off at any record. It compares the result with the same commands without a loss.
