@@ -34,10 +34,13 @@ Merging is then idempotent, so a kill needs no more than a repetition.
 These lose settings instead of guessing, and never add a token:
 
 - Tokens whose last primary never returns, or that precede the suffix that it held.
-- After two losses, the second tail's settings if the first has already replaced the account's home, and the first tail's tokens if compaction trimmed it and the second loss went further back.
+- After two losses, a tail without a record of the account's home, if this log has since learnt that home from the keys directory or the other tail.
+- The first tail's tokens, if compaction trimmed it and a second loss went further back.
+- Settings from since the loss, if a [change of lineage](bug-late-recreation-drops-later-token.md) is interrupted, or a lagging copy leads to one that is not the last.
 - Settings that an earlier program wrote, in a tail without the account's home.
 
 ## Test
 
 `TestLateTailsMergeSettingsInAnyOrder` runs seeded orders of token, block and policy changes, moves, recreations, restarts, compaction, one or two losses with old or
-current keys, and lagging and complete copies whose merge is cut off at any record. It compares the result with the same commands without a loss.
+current keys, and lagging and complete copies whose merge is cut off at any record. It compares the result with the same commands without a loss. Where a change of lineage
+can lose settings, it requires only that no revoked or deleted token is valid. It omits two losses with a change of home. 30,000 seeds pass (`-late-seeds`).
