@@ -8,13 +8,17 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // MaxPayloadSize is the size limit of a frame's payload, in bytes.
 const MaxPayloadSize = 256 << 10
 
-// Version 1 has no lineage, and pieces of version 1.
-const magic, magicVersion1 = "hypermesh account 2\n", "hypermesh account 1\n"
+// No checksum covers the magic, so there is no version 3: one flipped bit would turn it into 1 or 2.
+const magic = "hypermesh account 4\n"
+
+// Version 1 has no lineage, and pieces of version 1. Version 2 has fewer kinds of record.
+var readableMagics = []string{"hypermesh account 1\n", "hypermesh account 2\n", magic}
 
 type frameHeader struct{ Length, Checksum uint32 }
 
@@ -31,8 +35,8 @@ func WriteMagic(output io.Writer) error {
 // ReadMagic validates the start of a file.
 func ReadMagic(input io.Reader) error {
 	var prefix [len(magic)]byte
-	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:]) != magic && string(prefix[:]) != magicVersion1 {
-		return errors.New("the file is not an account export of format version 1 or 2")
+	if _, err := io.ReadFull(input, prefix[:]); err != nil || !slices.Contains(readableMagics, string(prefix[:])) {
+		return errors.New("the file is not an account export of format version 1, 2 or 4")
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package exportfile defines the file that moves an account between relays:
 //
-//	"hypermesh account 2\n"  frame(header JSON)  frame(piece)...  frame(empty)
+//	"hypermesh account 4\n"  frame(header JSON)  frame(piece)...  frame(empty)
 //
 // A frame is a payload's length and CRC-32C, each 4 bytes little-endian, then the payload.
 // The pieces are those of message.Mover. The file holds private keys and messages in clear.
