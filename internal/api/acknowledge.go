@@ -73,6 +73,7 @@ func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, accou
 			return errAbandoned
 		}
 	}
+	h.resolveRefusals(len(failures), func(index int) error { return failures[index] })
 	results := client.AcknowledgementResults{Failures: []client.AcknowledgementFailure{}}
 	for index, failure := range failures {
 		if failure != nil {
@@ -83,7 +84,7 @@ func (h *Handler) acknowledgeBatch(w http.ResponseWriter, r *http.Request, accou
 }
 
 func acknowledgeEntry(now clock.Instant, service message.Service, entry client.AccountCursor, token message.TokenHash, done func(error)) {
-	session, err := service.Authenticate(entry.Account, token)
+	session, err := authenticateLocked(service, entry.Account, token)
 	switch {
 	case err != nil:
 		done(err)

@@ -50,28 +50,14 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 		return caller{}, message.Refuse(message.CodeUnauthorized, `the query parameter "account" must name the account that the token opens`)
 	}
 	shard := h.findShard(handle)
-	authenticate := func(service message.Service) (message.Session, error) { return service.Authenticate(handle, token) }
-	session, err := queryService(shard, authenticate)
-	// Only the shard of a token's own account can tell that it was presented for another.
-	for index := 0; isUnknownToken(err) && index < h.backend.ShardCount(); index++ {
-		if index == shard.index {
-			continue
-		}
-		switch _, otherError := queryService(h.getShard(index), authenticate); {
-		case errors.Is(err, message.ErrTokenNotOnShard) && !isUnknownToken(otherError):
-			err = message.ErrOutdatedHandle
-		case message.HasCode(otherError, message.CodeForbidden) || errors.Is(otherError, message.ErrOutdatedHandle):
-			err = otherError
-		}
-	}
+	session, err := queryService(shard, func(service message.Service) (message.Session, error) {
+		return authenticateLocked(service, handle, token)
+	})
+	h.resolveRefusals(1, func(int) error { return err })
 	if errors.Is(err, message.ErrTokenNotOnShard) {
 		err = message.Refuse(message.CodeUnauthorized, "the token opens no account of this relay")
 	}
 	return caller{handle: handle, session: session, shard: shard}, err
-}
-
-func isUnknownToken(err error) bool {
-	return message.HasCode(err, message.CodeUnauthorized) || errors.Is(err, message.ErrTokenNotOnShard)
 }
 
 func (h *Handler) requireAccount(handle accountHandlerFunc) handlerFunc {

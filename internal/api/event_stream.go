@@ -34,7 +34,8 @@ type eventStream struct {
 	filter   typeFilter
 	retrying sync.WaitGroup
 
-	sendsInitialCursor bool // see feed
+	sendsInitialCursor      bool // see feed
+	initialPlacementVersion uint64
 
 	mutex    sync.Mutex                      // held while a batch of commands is applied
 	parts    []*eventStreamPart              // by shard index
@@ -69,6 +70,7 @@ func (h *Handler) serveEventStream(w http.ResponseWriter, r *http.Request, opene
 	defer watchRevocation(opener, response).close()
 	defer context.AfterFunc(r.Context(), func() { response.end(nil) })()
 	s := &eventStream{handler: h, opener: opener, response: response, filter: filter, sendsInitialCursor: sendsInitialCursor}
+	s.initialPlacementVersion = h.backend.GetPlacementVersion()
 	defer func() {
 		s.retrying.Wait()
 		for _, part := range s.parts {
@@ -178,19 +180,6 @@ func (s *eventStream) applyRound(batches []*commandBatch) error {
 	return err
 }
 
-// routeCommands adds each command of batch to the part of its account's shard.
-func (s *eventStream) routeCommands(batch *commandBatch) {
-	batch.handles, batch.shardIndexes = batch.handles[:0], batch.shardIndexes[:0]
-	for index := range batch.commands {
-		batch.handles, batch.shardIndexes = append(batch.handles, batch.commands[index].Account), append(batch.shardIndexes, 0)
-	}
-	s.handler.backend.FindShards(batch.handles, batch.shardIndexes)
-	for index, shardIndex := range batch.shardIndexes {
-		part := s.getPart(shardIndex)
-		part.commands = append(part.commands, &batch.commands[index])
-	}
-}
-
 func decodeCommand(text []byte, command *client.StreamCommand) error {
 	if err := decodeJSON(text, command); err != nil {
 		return err
@@ -208,6 +197,7 @@ func decodeCommand(text []byte, command *client.StreamCommand) error {
 
 // applyCommands applies the commands of all parts in parallel.
 func (s *eventStream) applyCommands() error {
+	s.endReplacedSubscriptions()
 	for index, part := range s.parts {
 		if len(part.commands) > 0 {
 			s.applying.Add(1)
@@ -298,7 +288,7 @@ func (f *feed) applyCommandLocked(now clock.Instant, service message.Service, co
 	existing := f.subscriptions[command.Account]
 	switch {
 	case command.Operation == client.OperationSubscribe:
-		session, err := service.Authenticate(command.Account, command.tokenHash)
+		session, err := authenticateLocked(service, command.Account, command.tokenHash)
 		if err == nil && existing == nil && len(f.subscriptions) >= client.MaxSubscriptions {
 			err = message.Refuse(message.CodeTooLarge, "the stream has the limit of %d subscriptions", client.MaxSubscriptions)
 		}

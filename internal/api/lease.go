@@ -102,16 +102,18 @@ func (h *Handler) requireLeaseOfToken(handle handlerFunc) handlerFunc {
 			return err
 		}
 		for index := range h.backend.ShardCount() {
-			findFailure := func() (bool, error) {
-				return queryService(h.getShard(index), func(service message.Service) (bool, error) {
-					session, _, err := service.IdentifyToken(token)
-					return err == nil && service.HasFailureAfter(session, ""), err
-				})
-			}
-			if _, err := findFailure(); isDenial(err) {
+			owner, err := h.findTokenOwner(index, token)
+			if isDenial(err) {
 				continue
 			}
-			if _, err := h.admitRead(r.Context(), index, func() bool { hasFailure, _ := findFailure(); return hasFailure }); err != nil {
+			hasFailure := func() (found bool) {
+				owner.shard.shard.Query(func(service message.Service) {
+					session, _, err := service.IdentifyToken(token)
+					found = err == nil && service.HasFailureAfter(session, "")
+				})
+				return found
+			}
+			if _, err := h.admitRead(r.Context(), owner.shard.index, hasFailure); err != nil {
 				return err
 			}
 		}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -47,12 +46,9 @@ func (h *Handler) identifyToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	for index := range h.backend.ShardCount() {
-		identity, shardError := queryService(h.getShard(index), func(service message.Service) (client.Identity, error) {
-			session, handle, err := service.IdentifyToken(token)
-			return client.Identity{Account: handle, ID: session.Account.String(), TokenID: token.FormatID()}, err
-		})
+		owner, shardError := h.findTokenOwner(index, token)
 		if shardError == nil {
-			return writeJSON(w, http.StatusOK, identity)
+			return writeJSON(w, http.StatusOK, client.Identity{Account: owner.handle, ID: owner.session.Account.String(), TokenID: token.FormatID()})
 		}
 		if err == nil || message.HasCode(err, message.CodeUnauthorized) {
 			err = shardError
@@ -178,8 +174,7 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 
 // isExportedOwner reports whether the authentication of account failed with err only because it has been exported.
 func isExportedOwner(account caller, err error) bool {
-	refusal, isRefusal := errors.AsType[*message.Refusal](err)
-	return isRefusal && refusal.MovedTo != 0 && account.session != message.Session{}
+	return isMoveRefusal(err) && account.session != message.Session{}
 }
 
 // exportOwnAccount also accepts an account that is already exported, so that a broken download can be repeated.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"mosaiccommons.example/hypermesh/client"
@@ -24,6 +25,7 @@ type pump struct {
 
 	notificationCount atomic.Int64 // not yet handled; the goroutine runs while it is positive
 	hasEvents         atomic.Bool
+	writeMutex        sync.Mutex // held from the read of a batch until it is written
 }
 
 // notify does not block, so it can be called under a shard's mutex.
@@ -49,9 +51,17 @@ func (p *pump) run() {
 			pool = &largeEventBatchPool
 		}
 		batch := pool.Get().(*eventBatch)
+		p.writeMutex.Lock()
 		p.writeAvailable(batch)
+		p.writeMutex.Unlock()
 		pool.Put(batch)
 	}
+}
+
+// waitForWrite returns once the events that the pump has read so far are written.
+func (p *pump) waitForWrite() {
+	p.writeMutex.Lock()
+	defer p.writeMutex.Unlock()
 }
 
 // writeAvailable writes the complete results and one batch of events, in one write if they are few.
@@ -62,6 +72,7 @@ func (p *pump) writeAvailable(batch *eventBatch) {
 	}
 	if p.hasEvents.Swap(false) && p.stream.ctx.Err() == nil {
 		p.events.readBatch(batch, math.MaxInt)
+		p.stream.handler.resolveRefusals(len(batch.runs), func(index int) error { return batch.runs[index].failure })
 		for _, run := range batch.runs {
 			p.appendRun(batch, run)
 			isEnded = isEnded || run.failure != nil && p.stream.format.hasSingleAccount

@@ -118,6 +118,7 @@ func (q *resultQueue) appendComplete(output []byte, destination *stream) (_ []by
 		if batch == nil {
 			return output, count
 		}
+		destination.handler.resolveRefusals(batch.size, func(index int) error { return batch.results[index].err })
 		for index := range batch.size {
 			if result := &batch.results[index]; result.err == nil {
 				output = appendSaved(output, q.nextIndex, &result.saved)

@@ -22,10 +22,11 @@ import (
 // The reader does not wait for a shard, so the shards work on successive batches in parallel, unless
 // canDecodeInParallel is false.
 type submitter struct {
-	handler *Handler
-	opener  caller
-	stream  *stream
-	results resultQueue
+	handler  *Handler
+	opener   caller
+	openerID string // routes acknowledgements: the opener's handle and shard can change
+	stream   *stream
+	results  resultQueue
 	// queued counts the batches that some shard has not yet read.
 	queued           sync.WaitGroup
 	placementVersion uint64 // of the latest batch
@@ -56,7 +57,7 @@ var lineBatchPool = sync.Pool{New: func() any { return new(lineBatch) }}
 
 // newSubmitter returns a submitter whose results output writes.
 func (h *Handler) newSubmitter(opener caller, output *pump) *submitter {
-	s := &submitter{handler: h, opener: opener, stream: output.stream}
+	s := &submitter{handler: h, opener: opener, openerID: opener.session.Account.String(), stream: output.stream}
 	s.suspended.accountCount = &opener.usage.suspendedPairCount
 	s.results.notify, s.results.accountWindow = output.notify, opener.usage.unansweredLines
 	s.results.windowSize = h.getWindowSize()
@@ -143,16 +144,15 @@ func (b *lineBatch) decodeLines(texts [][]byte) (resultCount int) {
 func (b *lineBatch) routeLines(backend Backend) (version uint64) {
 	b.senders, b.shardIndexes = b.senders[:0], slices.Grow(b.shardIndexes[:0], len(b.lines))[:len(b.lines)]
 	for index := range b.lines {
-		b.senders = append(b.senders, b.lines[index].request.From)
+		name := b.lines[index].request.From
+		if b.lines[index].resultIndex < 0 {
+			name = b.owner.openerID
+		}
+		b.senders = append(b.senders, name)
 	}
 	for isStable := false; !isStable; isStable = backend.GetPlacementVersion() == version {
 		version = backend.GetPlacementVersion()
 		backend.FindShards(b.senders, b.shardIndexes)
-	}
-	for index := range b.lines {
-		if b.lines[index].resultIndex < 0 {
-			b.shardIndexes[index] = b.owner.opener.shard.index
-		}
 	}
 	return version
 }
@@ -225,7 +225,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 	line, suspended := &b.lines[index], &b.owner.suspended
 	err, result := line.err, &b.results.results[line.resultIndex]
 	if err == nil {
-		session, err = service.Authenticate(line.request.From, line.token)
+		session, err = authenticateLocked(service, line.request.From, line.token)
 	}
 	if !suspended.admitLine(service, &line.request.SendRequest) && err == nil {
 		err = errPredecessorRefused

@@ -45,7 +45,7 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 	case isUncertain:
 		return message.Session{}, message.ErrTokenNotOnShard
 	case opensOtherAccount:
-		return message.Session{}, message.Refuse(message.CodeForbidden, "the token does not open account %q", handle)
+		return message.Session{}, message.RefuseOtherToken(handle)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)
 }
@@ -118,6 +118,8 @@ func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Sessi
 		return session, "", errRecovering
 	case s.epochs.active == nil:
 		return session, "", errNoEpoch
+	case !found && s.hasUnsettledShard():
+		return session, "", errOtherShard
 	case !found:
 		return session, "", errUnauthorized
 	}

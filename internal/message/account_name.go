@@ -8,3 +8,8 @@ var ErrOutdatedHandle = RefuseTemporarily(CodeNotReady,
 // The token is invalid if every shard gives this answer.
 var ErrTokenNotOnShard = RefuseTemporarily(CodeNotReady,
 	"the token is invalid, or the handle has passed to its account in a later epoch than this relay's; try again, or name the account by its ID")
+
+// RefuseOtherToken returns the refusal of a valid token that does not belong to the account with that name.
+func RefuseOtherToken(name string) *Refusal {
+	return Refuse(CodeForbidden, "the token does not open account %q", name)
+}
