@@ -294,20 +294,25 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	h.accounts.setKeys(owner, nil)
 	owner.initialTokens, owner.getState().location = nil, location{}
 	h.setPhase(now, owner, phase) // first, so that no crash leaves an empty account exportable
+	kept := owner.state.getOperatorPolicy()
 	h.deleteAccountData(now, owner)
-	if destination != 0 {
-		h.events.appendPolicy(now, owner, record.Policy{MovedTo: destination})
+	if kept.MovedTo = destination; destination != 0 {
+		h.events.appendPolicy(now, owner, kept)
 	}
 	owner.notifyWatchers()
 }
 
-// deleteAccountData durably purges an account that is not active.
+// deleteAccountData durably purges an account that is not active. An unfinished import keeps its restriction.
 func (h *hosting) deleteAccountData(now clock.Instant, owner *account) {
 	for _, entry := range owner.state.mailbox.Entries() {
 		h.events.chargeEntry(owner, entry, -1)
 	}
 	owner.state.purgePosition = h.events.appendSetting(now, owner, &record.Record{Kind: record.KindPurge}, true)
+	kept := owner.state.getOperatorPolicy()
 	h.purgeAccount(owner)
+	if owner.home.Phase == record.PhaseImporting && kept != (record.Policy{}) {
+		h.events.appendPolicy(now, owner, kept)
+	}
 }
 
 // purgeAccount deletes an account's data, except its pairs and history, which stay true and expire.

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"cmp"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/quota"
@@ -34,6 +36,15 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 	m.hosting.setPhase(now, owner, record.PhaseImporting)
 	owner.state.move = &moveProgress{}
 	return nil
+}
+
+// BeginLocalImport is BeginImport for an export of another shard, whose restriction replaces that of an earlier stay.
+func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
+	err := m.BeginImport(now, id, export)
+	if owner := m.accounts.byID.Get(id); err == nil && owner.state.getOperatorPolicy() != (record.Policy{}) {
+		m.events.appendPolicy(now, owner, record.Policy{RestrictionVersion: m.events.getVersion()})
+	}
+	return err
 }
 
 func (a *account) checkImport(export message.Export) error {
@@ -112,6 +123,8 @@ func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.
 		loss := imported.MoveState.Loss
 		imported.MoveState = owner.state.moveState
 		imported.MoveState.Loss = loss
+	case imported.Kind == record.KindPolicy:
+		imported.Policy.Restriction = cmp.Or(owner.state.getPolicy().Restriction, imported.Policy.Restriction)
 	case imported.Kind == record.KindGaps:
 		imported.Account, imported.NotifiedGeneration = owner.id, 0
 	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:

@@ -124,10 +124,11 @@ func (m *lateModel) changeHome() {
 		destination := &testRelay{world: m.world, index: len(m.relays)}
 		destination.log.relay, m.relays = destination, append(m.relays, destination)
 		destination.start()
+		homeRestriction := m.restriction
 		m.owner.moveTo(destination)
 		m.changeSetting()
 		m.owner.moveTo(m.home)
-		m.restriction = message.Restriction{}
+		m.restriction = homeRestriction
 		return
 	}
 	m.t.Log("create again")

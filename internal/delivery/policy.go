@@ -35,6 +35,14 @@ func (s *accountState) getPolicy() record.Policy {
 	return s.settings.policy
 }
 
+// getOperatorPolicy returns the part of the policy that stays on this relay while the account is away.
+func (s *accountState) getOperatorPolicy() (kept record.Policy) {
+	if policy := s.getPolicy(); policy.Restriction != (message.Restriction{}) {
+		kept.Restriction, kept.RestrictionVersion = policy.Restriction, policy.RestrictionVersion
+	}
+	return kept
+}
+
 func (s *accountState) setPolicy(policy record.Policy) {
 	settings := s.getSettings()
 	if limit := float64(policy.MessagesPerHour); policy.MessagesPerHour != settings.policy.MessagesPerHour {

@@ -291,7 +291,7 @@ func (a *administration) findStationaryRecord(name string) (accountstore.Record,
 // copyAccount returns nil once target has committed the import of an account that source has exported.
 func copyAccount(ctx context.Context, source, target *shard, record accountstore.Record) (err error) {
 	target.run(func(now clock.Instant) {
-		err = target.node.Delivery.BeginImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
+		err = target.node.Delivery.BeginLocalImport(now, record.ID, message.Export{Lineage: record.Lineage, MoveCounter: record.MoveCounter})
 	})
 	addKeys := func(now clock.Instant) {
 		for _, key := range appendAccountKeys(nil, record) {
