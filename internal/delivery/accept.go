@@ -107,12 +107,15 @@ func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
 }
 
 // mayPrecedeCreation is isCreatedAfter for a message of an earlier version, which has no RecipientKey. Only the
-// epoch of SavedAt can name that key, so the result is not certain once the epoch is dropped.
+// epoch of SavedAt can name that key, so the result is not certain once an epoch before Gaps.ListedFrom is dropped.
 func (r *receiver) mayPrecedeCreation(from *source, subject *protocol.Descriptor) (mayPrecede, isCertain bool) {
 	if subject.RecipientKey != 0 || from.recipient.home.Lineage == 0 || subject.SavedAt.Epoch >= from.epochNumber {
 		return false, true
 	}
 	saved := r.epochs.findByNumber(subject.SavedAt.Epoch)
+	if listedFrom := from.recipient.state.gaps.ListedFrom; saved == nil && listedFrom != 0 && listedFrom <= subject.SavedAt.Epoch {
+		return false, true
+	}
 	return saved == nil || from.recipient.locate(saved).key == nil, saved != nil
 }
 

@@ -147,9 +147,10 @@ type Engine struct {
 	outbox     *outbox
 	scheduler  *scheduler
 
-	compactor *compactor
-	replier   *replier
-	transit   *transitNotifier
+	compactor   *compactor
+	replier     *replier
+	transit     *transitNotifier
+	listingScan listingScan
 
 	// These parts contribute exported methods.
 	*intake
@@ -226,6 +227,7 @@ func (e *Engine) Advance(now clock.Instant) {
 	e.keyring.StartBatches(now)
 	e.expireCommitWaits(now)
 	e.events.wakeUps.runDueChecks(now)
+	e.recordListings(now)
 	e.reserveDueRoom()
 	e.compactor.advanceCompaction(now)
 	e.loader.startJob()
@@ -234,7 +236,7 @@ func (e *Engine) Advance(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (e *Engine) Deadline() clock.Instant {
-	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() {
+	if e.hasPackets() || e.replier.hasAnswersToFlush() || e.keyring.CanStartBatch() || e.loader.canStartJob() || e.canCloseGaps() || e.canRecordListings() {
 		return 0
 	}
 	commitDeadline := e.events.commits.getDeadline(e.scheduler.expiries.getOvertakingLead(&e.limits))

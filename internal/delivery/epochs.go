@@ -65,6 +65,7 @@ func (s *epochSet) getOldestNumber() (oldest uint64) {
 func (e *Engine) AddEpoch(_ clock.Instant, added *epoch.Epoch) {
 	if !slices.Contains(e.epochs.held, added) {
 		e.epochs.held = append(e.epochs.held, added)
+		e.listingScan.nextIndex = 0
 	}
 }
 

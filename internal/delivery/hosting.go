@@ -175,7 +175,8 @@ func (a *account) beginLineage(lineage identity.Lineage, moveCounter uint32) {
 	} else { // its mailbox stays, so its stamps must go on rising
 		moveCounter = max(moveCounter, a.home.MoveCounter)
 	}
-	a.home.Lineage, a.home.MoveCounter, state.gaps.CompleteFrom, state.gaps.IsOpen = lineage, moveCounter, 0, false
+	a.home.Lineage, a.home.MoveCounter = lineage, moveCounter
+	state.gaps.ResetLineage()
 }
 
 // logCredentials copies the account's keys to the log. It skips an account that is as a test cluster
@@ -323,5 +324,6 @@ func (h *hosting) purgeAccount(owner *account) {
 	state := owner.getState()
 	h.settings.chargeBlockList(owner, -len(state.blocked))
 	state.mailbox, state.tokens, state.checkedToken, state.blocked = mailbox.Mailbox{}, nil, message.TokenHash{}, nil
-	state.settings, state.blockChanges, state.gaps.CompleteFrom, state.gaps.IsOpen = nil, nil, 0, false
+	state.settings, state.blockChanges = nil, nil
+	state.gaps.ResetLineage()
 }

@@ -14,6 +14,8 @@ type Gaps struct {
 	CompleteFrom uint64
 	// IsOpen means that CompleteFrom is only a lower bound, so a message of any epoch may have been lost.
 	IsOpen bool
+	// ListedFrom is an epoch that lists one of the account's keys, or 0. No message from then on was for a lost key.
+	ListedFrom uint64
 }
 
 // Merge adds the gaps of other to g.
@@ -21,6 +23,7 @@ func (g *Gaps) Merge(other Gaps) {
 	g.Horizon.RaiseTo(other.Horizon)
 	g.AutoRetryHorizon.RaiseTo(other.AutoRetryHorizon)
 	g.CompleteFrom = max(g.CompleteFrom, other.CompleteFrom)
+	g.ListedFrom = max(g.ListedFrom, other.ListedFrom)
 	g.IsOpen = g.IsOpen || other.IsOpen
 }
 
@@ -37,3 +40,6 @@ func (g Gaps) GetHorizon(descriptor *protocol.Descriptor) protocol.Timestamp {
 	}
 	return g.Horizon
 }
+
+// ResetLineage clears what applies to only one lineage of an account.
+func (g *Gaps) ResetLineage() { g.CompleteFrom, g.IsOpen, g.ListedFrom = 0, false, 0 }

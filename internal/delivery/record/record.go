@@ -142,8 +142,8 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
-		if r.Gaps.IsOpen {
-			buffer = wire.AppendBool(buffer, true)
+		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 {
+			buffer = binary.AppendUvarint(wire.AppendBool(buffer, r.Gaps.IsOpen), r.Gaps.ListedFrom)
 		}
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
@@ -212,6 +212,9 @@ func (r *Record) Decode(data []byte) error {
 		if found > 1 {
 			r.Gaps.CompleteFrom, r.Gaps.AutoRetryHorizon = reader.Uvarint(), protocol.ReadTimestamp(&reader)
 			r.Gaps.IsOpen = reader.Len() > 0 && reader.Bool()
+			if reader.Len() > 0 {
+				r.Gaps.ListedFrom = reader.Uvarint()
+			}
 		}
 	case KindToken:
 		reader.Fill(r.Token.Hash[:])

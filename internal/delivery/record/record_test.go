@@ -39,6 +39,7 @@ func listTestRecords() []Record {
 		{Kind: KindHistory, History: []HistoryEntry{{account, history.Entry{ID: message.ID{7}, Epoch: 5, Deadline: 8, Attempts: 9}}}},
 		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
 		{Kind: KindGaps, Gaps: dedup.Gaps{CompleteFrom: 6, IsOpen: true}},
+		{Kind: KindGaps, Account: account, Gaps: dedup.Gaps{ListedFrom: 4}},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true, BlockedIn: 1 << 33},

@@ -1,0 +1,45 @@
+package delivery
+
+import (
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/store"
+)
+
+// listingsPerAdvance bounds the accounts that one step examines, and the records of one commit.
+const listingsPerAdvance = 1024
+
+// listingScan is the pass over the accounts, after each new epoch, that sets dedup.Gaps.ListedFrom.
+type listingScan struct {
+	nextIndex int
+	batchEnd  store.Position // the pass continues once Log.Committed reaches it
+}
+
+func (e *Engine) canRecordListings() bool {
+	scan := &e.listingScan
+	return scan.nextIndex < len(e.accounts.all) && e.isRecovered() && scan.batchEnd <= e.log.Committed() && e.log.HasRoom()
+}
+
+func (e *Engine) recordListings(now clock.Instant) {
+	if !e.canRecordListings() {
+		return
+	}
+	scan := &e.listingScan
+	batch := e.accounts.all[scan.nextIndex:min(scan.nextIndex+listingsPerAdvance, len(e.accounts.all))]
+	scan.nextIndex += len(batch)
+	for _, owner := range batch {
+		if !owner.isServed() || owner.home.Lineage == 0 || owner.getState().gaps.ListedFrom != 0 {
+			continue
+		}
+		gaps := &owner.state.gaps
+		for _, held := range e.epochs.held {
+			if (gaps.ListedFrom == 0 || held.Number < gaps.ListedFrom) && owner.locate(held).key != nil {
+				gaps.ListedFrom = held.Number
+			}
+		}
+		if gaps.ListedFrom != 0 {
+			scan.batchEnd = e.events.appendSetting(now, owner, &record.Record{Kind: record.KindGaps, Gaps: *gaps}, false) + 1
+			e.log.ScheduleCommit(now)
+		}
+	}
+}
