@@ -76,7 +76,7 @@ func (m *mover) RecordRemoval(now clock.Instant, id identity.AccountID, destinat
 func (m *mover) ReclaimAccount(now clock.Instant, id identity.AccountID) {
 	if m.hosting.IsSuperseded(id) {
 		owner := m.accounts.byID.Get(id)
-		m.outbox.recordLostKeys(now, owner)
+		m.recordUnknownHome(now, owner)
 		m.resumeAccount(now, owner, func(error) {})
 	}
 }
