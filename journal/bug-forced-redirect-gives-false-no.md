@@ -5,7 +5,7 @@
 
 | Cause | Fix |
 |---|---|
-| The lost home had received it, and the old home took its own records for complete. | A forced redirect gives the account a gap, as a data loss does. |
+| The lost home had received it, and the old home took its own records for complete. | A forced redirect gives the account a gap, as a data loss does. So does the reclaim of a superseded one. |
 | The lost home had delivered a retry, and the recipient answered only about the first send. | A send is not called barred while a retry of it is remembered. Once that is released, the floor has passed the send too. |
 | It had failed with `no` before that retry. Its status kept that, and a cancelled second retry repeated it. | The status becomes `unknown`. A retry that may repeat a lost send needs the recipient's answer for a `no`, after a data loss too. |
 
