@@ -17,7 +17,7 @@ const (
 
 // The types of control events, which occur only in streams and pass every filter.
 const (
-	// EventCheckpoint carries the cursor after a run of events that the type filter omitted.
+	// EventCheckpoint carries the cursor after a run of events that the type filter omitted, or that of a dormant token.
 	// Acknowledging it lets the relay free them.
 	EventCheckpoint EventType = "checkpoint"
 	// EventError ends the subscription of Account. The stream's other subscriptions continue.

@@ -67,7 +67,7 @@ type Follower struct {
 
 type followedPosition struct {
 	AccountCursor
-	isInitial bool // Cursor is the relay's form of "after the last acknowledgement", which the caller has not seen
+	isInitial bool // Cursor is the relay's form of "after the last acknowledgement", or a checkpoint that follows it with no event in between
 }
 
 // eventSequence orders cursors, which are opaque. It is shared, so that it also orders those of successive Followers.
@@ -290,8 +290,9 @@ func (f *Follower) handleEvent(event Event, positions map[string]*followedPositi
 			return event.Error
 		}
 	} else if position := positions[event.Account]; position != nil {
-		position.isInitial = position.Cursor == "" && event.Type == EventCheckpoint
-		if position.Cursor = strings.Clone(event.Cursor); position.isInitial {
+		isFirst := position.Cursor == ""
+		position.isInitial = (isFirst || position.isInitial) && event.Type == EventCheckpoint
+		if position.Cursor = strings.Clone(event.Cursor); isFirst && position.isInitial {
 			return nil
 		}
 	}

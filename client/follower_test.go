@@ -81,6 +81,9 @@ func TestFollowerRaisesFailureWhileRelayIsDown(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	server.Stop()
 	event := receiveEvent(t, follower)
+	if event.Type == client.EventCheckpoint { // for the omitted sent event
+		event = receiveEvent(t, follower)
+	}
 	if event.Type != client.EventFailed || event.ID != saved.ID || event.To != "bob" || event.Delivery != client.DeliveryUnknown || time.Now().Before(saved.Deadline) {
 		t.Errorf("event is %+v, expected the failure of %+v after its deadline", event, saved)
 	}

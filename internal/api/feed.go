@@ -66,9 +66,7 @@ type subscription struct {
 	isEnded  bool
 	// awaitedRenewal is the one until which the feed's leaseGate holds the subscription.
 	awaitedRenewal uint64
-	// omittedCount counts the events filtered out since the client last got a cursor.
-	// Only the goroutine that encodes events accesses it.
-	omittedCount int
+	checkpointState
 }
 
 // NotifyOfEvents implements message.Watcher.
@@ -149,9 +147,8 @@ func (f *feed) subscribeLocked(service message.Service, handle string, session m
 	f.endLocked(service, f.subscriptions[handle])
 	added := &subscription{owner: f, handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
 	added.failure, added.awaitedRenewal = service.Watch(session, added), f.gate.requestRenewalLocked()
-	if f.sendsInitialCursor && after == "" {
-		added.omittedCount = checkpointInterval
-	}
+	added.needsInitialCursor = f.sendsInitialCursor && after == ""
+	added.needsCheckpoint = service.IsTokenDormant(session) // only an acknowledgement ends that
 	f.subscriptions[added.handle] = added
 	f.enqueueLocked(added)
 }

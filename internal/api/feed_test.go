@@ -27,6 +27,8 @@ func (*diskShard) PrefetchSessions([]*message.Session) {}
 
 func (s *diskShard) Watch(message.Session, message.Watcher) error { return nil }
 
+func (*diskShard) IsTokenDormant(message.Session) bool { return false }
+
 func (s *diskShard) ReadEvents(session message.Session, after message.Cursor, _ int, page *message.Page) (message.Cursor, error) {
 	switch index := session.Account[0]; {
 	case s.isOnDisk[index]:

@@ -8,13 +8,8 @@ import (
 	"mosaiccommons.example/hypermesh/client"
 )
 
-const (
-	// checkpointInterval is the number of omitted events after which a client gets their cursor.
-	// Without it, an account whose events are all filtered out could never acknowledge them.
-	checkpointInterval = 64
-	// flushSize is the size at which encoded output is written before more is encoded.
-	flushSize = 64 << 10
-)
+// flushSize is the size at which encoded output is written before more is encoded.
+const flushSize = 64 << 10
 
 // pump encodes results and events, and writes them to a stream. It has a goroutine and buffers
 // only while there is output, so an idle client costs neither.
@@ -26,6 +21,7 @@ type pump struct {
 	notificationCount atomic.Int64 // not yet handled; the goroutine runs while it is positive
 	hasEvents         atomic.Bool
 	writeMutex        sync.Mutex // held from the read of a batch until it is written
+	checkpoints       checkpointTimer
 }
 
 // notify does not block, so it can be called under a shard's mutex.
@@ -70,6 +66,9 @@ func (p *pump) writeAvailable(batch *eventBatch) {
 	if p.results != nil {
 		batch.output, answeredCount = p.results.appendComplete(batch.output, p.stream)
 	}
+	if p.checkpoints.isDue.Swap(false) {
+		p.enqueueCheckpoints()
+	}
 	if p.hasEvents.Swap(false) && p.stream.ctx.Err() == nil {
 		p.events.readBatch(batch, math.MaxInt)
 		p.stream.handler.resolveRefusals(len(batch.runs), func(index int) error { return batch.runs[index].failure })
@@ -109,10 +108,7 @@ func (p *pump) appendRun(batch *eventBatch, run eventRun) {
 		}
 		p.flushOutput(batch, flushSize)
 		batch.output = append(appendEvent(format.appendPrefix(batch.output, event.Cursor), source.handle, event), format.suffix...)
-		source.omittedCount = 0
+		source.recordCursor()
 	}
-	if source.omittedCount >= checkpointInterval {
-		source.omittedCount = 0
-		batch.output = format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(run.cursor)})
-	}
+	p.appendCheckpoints(batch, run)
 }

@@ -45,6 +45,9 @@ func TestStreamsKeepEachAccountsOrderAcrossShards(t *testing.T) {
 			t.Fatalf("result %d is %+v with error %v", index, result, err)
 		}
 		event := receiveEvent(t, events)
+		for event.Type == client.EventCheckpoint {
+			event = receiveEvent(t, events)
+		}
 		if event.Body != strconv.Itoa(receivedCounts[event.Account]) {
 			t.Fatalf("event is %+v, expected body %d", event, receivedCounts[event.Account])
 		}

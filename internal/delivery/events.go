@@ -138,6 +138,12 @@ func (r *eventReader) HasFailureAfter(session message.Session, after message.Cur
 	return err == nil && !cursor.Events.Less(owner.state.mailbox.Freed) && owner.state.mailbox.HasFailureAfter(cursor)
 }
 
+// IsTokenDormant implements message.Service.
+func (r *eventReader) IsTokenDormant(session message.Session) bool {
+	owner, err := r.sessions.checkSession(session)
+	return err == nil && r.isDormant(owner, session.Token)
+}
+
 func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
 	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})

@@ -53,6 +53,8 @@ type Service interface {
 	ReadEvents(session Session, after Cursor, limit int, page *Page) (Cursor, error)
 	// HasFailureAfter reports whether ReadEvents would reach an EventFailed from after. It reads no event.
 	HasFailureAfter(session Session, after Cursor) bool
+	// IsTokenDormant reports whether events are deleted without the acknowledgement of the session's token.
+	IsTokenDormant(session Session) bool
 	// Watch notifies watcher whenever the account has new visible events or the session ends.
 	Watch(session Session, watcher Watcher) error
 	// Unwatch undoes Watch, if that succeeded. The session may have ended.

@@ -241,6 +241,8 @@ func (s service) ReadEvents(session message.Session, after message.Cursor, limit
 	return message.Cursor(strconv.Itoa(end)), nil
 }
 
+func (service) IsTokenDormant(message.Session) bool { return false }
+
 func (s service) Watch(session message.Session, watcher message.Watcher) error {
 	s.backend.accounts[session.Account].watchers[watcher] = true
 	return nil

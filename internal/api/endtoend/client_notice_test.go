@@ -69,7 +69,9 @@ func TestEventOfASocketHasItsDeadline(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	defer socket.Close()
 	var line client.SocketEvent
-	apitest.RequireNoError(t, socket.Receive(&line))
+	for line.Type == "" || line.Type == client.EventCheckpoint {
+		apitest.RequireNoError(t, socket.Receive(&line))
+	}
 	if event := line.Event; !event.Deadline.Equal(saved.Deadline) {
 		t.Errorf("the event is %+v, expected the deadline %s", event, saved.Deadline)
 	}

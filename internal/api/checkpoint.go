@@ -1,0 +1,82 @@
+package api
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/message"
+)
+
+// A client gets the cursor of omitted events after checkpointInterval of them, or within checkpointDelay.
+// Otherwise it could not acknowledge them, and they would count against the mailbox and the senders' quotas.
+const (
+	checkpointInterval = 64
+	checkpointDelay    = time.Second
+)
+
+// checkpointState is a subscription's. After subscribeLocked, only the goroutine that encodes events accesses it.
+type checkpointState struct {
+	omittedCount       int // of the events filtered out since the client last got a cursor to acknowledge
+	needsCheckpoint    bool
+	needsInitialCursor bool // which a client does not have to acknowledge, so it replaces no checkpoint
+	isScheduled        bool // the subscription is in checkpointTimer.sources
+}
+
+// checkpointTimer belongs to a pump. It runs while sources is not empty.
+type checkpointTimer struct {
+	sources []*subscription
+	isDue   atomic.Bool
+}
+
+func (s *checkpointState) recordCursor() {
+	s.omittedCount, s.needsCheckpoint, s.needsInitialCursor = 0, false, false
+}
+
+// appendCheckpoints follows the events of run.
+func (p *pump) appendCheckpoints(batch *eventBatch, run eventRun) {
+	source := run.source
+	appendCheckpoint := func() {
+		batch.output = p.stream.format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(run.cursor)})
+	}
+	if source.needsInitialCursor {
+		source.needsInitialCursor = false
+		appendCheckpoint()
+	}
+	if source.needsCheckpoint || source.omittedCount >= checkpointInterval {
+		source.recordCursor()
+		appendCheckpoint()
+	} else if source.omittedCount > 0 && !source.isScheduled {
+		p.scheduleCheckpoint(source)
+	}
+}
+
+func (p *pump) scheduleCheckpoint(source *subscription) {
+	source.isScheduled, p.checkpoints.sources = true, append(p.checkpoints.sources, source)
+	if len(p.checkpoints.sources) == 1 {
+		time.AfterFunc(checkpointDelay, func() {
+			p.checkpoints.isDue.Store(true)
+			p.notify()
+		})
+	}
+}
+
+// enqueueCheckpoints gives a run to each scheduled subscription whose last event is still an omitted one.
+func (p *pump) enqueueCheckpoints() {
+	sources := slices.DeleteFunc(p.checkpoints.sources, func(source *subscription) bool {
+		source.isScheduled, source.needsCheckpoint = false, source.omittedCount > 0
+		return !source.needsCheckpoint
+	})
+	p.checkpoints.sources = nil
+	if len(sources) == 0 {
+		return
+	}
+	p.events.shard.Query(func(message.Service) {
+		for _, source := range sources {
+			if !source.isEnded {
+				p.events.enqueueLocked(source)
+			}
+		}
+	})
+}
