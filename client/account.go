@@ -7,17 +7,21 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
-// Account makes requests with one account's token. It is safe for concurrent use.
+// Account makes requests with one account's token. Once the relay has accepted its handle, sends, reads,
+// acknowledgements and settings outlive a rename of the account. It is safe for concurrent use.
 type Account struct {
 	client     *Client
 	credential Credential
+	isAccepted atomic.Bool             // the relay has accepted credential
+	identified atomic.Pointer[Account] // see callAcrossRename
 }
 
 // Account returns the view of the relay that token gives to the account with that handle.
 func (c *Client) Account(handle, token string) *Account {
-	return &Account{c, Credential{handle, token}}
+	return &Account{client: c, credential: Credential{handle, token}}
 }
 
 // newRequest returns a request for a path below the account's own.
@@ -30,7 +34,7 @@ func (a *Account) newSharedRequest(method, path string) request {
 	return request{method: method, path: path, query: url.Values{"account": {a.credential.Account}}, token: a.credential.Token}
 }
 
-// SendOnce submits a message in one HTTP request, without retry.
+// SendOnce submits a message without a retry after a temporary failure.
 func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) {
 	if err := message.validate(); err != nil {
 		return Saved{}, err
@@ -39,7 +43,7 @@ func (a *Account) SendOnce(ctx context.Context, message Message) (Saved, error) 
 }
 
 func (a *Account) saveMessage(ctx context.Context, subpath string, input any, message *Message) (Saved, error) {
-	saved, err := callJSON[Saved](ctx, a.client, a.newRequest(http.MethodPost, subpath), input)
+	saved, err := callAccount[Saved](ctx, a, http.MethodPost, subpath, input)
 	if err == nil {
 		a.client.trackMessage(submittedSend{a.credential, message.To, message.AutoRetry}, saved)
 	}
@@ -60,7 +64,7 @@ func (a *Account) GetMessageStatus(ctx context.Context, id string) (MessageStatu
 }
 
 func (a *Account) requestStatus(ctx context.Context, id string) (MessageStatus, error) {
-	return callJSON[MessageStatus](ctx, a.client, a.newRequest(http.MethodGet, "/messages/"+escapeSegment(id)), nil)
+	return callAccount[MessageStatus](ctx, a, http.MethodGet, "/messages/"+escapeSegment(id), nil)
 }
 
 // RetryMessage sends a failed message again under the same ID. The recipient still sees it once.
@@ -72,11 +76,19 @@ func (a *Account) RetryMessage(ctx context.Context, id string) (Saved, error) {
 // CancelMessage stops the attempts of a pending or automatically retried message, and returns its status
 // afterwards. If its delivery is then unknown, an EventSettled follows once the recipient's relay answers.
 func (a *Account) CancelMessage(ctx context.Context, id string) (MessageStatus, error) {
-	return callJSON[MessageStatus](ctx, a.client, a.newRequest(http.MethodPost, "/messages/"+escapeSegment(id)+"/cancel"), nil)
+	return callAccount[MessageStatus](ctx, a, http.MethodPost, "/messages/"+escapeSegment(id)+"/cancel", nil)
 }
 
 // ReadEvents returns one page of the account's events.
 func (a *Account) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	page, err := callAcrossRename(ctx, a, func(current *Account) (EventPage, error) { return current.requestEvents(ctx, query) })
+	for index := range page.Events {
+		page.Events[index].Account = a.credential.Account
+	}
+	return page, err
+}
+
+func (a *Account) requestEvents(ctx context.Context, query EventQuery) (EventPage, error) {
 	r := a.newRequest(http.MethodGet, "/events")
 	r.wait = max(query.Wait, 0)
 	r.query = url.Values{"after": {query.After}, "wait": {query.Wait.String()}}
@@ -121,7 +133,7 @@ func (a *Account) SetBlocked(ctx context.Context, handle string, blocked bool) e
 
 // ListBlocked returns the handles in the account's block list.
 func (a *Account) ListBlocked(ctx context.Context) ([]string, error) {
-	list, err := callJSON[BlockList](ctx, a.client, a.newRequest(http.MethodGet, "/blocks"), nil)
+	list, err := callAccount[BlockList](ctx, a, http.MethodGet, "/blocks", nil)
 	return list.Blocked, err
 }
 

@@ -64,6 +64,9 @@ func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) erro
 func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Account) error) error {
 	opener := f.currentOpener.Load()
 	err := request(opener)
+	if err == nil {
+		opener.isAccepted.Store(true)
+	}
 	if isUnconfirmed := hasCode(err, CodeNotReady); (isUnconfirmed || isCredentialRefusal(err)) && f.hasConnected.Load() {
 		tokens := f.listOtherTokens(opener.credential.Token)
 		if !isUnconfirmed { // its account may have been renamed

@@ -108,19 +108,19 @@ func (c *Client) GetPushKey(ctx context.Context) (PushKey, error) {
 
 // call makes a request whose response has no content.
 func (a *Account) call(ctx context.Context, method, subpath string, input any) error {
-	_, err := callJSON[struct{}](ctx, a.client, a.newRequest(method, subpath), input)
+	_, err := callAccount[struct{}](ctx, a, method, subpath, input)
 	return err
 }
 
 // ListDevices returns the account's tokens, or only this one if it is restricted.
 func (a *Account) ListDevices(ctx context.Context) ([]Device, error) {
-	list, err := callJSON[DeviceList](ctx, a.client, a.newRequest(http.MethodGet, "/tokens"), nil)
+	list, err := callAccount[DeviceList](ctx, a, http.MethodGet, "/tokens", nil)
 	return list.Tokens, err
 }
 
 // CreateDevice returns a new token, which sees every event that has not been deleted.
 func (a *Account) CreateDevice(ctx context.Context, device NewDevice) (Device, error) {
-	return callJSON[Device](ctx, a.client, a.newRequest(http.MethodPost, "/tokens"), device)
+	return callAccount[Device](ctx, a, http.MethodPost, "/tokens", device)
 }
 
 // RenameDevice names the token with that ID.
@@ -145,12 +145,12 @@ func (a *Account) UnsubscribePush(ctx context.Context) error {
 
 // GetPreferences returns the account's preferences.
 func (a *Account) GetPreferences(ctx context.Context) (Preferences, error) {
-	return callJSON[Preferences](ctx, a.client, a.newRequest(http.MethodGet, "/preferences"), nil)
+	return callAccount[Preferences](ctx, a, http.MethodGet, "/preferences", nil)
 }
 
 // UpdatePreferences applies update atomically, and returns the resulting preferences.
 func (a *Account) UpdatePreferences(ctx context.Context, update PreferencesUpdate) (Preferences, error) {
-	return callJSON[Preferences](ctx, a.client, a.newRequest(http.MethodPut, "/preferences"), update)
+	return callAccount[Preferences](ctx, a, http.MethodPut, "/preferences", update)
 }
 
 // SetPreferences replaces the account's preferences.

@@ -52,6 +52,9 @@ func prepareMessage(message *Message) SendError {
 
 func (e *SendError) recordAttempt(cause error) {
 	e.Cause = cause
+	if errors.As(cause, new(identificationError)) {
+		return
+	}
 	if refusal, ok := errors.AsType[*Error](cause); ok && (refusal.Status < http.StatusInternalServerError || refusal.Code == CodeNotReady) {
 		return
 	}

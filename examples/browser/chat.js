@@ -3,6 +3,7 @@ const retryDelayMillis = 2000;
 const requestTimeoutMillis = 15000;
 const idsWithOutcome = new Set();
 let settings;
+let isAccepted = false; // the relay has accepted settings.account with settings.token
 let clockOffsetMillis = 0; // the relay's clock, which deadlines refer to, minus the browser's
 let previousSend = Promise.resolve();
 
@@ -15,11 +16,10 @@ function logEntry(heading, body = "") {
   document.getElementById("log").append(entry);
 }
 
-const getAccountURL = () => `${settings.url}/v1/accounts/${encodeURIComponent(settings.account)}`;
 const isTemporary = ({ status }) => !(status < 500) || status === 429; // no status means no response
 
 // The timeout restarts whenever a part of the response arrives, because a page of events can have 4 MiB.
-async function callRelay(method, subpath, body) {
+async function fetchJSON(method, path, body) {
   const headers = { Authorization: `Bearer ${settings.token}`, "Content-Type": "application/json" };
   const controller = new AbortController(), startTimer = () => setTimeout(() => controller.abort(), requestTimeoutMillis);
   let timer = startTimer();
@@ -28,12 +28,27 @@ async function callRelay(method, subpath, body) {
     timer = startTimer();
     output.enqueue(chunk);
   };
-  const response = await fetch(getAccountURL() + subpath, { method, headers, body: JSON.stringify(body), signal: controller.signal });
+  const response = await fetch(settings.url + path, { method, headers, body: JSON.stringify(body), signal: controller.signal });
   if (response.headers.has("Hypermesh-Time")) clockOffsetMillis = Date.parse(response.headers.get("Hypermesh-Time")) - Date.now();
   const result = await new Response(response.body.pipeThrough(new TransformStream({ transform }))).json();
   clearTimeout(timer);
   if (result.error) throw result.error;
   return result;
+}
+
+// A former handle gets 403. The account's ID outlives a rename.
+async function callRelay(method, subpath, body) {
+  const { account } = settings;
+  try {
+    const result = await fetchJSON(method, `/v1/accounts/${encodeURIComponent(account)}${subpath}`, body);
+    isAccepted = true;
+    return result;
+  } catch (error) {
+    if (error.code !== "forbidden" || !isAccepted) throw error;
+    settings.account = (await fetchJSON("GET", "/v1/whoami")).id;
+    if (settings.account === account) throw error;
+    return callRelay(method, subpath, body);
+  }
 }
 
 // A long poll returns as soon as there is an event after the cursor.

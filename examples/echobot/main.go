@@ -9,10 +9,14 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
 )
+
+// messageRefusals concern one reply. Any other, such as that of a suspended sender, stops the bot before its acknowledgement.
+var messageRefusals = []client.Code{client.CodeInvalid, client.CodeUnknownRecipient, client.CodeNotEnrolled, client.CodeConflict, client.CodeTooLarge}
 
 func main() {
 	if err := runBot(); err != nil && !errors.Is(err, context.Canceled) {
@@ -85,7 +89,7 @@ func handleEvent(ctx context.Context, account *client.Account, event client.Even
 		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
 		ReplyTo: event.ID, IdempotencyKey: "echo-" + event.ID,
 	})
-	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.IsTemporary() {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(messageRefusals, refusal.Code) {
 		log.Printf("reply to %q was refused: %v", event.From, refusal)
 		return nil
 	}

@@ -135,3 +135,17 @@ func TestBrowserExampleGivesItsNoticeOnTheRelaysClock(t *testing.T) {
 		}
 	}
 }
+
+func TestBrowserExampleOutlivesARename(t *testing.T) {
+	c := startRenameCluster(t)
+	site := httptest.NewServer(http.FileServer(http.Dir(moduleRoot + "/examples/browser")))
+	t.Cleanup(site.Close)
+	c.updateSettings(1, func(settings *config.Settings) { settings.API.AllowedOrigins = []string{site.URL} })
+	page := startBrowser(t, site.URL)
+	page.submitForm("#connection", c.Processes[1].APIURL, "sam", c.sam.Token)
+	page.submitForm("#message", "alice", "before")
+	page.waitForText("#log", "delivered alice")
+	c.publishHandles("samuel", "sam")
+	page.submitForm("#message", "bob", "after")
+	page.waitForText("#log", "delivered bob")
+}

@@ -195,3 +195,22 @@ func TestFollowerReconnectsARenamedAccountWithoutACursor(t *testing.T) {
 		t.Errorf("the event is %+v with error %v, expected the message for sam", event, event.Error)
 	}
 }
+
+func TestAccountOutlivesARenameOnlyWithItsOwnToken(t *testing.T) {
+	c := startRenameCluster(t)
+	sam, mismatched := c.Processes[1].Client.Account("sam", c.sam.Token), c.Processes[1].Client.Account("tom", c.sam.Token)
+	sendMessage(t, sam, client.Message{To: "alice", Body: "before"})
+	c.publishHandles("samuel", "sam")
+	_, err := mismatched.Send(t.Context(), client.Message{To: "alice", Body: "mismatched"})
+	if refusal, isRefusal := errors.AsType[*client.Error](err); !isRefusal || refusal.Code != client.CodeForbidden {
+		t.Errorf("the error for another account's token is %v, expected code forbidden", err)
+	}
+	sendMessage(t, sam, client.Message{To: "alice", Body: "after"})
+	if event := waitForEvents(t, c.openAccount("alice"), client.EventMessage, 2)[1]; event.FromID != c.sam.ID || event.Body != "after" {
+		t.Errorf("the second message is %+v, expected the body \"after\" from %s", event, c.sam.ID)
+	}
+	event := waitForEvents(t, sam, client.EventSent, 2)[1]
+	if err := sam.Acknowledge(t.Context(), event.Cursor); err != nil || event.Account != "sam" {
+		t.Errorf("the acknowledgement of %+v returned %v, expected account sam and no error", event, err)
+	}
+}
