@@ -70,7 +70,7 @@ func (r *shardRefusal) mergeAnswer(answer error) {
 		r.cause = message.ErrOutdatedHandle
 	case answer == nil || errors.Is(answer, message.ErrOutdatedHandle): // the shards activate an epoch one by one
 		r.cause = message.RefuseOtherToken(r.name)
-	case message.HasCode(answer, message.CodeForbidden) && (isUnknownToken(r.cause) || !isMoveRefusal(answer)):
+	case message.HasCode(answer, message.CodeForbidden) && !isMoveRefusal(answer): // only the account's last shard knows its destination
 		r.cause = answer
 	}
 }

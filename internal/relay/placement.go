@@ -24,7 +24,7 @@ type placement struct {
 
 	mutex         sync.RWMutex
 	shards        flatmap.Map[identity.AccountID, uint8]
-	formerShards  flatmap.Map[identity.AccountID, uint8] // the last shard of each account that has left, unless it is 0
+	formerShards  flatmap.Map[identity.AccountID, uint8] // the last shard of each account that has left
 	accountCounts [api.MaxShards]int
 	moves         []shardMove // that have not finished
 	// active is the newest epoch that a shard has activated. That shard holds it until it activates a later one.
@@ -51,10 +51,7 @@ func (p *placement) removeAccount(id identity.AccountID, lastIndex uint8) {
 		p.accountCounts[index]--
 		p.shards.Delete(id)
 	}
-	p.formerShards.Delete(id)
-	if lastIndex > 0 {
-		p.formerShards.Put(id, lastIndex)
-	}
+	p.formerShards.Put(id, lastIndex)
 	p.version.Add(1)
 }
 
