@@ -57,12 +57,17 @@ def displace_records_from_memory(sender, recipient):
 
 
 @contextlib.contextmanager
-def stall_reads(account):
+def stall_reads(account, evicts_pages=True):
     """Blocks every read and write of the device of start_mesh_on_nested_disk, unless IS_CONTROL. account is on its relay."""
+    if evicts_pages:
+        evict_page_cache()
+    with contextlib.nullcontext() if IS_CONTROL else freeze_disk("backing"):
+        account.relay.send_request("POST", account.path + "/messages", account.token, {"to": "user0", "body": "blocks the loop device"}, timeout=3)
+        yield
+
+
+def evict_page_cache():
     for entry in os.scandir("disk/data"):
         if entry.is_file():
             with contextlib.suppress(FileNotFoundError), open(entry) as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    with contextlib.nullcontext() if IS_CONTROL else freeze_disk("backing"):
-        account.relay.send_request("POST", account.path + "/messages", account.token, {"to": "user0", "body": "blocks the loop device"}, timeout=3)
-        yield

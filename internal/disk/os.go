@@ -154,7 +154,7 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
 // FindLoad ignores errors, which the real read reports.
 func (f *osFile) FindLoad(offset int64, size int) (load func()) {
 	_ = f.file.use(func(file *os.File) error {
-		if !isInPageCache(file, offset) || !isInPageCache(file, offset+int64(size)-1) {
+		if !isInPageCache(file, offset, size) {
 			load = func() { _, _ = f.ReadAt(make([]byte, size), offset) }
 		}
 		return nil

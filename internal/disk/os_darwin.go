@@ -32,4 +32,4 @@ func (writeQueue) submit(pendingWrite) bool { return false }
 func (writeQueue) close() {}
 
 // isInPageCache returns true, because macOS cannot tell.
-func isInPageCache(*os.File, int64) bool { return true }
+func isInPageCache(*os.File, int64, int) bool { return true }

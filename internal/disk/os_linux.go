@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,9 +80,20 @@ func readBootID() (string, error) {
 	return string(text), err
 }
 
+const probeSize = 64 << 10
+
+var probeBufferPool = sync.Pool{New: func() any { return new([probeSize]byte) }}
+
 // isInPageCache also returns true if the file system cannot tell.
-func isInPageCache(file *os.File, offset int64) bool {
-	var probe [1]byte
-	_, err := unix.Preadv2(int(file.Fd()), [][]byte{probe[:]}, offset, unix.RWF_NOWAIT)
-	return !errors.Is(err, unix.EAGAIN)
+func isInPageCache(file *os.File, offset int64, size int) bool {
+	buffer := probeBufferPool.Get().(*[probeSize]byte)
+	defer probeBufferPool.Put(buffer)
+	for size > 0 {
+		count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer[:min(size, probeSize)]}, offset, unix.RWF_NOWAIT)
+		if err != nil || count == 0 {
+			return !errors.Is(err, unix.EAGAIN)
+		}
+		offset, size = offset+int64(count), size-count
+	}
+	return true
 }

@@ -48,7 +48,7 @@ type Log struct {
 	start, synced, end Position
 	tail               ring          // ends at end; starts at or before synced
 	cache              window        // the last range that was read from the disk
-	lastLoad           atomic.Uint64 // the position of the load that ran last; see FindLoad
+	lastLoad           atomic.Uint64 // one more than the position of the load that ran last; see FindLoad
 
 	writer    writer
 	allocator allocator

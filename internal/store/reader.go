@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/disk"
@@ -54,24 +55,45 @@ func (l *Log) Read(position Position) ([]byte, error) {
 	return record, nil
 }
 
-// FindLoad is disk.File.FindLoad for Read(position). It returns nil for the position whose load ran last, so
+// FindLoad is disk.File.FindLoad for Read(position). It returns nil once for the position whose load ran last, so
 // that a caller makes progress even if the load fails.
 func (l *Log) FindLoad(position Position) (load func()) {
-	if position >= l.tail.start || uint64(position) == l.lastLoad.Load() || len(l.cache.getBytesFrom(position)) >= disk.BlockSize {
+	if position >= l.tail.start || l.lastLoad.CompareAndSwap(uint64(position)+1, 0) {
 		return nil
 	}
-	segment := l.findSegment(position)
-	if segment == nil || segment.file == nil {
+	cached := l.cache.getBytesFrom(position)
+	if size := getEntrySize(cached, position); size > 0 && size <= len(cached) {
 		return nil
 	}
-	size := min(readAheadSize, min(l.tail.start, segment.getEnd())-position)
-	loadFile := segment.file.FindLoad(int64(position-segment.start), int(size))
-	if loadFile == nil {
+	var loads []func()
+	for part := range l.iterateFileRanges(position, position+readAheadSize) {
+		if loadPart := part.file.FindLoad(part.offset, part.size); loadPart != nil {
+			loads = append(loads, loadPart)
+		}
+	}
+	if loads == nil {
 		return nil
 	}
-	return func() {
-		loadFile()
-		l.lastLoad.Store(uint64(position))
+	return joinLoads(append(loads, func() { l.lastLoad.Store(uint64(position) + 1) }))
+}
+
+type fileRange struct {
+	file   disk.File
+	offset int64
+	size   int
+}
+
+// iterateFileRanges yields the parts of [from, to) that a read takes from the disk.
+func (l *Log) iterateFileRanges(from, to Position) iter.Seq[fileRange] {
+	return func(yield func(fileRange) bool) {
+		for position, end := from, min(to, l.tail.start); position < end; {
+			segment := l.findSegment(position)
+			if segment == nil || segment.file == nil ||
+				!yield(fileRange{segment.file, int64(position - segment.start), int(min(end, segment.getEnd()) - position)}) {
+				return
+			}
+			position = segment.getEnd()
+		}
 	}
 }
 
@@ -103,16 +125,11 @@ func (l *Log) AwaitLoad(position Position) (isLoaded bool) {
 	if position < l.start || position > l.end {
 		return true
 	}
-	end := min(position+max(readAheadSize, MaxEntrySize), l.tail.start)
-	for position = disk.AlignDown(max(position, l.start+fingerprintSpan) - fingerprintSpan); position < end; {
-		segment := l.findSegment(position)
-		if segment == nil || segment.file == nil {
-			break
-		}
-		if !segment.file.AwaitLoad(int64(position-segment.start), int(min(end, segment.getEnd())-position)) {
+	from := disk.AlignDown(max(position, l.start+fingerprintSpan) - fingerprintSpan)
+	for part := range l.iterateFileRanges(from, position+readAheadSize) {
+		if !part.file.AwaitLoad(part.offset, part.size) {
 			return false
 		}
-		position = segment.getEnd()
 	}
 	return true
 }
