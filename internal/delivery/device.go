@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -17,8 +18,9 @@ type device struct {
 	record.Device
 	wokenAt clock.Instant
 	// At wokenAt the token had acknowledged up to wokenAfter, and events up to wokenThrough were visible.
-	wokenAfter, wokenThrough protocol.Sequence
-	wokenNotice              protocol.Sequence // the newest provisional notice at wokenAt
+	wokenAfter   mailbox.Cursor
+	wokenThrough protocol.Sequence
+	wokenNotice  protocol.Sequence // the newest provisional notice at wokenAt
 }
 
 var errRestricted = message.Refuse(message.CodeForbidden,

@@ -91,6 +91,17 @@ func (a *account) findCommittedWakeUpStamp() protocol.Sequence {
 	return protocol.Sequence{}
 }
 
+// hasUnreadWakeUpEvent reports whether an event that causes a wake-up follows cursor. The event at stamp causes one.
+func (a *account) hasUnreadWakeUpEvent(cursor mailbox.Cursor, stamp protocol.Sequence) bool {
+	if !cursor.Events.Less(stamp) || cursor.Notices.Less(stamp) {
+		return cursor.Events.Less(stamp)
+	}
+	// The cursor has passed the notices up to stamp, but no message that they overtook.
+	return slices.ContainsFunc(a.state.mailbox.Entries(), func(entry mailbox.Entry) bool {
+		return entry.Pair != 0 && cursor.Events.Less(entry.Stamp) && !stamp.Less(entry.Stamp)
+	})
+}
+
 func (d *device) hasSubscription() bool { return d.Push.Endpoint != "" }
 
 func (q *wakeUpQueue) runDueChecks(now clock.Instant) {
@@ -121,10 +132,10 @@ func (q *wakeUpQueue) wakeDevices(now clock.Instant, check wakeUpCheck) (isCompl
 		committedStamp = check.owner.findCommittedWakeUpStamp()
 	}
 	for _, target := range state.settings.devices {
-		acknowledged := check.owner.getToken(target.Hash).Acknowledged.Events
-		isDue := acknowledged.Less(committedStamp) && target.wokenThrough.Less(committedStamp)
+		acknowledged := check.owner.getToken(target.Hash).Acknowledged
+		isDue := target.wokenThrough.Less(committedStamp) && check.owner.hasUnreadWakeUpEvent(acknowledged, committedStamp)
 		if !isCommitted && !isDue {
-			isDue = acknowledged.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
+			isDue = acknowledged.Events.Less(visible.Notices) && acknowledged.Notices.Less(visible.Notices) && target.wokenNotice.Less(visible.Notices)
 		}
 		switch {
 		case !target.hasSubscription() || !isDue:
