@@ -100,6 +100,8 @@ type Dependencies struct {
 	MayEpochBeOutdated func() bool
 	// IsHandleCurrent reports whether the active epoch is known to resolve handle as the network does.
 	IsHandleCurrent func(handle string) bool
+	// MayEpochBeDropped, if set, reports whether other relays may have dropped the epoch with that number.
+	MayEpochBeDropped func(now clock.Instant, number uint64) bool
 	// GetNewestEpochNumber returns the number of the newest published epoch that the relay knows of, or 0.
 	GetNewestEpochNumber func() uint64
 	// CheckAccountName returns a refusal if the active epoch may resolve name to the wrong account.
@@ -194,7 +196,7 @@ func New(dependencies Dependencies) *Engine {
 	}
 	shared.epochs.isHandleCurrent = dependencies.IsHandleCurrent
 	shared.epochs.mayBeOutdated, shared.epochs.checkName = dependencies.MayEpochBeOutdated, dependencies.CheckAccountName
-	shared.epochs.getNewestNumber = dependencies.GetNewestEpochNumber
+	shared.epochs.getNewestNumber, shared.epochs.mayBeDropped = dependencies.GetNewestEpochNumber, dependencies.MayEpochBeDropped
 	limits := &shared.limits
 	e := &Engine{
 		environment: shared,

@@ -18,6 +18,7 @@ type epochSet struct {
 	active          *epoch.Epoch
 	mayBeOutdated   func() bool
 	isHandleCurrent func(handle string) bool
+	mayBeDropped    func(now clock.Instant, number uint64) bool // may be nil
 	getNewestNumber func() uint64
 	checkName       func(now clock.Instant, name string) *message.Refusal
 }

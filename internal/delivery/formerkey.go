@@ -11,6 +11,7 @@ import (
 
 // queryFormerKey asks in the active epoch whether the recipient still holds the key that the epoch of
 // waiting lists, if that has been replaced. Without it, waiting would only block the pair until its deadline.
+// It asks likewise about that epoch itself, which the other side of a long partition has dropped.
 func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting *outgoing) {
 	t, active := d.transmitter, d.epochs.active
 	pinned := t.chooseEpoch(waiting)
@@ -23,7 +24,13 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 		return
 	}
 	query := protocol.KeyQuery{ID: waiting.ID, Sequence: waiting.Sequence, Key: pinned.Snapshot.PublicKey(formerIndex)}
-	if query.Key == active.Snapshot.PublicKey(index) || t.openChannel(now, c, active) != sendStarted {
+	if query.Key == active.Snapshot.PublicKey(index) {
+		if d.epochs.mayBeDropped == nil || !d.epochs.mayBeDropped(now, pinned.Number) {
+			return
+		}
+		query.Epoch = pinned.Number
+	}
+	if t.openChannel(now, c, active) != sendStarted {
 		return
 	}
 	if c.channel.local == nil {
@@ -34,9 +41,9 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 	}
 }
 
-// answerKeyQuery says nothing if the key is held, because the message then arrives in its own epoch.
+// answerKeyQuery says nothing if the key and the epoch are held, because the message then arrives in its own epoch.
 func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protocol.KeyQuery) {
-	if from.recipient.findKey(query.Key) == nil {
+	if from.recipient.findKey(query.Key) == nil || query.Epoch != 0 && query.Epoch < r.epochs.getOldestNumber() {
 		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: query.ID, Sequence: query.Sequence, Verdict: protocol.VerdictKeyLost})
 	}
 }
@@ -50,6 +57,10 @@ func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subjec
 		}
 	}
 	c.reason = record.ReasonKeyUnusable
+	if c.findRecipientKey(d.epochs.findByNumber(subject.epoch)) == c.findRecipientKey(d.epochs.active) {
+		c.reason = record.ReasonEpochUnavailable
+		d.scheduler.applyReturnHint(now, c.destination.id)
+	}
 	d.scheduler.expiries.scheduleExpiry(c)
 }
 

@@ -128,3 +128,12 @@ func (s *survey) findAdoption(number uint64) clock.Instant {
 	slices.Sort(instants)
 	return instants[len(instants)/2]
 }
+
+// MayBeDropped reports whether a surveyed peer has used a later epoch than number for at least Limits.Retention.
+func (m *Manager) MayBeDropped(now clock.Instant, number uint64) bool {
+	return slices.ContainsFunc(m.survey.answers, func(answer surveyAnswer) bool {
+		return slices.ContainsFunc(answer.entries, func(entry inventoryEntry) bool {
+			return entry.number > number && entry.adoptionAge.convertToInstant(answer.receivedAt) <= now.Add(-m.config.Limits.Retention.Duration)
+		})
+	})
+}

@@ -227,6 +227,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		WakeDevice:           config.WakeDevice,
 		IsHandleCurrent:      func(handle string) bool { return n.Epochs.IsHandleCurrent(n.advancedAt, handle) },
 		MayEpochBeOutdated:   func() bool { return n.Epochs.MayBeOutdated() },
+		MayEpochBeDropped:    func(now clock.Instant, number uint64) bool { return n.Epochs.MayBeDropped(now, number) },
 		GetNewestEpochNumber: func() uint64 { return n.Epochs.GetNewestNumber() },
 		CheckAccountName:     n.CheckAccountName,
 		CheckAdmission:       n.checkAdmission,

@@ -83,11 +83,16 @@ type KeyQuery struct {
 	ID       message.ID
 	Sequence Sequence
 	Key      identity.PublicKey
+	Epoch    uint64 // unless it is 0, the query also asks whether the recipient's relay has dropped that epoch
 }
 
 // Append appends a request that carries q.
 func (q *KeyQuery) Append(buffer []byte) []byte {
-	return append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
+	buffer = append(q.Sequence.Append(append(append(buffer, byte(KindKeyQuery)), q.ID[:]...)), q.Key[:]...)
+	if q.Epoch != 0 {
+		buffer = binary.AppendUvarint(buffer, q.Epoch)
+	}
+	return buffer
 }
 
 // AppendPing appends a request that any recipient answers without a commit: a KeyQuery for the zero key.
@@ -172,6 +177,9 @@ func (r *Request) Decode(data []byte, epochNumber uint64) error {
 		reader.Fill(r.KeyQuery.ID[:])
 		r.KeyQuery.Sequence = ReadSequence(&reader)
 		reader.Fill(r.KeyQuery.Key[:])
+		if r.KeyQuery.Epoch = 0; reader.Len() > 0 {
+			r.KeyQuery.Epoch = reader.Uvarint()
+		}
 	case KindFence:
 		r.Cancels = append(r.Cancels, readValidDescriptor(&reader, epochNumber))
 	case KindCancel, KindSelectiveCancel:
