@@ -77,11 +77,10 @@ func (h *hosting) applyListings(now clock.Instant) {
 		if owner.home != logged && h.events.generation > 1 {
 			h.events.raiseBarriers(now, owner, record.Barriers{Home: h.events.getVersion()})
 		}
-		if listed.Lineage != owner.home.Lineage { // a late tail of the log's lineage must not void these
+		if listed.Lineage != owner.home.Lineage { // see hasLaterLineage
 			for _, hash := range owner.initialTokens[min(tokenCount, len(owner.initialTokens)):] {
-				device := record.Device{Hash: hash, Provenance: owner.newOperatorProvenance(hash, record.Version{})}
-				device.CreatedAt = h.events.getVersion()
-				h.events.appendDevice(now, owner, device, true)
+				provenance := record.Provenance{CreatedAt: h.events.getVersion(), Root: record.TokenPrefix(hash[:]), Lineage: listed.Lineage}
+				h.events.appendDevice(now, owner, record.Device{Hash: hash, Provenance: provenance}, true)
 			}
 		}
 		compared.keyCount++

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -24,6 +25,8 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	isLatest := late.hasHome && !l.hosting.hasChangedSinceLoss(owner) && owner.precedes(&late.home)
 	switch phase := late.home.Phase; {
 	case !late.hasHome || phase == record.PhaseImporting:
+	case isLatest && (phase == record.PhaseDiscarded || owner.home.Lineage != late.home.Lineage) && owner.hasLaterLineage(&late.home):
+		l.revokeEndedLineage(now, owner, late.homeCopy)
 	case isLatest && phase == record.PhaseDiscarded:
 		l.repeatDiscard(now, owner, late)
 	case isLatest && (!owner.isServed() || owner.home.Lineage != late.home.Lineage):
@@ -60,6 +63,24 @@ func (a *account) precedes(late *lateHome) bool {
 		return false
 	}
 	return len(a.keys) == 0 && a.home.Phase == record.PhaseActive || late.hasReplaced(a.home.Lineage)
+}
+
+// hasLaterLineage reports whether the account is also served under a lineage that the keys directory has listed, and
+// that late does not know. A discard would delete what may be the only copy of its key.
+func (a *account) hasLaterLineage(late *lateHome) bool {
+	return a.isServed() && slices.ContainsFunc(slices.Collect(a.getValidTokens), func(token record.Token) bool {
+		lineage := a.getState().getDevice(token.Hash).Lineage
+		return lineage != 0 && lineage != a.home.Lineage && lineage != late.Lineage && !late.hasReplaced(lineage)
+	})
+}
+
+// revokeEndedLineage revokes the tokens of the log's lineage, which source has ended, except the operator's later ones.
+func (l *lossHandler) revokeEndedLineage(now clock.Instant, owner *account, source *lateCopy) {
+	for _, token := range slices.Collect(owner.getValidTokens) {
+		if device := owner.state.getDevice(token.Hash); device.IssuedAt.Less(source.end) && cmp.Or(device.Lineage, owner.home.Lineage) == owner.home.Lineage {
+			l.revokeLateToken(now, owner, token.Hash)
+		}
+	}
 }
 
 // isElsewhere reports whether the account has a home, or is about to, that is not this log.

@@ -118,10 +118,10 @@ func (c *lateCopy) resolveVersion(setting *lateSetting, stored record.Version) r
 }
 
 // ownsToken reports whether a token of the present log belongs to the account that the copy has since resetAt.
-// If that is another lineage, a later token does only if it descends from the operator or from one of the copy.
+// A later token of a replaced lineage does only if it descends from the operator or from one of the copy.
 func (c *lateCopy) ownsToken(token record.Device, resetAt record.Version) bool {
 	hashes := c.listTokens()
 	isRoot := func(hash message.TokenHash) bool { return record.TokenPrefix(hash[:]) == token.Root }
 	return slices.Contains(hashes, token.Hash) ||
-		!token.CreatedAt.Less(resetAt) && (token.Lineage == c.home.Lineage || !token.IssuedAt.Less(resetAt) || slices.ContainsFunc(hashes, isRoot))
+		!token.CreatedAt.Less(resetAt) && (!c.home.hasReplaced(token.Lineage) || !token.IssuedAt.Less(resetAt) || slices.ContainsFunc(hashes, isRoot))
 }

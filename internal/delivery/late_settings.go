@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
@@ -29,7 +30,7 @@ func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lat
 			}
 		}
 		for _, token := range slices.Collect(owner.getValidTokens) { // after the additions, since a revocation frees events
-			if !resetAt.IsZero() && !source.ownsToken(owner.state.getDevice(token.Hash), resetAt) {
+			if device := owner.state.getDevice(token.Hash); !resetAt.IsZero() && !source.ownsToken(device, resetAt) && !owner.followsBaseline(device, source) {
 				l.revokeLateToken(now, owner, token.Hash)
 			} else {
 				l.mergeDevice(now, owner, source, token.Hash)
@@ -49,6 +50,13 @@ func (a *account) isDescribedBy(source *lateCopy) bool {
 	default:
 		return home.Phase != record.PhaseImporting && home.Phase != record.PhaseDiscarded && home.Lineage == a.home.Lineage && home.MoveCounter >= a.home.MoveCounter
 	}
+}
+
+// followsBaseline reports whether an earlier program created token after the loss of source.
+func (a *account) followsBaseline(token record.Device, source *lateCopy) bool {
+	barriers := &a.state.moveState.Barriers
+	return token.CreatedAt.IsZero() && barriers.BaselineGeneration > uint64(source.end.Incarnation) &&
+		!strings.Contains(barriers.BaselineTokens, string(token.Hash[:len(token.Root)]))
 }
 
 // findReset returns the version before which a setting is void unless source has it, or zero. A purge that is

@@ -31,18 +31,28 @@ type Barriers struct {
 	Revocation Version // a revoked token was forgotten; bars new tokens
 	Unblocking Version // an unblocked sender was forgotten; bars new blocks
 	Purge      Version // bars nothing; in a tail, it shows a discard whose record was trimmed
+
+	// An earlier program's tokens have no Provenance. It stored the TokenPrefix of each that preceded the loss of BaselineGeneration.
+	BaselineGeneration uint64
+	BaselineTokens     string
 }
 
-// readBarriers skips the baseline of tokens and policy that an earlier program stored in their place.
-func readBarriers(reader *wire.Reader) Barriers {
+// readBarriers also reads the baseline that an earlier program stored in their place.
+func readBarriers(reader *wire.Reader, notifiedGeneration uint64) Barriers {
 	if reader.Len() == 0 {
 		return Barriers{}
 	}
 	nested := wire.NewReader(reader.Bytes())
 	if len(reader.Rest()) > 0 {
-		return Barriers{}
+		return Barriers{BaselineGeneration: notifiedGeneration, BaselineTokens: string(nested.Rest())}
 	}
-	barriers := Barriers{protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested), protocol.ReadSequence(&nested)}
+	var barriers Barriers
+	for _, version := range [...]*Version{&barriers.Command, &barriers.Home, &barriers.Revocation, &barriers.Unblocking, &barriers.Purge} {
+		*version = protocol.ReadSequence(&nested)
+	}
+	if nested.Len() > 0 {
+		barriers.BaselineGeneration, barriers.BaselineTokens = nested.Uvarint(), string(nested.Rest())
+	}
 	if nested.Finish() != nil {
 		reader.Fail()
 	}
@@ -83,17 +93,23 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.ConfirmedMoveCounter)
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
 	if b := s.Barriers; b != (Barriers{}) {
-		buffer = wire.AppendBytes(buffer, b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil))))))
+		versions := b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil)))))
+		if b.BaselineGeneration != 0 || b.BaselineTokens != "" {
+			versions = append(binary.AppendUvarint(versions, b.BaselineGeneration), b.BaselineTokens...)
+		}
+		buffer = wire.AppendBytes(buffer, versions)
 	}
 	return buffer
 }
 
 func readMoveState(reader *wire.Reader) MoveState {
-	return MoveState{
+	state := MoveState{
 		readRenunciation(reader), readRenunciation(reader), reader.Uvarint(), reader.Uvarint(), reader.Uint32(),
 		Loss{protocol.ReadSequence(reader), protocol.Incarnation(reader.Uvarint()), reader.Bool()},
-		readBarriers(reader),
+		Barriers{},
 	}
+	state.Barriers = readBarriers(reader, state.NotifiedGeneration)
+	return state
 }
 
 // Stranded is a record of an account that has left this log, until its present home has committed it.

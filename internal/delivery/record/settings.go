@@ -21,7 +21,7 @@ type Provenance struct {
 	CreatedAt Version
 	Root      TokenPrefix      // the first of the tokens that created one another, and at last this one
 	IssuedAt  Version          // when the operator created Root, or zero
-	Lineage   identity.Lineage // of the account in this log when Root opened it first
+	Lineage   identity.Lineage // for which Root was created
 }
 
 // Device is what is stored about a token besides its Token, which every acknowledgement rewrites.

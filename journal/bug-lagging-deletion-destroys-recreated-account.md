@@ -1,0 +1,8 @@
+# A lagging late tail's deletion destroyed the account that followed it
+
+- **Found by** a review of the merge of late settings.
+- **Symptom.** After a rollback of the data directory, an account that had been created again lost its key and its token when a lagging replica returned.
+- **Cause.** The log served the deleted account, with the new key added from the keys directory. The copy ended with the deletion, which was repeated for both keys.
+- **Fix.** The first token from the keys directory records its lineage. A tail that does not know that lineage revokes the deleted account's tokens, and discards nothing.
+- **Cost and limit.** The new account keeps the deleted one's mailbox and settings until a longer copy arrives. It is not protected once its first token and all that descend from it are revoked.
+- **Test.** `scenarios/lagging-deletion-destroys-recreated-account`.
