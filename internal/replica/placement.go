@@ -189,10 +189,11 @@ func (o *owner) isGivenUp(hasBeenPresent bool) bool {
 	return !hasBeenPresent && o.membership.lossTerm == o.header.term && !o.canConfirm()
 }
 
-// isHarmful reports whether a second replica is worse than none: it needs its space back, or a failover
+// isHarmful reports whether a second replica is worse than none: it needs its space back, it is another shard of the primary, or a failover
 // would leave both copies on this machine.
 func (o *owner) isHarmful(r *remote) bool {
 	primary := o.findRemoteByID(o.membership.primary)
 	return isResponsive(primary) && r.id != o.placement.preferredPrimary &&
-		(r.stream.space == spaceOverdrawn || o.isLocal(r.member) && !o.isLocal(primary.member) && !o.Limits.AllowSameMachine)
+		(r.stream.space == spaceOverdrawn || r != primary && isResponsive(r) && r.sharesProcess(primary.member) ||
+			o.isLocal(r.member) && !o.isLocal(primary.member) && !o.Limits.AllowSameMachine)
 }

@@ -149,11 +149,13 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 }
 
 // duplicatesMember reports whether candidate is a member, or another shard of one. If no member responds, a
-// peer at the endpoint of one may instead have been installed in its place.
+// peer at the endpoint of an unreachable one may instead have been installed in its place.
 func (o *owner) duplicatesMember(candidate member) bool {
 	sharesProcess := slices.ContainsFunc(o.membership.members, candidate.sharesProcess)
 	isMember := slices.ContainsFunc(o.membership.members, func(relay member) bool { return relay.id == candidate.id })
-	return isMember || sharesProcess && o.hasRemote(func(r *remote) bool { return r.isMember && isResponsive(r) })
+	return isMember || sharesProcess && o.hasRemote(func(r *remote) bool {
+		return r.isMember && (isResponsive(r) || candidate.sharesProcess(r.member) && r.isLinked() && !r.isSilent)
+	})
 }
 
 // sharesProcess reports whether the two are one relay, or shards of one large relay.
