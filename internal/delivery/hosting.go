@@ -111,6 +111,10 @@ func (h *hosting) applyListings(now clock.Instant) {
 
 // applyListing is mergeListing, and first ends what listed replaces.
 func (h *hosting) applyListing(now clock.Instant, owner *account, listed listing) (isChanged bool) {
+	// An unfinished import has replaced the listed copy. After a data loss it may have finished, and listed may be the last key.
+	if home := owner.home; home.Phase == record.PhaseImporting && listed.Lineage == home.Lineage && listed.MoveCounter < home.MoveCounter && h.log.DataLossGeneration() == 0 {
+		return false
+	}
 	h.abortReplacedImport(now, owner, listed.Account)
 	if owner.home.Phase == record.PhaseDiscarded && !owner.hasLeft(listed.Lineage, listed.MoveCounter) {
 		h.clearHistory(now, owner)

@@ -155,6 +155,7 @@ func (a *administration) ImportAccount(ctx context.Context, export io.Reader) (c
 	if err := a.relay.checkReplacedKeys(home, header); err != nil {
 		return client.HostedAccount{}, err
 	}
+	defer a.relay.reconcileIfRemoved(home, header.ID) // a failed import has replaced any earlier copy
 	err = a.runTransfer(func() error { return importPieces(ctx, home, header, export) }, header.ID)
 	lacksOnlyKeys := errors.Is(err, message.ErrKeysMissing)
 	if err != nil && !lacksOnlyKeys {
@@ -209,6 +210,7 @@ func (a *administration) cancelMove(ctx context.Context, home *shard, header exp
 		err = a.storeHosting(home, header.ID)
 	}
 	if err != nil {
+		a.relay.reconcileAfterCommit(home, header.ID)
 		return client.HostedAccount{}, err
 	}
 	record, err := a.relay.accounts.Get(header.ID)
@@ -386,11 +388,13 @@ func (a *administration) removeAccount(ctx context.Context, record accountstore.
 		remove(home.node.Delivery, now, record.ID, done)
 		home.node.WithdrawIfRetired(now, record.ID)
 	})
-	if err != nil {
-		return err
+	var hasOtherCopy bool
+	if err == nil {
+		hasOtherCopy, err = a.relay.propagateRemoval(ctx, home, record.ID)
 	}
-	switch hasOtherCopy, err := a.relay.propagateRemoval(ctx, home, record.ID); {
+	switch {
 	case err != nil:
+		a.relay.reconcileIfRemoved(home, record.ID)
 		return err
 	case hasOtherCopy:
 		return a.reconcileCopies(record.ID)

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/accountstore"
+	"mosaiccommons.example/hypermesh/internal/api"
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
@@ -55,6 +59,29 @@ func (a *administration) reconcileAccounts(ctx context.Context) error {
 	}
 	placement.settledShards.Store(replayed)
 	return nil
+}
+
+// reconcileAfterCommit queues id for reconcileAccounts once the log of home has committed its present records. A command
+// that fails calls it, because a change that it has appended still takes effect.
+func (r *Relay) reconcileAfterCommit(home *shard, id identity.AccountID) {
+	r.background.Go(func() {
+		for r.running.Err() == nil {
+			err := api.AwaitCommit(r.running, home, func(now clock.Instant, _ message.Service, done func(error)) { home.node.CommitBarrier(now, done) })
+			if err == nil {
+				home.query(func(*node.Node) { home.outdatedAccounts = append(home.outdatedAccounts, id) })
+				r.requestMaintenance()
+				return
+			}
+			clock.Sleep(r.running, time.Second)
+		}
+	})
+}
+
+// reconcileIfRemoved calls reconcileAfterCommit if the log of home has dropped the keys of id.
+func (r *Relay) reconcileIfRemoved(home *shard, id identity.AccountID) {
+	if hosting, isRetired := home.getHosting(id); isRetired && len(hosting.Keys) == 0 {
+		r.reconcileAfterCommit(home, id)
+	}
 }
 
 func (s *shard) getHosting(id identity.AccountID) (hosting delivery.Hosting, isRetired bool) {
