@@ -11,18 +11,22 @@ import (
 func (r *tableReader) checkComment(comment line, fields [][]byte) error {
 	layout := &r.layout
 	isPreamble := comment.number < layout.firstDataLine && (layout.header != nil || r.schema.isHeader(fields))
-	hasRequiredFields := len(fields) > slices.Max(layout.positions[:r.schema.requiredCount])
-	if isPreamble || !hasRequiredFields || slices.Contains(layout.positions[:r.schema.handleCount], 0) {
-		return nil
-	}
-	isRow := layout.hasAllSeparators(comment.text)
-	if layout.separator == whitespace {
-		isRow = len(fields) == layout.fieldCount && len(fields[0]) > 1
-	}
-	if !isRow {
+	if isPreamble || slices.Contains(layout.positions[:r.schema.handleCount], 0) || !r.mayBeRow(comment.text, fields) {
 		return nil
 	}
 	return fmt.Errorf("ambiguous comment: %.80q is also a row; put its first field in quotation marks, or delete the line", comment.text)
+}
+
+// mayBeRow takes text and its result of trySplit.
+func (r *tableReader) mayBeRow(text []byte, fields [][]byte) bool {
+	switch layout := &r.layout; {
+	case layout.separator == whitespace:
+		return len(fields) == layout.fieldCount && len(fields[0]) > 1
+	case fields == nil: // a quotation mark is bare, or its field continues in the next line
+		return layout.hasAllSeparators(text) || hasOpenQuote(text) && bytes.Contains(text, []byte{layout.separator, '"'})
+	default:
+		return layout.hasAllSeparators(text) && len(fields) <= layout.fieldCount && len(fields) > slices.Max(layout.positions[:r.schema.requiredCount])
+	}
 }
 
 // checkJoinedLines fails if the lines of current, whose fields are in r.fields, are whole rows of a file without quoting.

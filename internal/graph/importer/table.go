@@ -96,11 +96,11 @@ func (r *tableReader) readLine() (line, error) {
 // parseRow fills r.values if current is a data row.
 func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if current.isComment() {
-		if fields := trySplit(current.text, r.layout.separator); len(fields) > 0 && len(fields) <= r.layout.fieldCount {
+		fields := trySplit(current.text, r.layout.separator)
+		if len(fields) > 0 && len(fields) <= r.layout.fieldCount {
 			r.commentedWords[string(fields[0])] = current.number
-			return false, r.checkComment(current, fields)
 		}
-		return false, nil
+		return false, r.checkComment(current, fields)
 	}
 	if current.number < r.layout.firstDataLine || bytes.Equal(current.text, r.layout.header) {
 		r.rowCountAtHeader = r.rowCount
