@@ -64,7 +64,7 @@ func (r *receiver) sweepPairs(now clock.Instant) {
 // receiveMessage decides on one authenticated attempt.
 func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *protocol.Message) {
 	pair := r.openPair(now, from)
-	if pair == nil {
+	if pair == nil || !r.recordKeyRetention(now, pair, attempt.KeyRetention) {
 		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: attempt.ID, Sequence: attempt.Sequence, Attempt: attempt.Attempt, Verdict: protocol.VerdictBusy})
 		return
 	}
@@ -74,6 +74,21 @@ func (r *receiver) receiveMessage(now clock.Instant, from *source, attempt *prot
 	}
 	r.answerMessage(now, from, pair, attempt)
 	r.drainEarly(now, pair)
+}
+
+// recordKeyRetention stores the sender's retention if it is the pair's shortest. It returns false if the log has no room.
+func (r *receiver) recordKeyRetention(now clock.Instant, pair *dedup.Pair, keyRetention time.Duration) bool {
+	missingSeconds := uint32(protocol.MaxKeyRetention/time.Second - keyRetention/time.Second)
+	if missingSeconds <= pair.MissingRetentionSeconds {
+		return true
+	}
+	if !r.hasRoomInLog(now) {
+		return false
+	}
+	change := dedup.State{Lineage: pair.Lineage, MissingRetentionSeconds: missingSeconds}
+	r.appendPairChange(now, record.KindPair, pair, &change)
+	r.inbox.pairs.Merge(now, pair, &change)
+	return true
 }
 
 func (r *receiver) answerMessage(now clock.Instant, from *source, pair *dedup.Pair, attempt *protocol.Message) {
@@ -146,6 +161,8 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
+	case verdict == protocol.VerdictForgotten && r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor):
+		return r.refusePossibleRepetition(now, pair, attempt)
 	case verdict == protocol.VerdictForgotten:
 		r.counters.forgotten.Increment()
 	case verdict == protocol.VerdictBarred && isBlocked:
@@ -191,6 +208,17 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	return verdict
 }
 
+// refusePossibleRepetition advances the pair to just below attempt, so that the ID that it matches expires even if the
+// sender has no other message.
+func (r *receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair, attempt *protocol.Message) protocol.Verdict {
+	preceding := protocol.Sequence{Incarnation: attempt.Sequence.Incarnation, Counter: max(attempt.Sequence.Counter, 1) - 1}
+	if pair.Watermark.Less(preceding) && !pair.Watermark.Less(attempt.Previous) && !pair.IsFenced(attempt) && r.log.HasRoom() {
+		r.changePair(now, pair, &attempt.Descriptor, dedup.State{Watermark: preceding, Floor: attempt.Floor})
+	}
+	r.counters.forgotten.Increment()
+	return protocol.VerdictForgotten
+}
+
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
 func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
 	recipient := r.accounts.all[pair.Recipient]
@@ -203,7 +231,7 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	if verdict == protocol.VerdictBarred && pair.HasAcceptedAnySend(descriptor) { // the sender may have lost the record of that retry
 		return protocol.VerdictDelivered
 	}
-	if verdict != protocol.VerdictDelivered && recipient.isCreatedAfter(descriptor) {
+	if verdict != protocol.VerdictDelivered && (recipient.isCreatedAfter(descriptor) || r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor)) {
 		return protocol.VerdictForgotten
 	}
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
@@ -213,10 +241,17 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	return verdict
 }
 
+func (r *receiver) hasRoomInLog(now clock.Instant) bool {
+	if r.log.HasRoom() {
+		return true
+	}
+	r.counters.noRoom.Increment()
+	r.storage.reclaimSpace(now)
+	return false
+}
+
 func (r *receiver) hasRoomForPair(now clock.Instant, pair *dedup.Pair, floor protocol.Sequence) bool {
-	if !r.log.HasRoom() {
-		r.counters.noRoom.Increment()
-		r.storage.reclaimSpace(now)
+	if !r.hasRoomInLog(now) {
 		return false
 	}
 	// The floor releases only the IDs of its own incarnation.

@@ -49,7 +49,8 @@ type moveProgress struct {
 	pairs         []dedup.Slot
 	historyChunks []uint64
 	messages      []*outgoing
-	nextOffset    uint64 // of the piece that an import expects
+	nextOffset    uint64             // of the piece that an import expects
+	exportedAt    protocol.Timestamp // the latest epoch in an import's records, and the calendar time of their piece
 }
 
 // BeginExport implements message.Mover.

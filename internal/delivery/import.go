@@ -92,6 +92,7 @@ func (m *mover) ImportPiece(now clock.Instant, id identity.AccountID, encoded []
 		done(errImportTooLarge)
 	default:
 		for index := range records {
+			owner.state.move.exportedAt.RaiseTo(protocol.Timestamp{Epoch: findLatestEpoch(&records[index]), UnixMicro: piece.WrittenAt})
 			m.adaptRecord(now, owner, &records[index], piece.WrittenAt)
 			m.importRecord(now, owner, &records[index], index == len(records)-1)
 		}
@@ -151,8 +152,7 @@ func (m *mover) FinishImport(now clock.Instant, id identity.AccountID, done func
 		done(err)
 		return
 	}
-	// The lost records may hold an earlier import of the same export.
-	if m.log.DataLossGeneration() >= m.events.generation && now.Sub(m.recoveredAt) < m.limits.Retention.Duration {
+	if m.mayHaveLostImport(now, owner.state.move.exportedAt) {
 		m.outbox.recordLostKeys(now, owner)
 	}
 	m.activateAccount(now, owner, done)

@@ -16,6 +16,8 @@ type inbox struct {
 	ledger     quota.Ledger
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
+	// relayLossEnd is the highest GetLossEnd of the relay's shards.
+	relayLossEnd uint64
 	// mayHaveOpenAccountGaps is set by an account that was imported with dedup.Gaps.IsOpen.
 	mayHaveOpenAccountGaps bool
 }

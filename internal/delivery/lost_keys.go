@@ -1,8 +1,12 @@
 package delivery
 
 import (
+	"math"
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/history"
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -27,4 +31,32 @@ func (o *outbox) hasLostKeys(now clock.Instant, sender *account) bool {
 	}
 	_, isFound, err := o.history.Find(sender.index, lostKeysID)
 	return isFound || err != nil
+}
+
+// GetLossEnd returns the first epoch that follows all lost records of this log, or 0 if it has lost none.
+func (m *mover) GetLossEnd() uint64 {
+	if m.inbox.pairs.Gaps.IsOpen || m.log.DataLossGeneration() > m.inbox.notifiedGeneration {
+		return math.MaxUint64
+	}
+	return m.inbox.pairs.Gaps.CompleteFrom
+}
+
+// SetRelayLossEnd takes the highest GetLossEnd of the relay's shards, any of which may have lost an import.
+func (m *mover) SetRelayLossEnd(epochNumber uint64) { m.inbox.relayLossEnd = epochNumber }
+
+// mayHaveLostImport reports whether lost records may hold an earlier import of an export. The export follows the loss
+// if it names a later epoch, or if it was written in this run, and the run has outlasted the lost keys.
+func (m *mover) mayHaveLostImport(now clock.Instant, exportedAt protocol.Timestamp) bool {
+	uptime := now.Sub(m.recoveredAt)
+	return exportedAt.Epoch < max(m.GetLossEnd(), m.inbox.relayLossEnd) &&
+		(uptime < m.limits.Retention.Duration || m.wall(now).Sub(time.UnixMicro(exportedAt.UnixMicro)) > uptime)
+}
+
+// findLatestEpoch returns the highest number of an epoch that stored names, or 0.
+func findLatestEpoch(stored *record.Record) uint64 {
+	latest := max(stored.Event.Epoch, stored.Pair.Newest.Epoch, stored.Gaps.Horizon.Epoch)
+	for _, entry := range stored.History {
+		latest = max(latest, entry.Epoch)
+	}
+	return latest
 }

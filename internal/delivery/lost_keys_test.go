@@ -103,14 +103,40 @@ func TestKeyExpiresAfterADataLoss(t *testing.T) {
 }
 
 func TestKeyRepeatedAfterALostImportAddsNoCopy(t *testing.T) {
-	w, sender, recipient := newPair(t, nil)
-	moveCounter, pieces := sender.exportPieces()
-	formerHome, home := sender.home, w.relays[2]
-	w.check(sender.importPieces(home, moveCounter, pieces))
-	sender.deliverEach(recipient, "a", "b")
-	sender.home = formerHome // the keys directory lacks the import too
-	home.loseTail(0)
-	w.check(sender.importPieces(home, moveCounter, pieces))
-	sender.deliverEach(recipient, "a", "c")
-	recipient.expectBodies("a", "b", "c")
+	for restartCount := range 3 {
+		w, sender, recipient := newPair(t, nil)
+		moveCounter, pieces := sender.exportPieces()
+		formerHome, home := sender.home, w.relays[2]
+		w.check(sender.importPieces(home, moveCounter, pieces))
+		sender.deliverEach(recipient, "a", "b")
+		sender.home = formerHome // the keys directory lacks the import too
+		home.loseTail(0)
+		for range restartCount {
+			w.runFor(time.Second)
+			home.restart()
+		}
+		w.check(sender.importPieces(home, moveCounter, pieces))
+		sender.deliverEach(recipient, "a", "c")
+		recipient.expectBodies("a", "b", "c")
+	}
+}
+
+func TestKeyThatExpiredUnderAShorterRetentionIsNotDeliveredFalsely(t *testing.T) {
+	runHomeChanges(t, func(t *testing.T, sender, recipient *user, changeHomes func()) {
+		defaultRetention := sender.world.limits.Retention
+		sender.world.limits.Retention.Duration = 10 * time.Minute
+		sender.home.restart()
+		sender.deliverEach(recipient, "a", "b")
+		sender.world.runFor(11 * time.Minute)
+		sender.world.limits.Retention = defaultRetention
+		sender.home.loseTail(0)
+		sender.world.runFor(time.Second)
+		changeHomes()
+		for _, body := range []string{"a", "b"} {
+			saved := sender.send(recipient, body)
+			sender.deliverEach(recipient, "after "+body)
+			expectEqual(t, "reason", sender.getStatus(saved.ID).Reason, "forgotten")
+		}
+		recipient.expectBodies("a", "b", "after a", "after b")
+	})
 }

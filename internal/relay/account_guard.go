@@ -126,7 +126,21 @@ func (a settledAdministration) ImportAccount(ctx context.Context, export io.Read
 		return client.HostedAccount{}, message.Refuse(message.CodeConflict,
 			"account %s has already reached the export's move counter, %d, on shard %d of this relay", header.ID, header.MoveCounter, later.index)
 	}
+	a.relay.shareLossEnd()
 	return a.administration.ImportAccount(ctx, io.MultiReader(&consumed, export))
+}
+
+// shareLossEnd tells each shard of the others' data losses, because an import that was lost leaves no trace of its shard.
+func (r *Relay) shareLossEnd() {
+	var lossEnd uint64
+	for _, s := range r.listShards() {
+		s.query(func(n *node.Node) {
+			if n.IsRecovered() {
+				lossEnd = max(lossEnd, n.Delivery.GetLossEnd())
+			}
+		})
+	}
+	r.postToAll(func(_ clock.Instant, n *node.Node) { n.Delivery.SetRelayLossEnd(lossEnd) })
 }
 
 func (a settledAdministration) DiscardAccount(ctx context.Context, account string, force bool) error {

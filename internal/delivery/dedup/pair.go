@@ -36,12 +36,14 @@ func NewAccepted(descriptor *protocol.Descriptor) Accepted {
 // replaying them twice or out of order is harmless. Of two lineages, the one that has sent in the
 // later epoch replaces the other: the publishers order an account's keys, and no clock does.
 type State struct {
-	Lineage      identity.Lineage
-	FirstEpoch   uint64             // messages of earlier epochs were sent before Lineage replaced another, and are forgotten
-	HasAutoRetry bool               // some message had it, so the pair is kept for longer
-	Watermark    protocol.Sequence  // nothing at or below it will be accepted any more
-	Floor        protocol.Sequence  // the highest protocol.Message.Floor seen
-	Newest       protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
+	Lineage identity.Lineage
+	// MissingRetentionSeconds is the most by which a home of the sender has stated less than protocol.MaxKeyRetention.
+	MissingRetentionSeconds uint32
+	FirstEpoch              uint64             // messages of earlier epochs were sent before Lineage replaced another, and are forgotten
+	HasAutoRetry            bool               // some message had it, so the pair is kept for longer
+	Watermark               protocol.Sequence  // nothing at or below it will be accepted any more
+	Floor                   protocol.Sequence  // the highest protocol.Message.Floor seen
+	Newest                  protocol.Timestamp // the highest protocol.Descriptor.SavedAt seen
 	// Fence bars the copies of later messages that were transmitted while the message at that sequence was pending.
 	Fence protocol.Sequence
 	// Accepted is sorted by sequence. It lists every accepted message from Floor upwards. It also

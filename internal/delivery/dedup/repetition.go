@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -53,4 +54,26 @@ func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descri
 		}
 	}
 	return verdict
+}
+
+// limitKeyRetention returns the least of limit and every retention that the sender has stated.
+func (p *Pair) limitKeyRetention(limit time.Duration) time.Duration {
+	return max(0, min(limit, protocol.MaxKeyRetention-time.Duration(p.MissingRetentionSeconds)*time.Second))
+}
+
+// MayRepeatUnsavedSend reports whether a message that Classify takes for new has the ID of a send with MayBeLost, and
+// nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees, and never for an
+// earlier version, which loses sends in any crash. A retention of uptime since the sender's restart always does.
+func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor) bool {
+	end, _ := pair.searchAccepted(protocol.Sequence{Incarnation: descriptor.Origin.Incarnation})
+	if end == 0 {
+		return false
+	}
+	keyRetention := pair.limitKeyRetention(t.retention)
+	hasOutlastedKeys := now.Add(t.addedAge).Sub(pair.incarnatedAt) >= keyRetention
+	return slices.ContainsFunc(pair.Accepted[:end], func(accepted Accepted) bool {
+		hasExpired := hasOutlastedKeys && accepted.Sequence.Incarnation < pair.incarnation ||
+			descriptor.RecipientKey != 0 && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
+		return accepted.MayBeLost && !hasExpired && protocol.IsSameMessage(accepted.ID, descriptor.ID)
+	})
 }

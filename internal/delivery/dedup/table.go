@@ -155,12 +155,12 @@ func (t *Table) ListSlots(recipient uint32) (slots []Slot) {
 
 // Classify returns the final verdict on a message, or 0 if the pair can still accept it. The caller
 // has already merged a lineage that replaces the pair's. horizon includes the table's. A sender keeps an
-// idempotency key for at least keyRetention.
+// idempotency key for at least keyRetention, unless it has stated less.
 func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, horizon protocol.Timestamp, keyRetention time.Duration) protocol.Verdict {
 	if p.hasAccepted(descriptor) {
 		return protocol.VerdictDelivered
 	}
-	switch verdict := p.classifyRepetition(now, descriptor, keyRetention); {
+	switch verdict := p.classifyRepetition(now, descriptor, p.limitKeyRetention(keyRetention)); {
 	case verdict != 0:
 		return verdict
 	case p.HasReleased(descriptor) || !horizon.Less(descriptor.SavedAt):
@@ -173,6 +173,7 @@ func (p *Pair) Classify(now clock.Instant, descriptor *protocol.Descriptor, hori
 
 // Merge applies change to pair, and forgets the IDs that its floor releases.
 func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
+	pair.MissingRetentionSeconds = max(pair.MissingRetentionSeconds, change.MissingRetentionSeconds)
 	if change.Lineage != pair.Lineage && change.Newest.Epoch <= pair.Newest.Epoch {
 		return
 	}
@@ -182,7 +183,9 @@ func (t *Table) Merge(now clock.Instant, pair *Pair, change *State) {
 		if t.addReleased(now, pair, pair.Accepted); pair.released != nil {
 			pair.released.FormerCount = len(pair.released.Fingerprints)
 		}
-		pair.State = State{Lineage: change.Lineage, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0]}
+		pair.State = State{
+			Lineage: change.Lineage, MissingRetentionSeconds: pair.MissingRetentionSeconds, FirstEpoch: pair.Newest.Epoch + 1, Accepted: pair.inlineAccepted[:0],
+		}
 		pair.incarnation = 0
 	}
 	pair.HasAutoRetry = pair.HasAutoRetry || change.HasAutoRetry

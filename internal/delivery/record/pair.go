@@ -14,6 +14,7 @@ const (
 	pairHasAutoRetry uint8 = 1 << iota
 	pairHasSaveTimes       // each dedup.Accepted has SavedAt and MayBeLost, which earlier versions did not store
 	pairHasFence
+	pairHasShortRetention
 	pairFlagsLimit
 )
 
@@ -24,10 +25,16 @@ func (r *Record) appendPair(buffer []byte) []byte {
 	if r.Pair.HasAutoRetry {
 		flags |= pairHasAutoRetry
 	}
+	if r.Pair.MissingRetentionSeconds > 0 {
+		flags |= pairHasShortRetention
+	}
 	if r.Pair.Fence.IsZero() {
 		buffer = append(buffer, flags)
 	} else {
 		buffer = r.Pair.Fence.Append(append(buffer, flags|pairHasFence))
+	}
+	if flags&pairHasShortRetention != 0 {
+		buffer = binary.LittleEndian.AppendUint32(buffer, r.Pair.MissingRetentionSeconds)
 	}
 	for _, accepted := range r.Pair.Accepted {
 		buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
@@ -49,6 +56,9 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 	r.Pair.HasAutoRetry = flags&pairHasAutoRetry != 0
 	if flags&pairHasFence != 0 {
 		r.Pair.Fence = protocol.ReadSequence(reader)
+	}
+	if flags&pairHasShortRetention != 0 {
+		r.Pair.MissingRetentionSeconds = reader.Uint32()
 	}
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
