@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/client"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -56,7 +57,9 @@ type Config struct {
 	ExchangeCount *atomic.Int64
 	// CountReservedDescriptors, unless it is nil, returns the part of the limit on open files that clients must leave.
 	CountReservedDescriptors func(shardCount int) int
-	Logger                   *slog.Logger
+	// ProbeNewHome, unless it is nil, returns once the new home of an exported account has answered or was not found.
+	ProbeNewHome func(ctx context.Context, account identity.AccountID)
+	Logger       *slog.Logger
 	Settings
 }
 

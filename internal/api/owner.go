@@ -177,13 +177,18 @@ func isExportedOwner(account caller, err error) bool {
 	return isMoveRefusal(err) && account.session != message.Session{}
 }
 
-// exportOwnAccount also accepts an account that is already exported, so that a broken download can be repeated.
+// exportOwnAccount also accepts an account that is exported and not yet imported, so that a broken download can be repeated.
 func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error {
 	account, err := h.authenticateAccount(r)
 	if err != nil && !isExportedOwner(account, err) {
 		return err
 	}
-	account.shard.shard.Query(func(service message.Service) { err = service.CheckUnrestricted(account.session) })
+	isExported := err != nil
+	checkToken := func(service message.Service) { err = service.CheckUnrestricted(account.session) }
+	if account.shard.shard.Query(checkToken); err == nil && isExported && h.config.ProbeNewHome != nil {
+		h.config.ProbeNewHome(r.Context(), account.session.Account)
+		account.shard.shard.Query(checkToken)
+	}
 	if err != nil {
 		return err
 	}

@@ -93,6 +93,7 @@ func (m *mover) retireAccount(now clock.Instant, id identity.AccountID, move mes
 			return nil, err
 		}
 		m.hosting.submitter.flushSubmissions(now, owner)
+		m.hosting.setConfirmedMoveCounter(now, owner, 0)
 		m.skipLostMoveCounters(now, owner)
 	case owner.home.Destination == move.Destination:
 		return owner, nil

@@ -170,6 +170,9 @@ func (f *forwarder) handleReply(now clock.Instant, token uint64, payload []byte)
 		if transfer.endIndex == 0 {
 			transfer.confirmed = transfer.home
 		}
+		if transfer.confirmed == owner.home && owner.awaitsImport() {
+			f.losses.hosting.setConfirmedMoveCounter(now, owner, owner.home.MoveCounter+1)
+		}
 		*transfer, f.queue.dueAt = strandedTransfer{confirmed: transfer.confirmed}, 0
 	}
 	return true

@@ -3,7 +3,6 @@ package delivery
 import (
 	"errors"
 
-	"mosaiccommons.example/hypermesh/internal/delivery/record"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
@@ -132,7 +131,7 @@ func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Sessi
 func (s *sessions) CheckUnrestricted(session message.Session) error {
 	owner, err := s.checkSession(session)
 	switch {
-	case err != nil && (owner == nil || owner.home.Phase != record.PhaseExported):
+	case err != nil && (owner == nil || !owner.awaitsImport()): // the new home may have revoked the token
 		return err
 	case !session.Token.IsUnrestricted():
 		return errRestricted

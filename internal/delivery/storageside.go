@@ -39,7 +39,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 		environment: shared, accounts: accounts, queue: stranded, losses: e.lossHandler, replier: e.replier,
 		network: dependencies.Sender, sealer: e.sealer, byToken: map[uint64]*account{},
 	}
-	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder, hosting: e.hosting}
+	e.transit = &transitNotifier{environment: shared, events: events, outbox: outbox, forwarder: e.forwarder, prober: importProber{forwarder: e.forwarder}}
 	e.receiver.receiveTransfer, e.trackExport = e.forwarder.receiveTransfer, e.transit.trackExport
 
 	// The sending side calls back into three of them.

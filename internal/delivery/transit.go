@@ -48,7 +48,7 @@ type transitNotifier struct {
 	events    *eventLog
 	outbox    *outbox
 	forwarder *forwarder
-	hosting   *hosting
+	prober    importProber
 
 	accounts []*account // that may have a notice to give
 	dueAt    clock.Instant
@@ -56,7 +56,8 @@ type transitNotifier struct {
 
 // trackExport starts the timers of an exported account's pending sends, unless they run or its new home has answered.
 func (n *transitNotifier) trackExport(now clock.Instant, owner *account) {
-	if owner.state.transit != nil || owner.state.moveState.ConfirmedMoveCounter == owner.home.MoveCounter+1 {
+	n.prober.startProbes(now, owner)
+	if owner.state.transit != nil || owner.isImportConfirmed() {
 		return
 	}
 	tracked, notices := &transit{probeAt: now.Add(urgentProbeInterval)}, n.listLatestNotices(owner)
@@ -117,13 +118,14 @@ func (n *transitNotifier) listLatestNotices(owner *account) map[protocol.Sequenc
 
 func (n *transitNotifier) getDeadline() clock.Instant {
 	if len(n.accounts) == 0 {
-		return clock.Never
+		return n.prober.getDeadline()
 	}
-	return n.dueAt
+	return min(n.dueAt, n.prober.getDeadline())
 }
 
 func (n *transitNotifier) giveDueNotices(now clock.Instant) {
-	if n.getDeadline() > now {
+	n.prober.sendDueProbes(now)
+	if n.dueAt > now {
 		return
 	}
 	n.dueAt = clock.Never
@@ -145,9 +147,7 @@ func (n *transitNotifier) notifyAccount(now clock.Instant, owner *account) clock
 		return tracked.probeAt
 	}
 	if hasAnswered, _ := n.forwarder.ProbeNewHome(now, owner.id); hasAnswered {
-		confirmed := owner.state.moveState
-		confirmed.ConfirmedMoveCounter, owner.state.transit = owner.home.MoveCounter+1, nil
-		n.hosting.setMoveState(now, owner, confirmed)
+		owner.state.transit = nil
 		return clock.Never
 	}
 	for ; len(tracked.due) > 0 && tracked.due[0].expiresAt <= now; tracked.due = tracked.due[1:] { // within the margin of a notice

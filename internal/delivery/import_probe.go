@@ -1,0 +1,74 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery/record"
+)
+
+// A former home learns of no revocation, so it must learn of the import, from which on it accepts no token. It probes
+// at intervals of 1/importProbeDivisor of its wait so far, up to maxImportProbeInterval.
+const (
+	importProbeDivisor     = 32
+	maxImportProbeInterval = 30 * time.Second
+)
+
+// importProber looks for the new homes of exported accounts until they answer.
+type importProber struct {
+	forwarder *forwarder
+	probes    []*importProbe
+	dueAt     clock.Instant
+}
+
+type importProbe struct {
+	owner            *account
+	startedAt, dueAt clock.Instant
+}
+
+// isImportConfirmed reports whether the new home of the account's latest export has answered.
+func (a *account) isImportConfirmed() bool {
+	return a.state.moveState.ConfirmedMoveCounter == a.home.MoveCounter+1
+}
+
+func (a *account) awaitsImport() bool {
+	return a.home.Phase == record.PhaseExported && !a.isImportConfirmed()
+}
+
+func (h *hosting) setConfirmedMoveCounter(now clock.Instant, owner *account, moveCounter uint32) {
+	if changed := owner.getState().moveState; changed.ConfirmedMoveCounter != moveCounter {
+		changed.ConfirmedMoveCounter = moveCounter
+		h.setMoveState(now, owner, changed)
+	}
+}
+
+func (p *importProber) startProbes(now clock.Instant, owner *account) {
+	p.probes = slices.DeleteFunc(p.probes, func(probe *importProbe) bool { return probe.owner == owner })
+	p.probes = append(p.probes, &importProbe{owner, now, now.Add(urgentProbeInterval)})
+	p.dueAt = min(p.dueAt, now.Add(urgentProbeInterval))
+}
+
+func (p *importProber) getDeadline() clock.Instant {
+	if len(p.probes) == 0 {
+		return clock.Never
+	}
+	return p.dueAt
+}
+
+func (p *importProber) sendDueProbes(now clock.Instant) {
+	if p.getDeadline() > now {
+		return
+	}
+	sentCount := 0
+	p.dueAt = clock.Never
+	p.probes = slices.DeleteFunc(p.probes, func(probe *importProbe) bool { return !probe.owner.awaitsImport() })
+	for _, probe := range p.probes {
+		if probe.dueAt <= now && sentCount < maxTransfersPerStep {
+			p.forwarder.ProbeNewHome(now, probe.owner.id)
+			probe.dueAt = now.Add(min(max(now.Sub(probe.startedAt)/importProbeDivisor, urgentProbeInterval), maxImportProbeInterval))
+			sentCount++
+		}
+		p.dueAt = min(p.dueAt, max(probe.dueAt, now.Add(transferStepPause)))
+	}
+}
