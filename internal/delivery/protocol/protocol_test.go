@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"math"
 	"reflect"
 	"slices"
@@ -21,6 +22,19 @@ func TestMoveOutranksEveryGeneration(t *testing.T) {
 	before, after := Sequence{NewIncarnation(0, MaxGeneration), math.MaxUint64}, Sequence{NewIncarnation(1, 1), 1}
 	if !before.Less(after) || after.Compare(before) != 1 {
 		t.Fatalf("%v does not precede %v", before, after)
+	}
+}
+
+func TestLostSendFlagLeavesTheDescriptorOfAnAttemptUnchanged(t *testing.T) {
+	flagged := newTestMessage()
+	flagged.MayRepeatLostSend, flagged.KeyRetention = true, MaxKeyRetention/2
+	encoded := flagged.Append(nil)
+	if expected := testDescriptor.Append([]byte{byte(KindMessage)}); !bytes.HasPrefix(encoded, expected) {
+		t.Errorf("encoded %x, expected the prefix %x", encoded, expected)
+	}
+	var request Request
+	if err := request.Decode(encoded, 5); err != nil || !reflect.DeepEqual(request.Message, flagged) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", request.Message, err, flagged)
 	}
 }
 

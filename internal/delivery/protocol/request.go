@@ -63,9 +63,13 @@ func (m *Message) Append(buffer []byte) []byte {
 	} else {
 		buffer = m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(append(buffer, byte(kindRewindingMessage))))
 	}
-	buffer = m.Floor.Append(m.Previous.Append(m.Descriptor.Append(buffer)))
 	missingSeconds := uint64(max(0, MaxKeyRetention/time.Second-m.KeyRetention/time.Second))
-	return append(m.Home.Append(binary.AppendUvarint(buffer, missingSeconds<<32|uint64(m.Attempt))), m.Content...)
+	descriptor, packed := m.Descriptor, missingSeconds<<32|uint64(m.Attempt)
+	if descriptor.MayRepeatLostSend { // an earlier version ignores this bit here, but may read it there as part of RecipientKey
+		descriptor.MayRepeatLostSend, packed = false, packed|flagMayRepeatLostSend
+	}
+	buffer = m.Floor.Append(m.Previous.Append(descriptor.Append(buffer)))
+	return append(m.Home.Append(binary.AppendUvarint(buffer, packed)), m.Content...)
 }
 
 // AppendCancels appends a request to bar each message that has not arrived yet. kind is KindCancel or KindSelectiveCancel.
@@ -196,7 +200,8 @@ func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
 	m.Descriptor = readValidDescriptor(reader, epochNumber)
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	packed := reader.Uvarint()
-	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(packed>>32)*time.Second)
+	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(packed&^flagMayRepeatLostSend>>32)*time.Second)
+	m.MayRepeatLostSend = m.MayRepeatLostSend || packed&flagMayRepeatLostSend != 0
 	m.Home = shortcut.ReadHome(reader)
 	m.Content = reader.Rest()
 	content, err := DecodeContent(m.Content)
