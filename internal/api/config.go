@@ -13,6 +13,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/client"
 	"mosaiccommons.example/hypermesh/internal/identity"
+	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/webpush"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	ExchangeCount *atomic.Int64
 	// CountReservedDescriptors, unless it is nil, returns the part of the limit on open files that clients must leave.
 	CountReservedDescriptors func(shardCount int) int
+	// IssueToken, unless it is nil, calls commit, which stores a token. It revokes the token unless it returns nil, even after a crash.
+	IssueToken func(hash message.TokenHash, commit func() error) error
 	// ProbeNewHome, unless it is nil, returns once the new home of an exported account has answered or was not found.
 	ProbeNewHome func(ctx context.Context, account identity.AccountID)
 	Logger       *slog.Logger

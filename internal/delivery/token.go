@@ -151,6 +151,24 @@ func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash me
 	owner.notifyWatchers()
 }
 
+// RevokeUnissuedToken revokes a token whose request failed, unless an acknowledgement shows that a client holds it.
+// It succeeds once the committed log has no such token of a served account.
+func (s *settings) RevokeUnissuedToken(now clock.Instant, hash message.TokenHash, done func(error)) {
+	if !s.isRecovered() {
+		done(errRecovering)
+		return
+	}
+	if index, isKnown := s.accounts.tokenOwners[[8]byte(hash[:])]; isKnown {
+		owner := s.accounts.all[index]
+		_, err := s.sessions.findServedAccount(owner.id)
+		if owner.acceptsToken(hash) && owner.getToken(hash).Acknowledged.Events.IsZero() && !message.HasCode(err, message.CodeNotFound) {
+			s.RevokeToken(now, owner.id, hash, done)
+			return
+		}
+	}
+	s.events.awaitCommit(now, completion{done: done})
+}
+
 // limitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
 // oldest came with its import, and so are the ones that another home may have.
 func (s *settings) limitRevocations(now clock.Instant, owner *account) {

@@ -81,11 +81,6 @@ func (a settledAdministration) commitEnrolment(ctx context.Context, command func
 	if err == nil {
 		return enrolment, nil
 	}
-	if enrolment.Token != "" { // no client holds it, so it would never acknowledge
-		home.Do(func(now clock.Instant, service message.Service) {
-			service.RevokeToken(now, id, message.HashToken(enrolment.Token), func(error) {})
-		})
-	}
 	return client.Enrolment{}, message.Refuse(message.CodeUnavailable, "the key of account %q is stored, but no replica has confirmed it: %v; once the relay is ready, "+
 		`"account enrolment" prints its record, and "account token create --unrestricted" a token`, enrolment.Account, err)
 }
@@ -94,7 +89,13 @@ func (a settledAdministration) CreateAccount(ctx context.Context, account client
 	if _, err := normalizeNewAccount(account); err != nil {
 		return client.Enrolment{}, err
 	}
-	return a.commitEnrolment(ctx, func() (client.Enrolment, error) { return a.administration.CreateAccount(ctx, account) })
+	var created client.Enrolment
+	token := message.GenerateAccountToken(true)
+	err := a.relay.tokenIssuer.issueToken(message.HashToken(token), func() (err error) {
+		created, err = a.commitEnrolment(ctx, func() (client.Enrolment, error) { return a.createAccount(ctx, account, token) })
+		return err
+	})
+	return created, err
 }
 
 func (a settledAdministration) RotateKey(ctx context.Context, account string) (client.Enrolment, error) {

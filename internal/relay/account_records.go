@@ -48,7 +48,8 @@ func CreateAccountOffline(directory config.Directory, account client.NewAccount,
 		return client.Enrolment{}, err
 	}
 	defer store.Close()
-	record, token := generateRecord(account.Account, deriveAccountID(account))
+	token := message.GenerateAccountToken(true)
+	record := generateRecord(account.Account, deriveAccountID(account), token)
 	record.Shard = findSmallestShard(records)
 	if err := addRecord(store, record); err != nil {
 		return client.Enrolment{}, err
@@ -110,14 +111,13 @@ func describeRecord(record accountstore.Record) client.HostedAccount {
 	}
 }
 
-// generateRecord returns a new account and its first token, which is unrestricted.
-func generateRecord(handle string, id identity.AccountID) (record accountstore.Record, token string) {
-	token = message.GenerateAccountToken(true)
+// generateRecord returns a new account with its first token.
+func generateRecord(handle string, id identity.AccountID, token string) accountstore.Record {
 	return accountstore.Record{
 		ID: id, Handle: handle, Keys: []*identity.PrivateKey{identity.GeneratePrivateKey()},
 		Lineage: 1 + rand.N[identity.Lineage](math.MaxUint32), // 0 is that of test clusters and of version 0.1
 		Tokens:  []message.TokenHash{message.HashToken(token)},
-	}, token
+	}
 }
 
 // addRecord stores record unless the account exists. The caller excludes concurrent changes.
@@ -132,5 +132,6 @@ func addRecord(store *accountstore.Store, record accountstore.Record) error {
 }
 
 func refuseExisting(handle string) error {
-	return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q; use rotate-key for a new one, or delete the account first", handle)
+	return message.Refuse(message.CodeConflict, "this relay already holds a key of account %q; use rotate-key for a new one, or delete the account first; "+
+		`if its creation was interrupted, "account enrolment" prints its record, and "account token create --unrestricted" a token`, handle)
 }

@@ -171,7 +171,7 @@ func (a *administration) describeEnrolment(record accountstore.Record, token str
 	return client.Enrolment{HostedAccount: account, Record: signEnrolment(record, listedKey), Token: token}
 }
 
-func (a *administration) CreateAccount(ctx context.Context, account client.NewAccount) (client.Enrolment, error) {
+func (a *administration) createAccount(ctx context.Context, account client.NewAccount, token string) (client.Enrolment, error) {
 	untrimmed := norm.NFC.String(account.Account)
 	account, err := normalizeNewAccount(account)
 	if err != nil {
@@ -197,7 +197,7 @@ func (a *administration) CreateAccount(ctx context.Context, account client.NewAc
 		return client.Enrolment{}, err
 	}
 	defer a.changeMutex.Unlock()
-	record, token := generateRecord(account.Account, id)
+	record := generateRecord(account.Account, id, token)
 	home := a.relay.chooseShard(id)
 	record.Shard = uint8(home.index)
 	if hosting, _ := home.getHosting(id); len(hosting.Keys) > 0 { // reconcileAccounts may not have stored them yet
@@ -287,14 +287,12 @@ func (a *administration) addToken(ctx context.Context, account, token string) (c
 		return client.Token{}, err
 	}
 	hash := message.HashToken(token)
-	err = api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
-		service.AddToken(now, record.ID, hash, done)
+	err = a.relay.tokenIssuer.issueToken(hash, func() error {
+		return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {
+			service.AddToken(now, record.ID, hash, done)
+		})
 	})
 	if err != nil {
-		// A token that no client holds would never acknowledge, and so would fill the mailbox.
-		a.relay.getShard(record).Do(func(now clock.Instant, service message.Service) {
-			service.RevokeToken(now, record.ID, hash, func(error) {})
-		})
 		return client.Token{}, err
 	}
 	return client.Token{ID: hash.FormatID(), Token: token}, nil
