@@ -37,14 +37,15 @@ type Account struct {
 
 // Config holds a relay's identity and everything that its driver provides.
 type Config struct {
-	Key        *identity.PrivateKey
-	Network    epoch.Network
-	Accounts   []Account
-	Advertise  netip.AddrPort
-	Bootstrap  []netip.AddrPort
-	Remembered []netip.AddrPort // see overlay.Config
-	Limits     Limits
-	Machine    replica.Machine
+	Key            *identity.PrivateKey
+	Network        epoch.Network
+	Accounts       []Account
+	Advertise      netip.AddrPort
+	Bootstrap      []netip.AddrPort
+	Remembered     []netip.AddrPort // see overlay.Config
+	RememberedIPv6 []netip.AddrPort // likewise
+	Limits         Limits
+	Machine        replica.Machine
 
 	MayHaveRunElsewhere bool // see replica.Config
 
@@ -181,7 +182,7 @@ func (n *Node) buildMesh(config Config) {
 	}
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
-		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered,
+		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,
 		Links: n.Transport, Sender: n.Forwarder, Limits: config.Limits.Overlay,
 		Random: config.Random, Counters: config.Counters, Logger: config.Logger,
 		Offload: config.Offload, ReportHosting: n.siblings.reportHosting,

@@ -61,7 +61,8 @@ type discovery struct {
 	visitDelay time.Duration
 	revisitAt  clock.Instant // as a bootstrap relay requested
 
-	alternatives []netip.AddrPort // see refreshAlternatives
+	alternatives   []netip.AddrPort // see refreshAlternatives
+	rememberedIPv6 []netip.AddrPort // like remembered
 
 	// State of a bootstrap relay.
 	nextRevisitAt clock.Instant
@@ -153,9 +154,11 @@ func (d *discovery) visitEndpoints(isIsolated bool) {
 	maxDelay := maxVisitDelay
 	if isIsolated {
 		maxDelay = maxIsolatedVisitDelay
-		for range min(len(d.remembered), anchorCount) {
-			d.links.Connect(d.now, rotateEndpoints(d.remembered), identity.RelayID{})
-		}
+		d.dialNextEndpoints(d.remembered)
+	}
+	// IPv4 has two visits first, because a relay that its first peer sees on IPv6 takes a gateway.
+	if d.visitDelay > minVisitDelay && d.peers.count == len(d.peers.siblings) {
+		d.dialNextEndpoints(d.rememberedIPv6)
 	}
 	if len(d.anchors) == 0 && d.visitDelay > 0 {
 		for _, sibling := range d.peers.siblings {
@@ -177,6 +180,12 @@ func (d *discovery) visitEndpoints(isIsolated bool) {
 	}
 	d.visitDelay = doubleDelay(d.visitDelay, minVisitDelay, maxDelay)
 	d.visitAt = d.startTimer(d.addJitter(d.visitDelay))
+}
+
+func (d *discovery) dialNextEndpoints(endpoints []netip.AddrPort) {
+	for range min(len(endpoints), anchorCount) {
+		d.links.Connect(d.now, rotateEndpoints(endpoints), identity.RelayID{})
+	}
 }
 
 // isVisitProgressing reports whether a bootstrap relay is slow rather than down. In a cold start all of them

@@ -39,12 +39,14 @@ type Config struct {
 	Advertise  netip.AddrPort     // if set, left out of Bootstrap and Remembered
 	Bootstrap  []netip.AddrPort   // may include this relay, and may be empty on a bootstrap relay
 	Remembered []netip.AddrPort   // an earlier run's ListRememberedEndpoints
-	Links      link.Links
-	Sender     forward.Sender
-	Limits     Limits // must pass Validate
-	Random     *rand.ChaCha8
-	Counters   *counter.Set
-	Logger     *slog.Logger
+	// RememberedIPv6 are other endpoints of the peers in Remembered. They are dialled once those have not answered.
+	RememberedIPv6 []netip.AddrPort
+	Links          link.Links
+	Sender         forward.Sender
+	Limits         Limits // must pass Validate
+	Random         *rand.ChaCha8
+	Counters       *counter.Set
+	Logger         *slog.Logger
 
 	// The remaining fields may be nil.
 

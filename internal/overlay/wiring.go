@@ -69,6 +69,7 @@ func newServices(env *environment, config Config) *services {
 		advertise: config.Advertise, fallbacks: config.Remembered, isConnectAnswered: config.IsConnectAnswered,
 	}
 	s.discovery.remembered = s.discovery.shuffleEndpoints(config.Remembered)
+	s.discovery.rememberedIPv6 = s.discovery.shuffleEndpoints(config.RememberedIPv6)
 	s.discovery.setBootstrap(config.Bootstrap)
 	s.detector = &failureDetector{environment: env, peers: s.peers, accounts: s.accounts, announcer: s.announcer}
 	s.holder = &linkHolder{environment: env, peers: s.peers, hosts: s.hosts, accounts: s.accounts, announcer: s.announcer, rebalanceAt: clock.Never}

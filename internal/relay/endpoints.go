@@ -100,7 +100,7 @@ func (r *Relay) openNames(ctx context.Context) {
 }
 
 func (r *Relay) getKnownEndpoints() knownEndpoints {
-	return knownEndpoints{r.names.getAdvertised(), r.names.listBootstrap(r.socket.LocalEndpoint()), r.readRememberedEndpoints()}
+	return knownEndpoints{r.names.getAdvertised(), r.names.listBootstrap(r.socket.LocalEndpoint()), r.readEndpointsFile()}
 }
 
 // followNames passes every change in the addresses of the settings' names to the shards.
@@ -131,16 +131,8 @@ func (r *Relay) followNames(ctx context.Context) {
 type rememberedEndpoints struct {
 	Version   int              `json:"version"`
 	Endpoints []netip.AddrPort `json:"endpoints"`
-	// IPv6Endpoints belong to the same peers, and serve a start without an IPv4 address.
+	// IPv6Endpoints belong to the same peers, and serve a start without working IPv4.
 	IPv6Endpoints []netip.AddrPort `json:"ipv6_endpoints,omitempty"`
-}
-
-func (r *Relay) readRememberedEndpoints() []netip.AddrPort {
-	file := r.readEndpointsFile()
-	if slices.ContainsFunc(r.listLocalAddresses(), func(address netip.Addr) bool { return address.Is4() && address.IsGlobalUnicast() }) {
-		return file.Endpoints
-	}
-	return append(file.Endpoints, slices.DeleteFunc(file.IPv6Endpoints, func(endpoint netip.AddrPort) bool { return slices.Contains(file.Endpoints, endpoint) })...)
 }
 
 // readEndpointsFile ignores a missing or damaged file, because the endpoints are only hints.

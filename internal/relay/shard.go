@@ -43,8 +43,9 @@ type shard struct {
 
 // knownEndpoints is what a node needs to join the mesh. See node.Config.
 type knownEndpoints struct {
-	advertised            netip.AddrPort
-	bootstrap, remembered []netip.AddrPort
+	advertised netip.AddrPort
+	bootstrap  []netip.AddrPort
+	remembered rememberedEndpoints
 }
 
 // newShard returns a shard without a node, which drops its inputs until it is started.
@@ -81,7 +82,7 @@ func (r *Relay) openShard(s *shard, accounts []node.Account, endpoints knownEndp
 	s.cleanups = append(s.cleanups, s.timer.Close)
 	config := node.Config{
 		Key: r.shardKeys[s.index], Network: r.network, Accounts: accounts, Limits: r.limits.Limits,
-		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered,
+		Advertise: endpoints.advertised, Bootstrap: endpoints.bootstrap, Remembered: endpoints.remembered.Endpoints, RememberedIPv6: endpoints.remembered.IPv6Endpoints,
 		Instance: transport.Instance{Index: s.index, Relays: r.shardIDs}, Hosting: &r.hosting, EpochObserver: &r.placement,
 		LocalEndpoints: r.listLocalEndpoints(), Streams: conditionedStreams{s.streams, &r.conditions},
 		Output: s.output, Keys: keys, Data: data, Machine: r.identifyMachine(data), Offload: s.offload,
