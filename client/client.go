@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,7 @@ type Client struct {
 	minTimeout   time.Duration // Options.MinResponseTimeout
 	clockOffset  atomic.Int64  // the relay's clock minus the local one, in nanoseconds
 	hasRelayTime atomic.Bool   // a response had TimeHeader, which earlier versions do not send
+	hasSucceeded atomic.Bool   // a request got a 2xx status, so baseURL is right
 	followers    sync.Map      // its keys are the open Followers that track deadlines
 }
 
@@ -158,10 +160,11 @@ func (c *Client) sendRequest(ctx context.Context, r request) (io.ReadCloser, err
 	}
 	if response.StatusCode/100 == 2 {
 		c.recordClockOffset(response)
+		c.hasSucceeded.Store(true)
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	return nil, decodeRefusal(r, response)
+	return nil, c.decodeRefusal(r, response)
 }
 
 func (c *Client) recordClockOffset(response *http.Response) {
@@ -173,11 +176,19 @@ func (c *Client) recordClockOffset(response *http.Response) {
 	}
 }
 
-func decodeRefusal(r request, response *http.Response) *Error {
+// mayLackRoute reports whether a proxy can answer with status while it has no route to a stopped relay.
+func mayLackRoute(status int) bool {
+	return slices.Contains([]int{
+		http.StatusFound, http.StatusSeeOther, http.StatusTemporaryRedirect, http.StatusNotFound, http.StatusMethodNotAllowed,
+		http.StatusRequestTimeout, http.StatusMisdirectedRequest,
+	}, status)
+}
+
+func (c *Client) decodeRefusal(r request, response *http.Response) *Error {
 	var decoded ErrorResponse
 	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&decoded) != nil || decoded.Error == nil {
 		decoded.Error = &Error{Code: CodeInternal, Message: fmt.Sprintf("%s %s returned %s without a relay error", r.method, r.path, response.Status)}
-		if response.StatusCode == http.StatusInternalServerError {
+		if response.StatusCode == http.StatusInternalServerError || c.hasSucceeded.Load() && mayLackRoute(response.StatusCode) {
 			decoded.Error.Code = CodeUnavailable
 		}
 	}

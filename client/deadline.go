@@ -24,6 +24,9 @@ const (
 	// at the latest, and again every pendingProbeInterval while it is pending.
 	maxOutcomeWait       = 5*time.Minute - 2*statusProbeTimeout
 	pendingProbeInterval = 20 * time.Second
+	// missingNoticeTimeout replaces silenceTimeout once a status shows that a failed event is due. It exceeds a
+	// stream's keepalive interval, and leaves time to reconnect within 5 minutes of the send.
+	missingNoticeTimeout = 17 * time.Second
 )
 
 type trackedMessage struct {
@@ -31,6 +34,7 @@ type trackedMessage struct {
 	deadline      time.Time // on the local clock
 	relayDeadline time.Time // as in Saved
 	hasAutoRetry  bool
+	hasFailed     bool // according to its status
 }
 
 // deadlineTracker holds the saved messages whose outcome a Follower has not seen, by ID.
@@ -77,7 +81,7 @@ func (c *Client) trackMessage(send submittedSend, saved Saved) {
 		}
 		if account != "" {
 			follower.deadlines.addMessage(saved.ID, trackedMessage{
-				pair{account, cmp.Or(send.recipient, saved.To)}, c.convertDeadline(saved), saved.Deadline, send.hasAutoRetry || saved.AutoRetry,
+				pair{account, cmp.Or(send.recipient, saved.To)}, c.convertDeadline(saved), saved.Deadline, send.hasAutoRetry || saved.AutoRetry, false,
 			})
 		}
 	}
@@ -136,6 +140,19 @@ func (t *deadlineTracker) postponeDeadline(id string, deadline time.Time) {
 	}
 }
 
+// awaitNotice gives the stream missingNoticeTimeout for the event of a failed message. It returns false if it has done so before.
+func (t *deadlineTracker) awaitNotice(id string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked, isPending := t.pending[id]
+	if !isPending || tracked.hasFailed {
+		return false
+	}
+	tracked.hasFailed, tracked.deadline = true, time.Now().Add(missingNoticeTimeout)
+	t.pending[id] = tracked
+	return true
+}
+
 // listOverdue returns a failure notice for each pending message whose deadline has passed.
 func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 	t.mutex.Lock()
@@ -156,7 +173,7 @@ func (t *deadlineTracker) listOverdue(now time.Time) (notices []Event) {
 }
 
 // reportOverdue raises the failures that the relay cannot. A relay that answers a status request
-// has the real outcome in the event stream.
+// has the real outcome in the event stream, which is reopened if it stays silent.
 func (f *Follower) reportOverdue() {
 	isReachable := true
 	for _, notice := range f.deadlines.listOverdue(time.Now()) {
@@ -170,11 +187,23 @@ func (f *Follower) reportOverdue() {
 				f.deadlines.postponeDeadline(notice.ID, time.Now().Add(pendingProbeInterval))
 				continue
 			}
+			if err == nil && status.State == StateFailed {
+				f.abortSilentStreams()
+				if f.deadlines.awaitNotice(notice.ID) {
+					continue
+				}
+			}
 			hasOutcome = err == nil || hasCode(err, CodeNotFound)
 			isReachable = hasOutcome || isPermanent(err) // a refusal of one account says nothing about the others
 		}
 		if f.deadlines.resolveMessage(notice.ID, notice.Deadline) && !hasOutcome && offerValue(f.running, nil, f.events, notice) != nil {
 			return
 		}
+	}
+}
+
+func (f *Follower) abortSilentStreams() {
+	for connection := range f.connections.Range {
+		connection.(*duplex).abortIfSilent(max(missingNoticeTimeout, f.opener.client.minTimeout))
 	}
 }

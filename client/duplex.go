@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	fastjson "github.com/segmentio/encoding/json"
@@ -132,6 +133,26 @@ type duplex struct {
 	requests  *lineQueue
 	responses *ndjson.Reader
 	abort     context.CancelCauseFunc
+	body      timedReader
+}
+
+// timedReader records how long a read of source has been blocked.
+type timedReader struct {
+	source       io.Reader
+	blockedSince atomic.Pointer[time.Time] // nil between reads
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	r.blockedSince.Store(new(time.Now()))
+	defer r.blockedSince.Store(nil)
+	return r.source.Read(buffer)
+}
+
+// abortIfSilent ends the stream if a read has been blocked for timeout.
+func (d *duplex) abortIfSilent(timeout time.Duration) {
+	if since := d.body.blockedSince.Load(); since != nil && time.Since(*since) >= timeout {
+		d.abort(errSilent)
+	}
 }
 
 // openLines calls connect, which sends the lines of requests and returns those of the response. It can extend
@@ -148,7 +169,8 @@ func (c *Client) openLines(ctx context.Context, newReader func(io.Reader) *ndjso
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { body.Close() })
-	d.responses = newReader(&watchedReader{ctx, body, watchdog, max(silenceTimeout, c.minTimeout)})
+	d.body.source = body
+	d.responses = newReader(&watchedReader{ctx, &d.body, watchdog, max(silenceTimeout, c.minTimeout)})
 	return d, nil
 }
 

@@ -26,7 +26,7 @@ const (
 	CodePredecessorRefused Code = "predecessor_refused" // 429; see SendRequest.Resume
 	CodeInternal           Code = "internal"            // 500
 	CodeNotReady           Code = "not_ready"           // 503; the request had no effect
-	CodeUnavailable        Code = "unavailable"         // 503, or a proxy's 500; the request may still take effect
+	CodeUnavailable        Code = "unavailable"         // 503, or a proxy's own temporary error; the request may still take effect
 )
 
 // Error is a relay's refusal of a request. After a 4xx Status, nothing was or will be sent.

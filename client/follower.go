@@ -57,6 +57,7 @@ type Follower struct {
 	hasConnected         atomic.Bool
 	identifiedNames      sync.Map   // by account
 	endedAccounts        sync.Map   // its keys are those whose subscription has failed
+	connections          sync.Map   // its keys are the open streams
 	acknowledgementSizes batchSizer // used by runMaintenance, and then by Close
 
 	mutex          sync.Mutex
@@ -240,6 +241,8 @@ func (f *Follower) readStream(positions map[string]*followedPosition) error {
 	if err != nil {
 		return err
 	}
+	f.connections.Store(connection, nil)
+	defer f.connections.Delete(connection)
 	stream := EventStream{connection}
 	defer stream.Close()
 	var refusedAccounts []string // which may have been renamed

@@ -69,7 +69,7 @@ func (c *Client) dialSocket(ctx context.Context, r request, requests *lineQueue)
 	})
 	if err != nil && response != nil && response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		return nil, decodeRefusal(r, response)
+		return nil, c.decodeRefusal(r, response)
 	} else if err != nil {
 		return nil, err
 	}
