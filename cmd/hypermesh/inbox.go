@@ -75,7 +75,7 @@ func (o *inboxOptions) showEvents(command *cobra.Command, _ []string) error {
 	}
 	page, err := account.ReadEvents(command.Context(), o.query)
 	var writeError error
-	err = printOutcome(command, page, err, func(output io.Writer, page client.EventPage) {
+	err = printOutcome(command, newPrintedPage(page), err, func(output io.Writer, _ printedPage) {
 		for _, event := range page.Events {
 			writeError = cmp.Or(writeError, writeEvent(output, event))
 		}

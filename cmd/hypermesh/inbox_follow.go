@@ -28,7 +28,7 @@ func (o *inboxOptions) followEvents(command *cobra.Command, follower *client.Fol
 	ctx, output := command.Context(), command.OutOrStdout()
 	switch {
 	case o.jsonLines:
-		return o.copyEvents(ctx, follower, func(event client.Event) error { return json.NewEncoder(output).Encode(event) })
+		return o.copyEvents(ctx, follower, func(event client.Event) error { return json.NewEncoder(output).Encode(newPrintedEvent(event)) })
 	case cli.IsJSON(command):
 		page := pageWriter{output: output, cursor: o.query.After}
 		err := o.copyEvents(ctx, follower, page.writeEvent)
@@ -75,7 +75,7 @@ func (w *pageWriter) writeEvent(event client.Event) error {
 		prefix = pageStart + "\n"
 	}
 	w.hasEvents, w.cursor = true, event.Cursor
-	return w.writeValue(prefix, event, "")
+	return w.writeValue(prefix, newPrintedEvent(event), "")
 }
 
 func (w *pageWriter) writeEnd() error {
