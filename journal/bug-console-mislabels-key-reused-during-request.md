@@ -4,5 +4,5 @@
 - **Symptom.** The first message had the second's status until the open poll returned.
 - **Cause.** The console took its last page for the newest, although that was older than the status.
 - **Fix.** A status with an unknown `deadline` waits for a read of events that starts after it.
-- **Cost.** Such a status, as after another device's retry, shows up to 2 s and a round trip later.
+- **Cost.** Such a status, as after another device's retry, shows [a round trip later](bug-console-waits-per-retried-message.md).
 - **Test.** `TestConsoleShowsNoStatusOfAKeyThatIsReusedDuringTheRequest`, which fails without the fix.

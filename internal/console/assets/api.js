@@ -3,6 +3,7 @@
 const requestTimeoutMillis = 15000;
 const pollTimeoutMillis = 40000;
 // A browser has six HTTP/1.1 connections to a relay for all its tabs, so no read of events may keep one for long.
+const awaitedReason = Symbol("waitForNewestEvents has ended the long poll");
 const pollWait = "2s";
 const reconnectDelayMillis = 1000;
 
@@ -31,9 +32,9 @@ async function fetchResponse(path, options) {
   throw error ? createRefusalError(error) : Object.assign(new Error(`A proxy answered with HTTP status ${response.status} in place of the relay.`), { status: response.status });
 }
 
-// Returns the decoded response. The timeout restarts whenever a part of it arrives. Other options replace those of fetch.
-export async function callRelay(method, path, token, body, { timeoutMillis = requestTimeoutMillis, ...options } = {}) {
-  const headers = token ? { Authorization: `Bearer ${token}` } : {}, controller = new AbortController();
+// Returns the decoded response. The timeout restarts whenever a part of it arrives. controller aborts the request. Other options replace those of fetch.
+export async function callRelay(method, path, token, body, { timeoutMillis = requestTimeoutMillis, controller = new AbortController(), ...options } = {}) {
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const startTimer = () => setTimeout(() => controller.abort(), timeoutMillis);
   let timer = startTimer();
   const transform = (chunk, output) => {
@@ -58,6 +59,7 @@ export class Account {
   #hasNewestEvents = false;
   #startedReadCount = 0;
   #handledReadNumber = 0; // reads of followEvents are numbered from 1
+  #longPoll; // the AbortController of the open read of followEvents, if that waits for an event
   #readWaiters = []; // each gets the error of the next read of followEvents, if any
 
   // name is a handle or an ID.
@@ -83,6 +85,7 @@ export class Account {
   async waitForNewestEvents() {
     const openReadNumber = this.#startedReadCount; // its page may be older than this call
     while (!this.#hasNewestEvents || this.#handledReadNumber <= openReadNumber) {
+      this.#longPoll?.abort(awaitedReason);
       const error = await new Promise((resolve) => this.#readWaiters.push(resolve));
       if (error && error.code !== "cursor_expired") throw error;
     }
@@ -103,11 +106,14 @@ export class Account {
   async followEvents({ handleEvents, handleConnection, handleGap }) {
     for (let isConnected = false, isAwaited = false; ;) {
       const position = this.#position, startedAt = performance.now(), readNumber = ++this.#startedReadCount;
-      const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isConnected && !isAwaited ? pollWait : "0s" })}`;
-      const options = { priority: "low", timeoutMillis: pollTimeoutMillis }; // a send gets the next free connection
+      const controller = new AbortController(), isLongPoll = isConnected && !isAwaited;
+      this.#longPoll = isLongPoll ? controller : undefined;
+      const path = `${this.path}/events?${new URLSearchParams({ after: position.cursor, wait: isLongPoll ? pollWait : "0s" })}`;
+      const options = { priority: "low", timeoutMillis: pollTimeoutMillis, controller }; // a send gets the next free connection
       const [page, error] = await callRelay("GET", path, this.token, undefined, options).then((result) => [result], (cause) => [null, cause]);
       isConnected = !error;
-      if (position !== this.#position) continue;
+      this.#longPoll = undefined;
+      if (position !== this.#position || (error && controller.signal.reason === awaitedReason)) continue;
       this.#hasNewestEvents = Boolean(page) && !mayBeFull(page, performance.now() - startedAt);
       this.#handledReadNumber = readNumber;
       isAwaited = this.#readWaiters.length > 0;
