@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/subtle"
-	"errors"
 	"net/http"
 	"strings"
 
@@ -54,9 +53,6 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 		return authenticateLocked(service, handle, token)
 	})
 	h.resolveRefusals(1, func(int) error { return err })
-	if errors.Is(err, message.ErrTokenNotOnShard) {
-		err = message.Refuse(message.CodeUnauthorized, "the token opens no account of this relay")
-	}
 	return caller{handle: handle, session: session, shard: shard}, err
 }
 

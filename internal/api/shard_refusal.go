@@ -45,11 +45,15 @@ func (h *Handler) resolveRefusals(count int, getError func(index int) error) {
 			refusals = append(refusals, refusal)
 		}
 	}
-	if len(refusals) == 0 || h.backend.ShardCount() == 1 {
-		return
+	if len(refusals) > 0 && h.backend.ShardCount() > 1 {
+		for index := range h.backend.ShardCount() {
+			mergeAnswers(h.backend.GetShard(index), refusals)
+		}
 	}
-	for index := range h.backend.ShardCount() {
-		mergeAnswers(h.backend.GetShard(index), refusals)
+	for _, refusal := range refusals {
+		if errors.Is(refusal.cause, message.ErrTokenNotOnShard) {
+			refusal.cause = message.Refuse(message.CodeUnauthorized, "the token opens no account of this relay")
+		}
 	}
 }
 
