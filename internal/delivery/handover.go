@@ -37,9 +37,7 @@ func (a *account) isExclusiveAfter(stamp, lossStamp protocol.Sequence) bool {
 	return lossStamp.Less(stamp) && (stamp.Incarnation >= firstIncarnation || wasRaisedHere)
 }
 
-// listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
-func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossStamp protocol.Sequence) (events []record.Event, err error) {
-	var positions []store.Position
+func (h *hosting) listHandoverPositions(owner *account, scope handoverScope, lossStamp protocol.Sequence) (positions []store.Position) {
 	for _, entry := range owner.getState().mailbox.Entries() {
 		if entry.Pair != 0 && (scope == handOverAll || scope == handOverExclusive && owner.isExclusiveAfter(entry.Stamp, lossStamp)) {
 			positions = append(positions, entry.Position)
@@ -48,7 +46,17 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossSt
 	for _, retained := range h.outbox.listOwnMessages(owner) {
 		positions = append(positions, retained.position)
 	}
-	for _, position := range positions {
+	return positions
+}
+
+// awaitHandoverLoads is Log.AwaitLoad for the reads of listHandoverEvents.
+func (h *hosting) awaitHandoverLoads(owner *account, scope handoverScope, lossStamp protocol.Sequence) (isLoaded bool) {
+	return !slices.ContainsFunc(h.listHandoverPositions(owner, scope, lossStamp), func(position store.Position) bool { return !h.log.AwaitLoad(position) })
+}
+
+// listHandoverEvents returns the messages and sends of owner that scope selects, in the form of a late tail.
+func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossStamp protocol.Sequence) (events []record.Event, err error) {
+	for _, position := range h.listHandoverPositions(owner, scope, lossStamp) {
 		stored, err := h.events.readEvent(position)
 		if err != nil {
 			return nil, message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
@@ -70,10 +78,14 @@ func (h *hosting) listHandoverEvents(owner *account, scope handoverScope, lossSt
 
 // strandRecords must precede the purge of an account that has lost a conflict of homes.
 func (h *hosting) strandRecords(now clock.Instant, owner *account, scope handoverScope) error {
-	return h.strandRecordsAfter(now, owner, scope, owner.getState().moveState.Loss.Stamp)
+	lossStamp := owner.getState().moveState.Loss.Stamp
+	if !h.awaitHandoverLoads(owner, scope, lossStamp) {
+		return message.RefuseTemporarily(message.CodeUnavailable, "timeout: the disk has not returned the records of account %s", owner.id)
+	}
+	return h.strandRecordsAfter(now, owner, scope, lossStamp)
 }
 
-// strandRecordsAfter is strandRecords for the data loss at lossStamp.
+// strandRecordsAfter is strandRecords for the data loss at lossStamp. It follows awaitHandoverLoads.
 func (h *hosting) strandRecordsAfter(now clock.Instant, owner *account, scope handoverScope, lossStamp protocol.Sequence) error {
 	for _, token := range owner.getState().tokens {
 		if token.Status == record.TokenRevoked {

@@ -21,21 +21,27 @@ type LaterHome struct {
 
 // HandleLaterHome stops serving an account whose move counter is lower than that of later. A key that has been
 // rotated here counts only while a data loss may hide a move. It must not be called before Recover.
-func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) {
+// While the disk stalls it changes nothing, and must be repeated.
+func (m *mover) HandleLaterHome(now clock.Instant, later LaterHome) (isHandled bool) {
 	owner := m.accounts.byID.Get(later.Account)
 	if !owner.isServed() || later.MoveCounter <= owner.home.MoveCounter || owner.findKey(later.Key) == nil {
-		return
+		return true
 	}
 	mayHaveMoved := m.log.DataLossGeneration() > 0 && !m.hosting.hasChangedSinceLoss(owner)
 	if !mayHaveMoved && later.Key != owner.keys[len(owner.keys)-1].Public() {
-		return
+		return true
 	}
-	m.SupersedeAccount(now, owner.id, later.Relay)
 	scope := handOverUrgent
 	if mayHaveMoved {
 		scope = handOverExclusive
 	}
-	_ = m.hosting.strandRecords(now, owner, scope) // after a read error, DiscardExport repeats it
+	lossStamp := owner.getState().moveState.Loss.Stamp
+	if !m.hosting.awaitHandoverLoads(owner, scope, lossStamp) {
+		return false
+	}
+	m.SupersedeAccount(now, owner.id, later.Relay)
+	_ = m.hosting.strandRecordsAfter(now, owner, scope, lossStamp) // after a read error, DiscardExport repeats it
+	return true
 }
 
 // SupersedeAccount stops serving an account that has moved to destination, or was deleted if that is 0.

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
@@ -64,14 +67,21 @@ func (n *Node) reportOutdatedAccounts(now clock.Instant, outdated []identity.Acc
 	}
 }
 
+// handoverRetryDelay follows a handover that a stalled disk has postponed.
+const handoverRetryDelay = 100 * time.Millisecond
+
 // handleLaterHomes passes on the claims for which the overlay has withdrawn an account. If one does not supersede
 // the account, the overlay claims it again, except under a key that has lost to the log's move counter too.
 func (n *Node) handleLaterHomes(now clock.Instant) {
-	if !n.recovered {
+	if !n.recovered || now < n.laterHomesDueAt {
 		return
 	}
+	var postponed []delivery.LaterHome
 	for _, later := range n.laterHomes {
-		n.Delivery.HandleLaterHome(now, later)
+		if !n.Delivery.HandleLaterHome(now, later) {
+			postponed, n.laterHomesDueAt = append(postponed, later), now.Add(handoverRetryDelay)
+			continue
+		}
 		hosting := n.Delivery.GetHosting(later.Account)
 		for _, key := range hosting.Keys {
 			if !n.Delivery.IsRetired(later.Account) && (key.Public() != later.Key || hosting.MoveCounter >= later.MoveCounter) {
@@ -79,5 +89,12 @@ func (n *Node) handleLaterHomes(now clock.Instant) {
 			}
 		}
 	}
-	n.laterHomes = nil
+	n.laterHomes = postponed
+}
+
+func (n *Node) getLaterHomesDeadline() clock.Instant {
+	if !n.recovered || len(n.laterHomes) == 0 {
+		return clock.Never
+	}
+	return n.laterHomesDueAt
 }

@@ -71,11 +71,11 @@ func (n *Node) trackDiskWait(now clock.Instant) {
 
 // Deadline returns when Advance is next needed.
 func (n *Node) Deadline() clock.Instant {
-	if n.hasLogProgress() || n.recovered && len(n.laterHomes) > 0 {
+	if n.hasLogProgress() {
 		return 0
 	}
 	return min(n.siblings.Deadline(), n.Clock.Deadline(), n.Epochs.Deadline(), n.Overlay.Deadline(), n.Tracer.Deadline(), n.Forwarder.Deadline(),
-		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.Replicator.Deadline(), n.Transport.Deadline())
+		n.Shortcuts.Deadline(), n.Delivery.Deadline(), n.getLaterHomesDeadline(), n.Replicator.Deadline(), n.Transport.Deadline())
 }
 
 // logProgress is the state of the log as last reported to the delivery engine.

@@ -93,6 +93,7 @@ type Node struct {
 	linkLimits             linkLimits
 	initialAccounts        []identity.AccountID // until recovery
 	laterHomes             []delivery.LaterHome // see handleLaterHomes
+	laterHomesDueAt        clock.Instant
 	progress               logProgress
 	refusal                *message.Refusal // why sends are refused, as of the last Advance
 	secondRelayDeadline    clock.Instant    // zero until all else is ready
@@ -211,6 +212,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },
 		CompleteLateCopy:   func(copyID, start uint64) { n.Delivery.CompleteLateCopy(copyID, start) },
+		AwaitLateLoads:     func(record []byte) bool { return n.Delivery.AwaitLateLoads(record) },
 		HandleLateRecord:   n.handleLateRecord,
 	})
 	if err != nil {

@@ -33,6 +33,8 @@ type Config struct {
 	// tail that a replica turns out to hold. It may receive a record twice. The tail is kept
 	// until everything that these calls appended is committed.
 	HandleLateRecord func(now clock.Instant, record []byte)
+	// AwaitLateLoads, if set, precedes HandleLateRecord, and postpones it by returning false.
+	AwaitLateLoads func(record []byte) (isLoaded bool)
 	// PreviewLateRecord, if set, receives all of a tail's records before HandleLateRecord receives any.
 	PreviewLateRecord func(record []byte)
 	// SetLateOrigin, if set, receives the generation and log position of the records that PreviewLateRecord receives next.

@@ -143,7 +143,7 @@ func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Po
 // drainSpool passes late records on, and empties the spool once their effects are committed.
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
-	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil; {
+	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil && s.AwaitLoad(s.previewed); {
 		previewed, header, origin := o.readSpool(&s.previewed)
 		switch {
 		case header.isMarker() && header.salt == controlSelectCopy:
@@ -163,8 +163,13 @@ func (o *owner) drainSpool(now clock.Instant) {
 	for _, deadline := range s.deadlines {
 		isPreviewed = isPreviewed && now >= deadline
 	}
-	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom(); {
-		handled, _, _ := o.readSpool(&s.next)
+	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom() && s.AwaitLoad(s.next); {
+		next := s.next
+		handled, _, _ := o.readSpool(&next)
+		if !o.awaitBundleLoads(handled) {
+			break
+		}
+		s.next = next
 		for record := range handled.listRecords() {
 			o.counters.lateRecords.Increment()
 			o.HandleLateRecord(now, record)
@@ -180,6 +185,15 @@ func (o *owner) drainSpool(now clock.Instant) {
 	default:
 		o.scheduleReview(now.Add(spoolPollInterval))
 	}
+}
+
+func (o *owner) awaitBundleLoads(late *bundle) (isLoaded bool) {
+	for record := range late.listRecords() {
+		if o.AwaitLateLoads != nil && !o.AwaitLateLoads(record) {
+			return false
+		}
+	}
+	return true
 }
 
 // readSpool returns the bundle at *position, which is empty for a control entry, its header and its log position.
