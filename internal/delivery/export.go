@@ -40,6 +40,7 @@ type mover struct {
 	replayer  *replayer
 
 	trackExport func(clock.Instant, *account) // see transitNotifier
+	transmitter *transmitter
 }
 
 // moveProgress is the volatile state of an export or import.
@@ -60,6 +61,7 @@ func (m *mover) BeginExport(now clock.Instant, id identity.AccountID, move messa
 		done(message.Export{}, err)
 		return
 	}
+	m.transmitter.unbindUntransmitted(now, m.outbox.listOwnMessages(owner)) // also for a repetition after a crash
 	progress := &moveProgress{historyChunks: m.outbox.history.ListChunks(owner.index), messages: m.hosting.suspendMessages(owner)}
 	encode := func(exported *record.Record) { progress.records = append(progress.records, exported.Append(nil)) }
 	encode(&record.Record{Kind: record.KindHome, Account: id, Freed: owner.state.mailbox.Freed})

@@ -27,14 +27,7 @@ func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
 	if shutdown == nil {
 		shutdown = &bindingShutdown{inFlight: e.outbox.listMessages((*outgoing).isBoundInFlight)}
 		e.scheduler.shutdown = shutdown
-		for remaining := e.outbox.listMessages((*outgoing).isBoundInAdvance); len(remaining) > 0 && e.log.HasRoom(); {
-			count := 1
-			for count < len(remaining) && remaining[count].conversation == remaining[0].conversation {
-				count++
-			}
-			e.dispatcher.transmitter.appendUnbindings(now, remaining[0].conversation, remaining[:count])
-			remaining, shutdown.unbindingEnd = remaining[count:], e.events.commits.urgentEnd
-		}
+		shutdown.unbindingEnd = e.dispatcher.transmitter.unbindUntransmitted(now, e.outbox.listMessages((*outgoing).isBoundInAdvance))
 	}
 	if len(shutdown.inFlight) > 0 {
 		e.log.ScheduleCommit(now) // of their receipts
@@ -42,4 +35,18 @@ func (e *Engine) UnbindForShutdown(now clock.Instant) (isFinished bool) {
 	committed := e.log.Committed()
 	return shutdown.unbindingEnd <= committed &&
 		!slices.ContainsFunc(shutdown.inFlight, func(sent *outgoing) bool { return sent.isBoundInFlight() || sent.outcomeEnd > committed })
+}
+
+// unbindUntransmitted unbinds those of messages that are bound in advance, while the log has room. It returns the end of its records, or 0.
+func (t *transmitter) unbindUntransmitted(now clock.Instant, messages []*outgoing) (end store.Position) {
+	remaining := slices.DeleteFunc(messages, func(queued *outgoing) bool { return queued.conversation == nil || !queued.isBoundInAdvance() })
+	for len(remaining) > 0 && t.log.HasRoom() {
+		count := 1
+		for count < len(remaining) && remaining[count].conversation == remaining[0].conversation {
+			count++
+		}
+		t.appendUnbindings(now, remaining[0].conversation, remaining[:count])
+		remaining, end = remaining[count:], t.events.commits.urgentEnd
+	}
+	return end
 }

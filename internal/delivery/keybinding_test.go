@@ -99,6 +99,11 @@ func TestMessagesBoundInAdvanceAreUnboundWhenTheirSenderStops(t *testing.T) {
 			sender.home.restart()
 		},
 		"move": func(sender *user) { sender.moveTo(sender.world.relays[2]) },
+		"export that is repeated after a crash": func(sender *user) {
+			sender.exportPieces()
+			sender.home.restart()
+			sender.moveTo(sender.world.relays[2])
+		},
 	}
 	for name, interruptSender := range interruptions {
 		t.Run(name, func(t *testing.T) {

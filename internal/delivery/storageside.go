@@ -29,7 +29,7 @@ func (e *Engine) buildStorageSide(dependencies Dependencies) {
 	}
 	e.mover = &mover{
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox,
-		snapshots: snapshots, sessions: e.sessions, hosting: e.hosting, replayer: e.replayer,
+		snapshots: snapshots, sessions: e.sessions, hosting: e.hosting, replayer: e.replayer, transmitter: e.dispatcher.transmitter,
 	}
 	e.lossHandler = &lossHandler{
 		environment: shared, accounts: accounts, events: events, inbox: inbox, outbox: outbox, scheduler: e.scheduler, receiver: e.receiver,
