@@ -303,6 +303,11 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, kind protocol
 	for index := range cancels {
 		cancelled := &cancels[index]
 		pair.UnifyLineage(cancelled)
+		if kind == protocol.KindSelectiveCancel && pair.IsReplacedBy(cancelled) {
+			// A tombstone needs the replacement, which would make the earlier pending message of a unified lineage forgotten.
+			r.sendVerdict(now, from, pair, cancelled, 0, protocol.VerdictForgotten)
+			continue
+		}
 		verdict := r.classifyMessage(now, pair, cancelled)
 		if verdict == 0 && !r.log.HasRoom() {
 			r.counters.noRoom.Increment()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/delivery"
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/epoch/epochtest"
 	"mosaiccommons.example/hypermesh/internal/forward"
@@ -72,4 +73,21 @@ func TestMessagesAfterALostRecreationOutlastAnEpochChange(t *testing.T) {
 	sender.send(recipient, "next epoch")
 	w.runFor(time.Minute)
 	recipient.expectBodies("before", "first", "overtaken", "next epoch")
+}
+
+func TestCancellationAfterALostRecreationFailsNoEarlierMessage(t *testing.T) {
+	w, sender, recipient := newPair(t, func(limits *delivery.Limits) { limits.StrangerMessages = 4 })
+	sender.loseRecreation(recipient)
+	sender.deliverEach(recipient, "1", "2", "3")
+	sender.send(recipient, "deferred")
+	w.changeEpoch(epochtest.Change{})
+	cancelled := sender.send(recipient, "cancelled")
+	w.runFor(time.Second)
+	sender.home.restart() // it may then have been transmitted
+	w.check(w.await(func(done func(error)) { sender.home.engine.Cancel(w.now, sender.session, cancelled.ID, done) }))
+	w.runFor(time.Minute)
+	recipient.expectBodies("before", "1", "2", "3")
+	recipient.acknowledge()
+	w.runFor(time.Minute)
+	recipient.expectBodies("deferred")
 }
