@@ -11,5 +11,5 @@
 
 - **Cost.** For messages from before the next epoch, such an account answers `forgotten` instead of `no` or `blocked`, even if the export was never imported.
 - **Promise.** `no` covers the message again. Only a `retry` with a later `deadline` can deliver it, which 748df51 allowed as well.
-- **Limit.** The gap ends with the epoch of the redirect. It does not cover what a first destination that keeps running unseen receives in later epochs.
-- **Test.** In the table's order, `scenarios/cancelled-move-of-recipient-gives-false-no`, `scenarios/cancelled-move-settles-retried-message-as-no` and `scenarios/cancelled-move-forgets-retry`.
+- **Limit.** A first destination that keeps running unseen into later epochs needed [another fix](bug-hidden-home-of-later-epoch-gives-false-no.md).
+- **Test.** In the table's order, `scenarios/cancelled-move-of-recipient-gives-false-no`, `scenarios/cancelled-move-settles-retried-message-as-no` and `scenarios/cancelled-move-forgets-retry`. For a reclaim, `scenarios/reclaimed-account-gives-false-no`, which fails without this fix even with `VARIANT=same-epoch`.

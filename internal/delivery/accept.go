@@ -100,6 +100,7 @@ func (r *receiver) answerMessage(now clock.Instant, from *source, pair *dedup.Pa
 func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair, subject *protocol.Descriptor, attempt uint32, verdict protocol.Verdict) {
 	answer := protocol.Answer{ID: subject.ID, Sequence: subject.Sequence, Attempt: attempt, Verdict: verdict}
 	switch {
+	case verdict == protocol.VerdictBlocked && r.isFirstAttempt(now, subject, attempt) && !r.mayLackOwnRecord(from, subject): // no other home had a copy
 	case (verdict == protocol.VerdictBarred || verdict == protocol.VerdictBlocked) && r.isInGap(from, subject):
 		answer.Verdict = protocol.VerdictLost
 	case verdict == protocol.VerdictForgotten && !pair.HasReleased(subject) && !from.recipient.isCreatedAfter(subject):
@@ -116,6 +117,11 @@ func (r *receiver) sendVerdict(now clock.Instant, from *source, pair *dedup.Pair
 
 // isInGap reports whether the relay may lack the record of a message's arrival.
 func (r *receiver) isInGap(from *source, subject *protocol.Descriptor) bool {
+	return r.mayLackOwnRecord(from, subject) || r.mayReachUnknownHome(from.recipient, subject)
+}
+
+// mayLackOwnRecord is isInGap without dedup.Gaps.SharedKey.
+func (r *receiver) mayLackOwnRecord(from *source, subject *protocol.Descriptor) bool {
 	mayPrecede, _ := r.mayPrecedeCreation(from, subject)
 	gaps := r.inbox.getGapsAfterLoss(from.recipient, r.log.DataLossGeneration())
 	return mayPrecede || from.recipient.isCreatedAfter(subject) || gaps.IsOpen || subject.SavedAt.Epoch < gaps.CompleteFrom

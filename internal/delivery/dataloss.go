@@ -78,6 +78,7 @@ func (l *lossHandler) notifyAccount(now clock.Instant, owner *account) {
 		return
 	}
 	l.markSurvivors(now, owner)
+	l.mover.withdrawDenials(now, owner)
 	notified.NotifiedGeneration, notified.Loss = l.log.DataLossGeneration(), record.Loss{Stamp: l.appendLossEvent(now, owner)}
 	l.hosting.setMoveState(now, owner, notified)
 }

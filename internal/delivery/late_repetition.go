@@ -27,11 +27,13 @@ func deriveArrivalMark(descriptor *protocol.Descriptor) protocol.Sequence {
 	return protocol.Sequence{Counter: binary.LittleEndian.Uint64(digest[:])}
 }
 
+func (r *receiver) isFirstAttempt(now clock.Instant, subject *protocol.Descriptor, attempt uint32) bool {
+	return attempt == 1 && !subject.IsRetry() && r.wall(now).Sub(time.UnixMicro(subject.SavedAt.UnixMicro)) < maxFirstAttemptAge
+}
+
 func (r *receiver) markPossibleRepetition(now clock.Instant, from *source, accepted *protocol.Message) {
 	state := from.recipient.state
-	isNew := accepted.Attempt == 1 && !accepted.IsRetry()
-	if state.moveState.Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) ||
-		isNew && r.wall(now).Sub(time.UnixMicro(accepted.SavedAt.UnixMicro)) < maxFirstAttemptAge {
+	if state.moveState.Loss.Stamp.IsZero() || !r.isInGap(from, &accepted.Descriptor) || r.isFirstAttempt(now, &accepted.Descriptor, accepted.Attempt) {
 		return
 	}
 	markCount, _ := slices.BinarySearchFunc(state.absorbed, protocol.Sequence{Incarnation: 1}, protocol.Sequence.Compare)

@@ -1,6 +1,10 @@
 package dedup
 
-import "mosaiccommons.example/hypermesh/internal/delivery/protocol"
+import (
+	"cmp"
+
+	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
+)
 
 // Gaps says which messages a relay may have accepted without remembering them. Gaps merge by maximum.
 type Gaps struct {
@@ -16,6 +20,8 @@ type Gaps struct {
 	IsOpen bool
 	// ListedFrom is an epoch that lists one of the account's keys, or 0. No message from then on was for a lost key.
 	ListedFrom uint64
+	// SharedKey is the account's latest key under which another home may receive messages at any time, or 0.
+	SharedKey protocol.KeyTag
 }
 
 // Merge adds the gaps of other to g.
@@ -24,6 +30,7 @@ func (g *Gaps) Merge(other Gaps) {
 	g.AutoRetryHorizon.RaiseTo(other.AutoRetryHorizon)
 	g.CompleteFrom = max(g.CompleteFrom, other.CompleteFrom)
 	g.ListedFrom = max(g.ListedFrom, other.ListedFrom)
+	g.SharedKey = cmp.Or(other.SharedKey, g.SharedKey)
 	g.IsOpen = g.IsOpen || other.IsOpen
 }
 
@@ -42,4 +49,4 @@ func (g Gaps) GetHorizon(descriptor *protocol.Descriptor) protocol.Timestamp {
 }
 
 // ResetLineage clears what applies to only one lineage of an account.
-func (g *Gaps) ResetLineage() { g.CompleteFrom, g.IsOpen, g.ListedFrom = 0, false, 0 }
+func (g *Gaps) ResetLineage() { g.CompleteFrom, g.IsOpen, g.ListedFrom, g.SharedKey = 0, false, 0, 0 }

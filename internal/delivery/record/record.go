@@ -142,8 +142,11 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
-		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 {
+		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 || r.Gaps.SharedKey != 0 {
 			buffer = binary.AppendUvarint(wire.AppendBool(buffer, r.Gaps.IsOpen), r.Gaps.ListedFrom)
+		}
+		if r.Gaps.SharedKey != 0 {
+			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(r.Gaps.SharedKey))
 		}
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
@@ -214,6 +217,9 @@ func (r *Record) Decode(data []byte) error {
 			r.Gaps.IsOpen = reader.Len() > 0 && reader.Bool()
 			if reader.Len() > 0 {
 				r.Gaps.ListedFrom = reader.Uvarint()
+			}
+			if reader.Len() > 0 {
+				r.Gaps.SharedKey = protocol.KeyTag(reader.Uint32())
 			}
 		}
 	case KindToken:

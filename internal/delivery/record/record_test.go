@@ -40,6 +40,7 @@ func listTestRecords() []Record {
 		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
 		{Kind: KindGaps, Gaps: dedup.Gaps{CompleteFrom: 6, IsOpen: true}},
 		{Kind: KindGaps, Account: account, Gaps: dedup.Gaps{ListedFrom: 4}},
+		{Kind: KindGaps, Account: account, Gaps: dedup.Gaps{SharedKey: 9}},
 		{Kind: KindToken, Account: account, Freed: sequence, Token: Token{message.TokenHash{4}, TokenAdded, mailbox.Cursor{Events: sequence}}},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true},
 		{Kind: KindBlock, Account: account, Peer: peer, Blocked: true, BlockedIn: 1 << 33},
