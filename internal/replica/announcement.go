@@ -164,9 +164,12 @@ func (o *owner) activateRelays() {
 	o.requestReview()
 }
 
-// canConfirm reports whether enough relays are linked to confirm the next membership.
+// canConfirm reports whether enough relays are linked, with working disks, to confirm the next membership.
 func (o *owner) canConfirm() bool {
-	isLinked := func(relay member) bool { return o.findPeer(relay.id) != link.NoPeer }
+	isLinked := func(relay member) bool {
+		peer := o.findPeer(relay.id)
+		return peer != link.NoPeer && !o.peers[peer].isDiskStalled
+	}
 	linkedCount, activeCount := 0, 0
 	for _, relay := range o.membership.listEstablished() {
 		if isLinked(relay) {

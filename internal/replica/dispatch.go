@@ -9,7 +9,7 @@ import (
 
 func (kind frameKind) isForOwner() bool {
 	switch kind {
-	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom, kindLostVersion:
+	case kindReport, kindAck, kindPong, kindRecords, kindNoSpace, kindHello, kindWitnessing, kindStatement, kindRoom, kindLostVersion, kindDiskStall:
 		return true
 	default:
 		return false
@@ -54,6 +54,10 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 	case kindLostVersion:
 		if lost := readVersion(reader); reader.Finish() == nil {
 			o.handleLostVersion(peer, lost)
+		}
+	case kindDiskStall:
+		if isStalled := reader.Bool(); reader.Finish() == nil {
+			o.handleDiskStall(now, peer, isStalled)
 		}
 	case kindWitnessing:
 		if reader.Finish() == nil {

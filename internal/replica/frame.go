@@ -36,6 +36,7 @@ const (
 	kindPong
 	kindLostVersion
 	kindReserve
+	kindDiskStall
 )
 
 // requestID pairs a reply with its request. Append and ack frames carry the ID of the rewind that

@@ -24,6 +24,9 @@ type heldLog struct {
 	settledTerm term
 	// requestedReserveBytes is the size of the owner's due notices and acknowledgements, and reserveBytes the part that is kept allocated.
 	requestedReserveBytes, reserveBytes int64
+	// stallAt is when the disk operation in progress times out, or zero. It began with the log synced up to observedSynced.
+	stallAt        clock.Instant
+	observedSynced store.Position
 }
 
 // ownerSession is the state that ends with the link to the owner.
@@ -171,7 +174,7 @@ func (h *heldLog) advance(now clock.Instant) {
 	if h.isReportDue && h.streamID == 0 {
 		h.log.ScheduleSync(now)
 	}
-	h.log.Advance(now)
+	h.advanceLog(now)
 	h.fail(h.log.Err())
 	if h.err != nil {
 		return

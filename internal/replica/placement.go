@@ -70,7 +70,7 @@ func (o *owner) takeCensus(now clock.Instant) (c census) {
 }
 
 func (o *owner) isHealthy(now clock.Instant, r *remote) bool {
-	return r.isLinked() && !r.isSilent && !r.hasFailed && r.fetch == nil &&
+	return r.isLinked() && !r.isSilent && !r.isDiskStalled && !r.hasFailed && r.fetch == nil &&
 		(r.request.id == 0 || !o.pollTimeout(now, r.request.sentAt, stallTimeout)) &&
 		(!r.stream.isOverdue || !o.pollTimeout(now, r.stream.waitingSince, stallTimeout))
 }

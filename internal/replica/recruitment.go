@@ -75,7 +75,7 @@ func (o *owner) countExpectedMembers(now clock.Instant, c census) int {
 		return 0
 	}
 	for _, r := range c.failed {
-		if !r.hasFailed && !o.isDispensable(now, c, r) && !o.pollTimeout(now, r.failedSince, replacementDelay) {
+		if !r.hasFailed && !r.isDiskStalled && !o.isDispensable(now, c, r) && !o.pollTimeout(now, r.failedSince, replacementDelay) {
 			count++
 		}
 	}
@@ -117,7 +117,7 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 	for peer, info := range o.listPeers() {
 		relay := newMember(info)
 		switch c := o.getPeerCost(peer, info, replaced); {
-		case !c.isMuchBetterThan(bound) || !acceptsLocal && o.isLocal(relay) || o.duplicatesMember(relay):
+		case !c.isMuchBetterThan(bound) || o.peers[peer].isDiskStalled || !acceptsLocal && o.isLocal(relay) || o.duplicatesMember(relay):
 			continue
 		case slices.Contains(p.exclusions, relay.id):
 			hasExcluded = true

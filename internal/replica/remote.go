@@ -17,11 +17,12 @@ type remote struct {
 	connector
 	isMember bool
 
-	peer         link.Peer
-	silentSince  clock.Instant // zero while the link answers
-	isSilent     bool
-	minRoundTrip time.Duration
-	verifiedEnd  store.Position // its last acknowledgement, on any link
+	peer          link.Peer
+	silentSince   clock.Instant // zero while the link answers
+	isSilent      bool
+	isDiskStalled bool // by its own report
+	minRoundTrip  time.Duration
+	verifiedEnd   store.Position // its last acknowledgement, on any link
 	// firstMembership is the one that it stored when the link came up.
 	firstMembership *membership
 
@@ -96,6 +97,7 @@ func (o *owner) attachLink(r *remote, peer link.Peer) {
 	info := o.Links.Info(peer)
 	r.peer, r.member, r.isSilent, r.minRoundTrip = peer, newMember(info), info.Silent, info.RoundTrip
 	r.connectAt, r.connectInterval, r.firstMembership, r.silentSince = 0, 0, nil, 0
+	r.isDiskStalled = o.peers[peer].isDiskStalled
 	o.requestReview()
 }
 

@@ -24,6 +24,8 @@ type service struct {
 	unmarkedOwners []identity.RelayID
 	spare          spareSpace
 	openedBytes    int64 // the size of the held records at the start
+	// reportedStallAt is the result of getStallTime while the peers have been told of a stall, and otherwise zero.
+	reportedStallAt clock.Instant
 }
 
 func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
@@ -71,7 +73,7 @@ func (s *service) isLinkNeeded(peer link.Peer) bool {
 }
 
 func (s *service) getDeadline() clock.Instant {
-	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt, s.versionMarks.getDeadline())
+	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt, s.versionMarks.getDeadline(), s.getStallDeadline())
 	for _, h := range s.held {
 		deadline = min(deadline, h.getDeadline())
 		if h.space != spaceAmple {
@@ -83,10 +85,10 @@ func (s *service) getDeadline() clock.Instant {
 
 func (s *service) advance(now clock.Instant) {
 	if now >= s.witnessTable.getDeadline() {
-		s.witnessTable.writeRegister(s.confirmAnnouncement)
+		s.witnessTable.writeRegister(now, s.confirmAnnouncement)
 	}
 	if now >= s.versionMarks.getDeadline() {
-		s.versionMarks.writeRegister(s.resumeReports)
+		s.versionMarks.writeRegister(now, s.resumeReports)
 	}
 	if now >= s.witnessTable.contactAt {
 		s.contactOwners(now)
@@ -101,10 +103,14 @@ func (s *service) advance(now clock.Instant) {
 			s.reportSpace(now, h)
 		}
 	}
+	s.reportDiskStall(now)
 }
 
 func (s *service) handlePeerUp(now clock.Instant, peer link.Peer) {
 	s.witnessTable.handlePeerUp(now, peer)
+	if s.reportedStallAt != 0 {
+		s.sendDiskStall(now, peer)
+	}
 	id := s.Links.Info(peer).Relay
 	for _, h := range s.held {
 		if h.ownerID == id {

@@ -81,7 +81,7 @@ func (r *Replicator) Status() Status {
 	for _, remote := range o.remotes {
 		if remote.isMember {
 			status.Replicas = append(status.Replicas, o.describeMember(remote))
-			if remote.isCaughtUp() && !remote.isSilent {
+			if remote.isCaughtUp() && !remote.isUnreachable() {
 				caughtUpCount++
 			}
 		}
@@ -121,7 +121,7 @@ func (o *owner) describeMember(r *remote) MemberStatus {
 		RoundTripMillis: float64(r.minRoundTrip) / float64(time.Millisecond),
 	}
 	switch {
-	case !r.isLinked() || r.isSilent:
+	case r.isUnreachable():
 		status.State = "unreachable"
 	case r.stream.id == 0:
 		status.State = "comparing"
@@ -131,6 +131,11 @@ func (o *owner) describeMember(r *remote) MemberStatus {
 		status.State = "caught_up"
 	}
 	return status
+}
+
+// isUnreachable reports whether the link or the disk of r has stopped answering.
+func (r *remote) isUnreachable() bool {
+	return !r.isLinked() || r.isSilent || r.isDiskStalled || r.stream.isOverdue && r.failedSince != 0
 }
 
 // isOnSameMachine waits for a stream, by which time r has sent its machine tag.

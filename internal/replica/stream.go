@@ -128,7 +128,7 @@ func (o *owner) advanceStreams(now clock.Instant) {
 }
 
 func isResponsive(r *remote) bool {
-	return r != nil && r.stream.id != 0 && !r.stream.isOverdue && !r.isSilent
+	return r != nil && r.stream.id != 0 && !r.stream.isOverdue && !r.isSilent && !r.isDiskStalled
 }
 
 // isPrimaryResponsive is false for a primary that is not active.

@@ -21,15 +21,16 @@ type namedToken struct {
 	isUnconfirmed bool
 }
 
-// peerIdentity is what a peer has said in its hello frame.
+// peerIdentity is what a peer has said in its hello and disk stall frames.
 type peerIdentity struct {
 	token          token
 	hasOtherKernel bool
 	isFull         bool
+	isDiskStalled  bool
 }
 
 func (o *owner) handleHello(now clock.Instant, peer link.Peer, hello helloFrame) {
-	o.peers[peer] = peerIdentity{hello.token, hello.machineTag != o.deriveMachineTag(o.id), hello.isFull}
+	o.peers[peer] = peerIdentity{hello.token, hello.machineTag != o.deriveMachineTag(o.id), hello.isFull, o.peers[peer].isDiskStalled}
 	o.considerPeer(now, peer)
 	if o.membership.hasRelay(o.Links.Info(peer).Relay) {
 		o.requestReview()

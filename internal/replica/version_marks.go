@@ -80,6 +80,7 @@ type versionMarks struct {
 	synced       versionMarkList
 	writeAt      clock.Instant
 	isWriting    bool
+	stallAt      clock.Instant // when the write in progress times out
 	isDiskFull   bool
 	isRolledBack bool // in place during this boot, so the data directory may be too
 }
@@ -157,9 +158,10 @@ func (m *versionMarks) getDeadline() clock.Instant {
 }
 
 // writeRegister deletes the register if the disk is full. Reports then go on, and no start trusts incomplete marks.
-func (m *versionMarks) writeRegister(done func(now clock.Instant)) {
+func (m *versionMarks) writeRegister(now clock.Instant, done func(now clock.Instant)) {
 	written := slices.Clone(m.marks)
 	m.isWriting, m.writeAt, m.registerID = true, clock.Never, m.register.CreationID()
+	m.stallAt = now.Add(diskStallTimeout)
 	m.writeCount++
 	m.register.Write(m.encode(), func(now clock.Instant, err error) {
 		switch {

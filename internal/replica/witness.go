@@ -14,7 +14,7 @@ type witness struct {
 	member
 	connector
 	peer        link.Peer
-	absentSince clock.Instant // zero while it is linked
+	absentSince clock.Instant // zero while it is linked and its disk is not stalled
 	answer      witnessAnswer // the last in this run
 	isDeparted  bool          // see membership.departed
 	isQueried   bool          // on this link
@@ -100,7 +100,7 @@ func (o *owner) sendToWitness(now clock.Instant, w *witness, frame []byte) bool 
 	return isSent
 }
 
-// chooseWitnesses drops the witnesses that have become replicas, have been absent too long or are full, and
+// chooseWitnesses drops the witnesses that have become replicas, have been absent or stalled too long or are full, and
 // fills the vacancies. A full one would never confirm a membership, which could leave every later relay a
 // newcomer. isSaving says that the membership changes anyway.
 func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bool) {
@@ -114,13 +114,14 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 			o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
 			continue
 		}
-		if w.peer != link.NoPeer {
-			w.member = newMember(o.Links.Info(w.peer))
+		isPresent := w.peer != link.NoPeer && !o.peers[w.peer].isDiskStalled
+		if isPresent {
+			w.member, w.absentSince = newMember(o.Links.Info(w.peer)), 0
 		} else if w.absentSince == 0 {
 			w.absentSince = now
 		}
 		isNeeded := !canConfirm && o.membership.isEstablished(w.id)
-		if w.peer != link.NoPeer || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
+		if isPresent || isNeeded || !o.pollTimer(now, w.absentSince.Add(witnessAbsenceTimeout).RoundUp(time.Second)) {
 			next.witnesses = append(next.witnesses, w.member)
 		}
 	}
@@ -153,7 +154,8 @@ func (o *owner) addWitnesses(next *membership) {
 
 // canWitness excludes mere visits to a bootstrap relay, which would otherwise be every relay's witness.
 func (o *owner) canWitness(peer link.Peer, info link.Info, named []member) bool {
-	return !o.peers[peer].isFull && (info.Held || !o.IsBootstrap(info.Endpoint)) && !slices.ContainsFunc(named, newMember(info).sharesProcess)
+	return !o.peers[peer].isFull && !o.peers[peer].isDiskStalled &&
+		(info.Held || !o.IsBootstrap(info.Endpoint)) && !slices.ContainsFunc(named, newMember(info).sharesProcess)
 }
 
 func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {

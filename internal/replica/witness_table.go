@@ -114,6 +114,7 @@ type witnessTable struct {
 	synced       witnessEntries // the register's entries, from which queries are answered
 	writeAt      clock.Instant
 	isWriting    bool
+	stallAt      clock.Instant // when the write in progress times out
 	bootID       uint64
 	helloMarksID uint64        // of the tokens that the peers have
 	contactAt    clock.Instant // of the next owner
@@ -204,9 +205,9 @@ func (t *witnessTable) getDeadline() clock.Instant {
 }
 
 // writeRegister syncs the table, and then calls confirm for each owner to which a report is due.
-func (t *witnessTable) writeRegister(confirm func(now clock.Instant, ownerID identity.RelayID)) {
+func (t *witnessTable) writeRegister(now clock.Instant, confirm func(now clock.Instant, ownerID identity.RelayID)) {
 	written := slices.Clone(t.entries)
-	t.isWriting, t.writeAt = true, clock.Never
+	t.isWriting, t.writeAt, t.stallAt = true, clock.Never, now.Add(diskStallTimeout)
 	writtenSalts := map[*namingOwner]tokenSalt{}
 	for _, w := range t.owners {
 		writtenSalts[w] = w.salt

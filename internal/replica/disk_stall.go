@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
+	"mosaiccommons.example/hypermesh/internal/wire"
+)
+
+// diskStallTimeout is the duration of one write after which a relay tells its peers that its disk is stalled.
+// It keeps its links, so an owner that awaits no acknowledgement from it could not tell.
+const diskStallTimeout = 10 * time.Second
+
+// getStallTime returns when the oldest write for another relay exceeds diskStallTimeout, or clock.Never without one.
+func (s *service) getStallTime() clock.Instant {
+	stallAt := clock.Never
+	if s.witnessTable.isWriting {
+		stallAt = s.witnessTable.stallAt
+	}
+	if s.versionMarks.isWriting {
+		stallAt = min(stallAt, s.versionMarks.stallAt)
+	}
+	for _, h := range s.held {
+		if h.stallAt != 0 && !h.log.IsIdle() {
+			stallAt = min(stallAt, h.stallAt)
+		}
+	}
+	return stallAt
+}
+
+// getStallDeadline returns when reportDiskStall is next needed.
+func (s *service) getStallDeadline() clock.Instant {
+	switch stallAt := s.getStallTime(); s.reportedStallAt {
+	case 0:
+		return stallAt
+	case stallAt:
+		return clock.Never
+	}
+	return 0
+}
+
+// reportDiskStall tells every peer when a stall begins or ends.
+func (s *service) reportDiskStall(now clock.Instant) {
+	wasStalled, stallAt := s.reportedStallAt != 0, s.getStallTime()
+	isStalled := now >= stallAt
+	s.reportedStallAt = 0
+	if isStalled {
+		s.reportedStallAt = stallAt
+	}
+	if isStalled != wasStalled {
+		for peer := range s.Links.Peers() {
+			s.sendDiskStall(now, peer)
+		}
+	}
+}
+
+func (s *service) sendDiskStall(now clock.Instant, peer link.Peer) {
+	s.sendFrame(now, peer, wire.AppendBool(beginFrame(s.frame, kindDiskStall, 0), s.reportedStallAt != 0))
+}
+
+// advanceLog advances h.log, and restarts the timeout whenever the disk has made progress.
+func (h *heldLog) advanceLog(now clock.Instant) {
+	hasProgressed := h.stallAt == 0 || h.log.IsIdle() || h.log.Synced() != h.observedSynced
+	h.log.Advance(now)
+	switch {
+	case h.log.IsIdle():
+		h.stallAt = 0
+	case hasProgressed:
+		h.stallAt, h.observedSynced = now.Add(diskStallTimeout), h.log.Synced()
+	}
+}
+
+func (o *owner) handleDiskStall(now clock.Instant, peer link.Peer, isStalled bool) {
+	state := o.peers[peer]
+	state.isDiskStalled = isStalled
+	o.peers[peer] = state
+	if r := o.findRemote(peer); r != nil {
+		r.isDiskStalled, o.streamAt = isStalled, 0
+	}
+	o.considerPeer(now, peer)
+	o.requestReview()
+}
