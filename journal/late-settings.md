@@ -37,7 +37,7 @@ These lose settings instead of guessing, and never add a token:
 - After two losses, a tail without a record of the account's home, if this log has since learnt that home from the keys directory or the other tail.
 - The first tail's tokens, if compaction trimmed it and a second loss went further back.
 - Settings from since the loss, if a [change of lineage](bug-late-recreation-drops-later-token.md) is interrupted, or a lagging copy leads to one that is not the last.
-- Settings that an earlier program wrote, in a tail without the account's home. A token that 748df51 created after the loss is revoked by a tail with a move away and back.
+- Settings that an earlier program wrote, in a tail without the account's home.
 
 ## Test
 

@@ -63,13 +63,20 @@ func (s *settings) changeBlock(now clock.Instant, owner *account, peer identity.
 	s.appendBlock(now, owner, &change)
 }
 
-// appendBlock remembers up to Limits.BlockedPerAccount unblockings after a data loss. Any other raises a barrier.
+// maxUnblockingsBeforeLoss limits the unblockings that an account remembers, for a compacted late tail, while no loss is known.
+const maxUnblockingsBeforeLoss = 256
+
+// appendBlock remembers up to Limits.BlockedPerAccount unblockings. Any other raises a barrier.
 func (s *settings) appendBlock(now clock.Instant, owner *account, change *record.Record) {
 	state := owner.getState()
+	limit := s.limits.BlockedPerAccount
+	if s.log.DataLossGeneration() == 0 {
+		limit = min(limit, maxUnblockingsBeforeLoss)
+	}
 	isRemembered := state.blockChanges[change.Peer] != blockChange{} && !state.isBlocked(change.Peer)
-	switch hasRoom := isRemembered || len(state.blockChanges)-len(state.blocked) < s.limits.BlockedPerAccount; {
+	switch hasRoom := isRemembered || len(state.blockChanges)-len(state.blocked) < limit; {
 	case change.Blocked:
-	case hasRoom && s.log.DataLossGeneration() > 0:
+	case hasRoom:
 		change.BlockedIn = s.events.getIncarnation(owner)
 	default:
 		s.events.raiseBarriers(now, owner, record.Barriers{Unblocking: change.BlockVersion})

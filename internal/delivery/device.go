@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"cmp"
+	"encoding/hex"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/delivery/mailbox"
 	"mosaiccommons.example/hypermesh/internal/delivery/protocol"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -165,7 +168,9 @@ func (s *settings) RenameDevice(now clock.Instant, session message.Session, toke
 func (s *settings) RemoveDevice(now clock.Instant, session message.Session, tokenID string, done func(error)) {
 	found, devices, err := s.findOwnDevice(session, tokenID)
 	isOtherUnrestricted := func(other message.Device) bool { return other.Token != found.Token && other.Token.IsUnrestricted() }
-	switch {
+	switch refusal, isRefusal := errors.AsType[*message.Refusal](err); {
+	case isRefusal && refusal.Code == message.CodeNotFound:
+		s.BarLostToken(now, session.Account, tokenID, func(commitErr error) { done(cmp.Or(commitErr, err)) })
 	case err != nil:
 		done(err)
 	case found.Token.IsUnrestricted() && !slices.ContainsFunc(devices, isOtherUnrestricted):
@@ -173,4 +178,23 @@ func (s *settings) RemoveDevice(now clock.Instant, session message.Session, toke
 	default:
 		s.RevokeToken(now, session.Account, found.Token, done)
 	}
+}
+
+// BarLostToken keeps a late tail from adding the token with tokenID, which the account lacks. Beyond
+// Limits.TokensPerAccount such IDs, no late tail adds any token.
+func (s *settings) BarLostToken(now clock.Instant, id identity.AccountID, tokenID string, done func(error)) {
+	owner, err := s.sessions.findServedAccount(id)
+	prefix, parseErr := hex.DecodeString(tokenID)
+	if err != nil || parseErr != nil || len(prefix) != len(record.TokenPrefix{}) || s.log.DataLossGeneration() == 0 {
+		done(err)
+		return
+	}
+	switch barriers := &owner.getState().moveState.Barriers; {
+	case strings.Contains(barriers.BarredTokens, string(prefix)):
+	case len(barriers.BarredTokens) < min(s.limits.TokensPerAccount*len(prefix), record.MaxSize/4):
+		s.events.raiseBarriers(now, owner, record.Barriers{BarredTokens: string(prefix)})
+	case barriers.Revocation.Less(newVersion(s.log.DataLossGeneration(), 0)):
+		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
+	}
+	s.events.awaitCommit(now, completion{done: done})
 }

@@ -34,7 +34,7 @@ func (l *lossHandler) applySummary(now clock.Instant, owner *account, late *late
 	case owner.isServed() && phase != record.PhaseDiscarded && !owner.hasLeft(late.home.Lineage, late.home.MoveCounter):
 		l.mergeAccount(now, owner, late, isLatest)
 	}
-	if owner.isServed() {
+	if owner.isServed() || owner.home.HasDestination() {
 		l.mergeSettings(now, owner, late)
 	}
 	if len(owner.keys) == 0 && owner.findDestination() != 0 {
@@ -114,6 +114,7 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 			return
 		}
 	}
+	l.mergePolicy(now, owner, late.homeCopy, cmp.Or(late.homeCopy.discardedAt, late.homeCopy.start)) // a move keeps the restriction
 	owner.adoptLineage(&late.home)
 	owner.home.Phase, owner.home.Destination = record.PhaseExported, late.movedTo // for discardAccount
 	revocations := owner.listRevocations()                                        // a longer copy can restore the account

@@ -15,7 +15,7 @@ import (
 // One rule merges the settings of late tails, in any order and any number of times: if a copy describes the account
 // that is served, the later record.Version of each setting wins. A revocation is final, and only a complete copy adds a token.
 
-// mergeSettings merges late into a served account.
+// mergeSettings merges late into an account that has its keys. One that has left needs only the policy, for its return.
 func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lateSummary) {
 	for _, source := range late.copies {
 		if l.hosting.hasChangedSinceLoss(owner) || !owner.isDescribedBy(source) {
@@ -23,6 +23,9 @@ func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lat
 		}
 		resetAt := owner.findReset(source)
 		l.mergePolicy(now, owner, source, resetAt)
+		if !owner.isServed() {
+			continue
+		}
 		l.mergeBlocks(now, owner, source, resetAt)
 		for _, hash := range source.listTokens() {
 			if !slices.Contains(late.revoked, hash) {
@@ -52,11 +55,22 @@ func (a *account) isDescribedBy(source *lateCopy) bool {
 	}
 }
 
+// hasUnversionedLoss reports whether an earlier program ran after the loss of source, so a setting without a version may be the later.
+func (a *account) hasUnversionedLoss(source *lateCopy) bool {
+	return a.state.moveState.Barriers.BaselineGeneration > uint64(source.end.Incarnation)
+}
+
+func (a *account) isInBaseline(hash message.TokenHash) bool {
+	return containsToken(a.state.moveState.Barriers.BaselineTokens, hash)
+}
+
+func containsToken(prefixes string, hash message.TokenHash) bool {
+	return strings.Contains(prefixes, string(hash[:len(record.TokenPrefix{})]))
+}
+
 // followsBaseline reports whether an earlier program created token after the loss of source.
 func (a *account) followsBaseline(token record.Device, source *lateCopy) bool {
-	barriers := &a.state.moveState.Barriers
-	return token.CreatedAt.IsZero() && barriers.BaselineGeneration > uint64(source.end.Incarnation) &&
-		!strings.Contains(barriers.BaselineTokens, string(token.Hash[:len(token.Root)]))
+	return token.CreatedAt.IsZero() && a.hasUnversionedLoss(source) && !a.isInBaseline(token.Hash) && !slices.Contains(a.initialTokens, token.Hash)
 }
 
 // findReset returns the version before which a setting is void unless source has it, or zero. A purge that is
@@ -81,6 +95,14 @@ func (l *lossHandler) mergePolicy(now clock.Instant, owner *account, source *lat
 			late.PreferencesVersion, late.RestrictionVersion = version, version
 		}
 	}
+	if lossVersion := newVersion(owner.state.moveState.Barriers.BaselineGeneration, 0); owner.hasUnversionedLoss(source) {
+		if merged.Preferences != (message.Preferences{}) {
+			merged.PreferencesVersion = cmp.Or(merged.PreferencesVersion, lossVersion)
+		}
+		if merged.Restriction != (message.Restriction{}) {
+			merged.RestrictionVersion = cmp.Or(merged.RestrictionVersion, lossVersion)
+		}
+	}
 	if version := cmp.Or(late.PreferencesVersion, resetAt); merged.PreferencesVersion.Less(version) {
 		merged.Preferences, merged.PreferencesVersion = late.Preferences, version
 	}
@@ -97,6 +119,9 @@ func (l *lossHandler) mergeBlocks(now clock.Instant, owner *account, source *lat
 	mayLackUnblocking := !state.moveState.Barriers.Unblocking.Less(source.start)
 	mergeBlock := func(late record.Record) {
 		current := state.blockChanges[late.Peer]
+		if current.version.IsZero() && state.isBlocked(late.Peer) && owner.hasUnversionedLoss(source) {
+			return
+		}
 		if current.precedes(late.BlockVersion) && (current != blockChange{} || !late.Blocked || !mayLackUnblocking) {
 			l.hosting.settings.appendBlock(now, owner, &late)
 		}
@@ -134,6 +159,8 @@ func (l *lossHandler) addLateToken(now clock.Instant, owner *account, source *la
 		source.home != nil && source.home.Phase != record.PhaseActive,
 		token.Status != record.TokenAdded && !isInitial,
 		owner.acceptsToken(hash),
+		containsToken(owner.state.moveState.Barriers.BarredTokens, hash),
+		owner.hasUnversionedLoss(source) && owner.isInBaseline(hash), // so it was revoked since
 		owner.getToken(hash).Status == record.TokenRevoked || !owner.state.moveState.Barriers.Revocation.Less(source.start):
 		return
 	}

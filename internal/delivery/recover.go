@@ -118,7 +118,10 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 			return
 		}
 		r.inbox.pairs.Gaps.ApplyUpdate(applied.Gaps)
-		r.inbox.notifiedGeneration = max(r.inbox.notifiedGeneration, applied.NotifiedGeneration)
+		if applied.NotifiedGeneration > r.inbox.notifiedGeneration {
+			r.inbox.notifiedGeneration = applied.NotifiedGeneration
+			r.accounts.deriveBaselines(applied.NotifiedGeneration)
+		}
 	case record.KindShard:
 		r.compactor.shards.setEntry(applied.ShardIndex, applied.ShardMembership)
 	case record.KindClock:

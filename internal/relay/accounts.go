@@ -305,6 +305,12 @@ func (a *administration) RevokeToken(ctx context.Context, account, tokenID strin
 	}
 	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return hash.FormatID() == tokenID })
 	if index < 0 {
+		home := a.relay.getShard(record)
+		if err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
+			home.node.Delivery.BarLostToken(now, record.ID, tokenID, done)
+		}); err != nil {
+			return err
+		}
 		return message.Refuse(message.CodeNotFound, "account %q has no such token", account)
 	}
 	return api.AwaitCommit(ctx, a.relay.getShard(record), func(now clock.Instant, service message.Service, done func(error)) {

@@ -35,6 +35,8 @@ type Barriers struct {
 	// An earlier program's tokens have no Provenance. It stored the TokenPrefix of each that preceded the loss of BaselineGeneration.
 	BaselineGeneration uint64
 	BaselineTokens     string
+
+	BarredTokens string // the TokenPrefix of each that was revoked while only a late tail could have it
 }
 
 // readBarriers also reads the baseline that an earlier program stored in their place.
@@ -51,7 +53,7 @@ func readBarriers(reader *wire.Reader, notifiedGeneration uint64) Barriers {
 		*version = protocol.ReadSequence(&nested)
 	}
 	if nested.Len() > 0 {
-		barriers.BaselineGeneration, barriers.BaselineTokens = nested.Uvarint(), string(nested.Rest())
+		barriers.BaselineGeneration, barriers.BaselineTokens, barriers.BarredTokens = nested.Uvarint(), string(nested.Bytes()), string(nested.Bytes())
 	}
 	if nested.Finish() != nil {
 		reader.Fail()
@@ -94,8 +96,8 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
 	if b := s.Barriers; b != (Barriers{}) {
 		versions := b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil)))))
-		if b.BaselineGeneration != 0 || b.BaselineTokens != "" {
-			versions = append(binary.AppendUvarint(versions, b.BaselineGeneration), b.BaselineTokens...)
+		if b.BaselineGeneration != 0 || b.BaselineTokens != "" || b.BarredTokens != "" {
+			versions = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(versions, b.BaselineGeneration), b.BaselineTokens), b.BarredTokens)
 		}
 		buffer = wire.AppendBytes(buffer, versions)
 	}
