@@ -20,7 +20,9 @@ import (
 func listTestRecords() []Record {
 	account, peer := identity.AccountID{1}, identity.AccountID{2}
 	sequence, timestamp := protocol.Sequence{Incarnation: 3, Counter: 400}, protocol.Timestamp{Epoch: 5, UnixMicro: 6}
-	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31, MayRepeatLostSend: true}
+	descriptor := protocol.Descriptor{ID: message.ID{7}, Sequence: sequence, Origin: sequence, SavedAt: timestamp, Lineage: 1 << 31}
+	flagged := descriptor
+	flagged.MayRepeatLostSend = true
 	return []Record{
 		{Kind: KindEvent, Account: account, Event: Event{
 			Roles: RoleMailbox | RoleState, Stamp: sequence, Descriptor: descriptor, Peer: peer, PeerHandle: []byte("peer"),
@@ -63,6 +65,8 @@ func listTestRecords() []Record {
 		{Kind: KindHome, Account: account, Home: Home{0, 2, PhaseSuperseded, 7}},
 		{Kind: KindAgedPair, Account: account, Peer: peer, PairAge: dedup.Age{IdleSeconds: 1, IncarnationSeconds: 2, Incarnation: 3}},
 		{Kind: KindPurge, Account: account},
+		{Kind: KindEvent, Account: account, Event: Event{Roles: RoleState, Descriptor: flagged, PeerHandle: []byte("peer"), Content: []byte{0, 0}}},
+		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{MissingRetentionSeconds: 3300, Fence: sequence}},
 	}
 }
 
