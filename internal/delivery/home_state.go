@@ -10,6 +10,7 @@ import (
 type HomeState struct {
 	Hosting
 	IsRetired   bool
+	IsImporting bool              // an import is in progress, or was aborted
 	LacksKeys   bool              // the account is active and has data, but no key
 	Destination identity.RelayTag // of its export, also after the discard
 }
@@ -17,7 +18,8 @@ type HomeState struct {
 // GetHomeState returns the zero value for an account that the log does not mention.
 func (h *hosting) GetHomeState(id identity.AccountID) HomeState {
 	owner := h.accounts.byID.Get(id)
-	return HomeState{h.GetHosting(id), h.IsRetired(id), owner != nil && owner.lacksKeys(), owner.findDestination()}
+	isImporting := owner != nil && owner.home.Phase == record.PhaseImporting
+	return HomeState{h.GetHosting(id), h.IsRetired(id), isImporting, owner != nil && owner.lacksKeys(), owner.findDestination()}
 }
 
 // HasAccountLeft reports whether this log discarded an account at or after lineage and moveCounter.

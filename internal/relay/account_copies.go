@@ -37,6 +37,14 @@ type accountCopy struct {
 	rank  copyRank
 }
 
+// getServedMoveCounter returns -1 for an unfinished import, whose shard cannot tell clients the account's destination.
+func (c accountCopy) getServedMoveCounter() int64 {
+	if c.IsImporting {
+		return -1
+	}
+	return int64(c.MoveCounter)
+}
+
 func (r *Relay) readAccountCopy(s *shard, id identity.AccountID) accountCopy {
 	result := accountCopy{shard: s}
 	listedKey := r.findListedKey(id)
@@ -77,7 +85,7 @@ func (r *Relay) listAccountCopies(id identity.AccountID) (copies []accountCopy) 
 	copies[0], copies[placedIndex] = copies[placedIndex], copies[0]
 	slices.SortStableFunc(copies, func(a, b accountCopy) int {
 		if a.rank == b.rank && len(a.Keys) == 0 {
-			return cmp.Compare(b.MoveCounter, a.MoveCounter)
+			return cmp.Compare(b.getServedMoveCounter(), a.getServedMoveCounter())
 		}
 		return cmp.Compare(b.rank, a.rank)
 	})
