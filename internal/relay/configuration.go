@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"time"
 
@@ -26,6 +27,10 @@ const (
 	defaultAccountsPerShard = 8192
 	// defaultMaxShards carries the largest relay of the design. Each shard has its own links to the peers.
 	defaultMaxShards = 8
+
+	// No relay reaches these, and sums and small multiples of them do not overflow.
+	maxIntegerLimit  = 1 << 48
+	maxDurationLimit = 10 * 365 * 24 * time.Hour
 )
 
 // coreCount is read before a processorScaler lowers GOMAXPROCS.
@@ -82,10 +87,26 @@ func ParseLimits(overrides []byte) (Limits, error) {
 			return limits, fmt.Errorf("limits: %w", err)
 		}
 	}
+	clampLimits(reflect.ValueOf(&limits).Elem())
 	if err := limits.Process.validate(); err != nil {
 		return limits, fmt.Errorf("limits.process: %w", err)
 	}
 	return limits, limits.Validate()
+}
+
+// clampLimits lowers each integer in value to maxIntegerLimit, and each duration to maxDurationLimit.
+func clampLimits(value reflect.Value) {
+	switch {
+	case value.Kind() == reflect.Struct:
+		for _, field := range value.Fields() {
+			clampLimits(field)
+		}
+	case !value.CanSet():
+	case value.Type() == reflect.TypeFor[time.Duration]():
+		value.SetInt(min(value.Int(), int64(maxDurationLimit)))
+	case value.CanInt():
+		value.SetInt(min(value.Int(), maxIntegerLimit))
+	}
 }
 
 // configuration is the part of a keys directory that does not change while a relay runs.
