@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -22,7 +23,7 @@ import (
 func appendEvent(output []byte, account string, event *message.Event) []byte {
 	output = append(append(output, `{"type":"`...), event.Type...)
 	output = append(append(output, `","cursor":"`...), event.Cursor...) // URL-safe, so it needs no escapes
-	output = appendID(output, `","id":`, event.ID)
+	output = appendID(output, `","id":`, getEventID(event))
 	output = appendOptionalString(output, `,"account":`, account)
 	if event.Type == message.EventMessage {
 		output = appendOptionalString(output, `,"from":`, event.PeerID.SelectName(event.Peer))
@@ -106,6 +107,16 @@ func appendOptionalString(output []byte, prefix, value string) []byte {
 		return output
 	}
 	return fastjson.AppendEscape(append(output, prefix...), value, 0)
+}
+
+// getEventID derives the ID of a data_loss event, which has no message, from its cursor.
+// A client that ignores the IDs that it has seen would otherwise ignore a second loss.
+func getEventID(event *message.Event) (id message.ID) {
+	if event.Type != message.EventDataLoss || event.ID != id {
+		return event.ID
+	}
+	digest := sha256.Sum256([]byte(event.Cursor))
+	return message.ID(digest[:])
 }
 
 func appendID(output []byte, prefix string, id message.ID) []byte {
