@@ -61,11 +61,14 @@ func (a *administration) describeBalance() string {
 		return "Accounts are being moved between shards."
 	case failure != nil:
 		return fmt.Sprintf("The rebalance has stopped: %v. Then run \"hypermesh rebalance\" again.", *failure)
-	case largest > 2*a.relay.limits.Process.AccountsPerShard && 2*largest*len(counts) > 3*total:
+	case largest > 2*a.relay.limits.Process.AccountsPerShard && 2*largest*len(counts) > 3*total && canImproveBalance(counts):
 		return fmt.Sprintf("Shard %d has %d of %d accounts, and uses one core at most; run \"hypermesh rebalance\".", slices.Index(counts, largest), largest, total)
 	}
 	return ""
 }
+
+// canImproveBalance reports whether a shardMove could reduce the largest of two or more account counts.
+func canImproveBalance(counts []int) bool { return slices.Max(counts)-slices.Min(counts[1:]) >= 2 }
 
 // findInterruptedMoves records the moves that source had begun when it last ran.
 func (a *administration) findInterruptedMoves(source *shard) {
@@ -163,7 +166,7 @@ func (a *administration) planMoves() (moves []shardMove, err error) {
 	counts := a.relay.placement.listAccountCounts(len(shards))
 	source := slices.Index(counts, slices.Max(counts))
 	candidates, hasLargeAccount := a.listMovableAccounts(shards[source])
-	if len(candidates) == 0 && hasLargeAccount && counts[source]-slices.Min(counts[1:]) >= 2 {
+	if len(candidates) == 0 && hasLargeAccount && canImproveBalance(counts) {
 		return nil, errOnlyLargeAccounts
 	}
 	var batchBytes int64
