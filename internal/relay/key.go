@@ -24,10 +24,14 @@ func EnsureKey(directory config.Directory) (*identity.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{config.AccountsFile, config.AccountsJSONFile, replica.StampName, filepath.Join(settings.DataDirectory, replica.StampName)} {
+	dataStampPath := filepath.Join(settings.DataDirectory, replica.StampName)
+	for _, name := range []string{config.AccountsFile, config.AccountsJSONFile, replica.StampName, dataStampPath} {
 		if _, err := os.Stat(directory.Resolve(name)); !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s has no %s, but %s shows that the relay had one; restore the directory from a backup that has it",
-				directory, config.KeyFile, directory.Resolve(name))
+			advice := "restore the directory from a backup that has it"
+			if name == dataStampPath {
+				advice += fmt.Sprintf("; if there is none, move %s elsewhere to start a new relay", directory.Resolve(settings.DataDirectory))
+			}
+			return nil, fmt.Errorf("%s has no %s, but %s shows that the relay had one; %s", directory, config.KeyFile, directory.Resolve(name), advice)
 		}
 	}
 	key, err := directory.GenerateKey()
