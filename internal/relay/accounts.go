@@ -299,12 +299,19 @@ func (a *administration) addToken(ctx context.Context, account, token string) (c
 }
 
 func (a *administration) RevokeToken(ctx context.Context, account, tokenID string) error {
-	record, hashes, err := a.findTokens(ctx, account)
+	var hashes []message.TokenHash
+	record, err := a.findRecord(account)
+	if err == nil { // a revocation waits for no earlier commit
+		a.relay.getShard(record).Query(func(service message.Service) { hashes, err = service.ListTokens(record.ID) })
+	}
 	if err != nil {
 		return err
 	}
 	index := slices.IndexFunc(hashes, func(hash message.TokenHash) bool { return hash.FormatID() == tokenID })
 	if index < 0 {
+		if _, _, err := a.findTokens(ctx, record.ID.String()); err != nil { // the absence may be uncommitted
+			return err
+		}
 		home := a.relay.getShard(record)
 		if err := api.AwaitCommit(ctx, home, func(now clock.Instant, _ message.Service, done func(error)) {
 			home.node.Delivery.BarLostToken(now, record.ID, tokenID, done)
