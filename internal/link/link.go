@@ -63,13 +63,14 @@ type Info struct {
 	// Server is where this relay can open a TCP connection to the peer. It is zero if there is no such endpoint.
 	Server netip.AddrPort
 
-	RoundTrip time.Duration // smoothed; measured from the handshake onwards
-	LastHeard clock.Instant
-	Sibling   bool // the peer runs in this process, behind the same socket
-	Indirect  bool // the peer's packets pass a gateway, and no direct path is known
-	Inbound   bool // the peer started the handshake
-	Silent    bool // a frame or keepalive is overdue for acknowledgement
-	Held      bool // by a protocol at either end
+	RoundTrip  time.Duration // smoothed; measured from the handshake onwards
+	LastHeard  clock.Instant
+	Sibling    bool // the peer runs in this process, behind the same socket
+	Indirect   bool // the peer's packets pass a gateway, and no direct path is known
+	HasGateway bool // Advertised is its gateway's endpoint
+	Inbound    bool // the peer started the handshake
+	Silent     bool // a frame or keepalive is overdue for acknowledgement
+	Held       bool // by a protocol at either end
 }
 
 // Links is the service that the transport offers to protocols.

@@ -207,7 +207,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
 		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace,
-		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed,
+		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },

@@ -42,6 +42,8 @@ type Config struct {
 	SetLateOrigin func(copyID, generation, position uint64)
 	// CompleteLateCopy, if set, follows the last preview of a copy that lacks no commit from the position start on.
 	CompleteLateCopy func(copyID, start uint64)
+	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
+	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
 	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.

@@ -194,6 +194,6 @@ func (o *owner) isGivenUp(hasBeenPresent bool) bool {
 func (o *owner) isHarmful(r *remote) bool {
 	primary := o.findRemoteByID(o.membership.primary)
 	return isResponsive(primary) && r.id != o.placement.preferredPrimary &&
-		(r.stream.space == spaceOverdrawn || r != primary && isResponsive(r) && r.sharesProcess(primary.member) ||
+		(r.stream.space == spaceOverdrawn || r != primary && isResponsive(r) && o.sharesProcess(r.member, primary.member) ||
 			o.isLocal(r.member) && !o.isLocal(primary.member) && !o.Limits.AllowSameMachine)
 }

@@ -151,16 +151,28 @@ func (o *owner) chooseCandidate(now clock.Instant, bound cost, replaced identity
 // duplicatesMember reports whether candidate is a member, or another shard of one. If no member responds, a
 // peer at the endpoint of an unreachable one may instead have been installed in its place.
 func (o *owner) duplicatesMember(candidate member) bool {
-	sharesProcess := slices.ContainsFunc(o.membership.members, candidate.sharesProcess)
+	sharesProcess := o.sharesProcessWithAny(candidate, o.membership.members)
 	isMember := slices.ContainsFunc(o.membership.members, func(relay member) bool { return relay.id == candidate.id })
 	return isMember || sharesProcess && o.hasRemote(func(r *remote) bool {
-		return r.isMember && (isResponsive(r) || candidate.sharesProcess(r.member) && r.isLinked() && !r.isSilent)
+		return r.isMember && (isResponsive(r) || o.sharesProcess(candidate, r.member) && r.isLinked() && !r.isSilent)
 	})
 }
 
 // sharesProcess reports whether the two are one relay, or shards of one large relay.
-func (m member) sharesProcess(other member) bool {
-	return m.id == other.id || m.endpoint == other.endpoint
+// An endpoint does not show that behind a gateway: its clients share one, and each shard chooses its own gateway.
+func (e *environment) sharesProcess(first, second member) bool {
+	sharesEndpoint, relays := first.endpoint == second.endpoint, [...]identity.RelayID{first.id, second.id}
+	for index, shard := range relays {
+		if peer := e.findPeer(shard); peer != link.NoPeer && e.IdentifyRelay != nil {
+			relay, isKnown := e.IdentifyRelay(shard)
+			relays[index], sharesEndpoint = relay, sharesEndpoint && (!isKnown || !e.Links.Info(peer).HasGateway)
+		}
+	}
+	return relays[0] == relays[1] || sharesEndpoint
+}
+
+func (e *environment) sharesProcessWithAny(relay member, others []member) bool {
+	return slices.ContainsFunc(others, func(other member) bool { return e.sharesProcess(relay, other) })
 }
 
 func (o *owner) handleNoSpace(peer link.Peer, id requestID) {

@@ -111,7 +111,8 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	next.witnesses = nil
 	for _, w := range o.witnesses {
 		if w.isDeparted || o.peers[w.peer].isFull || o.isGivenUp(w.answer.isPresent || w.peer != link.NoPeer) ||
-			o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && r.sharesProcess(w.member) }) {
+			o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && o.sharesProcess(r.member, w.member) }) ||
+			o.duplicatesWitness(w, next.witnesses) {
 			continue
 		}
 		isPresent := w.peer != link.NoPeer && !o.peers[w.peer].isDiskStalled
@@ -132,6 +133,13 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 		o.selectionAt = now.Add(witnessSelectionInterval)
 		o.addWitnesses(next)
 	}
+}
+
+// duplicatesWitness reports whether w, which has a gateway, was named while another shard of its relay had no link.
+func (o *owner) duplicatesWitness(w *witness, others []member) bool {
+	return w.peer != link.NoPeer && o.Links.Info(w.peer).HasGateway && slices.ContainsFunc(others, func(other member) bool {
+		return o.sharesProcess(member{id: w.id}, other) // only by their statements
+	})
 }
 
 // replaceLocalWitness gives the slot of one witness on this machine to a peer on another, if there is one.
@@ -155,7 +163,7 @@ func (o *owner) addWitnesses(next *membership) {
 // canWitness excludes mere visits to a bootstrap relay, which would otherwise be every relay's witness.
 func (o *owner) canWitness(peer link.Peer, info link.Info, named []member) bool {
 	return !o.peers[peer].isFull && !o.peers[peer].isDiskStalled &&
-		(info.Held || !o.IsBootstrap(info.Endpoint)) && !slices.ContainsFunc(named, newMember(info).sharesProcess)
+		(info.Held || !o.IsBootstrap(info.Endpoint)) && !o.sharesProcessWithAny(newMember(info), named)
 }
 
 func (o *owner) addWitness(next *membership, isLocal bool) (found bool) {
