@@ -2,10 +2,12 @@
 import mesh
 from record_harness import *
 
+RELEASED_PROGRAM = os.path.abspath(os.path.join(os.environ["RELEASED_PROGRAMS"], "hypermesh"))
+
 
 def upgrade_and_recreate_recipient(prepare=None, **fields):
     """Returns the accounts and the ID of a message that user2 has read. The relay of its sender, user1, is stopped."""
-    mesh.PROGRAM = os.path.abspath(os.path.join(os.environ["RELEASED_PROGRAMS"], "hypermesh"))
+    mesh.PROGRAM = RELEASED_PROGRAM
     relays, accounts = start_mesh(6, prepare)
     sender, recipient = accounts[1], accounts[2]
     require(sender.deliver_message("user2", timeout=60) == "delivered", "the probe was not delivered")
@@ -25,3 +27,13 @@ def upgrade_and_recreate_recipient(prepare=None, **fields):
         import_graph(accounts)
         publish_epoch(upgraded)
     return accounts, message_id
+
+
+def prepare_relay_with_released_sender(index):
+    """Relay 1 runs the earlier release, unless IS_CONTROL. Epochs are dropped early."""
+    is_released = index == 1 and not IS_CONTROL
+    relay = Relay(index, initialize=not is_released)
+    if is_released:
+        run_command("init", "--network", "network.json", "--dir", relay.directory, "--listen", "127.0.0.1:7001", "--api-listen", "127.0.0.1:8001", program=RELEASED_PROGRAM)
+    relay.update_settings(limits={"epoch": {"retention": "30s", "message_lifetime": "20s", "max_epochs": 3}, "delivery": {"message_timeout": "10s"}})
+    return relay.start(program=RELEASED_PROGRAM if is_released else None)
