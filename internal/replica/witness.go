@@ -111,7 +111,9 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	next.witnesses = nil
 	for _, w := range o.witnesses {
 		if w.isDeparted || o.peers[w.peer].isFull || o.isGivenUp(w.answer.isPresent || w.peer != link.NoPeer) ||
-			o.hasRemote(func(r *remote) bool { return next.hasMember(r.id) && r.isCaughtUp() && o.sharesProcess(r.member, w.member) }) ||
+			o.hasRemote(func(r *remote) bool {
+				return next.hasMember(r.id) && r.isCaughtUp() && o.sharesProcess(r.member, w.member)
+			}) ||
 			o.duplicatesWitness(w, next.witnesses) {
 			continue
 		}
