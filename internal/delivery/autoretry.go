@@ -119,6 +119,7 @@ func (e *Engine) Cancel(now clock.Instant, session message.Session, id message.I
 	}
 	if cancelled := e.outbox.findMessage(sender, id); cancelled != nil && cancelled.isPending() {
 		e.outbox.cancelMessage(now, cancelled)
+		e.events.commits.noteChange(changeSubject{sender.id, id})
 	} else if receipt, isUncommitted := e.events.commits.findUncommittedReceipt(sender, id); isUncommitted { // so that its status is final
 		e.events.commits.urgentEnd = max(e.events.commits.urgentEnd, receipt.position+1)
 		e.log.ScheduleCommit(now)

@@ -6,7 +6,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/store"
 )
 
-// changeSubject is a retried message of an account or, with the zero ID, the account's settings.
+// changeSubject is a retried or cancelled message of an account or, with the zero ID, the account's settings.
 type changeSubject struct {
 	account identity.AccountID
 	id      message.ID

@@ -132,7 +132,11 @@ func (l *Log) getLocalRoom() int64 {
 }
 
 // GetSpareRoom returns how many bytes the local disk can take and still leave room for the due notices and for starts.
-func (l *Log) GetSpareRoom() int64 { return l.getLocalRoom() - l.getStartBytes() - l.noticeBytes }
+// Revocations can precede the acknowledgements, which leave all of getStartBytes, so their part is left twice.
+func (l *Log) GetSpareRoom() int64 {
+	revocationBytes := l.getStartBytes() - l.getMarkerBytes()
+	return l.getLocalRoom() - l.getStartBytes() - revocationBytes - l.noticeBytes
+}
 
 // HasAckRoom reports whether the local disk, and whether a replica, has room for a client's acknowledgement.
 func (l *Log) HasAckRoom() (onDisk, onReplica bool) {
