@@ -191,6 +191,9 @@ func (s *settings) BarLostToken(now clock.Instant, id identity.AccountID, tokenI
 	}
 	switch barriers := &owner.getState().moveState.Barriers; {
 	case strings.Contains(barriers.BarredTokens, string(prefix)):
+	case s.storage.CheckSettingRoom() != nil:
+		done(s.storage.CheckSettingRoom())
+		return
 	case len(barriers.BarredTokens) < min(s.limits.TokensPerAccount*len(prefix), record.MaxSize/4):
 		s.events.raiseBarriers(now, owner, record.Barriers{BarredTokens: string(prefix)})
 	case barriers.Revocation.Less(newVersion(s.log.DataLossGeneration(), 0)):

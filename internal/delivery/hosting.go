@@ -72,12 +72,17 @@ func (h *hosting) applyListings(now clock.Instant) {
 	comparisons := make([]comparison, len(table.all))
 	for _, listed := range table.listings {
 		owner := table.byID.Get(listed.ID)
-		compared, logged, tokenCount := &comparisons[owner.index], owner.home, len(owner.initialTokens)
+		compared, logged, keyCount, tokenCount := &comparisons[owner.index], owner.home, len(owner.keys), len(owner.initialTokens)
 		compared.isChanged = h.applyListing(now, owner, listed) || compared.isChanged
 		if owner.home != logged && h.events.generation > 1 {
 			h.events.raiseBarriers(now, owner, record.Barriers{Home: h.events.getVersion()})
 		}
 		if listed.Lineage != owner.home.Lineage { // see hasLaterLineage
+			if len(owner.keys) > keyCount {
+				mixed := owner.getState().moveState
+				mixed.Barriers.ListedLineage = listed.Lineage
+				h.setMoveState(now, owner, mixed)
+			}
 			for _, hash := range owner.initialTokens[min(tokenCount, len(owner.initialTokens)):] {
 				provenance := record.Provenance{CreatedAt: h.events.getVersion(), Root: record.TokenPrefix(hash[:]), Lineage: listed.Lineage}
 				h.events.appendDevice(now, owner, record.Device{Hash: hash, Provenance: provenance}, true)
@@ -293,6 +298,7 @@ func (h *hosting) discardAccount(now clock.Instant, owner *account) {
 	if destination != 0 {
 		h.stranded.keepForwardingKeys(now, owner, owner.keys)
 	}
+	owner.getState().moveState.Barriers.ListedLineage = 0
 	h.events.raiseBarriers(now, owner, record.Barriers{Purge: h.events.getVersion()})
 	h.suspendMessages(owner)
 	h.accounts.setKeys(owner, nil)

@@ -68,10 +68,8 @@ func (a *account) precedes(late *lateHome) bool {
 // hasLaterLineage reports whether the account is also served under a lineage that the keys directory has listed, and
 // that late does not know. A discard would delete what may be the only copy of its key.
 func (a *account) hasLaterLineage(late *lateHome) bool {
-	return a.isServed() && slices.ContainsFunc(slices.Collect(a.getValidTokens), func(token record.Token) bool {
-		lineage := a.getState().getDevice(token.Hash).Lineage
-		return lineage != 0 && lineage != a.home.Lineage && lineage != late.Lineage && !late.hasReplaced(lineage)
-	})
+	lineage := a.getState().moveState.Barriers.ListedLineage
+	return a.isServed() && lineage != 0 && lineage != late.Lineage && !late.hasReplaced(lineage)
 }
 
 // revokeEndedLineage revokes the tokens of the log's lineage, which source has ended, except the operator's later ones.

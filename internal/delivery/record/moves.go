@@ -37,6 +37,8 @@ type Barriers struct {
 	BaselineTokens     string
 
 	BarredTokens string // the TokenPrefix of each that was revoked while only a late tail could have it
+	// ListedLineage is another lineage whose key the keys directory has added since the last discard, or 0.
+	ListedLineage identity.Lineage
 }
 
 // readBarriers also reads the baseline that an earlier program stored in their place.
@@ -54,6 +56,9 @@ func readBarriers(reader *wire.Reader, notifiedGeneration uint64) Barriers {
 	}
 	if nested.Len() > 0 {
 		barriers.BaselineGeneration, barriers.BaselineTokens, barriers.BarredTokens = nested.Uvarint(), string(nested.Bytes()), string(nested.Bytes())
+	}
+	if nested.Len() > 0 {
+		barriers.ListedLineage = identity.Lineage(nested.Uint32())
 	}
 	if nested.Finish() != nil {
 		reader.Fail()
@@ -96,8 +101,9 @@ func (s *MoveState) append(buffer []byte) []byte {
 	buffer = wire.AppendBool(binary.AppendUvarint(s.Loss.Stamp.Append(buffer), uint64(s.Loss.ResumedAt)), s.Loss.HasForcedRedirect)
 	if b := s.Barriers; b != (Barriers{}) {
 		versions := b.Purge.Append(b.Unblocking.Append(b.Revocation.Append(b.Home.Append(b.Command.Append(nil)))))
-		if b.BaselineGeneration != 0 || b.BaselineTokens != "" || b.BarredTokens != "" {
+		if b.BaselineGeneration != 0 || b.BaselineTokens != "" || b.BarredTokens != "" || b.ListedLineage != 0 {
 			versions = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(versions, b.BaselineGeneration), b.BaselineTokens), b.BarredTokens)
+			versions = binary.LittleEndian.AppendUint32(versions, uint32(b.ListedLineage))
 		}
 		buffer = wire.AppendBytes(buffer, versions)
 	}

@@ -56,7 +56,7 @@ func listTestRecords() []Record {
 		{Kind: KindTick},
 		{Kind: KindKeyBinding, Account: account, KeyBinding: KeyBinding{Key: 5, IDs: []message.ID{{7}, {8}}}},
 		{Kind: KindMoveState, Account: account, MoveState: MoveState{Renunciation{5, 6, 7}, Renunciation{8, 9, 10}, 2, 1, 4, Loss{sequence, 9, true}, Barriers{}}},
-		{Kind: KindMoveState, Account: account, MoveState: MoveState{Barriers: Barriers{Command: sequence, Unblocking: sequence}}},
+		{Kind: KindMoveState, Account: account, MoveState: MoveState{Barriers: Barriers{Command: sequence, Unblocking: sequence, BarredTokens: "12345678", ListedLineage: 3}}},
 		{Kind: KindBlock, Account: account, Blocked: true, BlockVersion: sequence},
 		{Kind: KindPolicy, Account: account, Policy: Policy{RestrictionVersion: sequence}},
 		{Kind: KindDevice, Account: account, Device: &Device{Version: sequence, Provenance: Provenance{CreatedAt: sequence, Root: TokenPrefix{1}}}},
