@@ -43,4 +43,4 @@ These lose settings instead of guessing, and never add a token:
 
 `TestLateTailsMergeSettingsInAnyOrder` runs seeded orders of token, block and policy changes, moves, recreations, restarts, compaction, one or two losses with old or
 current keys, and lagging and complete copies whose merge is cut off at any record. It compares the result with the same commands without a loss. Where a change of lineage
-can lose settings, it requires only that no revoked or deleted token is valid. It omits two losses with a change of home. 30,000 seeds pass (`-late-seeds`).
+can lose settings, it requires only that no revoked or deleted token is valid. It omits two losses with a change of home. 20,000 seeds pass (`-late-seeds`).

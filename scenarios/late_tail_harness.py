@@ -31,8 +31,9 @@ def return_late_tail(home, replicas):
 
 
 def wait_for_merge(home):
-    """Waits until home has merged every tail that it has fetched. An earlier program does not log that."""
-    wait_until(lambda: "had lost" not in home.read_log(1000).rpartition("merged the late records")[2], 40)
+    """Waits until home has merged every tail that it has fetched. A timeout fails the script."""
+    if not wait_until(lambda: "had lost" not in home.read_log(1000).rpartition("merged the late records")[2], 40):
+        finish_trial(False, "a fetched late tail was not merged within 40 s")
 
 
 def describe_events(account, relay=None, query=""):

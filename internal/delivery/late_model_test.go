@@ -125,6 +125,7 @@ func (m *lateModel) changeHome() {
 		destination.log.relay, m.relays = destination, append(m.relays, destination)
 		destination.start()
 		homeRestriction := m.restriction
+		m.owner.account.Lineage = m.getServedLineage() // the export's, which a tail may have changed
 		m.owner.moveTo(destination)
 		m.changeSetting()
 		m.owner.moveTo(m.home)
