@@ -137,10 +137,11 @@ func (o *owner) chooseWitnesses(now clock.Instant, next *membership, isSaving bo
 	}
 }
 
-// duplicatesWitness reports whether w, which has a gateway, was named while another shard of its relay had no link.
+// duplicatesWitness reports whether others has another shard of the relay of w. Both can be named while one has
+// no link, if that relay has a gateway or a new endpoint.
 func (o *owner) duplicatesWitness(w *witness, others []member) bool {
-	return w.peer != link.NoPeer && o.Links.Info(w.peer).HasGateway && slices.ContainsFunc(others, func(other member) bool {
-		return o.sharesProcess(member{id: w.id}, other) // only by their statements
+	return w.peer != link.NoPeer && slices.ContainsFunc(others, func(other member) bool {
+		return o.findPeer(other.id) != link.NoPeer && o.sharesProcess(newMember(o.Links.Info(w.peer)), other)
 	})
 }
 
