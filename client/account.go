@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 // Account makes requests with one account's token. Once the relay has accepted its handle, sends, reads,
@@ -79,8 +80,28 @@ func (a *Account) CancelMessage(ctx context.Context, id string) (MessageStatus, 
 	return callAccount[MessageStatus](ctx, a, http.MethodPost, "/messages/"+escapeSegment(id)+"/cancel", nil)
 }
 
-// ReadEvents returns one page of the account's events.
+// maxRequestWait is below the 60 s after which common proxies abandon a silent request.
+const maxRequestWait = 45 * time.Second
+
+// ReadEvents returns one page of the account's events. It splits a long query.Wait into several requests.
 func (a *Account) ReadEvents(ctx context.Context, query EventQuery) (EventPage, error) {
+	for remainingWait := query.Wait; ; {
+		query.Wait = min(remainingWait, maxRequestWait)
+		startedAt := time.Now()
+		page, err := a.readPage(ctx, query)
+		duration := time.Since(startedAt)
+		isInterrupted := duration < query.Wait-time.Second // by the relay's shutdown
+		if err != nil || len(page.Events) > 0 || isInterrupted || remainingWait <= max(query.Wait, duration) {
+			return page, err
+		}
+		remainingWait -= duration
+		if query.After != "" { // an empty cursor cannot expire between two requests
+			query.After = page.Cursor
+		}
+	}
+}
+
+func (a *Account) readPage(ctx context.Context, query EventQuery) (EventPage, error) {
 	page, err := callAcrossRename(ctx, a, func(current *Account) (EventPage, error) { return current.requestEvents(ctx, query) })
 	for index := range page.Events {
 		page.Events[index].Account = a.credential.Account

@@ -16,9 +16,6 @@ const (
 	maxResponseBytes = 4 << 20
 	maxPageDuration  = 10 * time.Second
 	maxWait          = 5 * time.Minute
-	// maxPageSilence is below the 60 s after which common proxies abandon a request. A longer wait starts its
-	// response and sends newlines, which JSON ignores.
-	maxPageSilence = 45 * time.Second
 )
 
 func parseWait(text string) (time.Duration, error) {
@@ -38,8 +35,7 @@ type pageWriter struct {
 	eventCount int
 	cursor     message.Cursor
 
-	hasHeader    bool      // the status is written, so a failure cannot be reported
-	writtenBytes int       // without keepalives
+	writtenBytes int
 	startedAt    time.Time // of the first write
 	hasFailed    bool      // a write has
 }
@@ -57,22 +53,13 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 	page.events = newFeed(account.shard.shard, filter, page.ready.notify)
 	defer page.events.close()
 	page.events.subscribe(account, after)
-	keepalive := time.NewTimer(maxPageSilence)
-	defer keepalive.Stop()
 	for expired := time.After(wait); ; {
 		h.setTimeHeader(w)
-		if err := page.writeAvailable(); err != nil && page.hasHeader { // the next request reports it
-			page.writeEnd([]byte(pageStart))
-			return nil
-		} else if err != nil || page.eventCount > 0 {
+		if err := page.writeAvailable(); err != nil || page.eventCount > 0 {
 			return err
 		}
 		select {
 		case <-page.ready:
-			continue
-		case <-keepalive.C:
-			page.writeKeepalive()
-			keepalive.Reset(responseKeepaliveInterval)
 			continue
 		case <-expired:
 		case <-r.Context().Done():
@@ -143,33 +130,21 @@ func (p *pageWriter) appendToPage(batch *eventBatch, handle string, event *messa
 	}
 }
 
-func (p *pageWriter) writeKeepalive() {
-	p.writeBytes([]byte("\n"))
-	_ = http.NewResponseController(p.response).Flush() // a failure ends the request's context
-}
-
 func (p *pageWriter) writePart(part []byte) {
 	if p.writtenBytes == 0 {
 		p.startedAt = time.Now()
-	}
-	p.writtenBytes += len(part)
-	p.writeBytes(part)
-}
-
-func (p *pageWriter) writeBytes(part []byte) {
-	if !p.hasHeader {
-		p.hasHeader = true
 		p.response.Header().Set("Content-Type", "application/json")
 		p.response.Header().Set("X-Accel-Buffering", "no") // otherwise nginx hides a slow client from isFull
 	}
 	extendDeadlines(p.response, requestTimeout)
 	_, err := p.response.Write(part)
+	p.writtenBytes += len(part)
 	p.hasFailed = p.hasFailed || err != nil
 }
 
 func (p *pageWriter) writeEnd(output []byte) {
 	output = append(append(append(output, `],"cursor":"`...), p.cursor...), `"}`...)
-	if !p.hasHeader {
+	if p.writtenBytes == 0 {
 		writeEncoded(p.response, http.StatusOK, output)
 	} else {
 		p.writePart(append(output, '\n'))
