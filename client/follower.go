@@ -275,6 +275,7 @@ func (f *Follower) readStream(positions map[string]*followedPosition) error {
 }
 
 func (f *Follower) handleEvent(event Event, positions map[string]*followedPosition) error {
+	isOmitted := event.Type == EventDelivered && !f.acceptsType(EventDelivered) // see listRequestedTypes
 	if event.Error != nil {
 		if event.Error.IsTemporary() {
 			return event.Error
@@ -294,15 +295,15 @@ func (f *Follower) handleEvent(event Event, positions map[string]*followedPositi
 		}
 	} else if position := positions[event.Account]; position != nil {
 		isFirst := position.Cursor == ""
-		position.isInitial = (isFirst || position.isInitial) && event.Type == EventCheckpoint
-		if position.Cursor = strings.Clone(event.Cursor); isFirst && position.isInitial {
+		position.isInitial = (isFirst || position.isInitial) && (event.Type == EventCheckpoint || isOmitted)
+		if position.Cursor = strings.Clone(event.Cursor); isFirst && event.Type == EventCheckpoint {
 			return nil
 		}
 	}
 	if f.deadlines != nil && (event.Type == EventDelivered || event.Type == EventFailed) {
 		f.deadlines.resolveMessage(event.ID, event.Deadline)
 	}
-	if event.Type == EventDelivered && !f.acceptsType(EventDelivered) {
+	if isOmitted {
 		event = Event{Type: EventCheckpoint, Account: event.Account, Cursor: event.Cursor}
 	}
 	event.sequence = eventSequence.Add(1)
