@@ -62,8 +62,8 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		return
 	}
 	answered := c.queue.At(index)
-	if answer.Verdict == protocol.VerdictKeyLost {
-		d.expireForLostKey(now, c, answered)
+	if answer.Verdict == protocol.VerdictKeyLost || answer.Verdict == protocol.VerdictEpochDropped {
+		d.expireForLostKey(now, c, answered, answer.Verdict)
 		return
 	}
 	if answer.Verdict == protocol.VerdictFenceSet {

@@ -24,40 +24,54 @@ func (d *dispatcher) queryFormerKey(now clock.Instant, c *conversation, waiting 
 		return
 	}
 	query := protocol.KeyQuery{ID: waiting.ID, Sequence: waiting.Sequence, Key: pinned.Snapshot.PublicKey(formerIndex)}
-	if query.Key == active.Snapshot.PublicKey(index) {
-		if d.epochs.mayBeDropped == nil || !d.epochs.mayBeDropped(now, pinned.Number) {
-			return
-		}
-		query.Epoch = pinned.Number
-	}
-	if t.openChannel(now, c, active) != sendStarted {
+	isKeyReplaced := query.Key != active.Snapshot.PublicKey(index)
+	mayBeDropped := d.epochs.mayBeDropped != nil && d.epochs.mayBeDropped(now, pinned.Number)
+	if !isKeyReplaced && !mayBeDropped || t.openChannel(now, c, active) != sendStarted {
 		return
 	}
-	if c.channel.local == nil {
+	if c.channel.local != nil {
+		if c.channel.local.findKey(query.Key) == nil {
+			d.expireForLostKey(now, c, waiting, protocol.VerdictKeyLost)
+		}
+		return
+	}
+	sendQuery := func() {
 		d.buffers.plaintext = query.Append(d.buffers.plaintext[:0])
 		t.sendRequest(now, c, active, waiting, true)
-	} else if c.channel.local.findKey(query.Key) == nil {
-		d.expireForLostKey(now, c, waiting)
+	}
+	if isKeyReplaced { // separately, because an earlier version discards a query with an epoch
+		sendQuery()
+	}
+	if mayBeDropped {
+		query.Epoch = pinned.Number
+		sendQuery()
 	}
 }
 
 // answerKeyQuery says nothing if the key and the epoch are held, because the message then arrives in its own epoch.
 func (r *receiver) answerKeyQuery(now clock.Instant, from *source, query *protocol.KeyQuery) {
-	if from.recipient.findKey(query.Key) == nil || query.Epoch != 0 && query.Epoch < r.epochs.getOldestNumber() {
-		r.replier.queueAnswer(now, from, protocol.Sequence{}, protocol.Answer{ID: query.ID, Sequence: query.Sequence, Verdict: protocol.VerdictKeyLost})
+	answer := protocol.Answer{ID: query.ID, Sequence: query.Sequence}
+	switch {
+	case from.recipient.findKey(query.Key) == nil:
+		answer.Verdict = protocol.VerdictKeyLost
+	case query.Epoch != 0 && query.Epoch < r.epochs.getOldestNumber():
+		answer.Verdict = protocol.VerdictEpochDropped
+	default:
+		return
 	}
+	r.replier.queueAnswer(now, from, protocol.Sequence{}, answer)
 }
 
 // expireForLostKey brings the deadline forward for the messages of c that are pinned to the epoch of subject.
 // Those with auto-retry thereby move to the active epoch.
-func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing) {
+func (d *dispatcher) expireForLostKey(now clock.Instant, c *conversation, subject *outgoing, verdict protocol.Verdict) {
 	for index := c.seekNextNotice(); index < c.queue.Len() && c.queue.At(index).epoch == subject.epoch; index++ {
 		if queued := c.queue.At(index); queued.isPending() && !queued.isOverdue {
 			queued.expiresAt = min(queued.expiresAt, now)
 		}
 	}
 	c.reason = record.ReasonKeyUnusable
-	if c.findRecipientKey(d.epochs.findByNumber(subject.epoch)) == c.findRecipientKey(d.epochs.active) {
+	if verdict == protocol.VerdictEpochDropped {
 		c.reason = record.ReasonEpochUnavailable
 		d.scheduler.applyReturnHint(now, c.destination.id)
 	}

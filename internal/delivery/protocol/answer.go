@@ -13,17 +13,18 @@ type Verdict uint8
 
 // The verdicts. The final ones are sent only after the state that they describe is committed.
 const (
-	VerdictDelivered Verdict = iota + 1 // final: the message is or was in the mailbox
-	VerdictBarred                       // final: it never was, and this send of it never will be
-	VerdictBlocked                      // final: barred, and the sender is on the block list
-	VerdictForgotten                    // final: it will not be accepted, but it may have been
-	VerdictLost                         // final: barred, but a lost log tail or a former home may have accepted it
-	VerdictHeld                         // it waits in the early buffer for its predecessor
-	VerdictBusy                         // retry later: the relay has no room
-	VerdictFull                         // retry later: the sender's share of the mailbox is full
-	VerdictKeyLost                      // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
-	VerdictFenceSet                     // the answer to KindFence, after the commit: no later message has arrived
-	VerdictFenced                       // retry later, with Message.OldestPending
+	VerdictDelivered    Verdict = iota + 1 // final: the message is or was in the mailbox
+	VerdictBarred                          // final: it never was, and this send of it never will be
+	VerdictBlocked                         // final: barred, and the sender is on the block list
+	VerdictForgotten                       // final: it will not be accepted, but it may have been
+	VerdictLost                            // final: barred, but a lost log tail or a former home may have accepted it
+	VerdictHeld                            // it waits in the early buffer for its predecessor
+	VerdictBusy                            // retry later: the relay has no room
+	VerdictFull                            // retry later: the sender's share of the mailbox is full
+	VerdictKeyLost                         // the answer to a KeyQuery: no attempt in the message's epoch can arrive here
+	VerdictFenceSet                        // the answer to KindFence, after the commit: no later message has arrived
+	VerdictFenced                          // retry later, with Message.OldestPending
+	VerdictEpochDropped                    // the answer to a KeyQuery with an Epoch that the recipient's relay has dropped
 	verdictLimit
 )
 
