@@ -3,8 +3,10 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
-	"sync"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -80,20 +82,29 @@ func readBootID() (string, error) {
 	return string(text), err
 }
 
-const probeSize = 64 << 10
-
-var probeBufferPool = sync.Pool{New: func() any { return new([probeSize]byte) }}
-
-// isInPageCache also returns true if the file system cannot tell.
+// isInPageCache also returns true if the file system cannot tell. It starts no I/O, unlike a read with
+// RWF_NOWAIT, whose read-ahead blocks while the device's request queue is full.
 func isInPageCache(file *os.File, offset int64, size int) bool {
-	buffer := probeBufferPool.Get().(*[probeSize]byte)
-	defer probeBufferPool.Put(buffer)
-	for size > 0 {
-		count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer[:min(size, probeSize)]}, offset, unix.RWF_NOWAIT)
-		if err != nil || count == 0 {
-			return !errors.Is(err, unix.EAGAIN)
-		}
-		offset, size = offset+int64(count), size-count
+	pageSize := os.Getpagesize()
+	start := offset - offset%int64(pageSize)
+	mapping, err := unix.Mmap(int(file.Fd()), start, int(offset-start)+size, unix.PROT_NONE, unix.MAP_SHARED)
+	if err != nil {
+		return true
 	}
-	return true
+	defer func() { _ = unix.Munmap(mapping) }()
+	residency := make([]byte, (len(mapping)+pageSize-1)/pageSize)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
+	missingIndex := slices.IndexFunc(residency, func(flags byte) bool { return flags&1 == 0 })
+	return errno != 0 || missingIndex < 0 || !isCacheable(file, start+int64(missingIndex*pageSize))
+}
+
+// isCacheable reports whether a read at offset is known to fill the page cache. File systems with a cache
+// of their own refuse RWF_NOWAIT. The probe is beyond the file's end, so it starts no I/O.
+func isCacheable(file *os.File, offset int64) bool {
+	_, err := unix.Preadv2(int(file.Fd()), [][]byte{{0}}, math.MaxInt64-1, unix.RWF_NOWAIT)
+	if err != nil && !errors.Is(err, unix.EAGAIN) {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && offset < info.Size()
 }
