@@ -21,6 +21,7 @@ type checkpointState struct {
 	omittedCount       int // of the events filtered out since the client last got a cursor to acknowledge
 	needsCheckpoint    bool
 	needsInitialCursor bool // which a client does not have to acknowledge, so it replaces no checkpoint
+	isRelative         bool // the subscription started from a relative cursor, and has had no event
 	isScheduled        bool // the subscription is in checkpointTimer.sources
 }
 
@@ -37,16 +38,19 @@ func (s *checkpointState) recordCursor() {
 // appendCheckpoints follows the events of run.
 func (p *pump) appendCheckpoints(batch *eventBatch, run eventRun) {
 	source := run.source
-	appendCheckpoint := func() {
-		batch.output = p.stream.format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(run.cursor)})
+	appendCheckpoint := func(cursor message.Cursor) {
+		batch.output = p.stream.format.appendControl(batch.output, client.Event{Type: client.EventCheckpoint, Account: source.handle, Cursor: string(cursor)})
 	}
 	if source.needsInitialCursor {
 		source.needsInitialCursor = false
-		appendCheckpoint()
+		appendCheckpoint(run.cursor)
 	}
 	if source.needsCheckpoint || source.omittedCount >= checkpointInterval {
 		source.recordCursor()
-		appendCheckpoint()
+		if source.isRelative {
+			run.cursor = run.cursor.MakeRelative()
+		}
+		appendCheckpoint(run.cursor)
 	} else if source.omittedCount > 0 && !source.isScheduled {
 		p.scheduleCheckpoint(source)
 	}

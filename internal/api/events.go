@@ -52,9 +52,13 @@ func parseEventQuery(r *http.Request, account caller) (typeFilter, message.Curso
 		return nil, "", err
 	}
 	after := message.Cursor(cmp.Or(r.Header.Get("Last-Event-ID"), query.Get("after")))
+	isRelative := after.IsRelative()
 	after, err = queryService(account.shard, func(service message.Service) (message.Cursor, error) {
 		return service.ReadEvents(account.session, after, 0, &message.Page{})
 	})
+	if isRelative {
+		after = after.MakeRelative()
+	}
 	return filter, after, err
 }
 

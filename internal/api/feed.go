@@ -147,6 +147,7 @@ func (f *feed) subscribeLocked(service message.Service, handle string, session m
 	f.endLocked(service, f.subscriptions[handle])
 	added := &subscription{owner: f, handle: strings.Clone(handle), session: session, cursor: message.Cursor(strings.Clone(string(after)))}
 	added.failure, added.awaitedRenewal = service.Watch(session, added), f.gate.requestRenewalLocked()
+	added.isRelative = after.IsRelative()
 	added.needsInitialCursor = f.sendsInitialCursor && after == ""
 	added.needsCheckpoint = service.IsTokenDormant(session) // only an acknowledgement ends that
 	f.subscriptions[added.handle] = added

@@ -49,6 +49,7 @@ func (h *Handler) writePage(w http.ResponseWriter, r *http.Request, account call
 		return err
 	}
 	extendDeadlines(w, wait+requestTimeout)
+	after = after.MakeAbsolute() // only a checkpoint has a relative cursor
 	page := pageWriter{response: w, ready: newSignal(), limit: limit, cursor: after}
 	page.events = newFeed(account.shard.shard, filter, page.ready.notify)
 	defer page.events.close()

@@ -109,6 +109,7 @@ func (p *pump) appendRun(batch *eventBatch, run eventRun) {
 		p.flushOutput(batch, flushSize)
 		batch.output = append(appendEvent(format.appendPrefix(batch.output, event.Cursor), source.handle, event), format.suffix...)
 		source.recordCursor()
+		source.isRelative = false
 	}
 	p.appendCheckpoints(batch, run)
 }

@@ -54,7 +54,7 @@ func newMailboxEntry(event *record.Event, position store.Position, size int, pai
 	case record.TypeDelivered:
 		entry.Class = mailbox.ClassDelivered
 	case record.TypeFailed:
-		entry.Class = mailbox.ClassFailed
+		entry.Class, entry.RepeatsFailure = mailbox.ClassFailed, mayResumeRetries(event)
 	case record.TypeDataLoss:
 		entry.Class = mailbox.ClassDataLoss
 	}
@@ -68,7 +68,7 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 		cursor.Events.RaiseTo(owner.state.mailbox.Freed)
 		return cursor, nil
 	}
-	cursor, lineage, err := mailbox.ParseCursor(text, owner.id)
+	cursor, lineage, err := mailbox.ParseCursor(text.MakeAbsolute(), owner.id)
 	if err != nil {
 		return cursor, message.Refuse(message.CodeInvalid, "cursor %.80q is not a cursor of this account", text)
 	}
@@ -86,6 +86,9 @@ func (r *eventReader) parseCursor(owner *account, token message.TokenHash, text 
 	}
 	if isAhead {
 		return cursor, message.Refuse(message.CodeCursorExpired, "cursor %q is ahead of this relay's events; read again without a cursor", text)
+	}
+	if text.IsRelative() && cursor.Events.Less(owner.state.mailbox.Freed) {
+		cursor.RaiseTo(owner.getToken(token).Acknowledged) // that of a dormant token stays expired
 	}
 	return cursor, nil
 }
@@ -122,7 +125,7 @@ func (r *eventReader) ReadEvents(session message.Session, after message.Cursor, 
 			return "", message.RefuseTemporarily(message.CodeUnavailable, "%v", err)
 		}
 	}
-	if after == "" {
+	if after.IsRelative() {
 		after = r.formatCursor(owner, cursor)
 	}
 	return after, nil
@@ -144,6 +147,11 @@ func (r *eventReader) IsTokenDormant(session message.Session) bool {
 	return err == nil && r.isDormant(owner, session.Token)
 }
 
+// mayResumeRetries reports whether a restart that lost outcome would resume the automatic retries of its message.
+func mayResumeRetries(outcome *record.Event) bool {
+	return outcome.HasAutoRetry && (outcome.Type == record.TypeDelivered || outcome.Reason == record.ReasonCancelled)
+}
+
 func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, cursor message.Cursor) error {
 	if isOmitted(page, item) {
 		page.Events = append(page.Events, message.Event{Cursor: cursor, Type: message.EventSent})
@@ -159,7 +167,7 @@ func (r *eventReader) appendToPage(page *message.Page, item *mailbox.Item, curso
 	// A restore can undo a provisional notice and send the message after all, so such a notice
 	// never says "no". A client that saw it gets the "no" as a settlement after the commit.
 	// Nor does it say that automatic retries have ended, if a restart would resume them.
-	mayResume := stored.HasAutoRetry && (stored.Type == record.TypeDelivered || stored.Reason == record.ReasonCancelled)
+	mayResume := mayResumeRetries(stored)
 	switch {
 	case item.IsProvisional && stored.Type == record.TypeDelivered:
 		stored.Type, stored.Outcome, stored.Reason = record.TypeFailed, record.OutcomeUnknown, record.ReasonStorageError

@@ -96,9 +96,9 @@ func (a *account) hasUnreadWakeUpEvent(cursor mailbox.Cursor, stamp protocol.Seq
 	if !cursor.Events.Less(stamp) || cursor.Notices.Less(stamp) {
 		return cursor.Events.Less(stamp)
 	}
-	// The cursor has passed the notices up to stamp, but no message that they overtook.
+	// The cursor has passed the notices up to stamp, but no message that they overtook, and no second failed event.
 	return slices.ContainsFunc(a.state.mailbox.Entries(), func(entry mailbox.Entry) bool {
-		return entry.Pair != 0 && cursor.Events.Less(entry.Stamp) && !stamp.Less(entry.Stamp)
+		return (entry.Pair != 0 || entry.RepeatsFailure) && cursor.Events.Less(entry.Stamp) && !stamp.Less(entry.Stamp)
 	})
 }
 

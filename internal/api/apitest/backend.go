@@ -152,7 +152,7 @@ func (a *account) notifyWatchers() {
 }
 
 func (a *account) parseCursor(cursor message.Cursor) (int, error) {
-	switch index, err := strconv.Atoi(string(cursor)); {
+	switch index, err := strconv.Atoi(string(cursor.MakeAbsolute())); {
 	case a.isRevoked:
 		return 0, errUnauthorized
 	case cursor == "":

@@ -24,6 +24,8 @@ type Entry struct {
 	Pair     uint32 // for a received message, the dedup.Slot that it is charged to; otherwise 0
 	Size     uint16 // of the log record, in bytes
 	Class    Class
+	// RepeatsFailure marks a failure whose committed form is a second failed event for a reader of its provisional form.
+	RepeatsFailure bool
 }
 
 // Class is what the index knows of an event's type.
