@@ -22,6 +22,7 @@ func newSelfMessage(handle, body string) client.SendRequest {
 
 func TestStreamsKeepEachAccountsOrderAcrossShards(t *testing.T) {
 	const accountCount, roundCount = 100, 300
+	startedAt := time.Now()
 	backend := apitest.NewShardedBackend(8)
 	alice := apitest.StartServer(t, api.Config{Backend: backend}).OpenAccount("alice")
 	events, err := alice.OpenEventStream(t.Context(), client.EventMessage)
@@ -38,16 +39,22 @@ func TestStreamsKeepEachAccountsOrderAcrossShards(t *testing.T) {
 			_ = sends.Send(newSelfMessage(strconv.Itoa(index%accountCount), strconv.Itoa(index/accountCount)))
 		}
 	}()
-	receivedCounts := map[string]int{}
+	receivedCounts, checkpointCounts, latestCursors := map[string]int{}, map[string]int{}, map[string]message.Cursor{}
 	for index := range uint64(accountCount * roundCount) {
 		var result client.SendResult
 		if err := sends.Receive(&result); err != nil || result.Index != index || result.Error != nil {
 			t.Fatalf("result %d is %+v with error %v", index, result, err)
 		}
 		event := receiveEvent(t, events)
-		for event.Type == client.EventCheckpoint {
-			event = receiveEvent(t, events)
+		for ; event.Type == client.EventCheckpoint; event = receiveEvent(t, events) {
+			cursor := message.Cursor(event.Cursor).MakeAbsolute()
+			checkpointCounts[event.Account]++
+			if cursor == latestCursors[event.Account] || checkpointCounts[event.Account] > int(time.Since(startedAt)/time.Second) {
+				t.Fatalf("event is %+v, expected a checkpoint only after an omitted event, and at most one a second", event)
+			}
+			latestCursors[event.Account] = cursor
 		}
+		latestCursors[event.Account] = message.Cursor(event.Cursor)
 		if event.Body != strconv.Itoa(receivedCounts[event.Account]) {
 			t.Fatalf("event is %+v, expected body %d", event, receivedCounts[event.Account])
 		}

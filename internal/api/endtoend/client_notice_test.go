@@ -69,7 +69,8 @@ func TestEventOfASocketHasItsDeadline(t *testing.T) {
 	apitest.RequireNoError(t, err)
 	defer socket.Close()
 	var line client.SocketEvent
-	for line.Type == "" || line.Type == client.EventCheckpoint {
+	apitest.RequireNoError(t, socket.Receive(&line))
+	if line.Type == client.EventCheckpoint { // for the omitted sent event
 		apitest.RequireNoError(t, socket.Receive(&line))
 	}
 	if event := line.Event; !event.Deadline.Equal(saved.Deadline) {
