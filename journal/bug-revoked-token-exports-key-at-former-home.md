@@ -6,4 +6,4 @@
 - **Fix.** It probes for the new home from the export on, and before each repetition. The answer is stored, and ends exports and redirects by owners. The operator can still export.
 - **Limit.** A new home that never answers, because it is unreachable or of an earlier release, cannot be told from a missing import.
 - **Cost.** One probe every 1 to 30 s for each account between export and import. A repeated download can wait for up to 10 s.
-- **Test.** `scenarios/revoked-token-exports-key-at-former-home`.
+- **Test.** `scenarios/revoked-token-exports-key-at-former-home`. `scenarios/revoked-token-exports-key-while-home-is-unreachable` is the limit's expected failure.
