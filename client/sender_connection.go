@@ -84,6 +84,11 @@ func (l *sendLoop) handleOpenError(ctx context.Context, cause error) {
 	l.disconnect(cause)
 }
 
+// isProxyRefusal reports whether decodeRefusal made refusal from a status below 500 without a relay error.
+func isProxyRefusal(refusal *Error) bool {
+	return (refusal.Code == CodeInternal || refusal.Code == CodeUnavailable) && refusal.Status < http.StatusInternalServerError
+}
+
 func (l *sendLoop) openSocket(ctx context.Context) {
 	socket, err := l.currentOpener.OpenSocket(ctx, SocketOptions{SendOnly: true})
 	refusal, isRefusal := errors.AsType[*Error](err)
@@ -91,8 +96,8 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 	case err == nil:
 		l.receiveResults(socket.connection)
 		l.sweepQueues(time.Now())
-	case isRefusal && (refusal.Code == CodeUpgradeRequired || refusal.Code == CodeInternal && refusal.Status < http.StatusInternalServerError):
-		l.usesBatches = true // the second case is a proxy's own refusal
+	case isRefusal && (refusal.Code == CodeUpgradeRequired || isProxyRefusal(refusal)):
+		l.usesBatches = true
 	default:
 		l.handleOpenError(ctx, err)
 	}

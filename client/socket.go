@@ -74,6 +74,7 @@ func (c *Client) dialSocket(ctx context.Context, r request, requests *lineQueue)
 		return nil, err
 	}
 	c.recordClockOffset(response)
+	c.hasSucceeded.Store(true)
 	connection.SetReadLimit(-1) // ndjson.Reader limits each line
 	requests.startWriter = func() { go writeSocketMessages(connection, requests) }
 	return &socketReader{connection: connection}, nil
