@@ -9,34 +9,34 @@ import (
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/api"
-	"mosaiccommons.example/hypermesh/internal/atomicfile"
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
 )
 
-// unissuedTokensDirectory, in the data directory, has a marker for each token that may be stored but that no response
-// has carried. A marker is an empty file, named by the token's hash.
-const unissuedTokensDirectory = "unissued-tokens"
-
 // tokenIssuer revokes the tokens of requests that failed or that a crash interrupted. A token that no client holds
 // would never acknowledge, and so would fill the mailbox.
 type tokenIssuer struct {
-	relay    *Relay
-	unissued sync.Map // its keys are the hashes whose revocation is not committed yet
-}
-
-func (i *tokenIssuer) getDirectory() string {
-	return filepath.Join(i.relay.getDataDirectory(), unissuedTokensDirectory)
+	relay *Relay
+	// directory has a marker for each token that may be stored but that no response has carried: an empty file, named by
+	// the token's hash. It is beside the volatile marks, because a marker from a restored disk would revoke an issued token.
+	directory string
+	unissued  sync.Map // its keys are the hashes whose revocation is not committed yet
 }
 
 func (i *tokenIssuer) getMarkerPath(hash message.TokenHash) string {
-	return filepath.Join(i.getDirectory(), hex.EncodeToString(hash[:]))
+	return filepath.Join(i.directory, hex.EncodeToString(hash[:]))
 }
 
 // loadMarkers must precede the first request.
 func (i *tokenIssuer) loadMarkers() {
-	entries, err := os.ReadDir(i.getDirectory())
+	marks, err := openVolatileMarks()
+	if err != nil {
+		return // identifyMachine logs it
+	}
+	i.directory = marks.getPath(identity.RelayID(i.relay.key.Public())) + ".unissued-tokens"
+	entries, err := os.ReadDir(i.directory)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		i.relay.logger.Warn("cannot list the tokens of interrupted requests", "error", err)
 	}
@@ -48,18 +48,20 @@ func (i *tokenIssuer) loadMarkers() {
 }
 
 func (i *tokenIssuer) createMarker(hash message.TokenHash) error {
-	return errors.Join(atomicfile.CreateDirectory(i.getDirectory(), 0o700), os.WriteFile(i.getMarkerPath(hash), nil, 0o600), atomicfile.SyncDirectory(i.getDirectory()))
+	if i.directory == "" {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(i.directory, 0o700), os.WriteFile(i.getMarkerPath(hash), nil, 0o600))
 }
 
 func (i *tokenIssuer) removeMarker(hash message.TokenHash) error {
-	err := os.Remove(i.getMarkerPath(hash))
-	if errors.Is(err, os.ErrNotExist) {
+	if i.directory == "" {
 		return nil
 	}
-	return errors.Join(err, atomicfile.SyncDirectory(i.getDirectory()))
+	return os.RemoveAll(i.getMarkerPath(hash))
 }
 
-// issueToken implements api.Config.IssueToken. A full disk does not prevent it, since a token may be needed to free space.
+// issueToken implements api.Config.IssueToken. A marker that cannot be written does not prevent it.
 func (i *tokenIssuer) issueToken(hash message.TokenHash, commit func() error) error {
 	if err := i.createMarker(hash); err != nil {
 		i.relay.logger.Warn("cannot mark a token as unissued, so a crash would leave it valid", "token_id", hash.FormatID(), "error", err)
