@@ -277,3 +277,21 @@ func TestRunningOwnerNeedsAWriteQuorumIfAllThatItReachesHaveRebooted(t *testing.
 	witnesses[2].start()
 	owner.commitRecords(1)
 }
+
+func TestPowerLossBeforeAnAnnouncementDelaysNoStart(t *testing.T) {
+	c := startCluster(t, 4)
+	owner := c.nodes[0]
+	c.waitUntilStable()
+	owner.commitRecords(1)
+	added := c.addNode()
+	added.start()
+	for added.replicator == nil || !owner.replicator.owner.membership.hasRelay(added.replicator.id) {
+		c.RunFor(50 * time.Microsecond)
+	}
+	added.losePower() // so that the announcement never arrives
+	owner.losePower()
+	added.start()
+	c.RunFor(outageDuration)
+	owner.start()
+	owner.expectRecoveryWithin(5 * time.Second)
+}
