@@ -80,3 +80,14 @@ That test now needs its dip in one of five runs, as the scenarios do. Three chan
 
 A developer who wrote none of them read the remaining changes up to 38b4852, and found no weaker limit, workload, seed or assertion. Four things are looser in the harnesses: the timeouts of `go test` in CI are 30 and 20 minutes instead of 10,
 a scenario that needs a loop device or `fsfreeze` is skipped without one, `replica/harness_test.go` allows a third offloaded call, and `disk_test.go` no longer closes its file right after `WriteUnsynced`.
+
+## The changes after 38b4852
+
+The independent tests of the fixes read each changed test. Two that had stopped counting checkpoints, one that had lost a case and a harness that ignored its timeout were restored. These remain looser:
+
+| Test | Change |
+|---|---|
+| The scenarios of late tails | A merge may take 48 s instead of 8, since it [waits for the last primary](late-settings.md). |
+| `upgrade-earlier-sender-repeats-key`, `restart-revives-expired-failure` | Twice the timeouts of their first versions |
+| `slow-clock-starts-in-old-epoch` | It restarts after the adoption. The earlier restart is [an expected failure](bug-slow-clock-restart-before-adoption-uses-old-epoch.md). |
+| `stalled-rebalance-hides-notices` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |

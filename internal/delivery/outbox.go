@@ -285,7 +285,7 @@ func (o *outbox) describeMessage(sender *account, id message.ID) (message.Status
 // describeDelivery reports a message as delivered only once no restart can make it pending again.
 func (o *outbox) describeDelivery(sender *account, status *message.Status) {
 	receipt, isUncommitted := o.events.commits.findUncommittedReceipt(sender, status.ID)
-	if !isUncommitted {
+	if !isUncommitted || receipt.position < o.log.Committed() { // HandleLogProgress may not have run yet
 		status.State = message.StateDelivered
 		return
 	}

@@ -321,3 +321,17 @@ func TestLateCopyBelowTheFloorAffectsNoMessage(t *testing.T) {
 	recipient.expectBodies("a", "b", "c")
 	sender.expectEvents("sent a", "delivered", "sent b", "delivered", "sent c", "delivered")
 }
+
+func TestCancelFindsReceiptThatWasCommittedInTheSameStep(t *testing.T) {
+	w, sender, recipient := newPair(t, nil)
+	recipient.home.isCutOff = true
+	saved := sender.send(recipient, "a")
+	w.runFor(time.Second)
+	sender.home.log.isReplicaStalled, recipient.home.isCutOff = true, false
+	w.runFor(time.Minute)
+	sender.home.log.committed = sender.home.log.end // HandleLogProgress follows only in the next step
+	isDone := false
+	sender.home.engine.Cancel(w.now, sender.session, saved.ID, func(err error) { isDone = err == nil })
+	expectEqual(t, "completion of the cancel", isDone, true)
+	expectEqual(t, "state after the cancel", sender.getStatus(saved.ID).State, message.StateDelivered)
+}
