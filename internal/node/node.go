@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -174,13 +175,10 @@ func (n *Node) buildMesh(config Config) {
 		accounts[index] = account.Account
 	}
 	var relayID identity.RelayID
-	var statement *overlay.ShardStatement
 	if len(config.Instance.Relays) > 0 {
 		relayID = config.Instance.Relays[0]
 	}
-	if config.Instance.Index > 0 {
-		statement = overlay.SignShardStatement(config.Key, relayID)
-	}
+	statement := overlay.SignShardStatement(config.Key, cmp.Or(relayID, identity.RelayID(config.Key.Public())))
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,

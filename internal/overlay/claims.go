@@ -51,7 +51,7 @@ const (
 type homeProof struct {
 	home      identity.RelayID
 	claim     identity.HostingClaim
-	statement *ShardStatement // of home; nil for a relay's first shard
+	statement *ShardStatement // of home; nil if home runs an earlier version
 }
 
 // claimKey is a peer's statement that it hosts an account.

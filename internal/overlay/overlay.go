@@ -50,7 +50,7 @@ type Config struct {
 
 	// The remaining fields may be nil.
 
-	// ShardStatement is required unless Self is Relay or a node alone.
+	// ShardStatement is that of Self. Without it, peers identify this node's relay by its endpoint.
 	ShardStatement *ShardStatement
 	// Offload runs work on another thread, and then done as an input. Without it, Advance checks signatures itself.
 	Offload func(work func(), done func(now clock.Instant))

@@ -68,11 +68,12 @@ func (p homeProof) resolveHome(ownRelay identity.RelayID) identity.RelayID {
 	return p.home
 }
 
-// IdentifyRelay returns the relay to which a linked shard says that it belongs. Before its hello it returns shard and false.
+// IdentifyRelay returns the relay to which a linked shard says that it belongs.
+// Without a statement, which earlier versions never send, it returns shard and false.
 func (o *Overlay) IdentifyRelay(shard identity.RelayID) (relay identity.RelayID, isKnown bool) {
 	peer := o.peers.findRelay(shard)
 	if peer != nil && peer.ownStatement != nil {
 		return peer.ownStatement.relay, true
 	}
-	return shard, peer != nil && peer.isGreeted()
+	return shard, false
 }
