@@ -90,7 +90,7 @@ func (n *Node) hasResponsivePeer() bool {
 // otherwise a *message.Refusal.
 func (n *Node) CheckReady(now clock.Instant) error {
 	switch refusal := n.checkAdmission(now); {
-	case n.progress.diskWaitPosition != 0 && now.Sub(n.progress.diskWaitingSince) > diskStallTimeout:
+	case now > n.getStallTime():
 		return refusalStalledDisk
 	case refusal != nil:
 		return refusal

@@ -69,6 +69,14 @@ func (n *Node) trackDiskWait(now clock.Instant) {
 	}
 }
 
+// getStallTime returns when the log's write in progress exceeds diskStallTimeout, or clock.Never without one.
+func (n *Node) getStallTime() clock.Instant {
+	if n.progress.diskWaitPosition == 0 {
+		return clock.Never
+	}
+	return n.progress.diskWaitingSince.Add(diskStallTimeout)
+}
+
 // Deadline returns when Advance is next needed.
 func (n *Node) Deadline() clock.Instant {
 	if n.hasLogProgress() {

@@ -204,7 +204,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 	n.Replicator, err = replica.New(replica.Config{
 		Key: config.Key, Links: n.ExternalLinks(), Keys: config.Keys, Data: config.Data, Limits: config.Limits.Replica, Offload: config.Offload,
 		Random: config.Random, Counters: config.Counters, Wall: config.Wall, Logger: config.Logger,
-		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace,
+		Machine: config.Machine, MayHaveRunElsewhere: config.MayHaveRunElsewhere, GetReservedBytes: n.estimateSnapshotSpace, GetOwnStallTime: n.getStallTime,
 		IsBootstrap: n.Overlay.IsBootstrap, IsEndpointAllowed: n.Overlay.IsEndpointAllowed, IdentifyRelay: n.Overlay.IdentifyRelay,
 		MeasureClockOffset: func(now clock.Instant) clock.Offset { return n.Clock.MeasureOffset(now) },
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },

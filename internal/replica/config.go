@@ -44,6 +44,8 @@ type Config struct {
 	CompleteLateCopy func(copyID, start uint64)
 	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
 	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
+	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.
+	GetOwnStallTime func() clock.Instant
 	// IsBootstrap reports whether endpoint is one of the bootstrap endpoints.
 	IsBootstrap func(endpoint netip.AddrPort) bool
 	// IsEndpointAllowed reports whether an endpoint that a peer has named may be dialled.

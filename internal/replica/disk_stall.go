@@ -12,11 +12,14 @@ import (
 // It keeps its links, so an owner that awaits no acknowledgement from it could not tell.
 const diskStallTimeout = 10 * time.Second
 
-// getStallTime returns when the oldest write for another relay exceeds diskStallTimeout, or clock.Never without one.
+// getStallTime returns when the oldest write exceeds diskStallTimeout, or clock.Never without one.
 func (s *service) getStallTime() clock.Instant {
 	stallAt := clock.Never
+	if s.GetOwnStallTime != nil {
+		stallAt = s.GetOwnStallTime()
+	}
 	if s.witnessTable.isWriting {
-		stallAt = s.witnessTable.stallAt
+		stallAt = min(stallAt, s.witnessTable.stallAt)
 	}
 	if s.versionMarks.isWriting {
 		stallAt = min(stallAt, s.versionMarks.stallAt)
@@ -40,7 +43,7 @@ func (s *service) getStallDeadline() clock.Instant {
 	return 0
 }
 
-// reportDiskStall tells every peer when a stall begins or ends.
+// reportDiskStall tells every peer when a stall begins or ends, and again if a link refused the frame.
 func (s *service) reportDiskStall(now clock.Instant) {
 	wasStalled, stallAt := s.reportedStallAt != 0, s.getStallTime()
 	isStalled := now >= stallAt
@@ -48,7 +51,8 @@ func (s *service) reportDiskStall(now clock.Instant) {
 	if isStalled {
 		s.reportedStallAt = stallAt
 	}
-	if isStalled != wasStalled {
+	if isStalled != wasStalled || now >= s.stallRetryAt {
+		s.stallRetryAt = clock.Never
 		for peer := range s.Links.Peers() {
 			s.sendDiskStall(now, peer)
 		}
@@ -56,7 +60,9 @@ func (s *service) reportDiskStall(now clock.Instant) {
 }
 
 func (s *service) sendDiskStall(now clock.Instant, peer link.Peer) {
-	s.sendFrame(now, peer, wire.AppendBool(beginFrame(s.frame, kindDiskStall, 0), s.reportedStallAt != 0))
+	if !s.sendFrame(now, peer, wire.AppendBool(beginFrame(s.frame, kindDiskStall, 0), s.reportedStallAt != 0)) {
+		s.stallRetryAt = min(s.stallRetryAt, now.Add(retryInterval))
+	}
 }
 
 // advanceLog advances h.log, and restarts the timeout whenever the disk has made progress.
@@ -73,6 +79,9 @@ func (h *heldLog) advanceLog(now clock.Instant) {
 
 func (o *owner) handleDiskStall(now clock.Instant, peer link.Peer, isStalled bool) {
 	state := o.peers[peer]
+	if state.isDiskStalled == isStalled {
+		return
+	}
 	state.isDiskStalled = isStalled
 	o.peers[peer] = state
 	if r := o.findRemote(peer); r != nil {

@@ -49,7 +49,7 @@ func New(config Config) (*Replicator, error) {
 		environment: &r.environment, keyring: newKeyring(config.Key),
 		peers: map[link.Peer]peerIdentity{}, flushAt: clock.Never, streamAt: clock.Never,
 	}
-	r.service = &service{environment: &r.environment}
+	r.service = &service{environment: &r.environment, stallRetryAt: clock.Never}
 	var err error
 	config.Offload(func() { err = r.openFiles() }, func(now clock.Instant) {
 		if r.checkOpening(err) {

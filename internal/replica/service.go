@@ -26,6 +26,7 @@ type service struct {
 	openedBytes    int64 // the size of the held records at the start
 	// reportedStallAt is the result of getStallTime while the peers have been told of a stall, and otherwise zero.
 	reportedStallAt clock.Instant
+	stallRetryAt    clock.Instant // clock.Never unless a link has refused a disk stall frame
 }
 
 func (s *service) openHeldLog(ownerID identity.RelayID) (*heldLog, error) {
@@ -73,7 +74,7 @@ func (s *service) isLinkNeeded(peer link.Peer) bool {
 }
 
 func (s *service) getDeadline() clock.Instant {
-	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt, s.versionMarks.getDeadline(), s.getStallDeadline())
+	deadline := min(s.witnessTable.getDeadline(), s.witnessTable.contactAt, s.versionMarks.getDeadline(), s.getStallDeadline(), s.stallRetryAt)
 	for _, h := range s.held {
 		deadline = min(deadline, h.getDeadline())
 		if h.space != spaceAmple {
