@@ -56,6 +56,10 @@ func (n *Node) Advance(now clock.Instant) {
 		}
 	}
 	advanceDue(now, n.Transport)
+	if n.deferredStatement != nil && n.Transport.IsAdvertisingGateway() {
+		n.Overlay.AnnounceShardStatement(now, n.deferredStatement)
+		n.deferredStatement = nil
+	}
 	n.refusal = n.findRefusal(now)
 	n.trackDiskWait(now)
 }

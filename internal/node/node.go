@@ -103,6 +103,8 @@ type Node struct {
 	recovered              bool
 	draining               bool
 	err                    error
+
+	deferredStatement *overlay.ShardStatement // of a first shard; peers need it only once it has a gateway
 }
 
 // New returns a node that starts to join the mesh and recover its log at its first Advance.
@@ -179,6 +181,9 @@ func (n *Node) buildMesh(config Config) {
 		relayID = config.Instance.Relays[0]
 	}
 	statement := overlay.SignShardStatement(config.Key, cmp.Or(relayID, identity.RelayID(config.Key.Public())))
+	if config.Instance.Index == 0 {
+		n.deferredStatement, statement = statement, nil
+	}
 	n.Overlay = overlay.New(overlay.Config{
 		Relay: relayID, ShardStatement: statement,
 		Self: self, Accounts: accounts, Advertise: config.Advertise, Bootstrap: config.Bootstrap, Remembered: config.Remembered, RememberedIPv6: config.RememberedIPv6,

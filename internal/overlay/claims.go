@@ -51,7 +51,7 @@ const (
 type homeProof struct {
 	home      identity.RelayID
 	claim     identity.HostingClaim
-	statement *ShardStatement // of home; nil if home runs an earlier version
+	statement *ShardStatement // of home; nil if it has sent none
 }
 
 // claimKey is a peer's statement that it hosts an account.

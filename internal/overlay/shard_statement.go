@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -76,4 +77,15 @@ func (o *Overlay) IdentifyRelay(shard identity.RelayID) (relay identity.RelayID,
 		return peer.ownStatement.relay, true
 	}
 	return shard, false
+}
+
+// AnnounceShardStatement sets Config.ShardStatement later, and sends it on the existing links too.
+func (o *Overlay) AnnounceShardStatement(now clock.Instant, statement *ShardStatement) {
+	o.beginInput(now)
+	o.announcer.statement = statement
+	for handle := range o.links.Peers() {
+		if peer := o.peers.findPeer(handle); peer != nil {
+			o.announcer.flushAnnouncements(peer)
+		}
+	}
 }

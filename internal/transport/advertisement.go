@@ -240,3 +240,6 @@ func (s *session) readEndpoints(reader *wire.Reader) {
 	s.advertisement = readAdvertisement(reader)
 	reader.Fill(s.observed[:])
 }
+
+// IsAdvertisingGateway reports whether the advertised endpoint is that of a gateway.
+func (t *Transport) IsAdvertisingGateway() bool { return t.own.advertisement.kind == advertisesGateway }
