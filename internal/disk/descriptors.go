@@ -108,6 +108,7 @@ func (f *cachedFile) acquire() (*os.File, error) {
 		return nil, err
 	}
 	disableAccessTime(file)
+	disableReadAhead(file)
 	f.flags &^= os.O_CREATE | os.O_TRUNC
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()

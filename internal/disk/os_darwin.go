@@ -8,6 +8,8 @@ import (
 
 func disableAccessTime(*os.File) {}
 
+func disableReadAhead(*os.File) {}
+
 func allocateSpace(file *os.File, size int64) error { return writeZeros(file, size) }
 
 func readInfo(file *os.File) (Info, error) {

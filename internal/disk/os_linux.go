@@ -48,6 +48,9 @@ func disableAccessTime(file *os.File) {
 	}
 }
 
+// disableReadAhead keeps a read of cached pages from starting I/O, which blocks while the device's request queue is full.
+func disableReadAhead(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM) }
+
 func allocateSpace(file *os.File, size int64) error {
 	if size == 0 {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
-	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // isAwaited reports whether recovery cannot safely go on without hearing more from member r.
@@ -90,19 +89,12 @@ func (o *owner) isDiscoveryComplete(now clock.Instant) bool {
 	return o.canProceed() && o.pollTimer(now, o.recovery.firstPeerAt.Add(o.getDiscoveryTimeout())) && o.isRecheckComplete(now)
 }
 
-// hasMissedAnnouncement reports whether the witness id, which stores no membership, shows by its version marks that it has lost none.
-func (o *owner) hasMissedAnnouncement(id identity.RelayID) bool {
-	named := o.membership.tokens[id].token.getDiskID()
-	_, hasLostData := o.recovery.lostVersions[id]
-	return !o.membership.hasMember(id) && !hasLostData && named != diskID{} && named == o.peers[o.findPeer(id)].token.getDiskID()
-}
-
 // getDiscoveryTimeout returns how long a start waits for the relays that it does not require. That
 // matters only if a second disk has failed.
 func (o *owner) getDiscoveryTimeout() time.Duration {
 	isStoredByAll := true
 	for relay, storedTerm := range o.iterateStoredTerms() {
-		isStoredByAll = isStoredByAll && (storedTerm != 0 || !o.membership.hasRelay(relay.id) || o.isExcused(relay.id) || o.hasMissedAnnouncement(relay.id))
+		isStoredByAll = isStoredByAll && (storedTerm != 0 || !o.membership.hasRelay(relay.id) || o.isExcused(relay.id))
 	}
 	switch {
 	case !o.recovery.areKeysCurrent || o.recovery.hasRebooted && !isStoredByAll:

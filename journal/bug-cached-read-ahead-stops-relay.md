@@ -1,0 +1,7 @@
+# A read of cached pages blocked a shard on a stalled device
+
+- **Found by** an independent test of [the fix for many stalled reads](bug-many-stalled-reads-stop-relay.md).
+- **Symptom.** Another account got no notice during the stall.
+- **Cause.** The read started the kernel's read-ahead, which waited for the device's full request queue.
+- **Fix.** The log's files have no kernel read-ahead. The cost is that a cold sequential read no longer overlaps with its processing; it was not measured.
+- **Test.** `scenarios/cached-read-ahead-stops-relay`.
