@@ -181,9 +181,15 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 ## Bugs
 
 - [/metrics is public behind a loopback proxy that leaves no trace](bug-metrics-public-behind-proxy.md)
+- [748df51 imported some exports of this version](bug-earlier-release-imports-later-export.md)
 - [A Follower kept an invalid opener while its relay could not commit](bug-unconfirmed-refusal-stalls-follower.md)
+- [A Follower lost a renamed account that was not on shard 0](bug-follower-loses-renamed-account-of-second-shard.md)
+- [A Follower of many accounts never subscribed on a slow uplink](bug-subscriptions-exceed-request-timeout.md)
+- [A Follower that had returned only checkpoints ended with `cursor_expired`](bug-delivered-checkpoint-expires-follower.md)
 - [A Go Follower gave no checkpoints for an account that it polled](bug-polled-account-gets-no-checkpoints.md)
 - [A Sender behind nginx saved nothing on a slow uplink](bug-sender-batch-times-out-on-slow-uplink.md)
+- [A Sender no longer fell back to batches](bug-sender-never-falls-back-to-batches.md)
+- [A cancel returned the state `pending`](bug-cancel-returns-pending.md)
 - [A cancelled message's status said that the relay still retries](bug-cancelled-message-shows-retry-until.md)
 - [A cancelled move gave a false "no"](bug-cancelled-move-gives-false-no.md)
 - [A client read `settled: no` after its retry's 202, and the message then arrived](bug-settled-no-after-retry.md)
@@ -193,32 +199,51 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A clock that was corrected after a restart ended automatic retries](bug-corrected-clock-ends-auto-retry.md)
 - [A closed standard error killed the relay](bug-closed-log-pipe-kills-relay.md)
 - [A co-signer without its ledger signed an epoch twice](bug-cosigner-ignores-missing-ledger.md)
+- [A compacted late tail lacked an unblocking](bug-compacted-tail-lacks-unblocking.md)
+- [A compacted late tail lacked its revocations](bug-compacted-tail-lacks-revocation.md)
 - [A confirmed key was on one disk only](bug-created-account-lost-with-disk.md)
 - [A correct relay that kept crashing was banned](bug-crashing-relay-is-banned.md)
 - [A corrected reference clock delayed the notice after a reboot](bug-corrected-reference-delays-notice.md)
+- [A crash keeps unsent automatic retries bound to a lost key](bug-crash-keeps-unsent-messages-bound.md)
 - [A crash lost an epoch that had been published](bug-published-epoch-lost-in-crash.md)
 - [A cut-off gateway with two clients was never replaced](bug-shared-cut-off-gateway-is-never-replaced.md)
 - [A data loss lowered an account's move counter](bug-data-loss-resets-move-counter.md)
 - [A data loss that was accepted in an outdated epoch gave a false "no"](bug-data-loss-in-old-epoch-gives-false-no.md)
 - [A dead HTTP/2 connection stopped all wake-ups](bug-dead-push-connection-stops-wake-ups.md)
 - [A dead recipient filled its sender's second share once others had shrunk it](bug-dead-recipient-fills-second-share.md)
+- [A deleted account got `moved_to` with a shard of the same relay](bug-deleted-account-names-own-shard.md)
+- [A deleted account's enrolment row stops the import once its handle is reused](bug-deleted-accounts-enrolment-stops-import.md)
 - [A deleted account's token opened its replacement after a late tail](bug-late-tail-keeps-deleted-accounts-token.md)
 - [A denial on a full disk blamed the replicas](bug-denial-hides-full-disk.md)
+- [A device that blocked reads hid failure notices](bug-stalled-read-hides-notice.md)
+- [A device that had returned stayed dormant](bug-returned-device-stays-dormant.md)
 - [A discard that waited behind an export destroyed the only copy](bug-discard-races-export.md)
+- [A dropped epoch blocked a pair after a key rotation](bug-dropped-epoch-blocks-after-key-rotation.md)
+- [A failed import at a former home blocked `retire` and kept its data](bug-failed-return-blocks-retire.md)
 - [A filter of long incoming datagrams ended a working TCP fallback](bug-one-way-filter-ends-tcp-fallback.md)
+- [A filtered stream left up to 63 events unacknowledged](bug-filtered-stream-holds-stranger-quota.md)
 - [A finished import was accepted again](bug-finished-import-accepted-again.md)
+- [A forced redirect gave a false "no" in three more ways](bug-forced-redirect-gives-false-no.md)
 - [A former home served an account that had moved](bug-data-loss-revives-moved-account.md)
 - [A former home that holds the key stops the real home](bug-former-home-stops-real-home.md)
 - [A full keys disk gave 500, and left an import's data in the log](bug-full-keys-disk-answers-500.md)
 - [A gateway that could not forward was never replaced](bug-cut-off-gateway-is-never-replaced.md)
 - [A handle in the form of an ID defeated a redirect's check](bug-id-shaped-handle-defeats-redirect-check.md)
 - [A handle in the form of an ID redirected messages and blocks](bug-id-shaped-handle.md)
+- [A handover from a stalled device stopped the relay](bug-stalled-read-of-handover-hides-notice.md)
 - [A home that had not imported an export barred its cancellation](bug-recreated-account-bars-cancellation.md)
+- [A home that ran unseen into later epochs caused a false "no"](bug-hidden-home-of-later-epoch-gives-false-no.md)
+- [A lagging late tail's deletion destroyed the account that followed it](bug-lagging-deletion-destroys-recreated-account.md)
 - [A lagging replica's late tail ended the merge of an import's settings](bug-shorter-late-tail-ends-import-merge.md)
+- [A lagging replica's late tail repeated an acknowledged message](bug-lagging-tail-repeats-acknowledged-message.md)
 - [A lagging replica's late tail revived a revoked token](bug-lagging-tail-revives-revoked-token.md)
 - [A late key handover stranded restarted relays](bug-late-handover-strands-restarted-relay.md)
 - [A late peer confirmed an epoch that a restarted relay had left](bug-late-peer-confirms-old-epoch.md)
+- [A late relay answered an invalid token with 503](bug-late-relay-answers-invalid-token-with-503.md)
+- [A late relay resolved a passed handle just after its peers' activation](bug-late-relay-resolves-handle-just-after-activation.md)
 - [A late relay took a handle for its former account](bug-late-relay-resolves-passed-handle.md)
+- [A late relay without the snapshot refused every send to a handle](bug-late-relay-refuses-unchanged-handles.md)
+- [A late tail added a token whose revocation had got 404](bug-late-tail-adds-token-after-refused-revocation.md)
 - [A late tail deleted the messages that an imported account had received since the loss](bug-late-tail-deletes-messages-of-imported-account.md)
 - [A late tail did not restore a created account's tokens if the keys directory was current](bug-late-creation-lacks-tokens-with-current-keys.md)
 - [A late tail did not restore an import's tokens if the keys directory was current](bug-late-import-lacks-tokens-with-current-keys.md)
@@ -228,6 +253,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A late tail revived a deleted account](bug-late-tail-revives-deleted-account.md)
 - [A late tail revived an account that was deleted on another shard](bug-late-tail-revives-account-of-other-shard.md)
 - [A late tail revoked a token that was created after the loss](bug-late-tail-revokes-token-created-since-loss.md)
+- [A late tail that ended with a move kept the backup's restriction](bug-late-discard-keeps-outdated-restriction.md)
 - [A late tail took back an account that had moved](bug-late-tail-takes-back-moved-account.md)
 - [A late tail undid an unblocking from after the loss](bug-late-tail-undoes-unblock.md)
 - [A late tail was dropped after its account had moved](bug-late-tail-dropped-after-move.md)
@@ -235,14 +261,21 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A late tail with a recreation deletes tokens that were created since the loss](bug-late-recreation-drops-later-token.md)
 - [A late tail with a recreation hid the messages that were delivered since the loss](bug-late-recreation-hides-delivered-messages.md)
 - [A line that named an ID overtook a refused line that named the handle](bug-handle-and-id-reorder-on-stream.md)
+- [A long poll hid an export or a revocation](bug-long-poll-hides-export.md)
+- [A long poll of over 60 s got 504 behind nginx](bug-long-wait-fails-behind-nginx.md)
+- [A long poll's `Hypermesh-Time` was 45 s old](bug-long-poll-skews-relay-time.md)
+- [A lost data directory left a token that no client held](bug-lost-disk-leaves-unissued-token.md)
 - [A lost handover could not be published again](bug-archived-handover-cannot-be-published.md)
+- [A message in a dropped epoch blocked its pair](bug-dropped-epoch-blocks-later-messages.md)
 - [A message that was read was settled as `no`, and seen twice](bug-unsaved-send-repeated-after-pair-drop.md)
 - [A message waited for minutes after its recipient was back](bug-backlog-waits-after-lost-hint.md)
 - [A message with `delivery: "no"` arrived when its key was repeated](bug-evicted-failure-forgets-key.md)
 - [A mistyped handle stalled every pair of a Go Sender](bug-unknown-handle-stalls-sender.md)
 - [A move after a clock correction ended automatic retries](bug-move-after-clock-correction-ends-auto-retry.md)
+- [A move away and back lifted an account's restriction](bug-return-lifts-restriction.md)
 - [A network that dropped long UDP datagrams stalled a relay's links](bug-lost-large-datagrams-stall-links.md)
-- [A new account refuses an earlier version's automatic retries](bug-upgrade-old-sender-auto-retry-refused.md)
+- [A network's first relay waits for its operator after a restart](bug-launch-restart-waits-for-confirmation.md)
+- [A new account refused an earlier version's automatic retries](bug-upgrade-old-sender-auto-retry-refused.md)
 - [A new base got 5 minutes instead of 30](bug-new-base-gets-short-lead-time.md)
 - [A new relay was ready while it could not replace its first replica](bug-new-relay-depends-on-first-replica.md)
 - [A new shard of an IPv6-only relay found no peer while the bootstrap relay was down](bug-new-shard-of-ipv6-only-relay-finds-no-peer.md)
@@ -251,28 +284,39 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A notice in transit rewound its cursor](bug-transit-notice-rewinds-cursor.md)
 - [A notice that overtook the commit woke no device, and lacked `retry_until`](bug-uncommitted-receipt-gives-no-wake-up.md)
 - [A padded handle took over another account](bug-padded-handle-takes-over-account.md)
+- [A partitioned relay resolves a passed handle to its former account](bug-partitioned-relay-resolves-passed-handle.md)
 - [A peer answered on a closed TCP connection](bug-peer-answers-on-closed-tcp-connection.md)
 - [A peer's earlier pause invalidated the measurement of a reboot](bug-earlier-pause-voids-measured-reboot.md)
 - [A peer's stepped clock dropped the epoch of a relay with an empty disk](bug-stepped-peer-drops-epoch-of-empty-disk.md)
 - [A primary with a suffix never got the whole log if it was the only peer](bug-suffix-on-only-peer-stays-partial.md)
+- [A proxy's 404 failed the messages of a Sender that had used only its WebSocket](bug-proxy-404-fails-socket-only-sender.md)
 - [A proxy's 500 or 52x was final for the Go client](bug-proxy-error-ends-go-client.md)
+- [A proxy's own 404 during a restart ended a Follower](bug-proxy-404-ends-follower.md)
 - [A publication that had failed replaced the publishers' keys](bug-failed-publish-still-hands-over.md)
 - [A push retry was posted after its token was revoked](bug-push-retry-outlives-revocation.md)
+- [A read of cached pages blocked a shard on a stalled device](bug-cached-read-ahead-stops-relay.md)
 - [A rebalance took a large account offline for minutes](bug-rebalance-takes-large-account-offline.md)
 - [A rebalance without room locked accounts out](bug-rebalance-on-low-disk-locks-accounts.md)
 - [A reboot with a far wrong clock failed waiting messages at once](bug-reboot-with-wrong-clock-fails-message-at-once.md)
 - [A reboot without the reference peer failed messages early](bug-missing-reference-fails-messages-early.md)
 - [A reboot's expiry records exhausted a full disk's reserve](bug-reboot-exhausts-full-disk-reserve.md)
+- [A recreated account's owner cannot repeat an export](bug-recreated-account-cannot-repeat-export.md)
 - [A recreated recipient refused automatic retries that never arrived](bug-restart-drops-untransmitted-auto-retries.md)
+- [A redirect during a long import called the relay down](bug-redirect-during-import-calls-relay-down.md)
 - [A redirect needed an existing link](bug-redirect-needs-existing-link.md)
 - [A redirect stranded delivered messages](bug-redirect-strands-delivered-messages.md)
 - [A refused export still moved accounts](bug-refused-export-moves-accounts.md)
 - [A refused redirect barred the account's only export](bug-refused-redirect-bars-import.md)
+- [A relay that `accept-data-loss` gave up cannot take over when it returns](bug-given-up-relay-cannot-replace-last-replica.md)
+- [A relay that had lost its keys could not start anew](bug-lost-keys-need-missing-backup.md)
+- [A relay that restarted with a dead IPv4 address found no peer](bug-restart-with-dead-ipv4-finds-no-peer.md)
+- [A relay that restarted without IPv4 found no peer](bug-restart-without-ipv4-finds-no-peer.md)
 - [A relay that started without UDP stayed on TCP](bug-started-without-udp-stays-on-tcp.md)
 - [A relay that was late for a rename split a pair's queue in the Go Sender](bug-late-relay-splits-sender-queue.md)
 - [A relay went on advertising its old address](bug-changed-address-stays-advertised.md)
 - [A relay with a conflicting manifest said that it was ready](bug-conflicting-manifest-looks-ready.md)
 - [A relay with a slow clock started in an old epoch](bug-slow-clock-starts-in-old-epoch.md)
+- [A relay with a stalled disk said that it was ready](bug-stalled-disk-looks-ready.md)
 - [A relay with an erased cache never loaded an epoch with the same snapshot](bug-erased-cache-strands-relay.md)
 - [A relay without UDP recovered late from a short outage](bug-tcp-client-recovers-late-from-short-outage.md)
 - [A relay without a lease refused the reads that would have shown a notice](bug-event-stream-refused-without-lease.md)
@@ -284,14 +328,18 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A repetition that added `auto_retry` was silently ignored](bug-repetition-ignores-auto-retry.md)
 - [A rerun of send reported a failed message as pending](bug-send-reports-failed-message-as-pending.md)
 - [A restart activated an epoch that no peer held](bug-restart-activates-unspread-epoch.md)
+- [A restart between a data loss and the second import repeated keys](bug-restart-before-reimport-repeats-key.md)
 - [A restart discarded the measurement of the preceding reboot](bug-restart-forgets-measured-reboot.md)
 - [A restart forgot which key an automatic retry was first sent to](bug-restart-forgets-rebound-key.md)
 - [A restart invalidated a ticket before its expiry](bug-restart-invalidates-ticket.md)
+- [A restart kept unsent automatic retries bound to a lost key](bug-restart-keeps-unsent-messages-bound.md)
 - [A restart lost the push wake-up for a failed event](bug-restart-loses-wake-up-for-failed-event.md)
 - [A restart of the old home reopened the mailbox](bug-old-home-restart-reopens-mailbox.md)
 - [A restart on a full disk dropped the relay's only epoch](bug-restart-on-full-disk-drops-only-epoch.md)
 - [A restart refilled `messages_per_hour`](bug-restart-refills-send-limit.md)
 - [A restart refunded the retries of `messages_per_hour`](bug-restart-refunds-retries.md)
+- [A restart revived expired failures](bug-restart-revives-expired-failure.md)
+- [A restart with a slow clock just after an activation uses the earlier epoch](bug-slow-clock-restart-before-adoption-uses-old-epoch.md)
 - [A restart with one answering peer ended automatic retries](bug-restart-with-one-peer-ends-auto-retry.md)
 - [A restore at a new address lost a shard](bug-restore-on-new-address-loses-shard.md)
 - [A restored acknowledgement covered messages that arrived after the loss](bug-late-acknowledgement-covers-later-messages.md)
@@ -301,20 +349,30 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A returning peer invalidated the measurement of a reboot](bug-returning-peer-voids-measured-reboot.md)
 - [A returning relay blocked a followed account's message](bug-followed-sender-blocked-after-return.md)
 - [A revocation during a restore got a final 404](bug-revocation-during-restore-gets-404.md)
+- [A revoked token downloaded the account's key from its former home](bug-revoked-token-exports-key-at-former-home.md)
+- [A revoked token exported from a former home after a key rotation](bug-revoked-token-exports-after-key-rotation.md)
 - [A revoked token kept its streams and locked the owner out](bug-revoked-token-locks-out-owner.md)
+- [A rolled-back witness counted as one that was never told](bug-rolled-back-witness-skips-discovery.md)
+- [A row with a quotation mark passed the check for ambiguous comments](bug-multiline-row-passes-comment-check.md)
 - [A running relay never fell back to TCP](bug-udp-blocked-later-isolates-relay.md)
+- [A second `failed` event woke no device](bug-committed-second-failure-gives-no-wake-up.md)
 - [A second handover admitted an abandoned one](bug-second-handover-admits-late-handover.md)
 - [A second process with one key missed the first one's failover](bug-later-run-misses-failover.md)
+- [A second replica with a stalled disk was never replaced](bug-stalled-second-replica-is-never-replaced.md)
 - [A send arrived although it was never saved](bug-unsaved-send-arrives.md)
 - [A send that never connected could report "may have been sent"](bug-ended-context-gives-unknown-delivery.md)
+- [A send-only WebSocket dropped acknowledgements after a rebalance](bug-send-only-socket-drops-acks-after-rebalance.md)
 - [A sender that was created again got `no` for messages that had arrived](bug-recreated-sender-gets-false-no.md)
 - [A sender's backlog kept it from being its recipient's only replica](bug-full-replica-blocks-its-own-backlog.md)
 - [A settlement showed `retry_until` again for a cancelled message](bug-settlement-revives-retry-until.md)
 - [A shard was created again after a data loss](bug-late-registry-entry-ignored.md)
 - [A short outage while loading made the console show delivered messages as failed](bug-console-fails-delivered-messages-while-loading.md)
+- [A silent stream delayed a Follower's failure notice](bug-silent-stream-delays-follower-notice.md)
 - [A stalled disk stopped the whole relay](bug-stalled-disk-hides-notice.md)
 - [A stalled log reader hung the relay](bug-stalled-log-reader-hangs-relay.md)
+- [A start after a power loss waited 20 s for an intact witness](bug-unannounced-witness-delays-start.md)
 - [A start waited for a witness that had seen the whole outage](bug-early-power-loss-needs-operator.md)
+- [A status showed a cancellation that a restore then undid](bug-shown-cancellation-is-undone.md)
 - [A step of the peers' clocks during a reboot moved the notice](bug-peer-clock-step-fails-message-early.md)
 - [A stepped clock dropped an epoch that messages still needed](bug-clock-step-drops-retained-epoch.md)
 - [A stopped worker blocked all later epochs](bug-stopped-worker-blocks-epochs.md)
@@ -329,28 +387,39 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [A virtual machine restored with its memory served old reads](bug-restored-memory-serves-old-reads.md)
 - [Accepting the loss of a witness also gave up a live primary](bug-accepted-witness-loss-skips-live-primary.md)
 - [Acknowledgements exhaust a full primary's room](bug-acks-exhaust-full-primary.md)
+- [After a change of endpoint, several shards of one relay were witnesses](bug-moved-relay-is-named-twice.md)
+- [After a data loss, a status said "no" of a delivered message](bug-data-loss-keeps-no-of-retried-message.md)
 - [After a failed rebalance, `delete` and `retire` acted on the wrong shard](bug-delete-during-failed-rebalance-keeps-account.md)
+- [After a long partition, recent sends stay `unknown` for good](bug-long-partition-leaves-sends-forgotten.md)
+- [After a lost recreation, a cancellation failed an earlier message](bug-cancellation-replaces-unified-lineage.md)
 - [After a reboot, a restart took the deadline from the calendar clock again](bug-restart-after-reboot-trusts-calendar.md)
 - [After a reload, the console's notice hid an automatic retry](bug-console-hides-automatic-retry-after-reload.md)
 - [After a rename, a sharded relay refused valid tickets](bug-ticket-uses-wrong-shard-after-rename.md)
 - [After a restart, a message with an expired key was delivered to no mailbox](bug-restart-drops-message-of-expired-key.md)
-- [After a restart, a periodically reused key is dropped every time](bug-periodic-key-is-dropped-indefinitely.md)
+- [After a restart, a periodically reused key was dropped every time](bug-periodic-key-is-dropped-indefinitely.md)
 - [After a restart, an old home gave notices before it had asked the new one](bug-restart-skips-probe-of-new-home.md)
 - [After a restore, retire omitted rebalanced accounts](bug-retire-after-restore-omits-account.md)
 - [After a start, expired epochs took every slot](bug-restart-pins-expired-epochs.md)
+- [After an abandoned rebalance, a restore took an account offline](bug-restore-revives-abandoned-rebalance.md)
+- [After an upgrade on a full disk, notices block acknowledgements](bug-upgrade-notices-block-acks-on-full-disk.md)
+- [After an upgrade, a late tail voided settings from since the loss](bug-upgrade-late-tail-voids-later-settings.md)
 - [After an upgrade, handles were resolved in a superseded epoch](bug-upgrade-resumes-superseded-epoch.md)
 - [After congestion, a backlog filled its link](bug-backlog-fills-link-after-congestion.md)
+- [After its gateway's kill, a relay without UDP kept a rewritten port](bug-new-gateway-keeps-rewritten-port.md)
 - [After two losses, the later tail hides the earlier one's settings](bug-later-tail-hides-settings-of-earlier-tail.md)
+- [All `data_loss` events had one ID](bug-data-loss-events-share-one-id.md)
 - [An IPv6-only relay behind a filter of long datagrams never got a tunnel](bug-ipv6-only-relay-behind-size-filter.md)
 - [An IPv6-only relay that restarted while its bootstrap relay was down found no peer](bug-ipv6-only-restart-depends-on-bootstrap.md)
 - [An IPv6-only relay without UDP was isolated once its bootstrap relay stopped](bug-ipv6-only-tcp-relay-depends-on-bootstrap.md)
 - [An abandoned move gave out a cursor that a restore invalidated](bug-abandoned-move-expires-cursor.md)
+- [An abandoned rebalance hid an account's new home](bug-abandoned-rebalance-hides-destination.md)
 - [An account created after a failed import was never served](bug-create-after-failed-import-is-unusable.md)
 - [An account returned from a late tail without its tokens](bug-late-tail-restores-account-without-tokens.md)
 - [An account that returned with a late tail got no `data_loss`](bug-late-account-gets-no-data-loss.md)
 - [An account that was created again showed uncommitted events](bug-recreated-account-shows-uncommitted-events.md)
-- [An account whose recreation was lost cannot send to its recent correspondents](bug-lost-recreation-fails-sends.md)
+- [An account whose recreation was lost could not send to its recent correspondents](bug-lost-recreation-fails-sends.md)
 - [An account's second copy was served once the first had moved](bug-second-copy-is-served-after-move.md)
+- [An acknowledged notice delayed the next wake-up](bug-acknowledged-notice-delays-wake-up.md)
 - [An answered hello ended a working TCP fallback](bug-hello-ends-working-tcp-fallback.md)
 - [An automatic retry from before the upgrade was seen twice](bug-upgrade-auto-retry-repeats.md)
 - [An automatic retry was seen twice after its recipient was created again](bug-auto-retry-repeats-in-recreated-account.md)
@@ -358,24 +427,37 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [An earlier lineage counted as an import](bug-earlier-lineage-counts-as-import.md)
 - [An earlier lineage's data loss broke cursors](bug-stale-loss-breaks-cursors.md)
 - [An earlier lineage's export replaced the live account](bug-import-replaces-recreated-account.md)
+- [An earlier release with a short `retention` gets a false `delivered`](bug-short-retention-gives-false-delivered.md)
 - [An earlier version's cancellation file purged the account](bug-upgrade-cancellation-file-purges-account.md)
+- [An early checkpoint ended a released Follower](bug-checkpoint-expires-released-follower.md)
 - [An erased or damaged cache stopped publishing](bug-erased-cache-stops-publishing.md)
+- [An event stream labelled two accounts' messages with one handle](bug-resubscribed-handle-gets-former-holders-messages.md)
+- [An expired key was delivered to no mailbox if its sender's retention was the shorter](bug-shorter-retention-drops-expired-key.md)
 - [An export during a restore lacked a rotated key](bug-export-during-restore-lacks-key.md)
+- [An export that was repeated after a crash kept unsent automatic retries bound](bug-repeated-export-keeps-messages-bound.md)
 - [An exported account's converted expiry was not recorded](bug-transit-restart-after-reboot-trusts-calendar.md)
 - [An idle Follower ended with `cursor_expired`](bug-initial-cursor-expires-follower.md)
+- [An idle owner kept a replica that knew of its stalled disk](bug-idle-stalled-replica-blocks-start.md)
 - [An import adopted another lineage's key](bug-former-home-key-gives-false-no.md)
 - [An import that did not fit stopped the shard's other accounts](bug-failed-import-fills-log.md)
 - [An import that took over 30 s always failed](bug-large-import-always-times-out.md)
+- [An interrupted `retire` or `account discard` could not be repeated](bug-interrupted-retire-cannot-be-repeated.md)
+- [An interrupted request left a token that no client held](bug-killed-create-leaves-token.md)
+- [An old data directory revoked tokens that clients held](bug-old-data-directory-revokes-issued-token.md)
 - [An old log was served without `data_loss`](bug-old-log-served-without-data-loss.md)
+- [An operator's revocation was dropped behind an uncommitted setting](bug-revocation-waits-for-uncommitted-setting.md)
 - [An outcome's `deadline` did not tell which send it was about](bug-outcome-names-other-deadline.md)
 - [An unenrolled account was not found by its handle after a restore](bug-restored-account-lacks-handle.md)
+- [An unknown outcome waited behind an automatic retry for an unlisted account](bug-unknown-waits-behind-unlisted-auto-retry.md)
 - [An unnamed column corrupted the handles of an accounts file](bug-unnamed-column-corrupts-handles.md)
+- [An unreleased earlier build refused every flagged send](bug-earlier-recipient-refuses-flagged-sends.md)
 - [An upgrade on a full disk refused every acknowledgement](bug-upgrade-on-full-disk-refuses-acks.md)
+- [An upgraded recipient repeated a send that an earlier release had forwarded without saving](bug-earlier-release-key-repeats-after-outage.md)
 - [Anonymous clients kept a new relay from getting the snapshot](bug-anonymous-clients-hold-upload-slots.md)
 - [Anonymous connections kept relays without UDP from joining](bug-anonymous-connections-block-tcp-fallback.md)
 - [Another home's export was imported as a cancellation](bug-returning-export-imported-as-cancellation.md)
+- [Automatic retries behind a full mailbox ended as forgotten](bug-bound-auto-retries-are-forgotten.md)
 - [Behind nginx, a console on a slow downlink never loaded its mailbox](bug-console-page-times-out-behind-nginx.md)
-- [Bound automatic retries that never arrived end as forgotten](bug-bound-auto-retries-are-forgotten.md)
 - [Busy links stalled after a change of gateway](bug-new-gateway-stalls-busy-links.md)
 - [Cancelled messages throttled a backlog](bug-cancelled-messages-throttle-backlog.md)
 - [Cancelled moves exhausted a Go Follower's streams](bug-cancelled-moves-exhaust-follower-streams.md)
@@ -383,6 +465,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Cancelling a move with a truncated file destroyed the account](bug-truncated-cancel-destroys-account.md)
 - [Clients compared a deadline with the browser's or a proxy's clock](bug-clients-convert-deadline-with-wrong-clock.md)
 - [Clients missed a notice between export and import](bug-clients-miss-notice-in-transit.md)
+- [Commands timed out while a start verified a large log](bug-commands-time-out-behind-log-verification.md)
 - [Commands with `--dir` refused their relay after a certificate's renewal](bug-commands-refuse-renewed-certificate.md)
 - [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
 - [Deleting a failed import left the account without a home](bug-delete-after-failed-import-bars-export.md)
@@ -392,11 +475,13 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Fault tests and a checker had been eased](bug-eased-fault-tests.md)
 - [Four statements for clients contradicted others](bug-client-docs-contradict.md)
 - [Goodput dips at the start of an overload](bug-overload-test-fails.md)
+- [Many reads from a stalled device stopped a shard](bug-many-stalled-reads-stop-relay.md)
 - [No notice came between export and import](bug-no-notice-between-export-and-import.md)
 - [Notices and settings exhausted a full primary's room](bug-notices-exhaust-full-primary.md)
 - [Notices are late on a relay with almost no CPU time](bug-starved-relay-notice-is-late.md)
 - [Notices without a reserve kept a relay from starting](bug-upgrade-notices-exceed-full-disk.md)
 - [On a full disk, compaction used up the reserve for acknowledgements](bug-compaction-exhausts-full-disk-reserve.md)
+- [On a full disk, three revocations blocked acknowledgements](bug-revocations-exhaust-full-disk-reserve.md)
 - [One account came to exist on two shards](bug-create-after-restore-splits-account.md)
 - [One answer activated an unspread epoch after a restart](bug-first-answer-activates-unspread-epoch.md)
 - [One dead recipient caused refusals in its sender's other conversations](bug-dead-recipient-refuses-other-conversations.md)
@@ -405,14 +490,23 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [One stalled upload stopped a Follower, or failed all of a Sender's messages](bug-stalled-upload-is-a-permanent-error.md)
 - [One unresolved message blocked a long backlog](bug-unsettled-message-blocks-backlog.md)
 - [One user's revocation or move stopped a Sender for all accounts](bug-revoked-opener-stops-sender.md)
+- [Open: a change of one field drops a late tail's other field](bug-partial-change-drops-late-suspension.md)
+- [Open: a former primary's tail revives a revoked token if the failover is unknown](bug-unknown-failover-revives-revoked-token.md)
+- [Open: a lagging late tail's deletion drops a token from after the loss](bug-lagging-deletion-drops-later-token.md)
 - [Open: a late tail repeats or reorders messages](bug-late-tail-reorders-messages.md)
+- [Open: a second loss's tail revives a token that the first loss's tail revokes](bug-second-tail-revives-revoked-token.md)
+- [Open: many revocations bar every token of a late tail](bug-many-revocations-drop-late-token.md)
 - [Peers took a translated port for one that they could dial](bug-translated-port-is-advertised.md)
 - [Queued sends got 401 during `rebalance`](bug-rebalance-answers-401.md)
+- [Reading a backlog from a stalled device stopped the relay](bug-stalled-read-of-backlog-stops-relay.md)
+- [Reads showed changes that a restore then undid](bug-listed-revocation-is-undone.md)
+- [Relays behind one gateway counted as shards of one relay](bug-gateway-and-client-count-as-one-replica.md)
 - [Relays behind one router could not deliver to each other](bug-relays-behind-one-router-cannot-deliver.md)
 - [Relays beyond the tunnel limit were ready but cut off](bug-relays-beyond-max-tunnels-deliver.md)
 - [Relays without accounts never carried a message](bug-one-blocked-pair-is-not-routed-around.md)
 - [Replicas did not find a relay at a new address](bug-replicas-miss-relay-at-new-address.md)
 - [Restarts gave the notices' room to acknowledgements](bug-restarts-exhaust-full-disk-reserve.md)
+- [Shards of an earlier release behind a gateway counted as several relays](bug-earlier-release-shards-count-as-several-relays.md)
 - [Six simulator seeds failed](bug-failing-simulator-seeds.md)
 - [Slow backlogs, and relays that wait for departed peers](bug-slow-backlogs-and-starts.md)
 - [Small replicas barred an import for good](bug-small-replicas-bar-import.md)
@@ -428,6 +522,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The Go Follower silently stopped acknowledging](bug-follower-drops-acks.md)
 - [The Go Sender reordered a pair that was named by handle and by ID](bug-sender-reorders-handle-and-id.md)
 - [The Go client ignored a lifted rate limit](bug-sender-ignores-lifted-rate-limit.md)
+- [The JSON of inbox omitted an empty body](bug-inbox-json-omits-empty-body.md)
 - [The SIGHUP test hung under nohup](bug-hangup-test-hangs.md)
 - [The console acknowledged messages that it had not shown](bug-console-acknowledges-unshown-messages.md)
 - [The console could not send after a rate limit, or in six tabs](bug-console-cannot-send.md)
@@ -441,18 +536,24 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [The console reordered messages after a long outage](bug-console-reorders-after-outage.md)
 - [The console sent to a handle's former holder after a failed lookup](bug-console-uses-cached-holder.md)
 - [The console showed a failed message as delivered after its key was reused](bug-console-shows-failed-send-as-delivered.md)
+- [The console showed a failed message as delivered if its key was reused during a status request](bug-console-mislabels-key-reused-during-request.md)
 - [The console showed a pending message as failed, or one message twice](bug-console-shows-pending-as-failed.md)
 - [The console showed two messages with one ID as one](bug-console-merges-messages-of-reused-key.md)
+- [The console waited for a long poll for each retried message](bug-console-waits-per-retried-message.md)
 - [The console's notice hid an automatic retry if no status had arrived](bug-console-hides-automatic-retry-without-status.md)
 - [The console's reply reached the next holder of a handle](bug-console-reply-reaches-other-account.md)
+- [The echo bot acknowledged messages without a reply after its rename](bug-echobot-drops-messages-after-rename.md)
 - [The echo bot replied twice after a long absence](bug-echobot-repeats-reply-after-retention.md)
 - [The echo bot skipped a new message with a reused key](bug-echobot-skips-message-of-reused-key.md)
 - [The handle `/` got 404 in every path](bug-slash-handle-gets-404.md)
+- [The importer skipped a row whose extra first column starts with `#`](bug-extra-first-column-drops-rows.md)
+- [The largest value of a limit refused sends](bug-maximal-limits-overflow.md)
 - [The manual advised storing a token that then filled the mailbox](bug-stored-owner-token-fills-mailbox.md)
 - [The model test missed an outcome at seed 2956](bug-failing-delivery-seed.md)
 - [The release of a tunnel made links time out](bug-released-tunnel-loses-links.md)
 - [The rename of a Sender's opener failed the messages of all its accounts](bug-renamed-opener-stops-sender.md)
 - [The repetition of a delivered send was refused after a rename](bug-repeated-key-refused-after-rename.md)
+- [The report of a disk stall's start or end could be lost](bug-refused-frame-loses-end-of-stall.md)
 - [The retry of an earlier version's message was seen twice](bug-upgrade-retry-repeats-in-recreated-account.md)
 - [The test of a saturated machine was eased](bug-saturation-test-was-eased.md)
 - [The unstarted original of a copied keys directory served an empty log](bug-unstarted-original-serves-empty-log.md)
@@ -461,6 +562,8 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Two interrupted starts made the keys look rolled back](bug-interrupted-restore-distrusts-keys.md)
 - [Two new relays with one `data_dir` both started](bug-shared-data-directory-overwrites-log.md)
 - [Two peers' filters kept a healthy relay off UDP](bug-filtered-peers-disable-udp.md)
+- [Two quotation marks in an unquoted TSV hid the rows between them](bug-unquoted-tsv-swallows-rows.md)
+- [Two shards of one relay became both replicas](bug-two-shards-become-both-replicas.md)
 - [Two submissions in one second stopped publishing](bug-tied-enrolments-stop-publishing.md)
 - [Unknown outcomes were dropped without an event](bug-settlement-misses-returned-relay.md)
 - [Unspread epochs kept a restarted relay from activating any](bug-unspread-epochs-block-restart.md)
@@ -485,6 +588,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [`retire` overlooked held logs that were not yet verified](bug-retire-overlooks-unverified-held-log.md)
 - [`send --wait` compared the relay's deadline with its own clock](bug-send-wait-uses-local-clock.md)
 - [`send --wait` gave no outcome after its sender was renamed](bug-send-wait-ends-at-rename.md)
+- [`status` asked for a rebalance that moved nothing](bug-status-asks-for-impossible-rebalance.md)
 - [`unknown` stayed unsettled behind a message that waited for a full mailbox](bug-unknown-waits-behind-full-mailbox.md)
 - [`unknown` was never settled behind a waiting automatic retry](bug-unknown-never-settled-behind-auto-retry.md)
 - [cancel printed only "failed" for a message that then arrived](bug-cancel-hides-unknown-delivery.md)
@@ -494,3 +598,4 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [retire deleted a new key because the home of an earlier one answered](bug-retire-trusts-former-home-of-new-key.md)
 - [retire omitted an account whose record was damaged](bug-retire-omits-account-with-damaged-frame.md)
 - [retire took a recreated account for proof of an import](bug-retire-trusts-recreated-account.md)
+- [whoami answered 503 for good after a rebalance](bug-whoami-answers-503-after-rebalance.md)
