@@ -469,6 +469,7 @@ and a later one can overturn it. [The manual](../README.md#documentation) descri
 - [Commands with `--dir` refused their relay after a certificate's renewal](bug-commands-refuse-renewed-certificate.md)
 - [Compaction stopped commits when the replicas were nearly full](bug-compaction-deadlocks-at-held-limit.md)
 - [Deleting a failed import left the account without a home](bug-delete-after-failed-import-bars-export.md)
+- [Delivery once took 17 s after a network-wide outage](bug-network-wide-outage-recovers-late.md)
 - [Failure notices exhausted a full disk's reserve](bug-notices-exhaust-full-disk-reserve.md)
 - [Failure notices filled the storage of other accounts](bug-outcome-events-overrun-storage.md)
 - [False queue reports stalled busy pairs](bug-false-queue-report-stalls-busy-pair.md)
