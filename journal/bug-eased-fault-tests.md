@@ -91,3 +91,8 @@ The independent tests of the fixes read each changed test. Two that had stopped 
 | `upgrade-earlier-sender-repeats-key`, `restart-revives-expired-failure` | Twice the timeouts of their first versions |
 | `slow-clock-starts-in-old-epoch` | It restarts after the adoption. The earlier restart is [an expected failure](bug-slow-clock-restart-before-adoption-uses-old-epoch.md). |
 | `stalled-rebalance-hides-notices` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |
+| `old-data-directory-revokes-issued-token` | It repeats a set-up that is refused. The assertion is the same, and it still fails without its fix. |
+| Two Go tests of notices, and `TestStreamsKeepEachAccountsOrderAcrossShards` | They accept the [checkpoint after an omitted event](bug-filtered-stream-holds-stranger-quota.md). The third bounds their number. |
+
+A later reading found two more, which were restored. `initial-cursor-expires-follower` had suspended its follower during the restart; both forms now run.
+`late-recreation-drops-later-token` again gives its first token 10 s. The former baseline of `record_test.go` is decoded in `moves_test.go`, as nothing writes it any more.

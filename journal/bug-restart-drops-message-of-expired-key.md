@@ -4,4 +4,5 @@
 - **Symptom.** A key that had expired was reused with the same content after the sender's relay restarted. The sender got `delivered`, and the recipient nothing.
 - **Cause.** The fix of [repeated keys after a data loss](bug-sender-data-loss-repeats-key.md) compared every later incarnation with fingerprints that outlive the key.
 - **Fix.** That fix was undone. Its replacement compares only the sends of a relay that has lost keys.
+- **Cost.** That of [the replacement](bug-sender-data-loss-repeats-key.md).
 - **Test.** `scenarios/restart-drops-message-of-expired-key`.
