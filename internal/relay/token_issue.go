@@ -13,6 +13,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/node"
+	"mosaiccommons.example/hypermesh/internal/replica"
 )
 
 // tokenIssuer revokes the tokens of requests that failed or that a crash interrupted. A token that no client holds
@@ -81,6 +82,12 @@ func (i *tokenIssuer) runRevocations(ctx context.Context) {
 	for clock.Sleep(ctx, maintenanceRetryInterval) {
 		if err := i.revokeUnissuedTokens(ctx); err != nil {
 			i.relay.logger.Warn("cannot remove the marker of a revoked token", "error", err)
+		}
+	}
+	// The markers of an overtaken process can be from a snapshot of its memory, after which their requests succeeded.
+	if cause := context.Cause(ctx); errors.Is(cause, replica.ErrRolledBack) || errors.Is(cause, replica.ErrSuperseded) {
+		if err := os.RemoveAll(i.directory); err != nil {
+			i.relay.logger.Warn("cannot remove the token markers of an overtaken process", "error", err)
 		}
 	}
 }
