@@ -60,9 +60,9 @@ type Config struct {
 	CountReservedDescriptors func(shardCount int) int
 	// IssueToken, unless it is nil, calls commit, which stores a token. It revokes the token unless it returns nil, even after a crash.
 	IssueToken func(hash message.TokenHash, commit func() error) error
-	// ProbeNewHome, unless it is nil, returns once the new home of an exported account has answered or was not found.
-	ProbeNewHome func(ctx context.Context, account identity.AccountID)
-	Logger       *slog.Logger
+	// CheckNotImported, unless it is nil, returns a refusal unless the export of account is known not to have been imported.
+	CheckNotImported func(ctx context.Context, account identity.AccountID) error
+	Logger           *slog.Logger
 	Settings
 }
 

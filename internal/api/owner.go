@@ -191,8 +191,10 @@ func (h *Handler) exportOwnAccount(w http.ResponseWriter, r *http.Request) error
 	}
 	isExported := err != nil
 	checkToken := func(service message.Service) { err = service.CheckUnrestricted(account.session) }
-	if account.shard.shard.Query(checkToken); err == nil && isExported && h.config.ProbeNewHome != nil {
-		h.config.ProbeNewHome(r.Context(), account.session.Account)
+	if account.shard.shard.Query(checkToken); err == nil && isExported && h.config.CheckNotImported != nil {
+		if err := h.config.CheckNotImported(r.Context(), account.session.Account); err != nil {
+			return err
+		}
 		account.shard.shard.Query(checkToken)
 	}
 	if err != nil {

@@ -131,20 +131,10 @@ func (s *sessions) IdentifyToken(token message.TokenHash) (session message.Sessi
 func (s *sessions) CheckUnrestricted(session message.Session) error {
 	owner, err := s.checkSession(session)
 	switch {
-	case err != nil && (owner == nil || !owner.awaitsImport() || s.isListedWithOtherKey(owner)): // the new home may have revoked the token
+	case err != nil && (owner == nil || !owner.awaitsImport()): // the new home may have revoked the token
 		return err
 	case !session.Token.IsUnrestricted():
 		return errRestricted
 	}
 	return nil
-}
-
-// isListedWithOtherKey reports whether the active epoch has a key for owner that this relay lacks. No new home can then be probed.
-func (s *sessions) isListedWithOtherKey(owner *account) bool {
-	index, found := s.epochs.findListed(owner.id.String())
-	if !found {
-		return false
-	}
-	key := s.epochs.active.Snapshot.PublicKey(index)
-	return key != (identity.PublicKey{}) && owner.findKey(key) == nil
 }

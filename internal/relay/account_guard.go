@@ -113,12 +113,6 @@ func (a settledAdministration) ExportAccount(ctx context.Context, account string
 	return a.administration.ExportAccount(ctx, account, move, output)
 }
 
-// probeExport implements api.Config.ProbeNewHome. The shard records an answer.
-func (a *administration) probeExport(ctx context.Context, id identity.AccountID) {
-	home := a.relay.chooseShard(id)
-	a.hasLaterHome(ctx, home, home.findExport(id), false)
-}
-
 // ImportAccount also refuses an export that any shard has seen superseded, whichever shard would import it.
 func (a settledAdministration) ImportAccount(ctx context.Context, export io.Reader) (client.HostedAccount, error) {
 	var consumed bytes.Buffer

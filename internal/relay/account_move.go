@@ -42,7 +42,11 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 	if err != nil {
 		return err
 	}
-	record, export, err := a.beginExport(ctx, record.ID, move, replaced)
+	id, hasNoFile := record.ID, replaced.Destination == 0 || a.isExportUnfinished(replaced)
+	record, export, err := a.beginExport(ctx, id, move, replaced)
+	if hasNoFile { // also after an error, which may follow the retirement
+		a.unfinishedExports.Store(id, a.relay.chooseShard(id).findExport(id))
+	}
 	if err != nil {
 		return err
 	}
@@ -58,6 +62,9 @@ func (a *administration) ExportAccount(ctx context.Context, account string, requ
 		var piece []byte
 		piece, offset, err = home.readExport(record.ID, offset)
 		isLast = len(piece) == 0
+		if err == nil && isLast {
+			a.unfinishedExports.Delete(id)
+		}
 		if err == nil {
 			err = exportfile.WritePiece(output, piece)
 		}

@@ -33,6 +33,8 @@ type administration struct {
 	exporting     sync.Map                             // its keys are the IDs of the accounts whose export is being written
 	conflicts     sync.Map                             // from an account's ID to the result of describeConflict
 	isRebalancing atomic.Bool
+	// unfinishedExports maps an account's ID to a renunciation.Subject; see isExportUnfinished.
+	unfinishedExports sync.Map
 	// failedBatchCount counts consecutive failures of moveAccounts, and rebalanceError is the one that ended the last rebalance.
 	failedBatchCount int
 	rebalanceError   atomic.Pointer[error]

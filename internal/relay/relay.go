@@ -102,7 +102,7 @@ func Run(ctx context.Context, directory config.Directory, logger *slog.Logger) e
 		Backend: relay, Administration: settledAdministration{&relay.administration}, PushKey: relay.pusher.PublicKey(),
 		ReadClock:     func() time.Time { return time.Now().Add(relay.conditions.Load().ClockOffset.Duration) },
 		ExchangeCount: &relay.exchangeCount, CountReservedDescriptors: countReservedDescriptors,
-		ProbeNewHome: relay.administration.probeExport, IssueToken: relay.tokenIssuer.issueToken,
+		CheckNotImported: relay.administration.checkNotImported, IssueToken: relay.tokenIssuer.issueToken,
 		AdminToken: loaded.adminToken, TicketSecret: seed[:], Logger: logger, Settings: loaded.settings.API.ResolvePaths(directory.Resolve),
 	})
 	relay.pollUntil(running, func(_ clock.Instant, n *node.Node) bool { return n.Replicator.Shutdown() })

@@ -6,7 +6,9 @@
 //	answer   = link.ProtocolRenunciation, Answer, subject
 //	locate   = link.ProtocolRenunciation, 3, relay tag (8)
 //	location = link.ProtocolRenunciation, 4, relay ID (32), endpoint
+//	query    = link.ProtocolRenunciation, 6, subject with a nonce as its request count
 //
+// A query only asks whether the export has been imported, so it has no signature. An earlier version ignores it.
 // An old home without a link to the destination sends locate to all of its peers, and dials a location.
 // The account's key signs the request for one destination. The link authenticates the answer.
 package renunciation
@@ -14,6 +16,7 @@ package renunciation
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -38,13 +41,18 @@ const (
 	AnswerRenounced        // the promise is committed
 	AnswerImported
 	AnswerTransferring = Answer(kindLocation) + 1 // an import is in progress, so the request is repeated
+	AnswerNotImported  = Answer(kindQuery) + 1    // only to a query; it promises nothing
 )
 
 // These frames have a kind in place of an Answer.
 const (
 	kindLocate = byte(AnswerImported) + 1 + iota
 	kindLocation
+	kindQuery = byte(AnswerTransferring) + 1
 )
+
+// nonceBit is set in the nonce of a query, and in no request count.
+const nonceBit = 1 << 31
 
 // locateInterval is the number of repetitions of a request that share one locate frame for each peer.
 const locateInterval = 5
@@ -80,15 +88,18 @@ type Config struct {
 	FindKey func(identity.AccountID) identity.PublicKey
 	// Renounce returns AnswerNone if it can give no other answer at present.
 	Renounce func(Subject) Answer
+	// AnswerQuery returns AnswerImported, AnswerNotImported or AnswerNone.
+	AnswerQuery func(Subject) Answer
 	// Go runs work on a goroutine that the relay awaits when it stops.
 	Go func(work func())
 }
 
 // Service is both ends of the protocol for all shards of a relay. It is safe for concurrent use.
 type Service struct {
-	config      Config
-	waiters     sync.Map // from a Subject to its chan Answer
-	isAnswering atomic.Bool
+	config           Config
+	waiters          sync.Map // from a Subject to its chan Answer
+	isAnswering      atomic.Bool
+	isAnsweringQuery atomic.Bool
 }
 
 // New returns a Service.
@@ -97,13 +108,24 @@ func New(config Config) *Service { return &Service{config: config} }
 // RequestRenunciation returns the answer of subject.Destination, or once ctx ends AnswerTransferring
 // or AnswerNone. key is the account's listed one. The caller excludes concurrent calls for one account.
 func (s *Service) RequestRenunciation(ctx context.Context, subject Subject, key *identity.PrivateKey) Answer {
+	signature := key.Sign(subject.encodeStatement())
+	return s.awaitAnswer(ctx, subject, append(subject.encodeFrame(AnswerNone), signature[:]...))
+}
+
+// QueryImport returns an answer that subject.Destination has given since the call, or AnswerNone once ctx ends.
+func (s *Service) QueryImport(ctx context.Context, subject Subject) Answer {
+	subject.RequestCount = nonceBit | rand.Uint32()
+	return s.awaitAnswer(ctx, subject, subject.encodeFrame(Answer(kindQuery)))
+}
+
+// awaitAnswer repeats frame until subject has a final answer or ctx ends.
+func (s *Service) awaitAnswer(ctx context.Context, subject Subject, frame []byte) Answer {
 	answers := make(chan Answer, 1)
 	s.waiters.Store(subject, answers)
 	defer s.waiters.Delete(subject)
-	signature := key.Sign(subject.encodeStatement())
 	lastAnswer := AnswerNone
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
-		if !s.config.SendFrame(subject.Destination, append(subject.encodeFrame(AnswerNone), signature[:]...)) && attemptCount%locateInterval == 0 {
+		if !s.config.SendFrame(subject.Destination, frame) && attemptCount%locateInterval == 0 {
 			s.config.BroadcastFrame(binary.LittleEndian.AppendUint64([]byte{byte(link.ProtocolRenunciation), kindLocate}, uint64(subject.Destination)))
 		}
 		select {
@@ -125,6 +147,13 @@ func (s *Service) answerRequest(requester identity.RelayTag, subject Subject, si
 		return
 	}
 	if answer := s.config.Renounce(subject); answer != AnswerNone {
+		s.config.SendFrame(requester, subject.encodeFrame(answer))
+	}
+}
+
+func (s *Service) answerQuery(requester identity.RelayTag, subject Subject) {
+	defer s.isAnsweringQuery.Store(false)
+	if answer := s.config.AnswerQuery(subject); answer != AnswerNone {
 		s.config.SendFrame(requester, subject.encodeFrame(answer))
 	}
 }
@@ -170,7 +199,7 @@ func (s *Service) isAwaiting(destination identity.RelayTag) bool {
 	return false
 }
 
-// handleSubject takes a request or an answer.
+// handleSubject takes a request, a query or an answer.
 func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *wire.Reader) {
 	subject := Subject{Destination: sender}
 	reader.Fill(subject.Account[:])
@@ -181,7 +210,11 @@ func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *
 		reader.Fill(signature[:])
 	}
 	switch waiter, _ := h.service.waiters.Load(subject); {
-	case reader.Finish() != nil || answer > AnswerTransferring || subject.MoveCounter == 0 || subject.RequestCount == 0:
+	case reader.Finish() != nil || answer > AnswerNotImported || subject.MoveCounter == 0 || subject.RequestCount == 0:
+	case answer == Answer(kindQuery):
+		if h.service.isAnsweringQuery.CompareAndSwap(false, true) {
+			h.service.config.Go(func() { h.service.answerQuery(sender, subject) })
+		}
 	case answer != AnswerNone:
 		answers, _ := waiter.(chan Answer)
 		select {
