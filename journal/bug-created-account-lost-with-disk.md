@@ -12,4 +12,6 @@
 
 **Open.** A relay that has never had a replica still confirms from one disk. It has no second one, so only a refusal could help. It was built in 424045d, passed the script, and was reverted. The released manual lets `account create` precede the first start, and a network's first relay has no peer, so the refusal broke such set-up scripts. It protected only a key that no message had used, on a relay whose first backup the guide asks for after that point.
 
+**No other fix exists.** Until the first replica, a creation changes nothing outside one disk. After that disk's loss, the backup and every peer are the same whether the account was created or not, so no restore can list it. Deriving keys and tokens from the relay's key does not help: the handle is lost too, and every old backup would hold the keys of later and of deleted accounts. So either the command refuses, against its documented use, or the key needs a backup. `account create` with the same handle replaces such a key.
+
 **Test.** `scenarios/created-account-lost-with-disk` and `stopped-relay-confirms-key-from-one-disk`; `key-before-first-replica-is-on-one-disk` is an expected failure.

@@ -3,5 +3,5 @@
 - **Found by** an independent test of [the fix for such exports](bug-revoked-token-exports-key-at-former-home.md).
 - **Symptom.** It downloaded the messages that were unread at the move, although the new home was reachable.
 - **Cause.** The former home had no listed key with which to probe, and took that for a missing import.
-- **Fix.** An owner cannot repeat an export while the active epoch lists a key that the relay lacks. The cost: after a recreation, a broken download waits for the epoch with the new key, or for the operator.
+- **Fix.** A repetition needs [the destination's denial of the import](bug-revoked-token-exports-key-at-former-home.md), which takes no key. Refusing whenever the epoch listed an unknown key [locked out recreated accounts](bug-recreated-account-cannot-repeat-export.md).
 - **Test.** `scenarios/revoked-token-exports-after-key-rotation`.

@@ -3,7 +3,7 @@
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** After a move and a revocation at the new home, the token could repeat the export at the former one until a `discard`.
 - **Cause.** The former home accepted every token of an exported account, so that a broken download can be repeated, and never asked whether the import had happened.
-- **Fix.** It probes for the new home from the export on, and before each repetition. The answer is stored, and ends exports and redirects by owners. The operator can still export.
-- **Limit.** A new home that never answers, because it is unreachable or of an earlier release, cannot be told from a missing import.
-- **Cost.** One probe every 1 to 30 s for each account between export and import. A repeated download can wait for up to 10 s.
-- **Test.** `scenarios/revoked-token-exports-key-at-former-home`. `scenarios/revoked-token-exports-key-while-home-is-unreachable` is the limit's expected failure.
+- **Fix.** Each repetition or redirect by an owner needs the destination's fresh answer that it has not imported the file, or the knowledge that no whole file has been sent. Otherwise it gets 403 with the cause. The operator can still export.
+- **What failed.** The first fix only probed for the new home, and stored its answer. It took silence for a missing import, so a new home that was down left the token valid.
+- **Cost.** An owner needs the operator after a mistyped ID, and if the destination is down, of an earlier version, or has no common peer with the old home: none of these differs from a home that has revoked the token. A repetition takes a commit at the destination, and a refusal up to 10 s. One probe every 1 to 30 s for each account between export and import.
+- **Test.** `scenarios/revoked-token-exports-key-at-former-home`, `scenarios/revoked-token-exports-key-while-home-is-unreachable`, and for the recovery `scenarios/export-to-silent-relay-is-recoverable`.

@@ -94,7 +94,8 @@ func newLeaveCommand() *cobra.Command {
 		Short: "Export your account's key and mail, to move it to another relay",
 		Long: `Retire the account on its relay, and write its keys, tokens, mailbox and pending sends to a file.
 The operator of the new relay, who can be you, imports it with "hypermesh account import". Agree on
-that first: a message to the account waits up to 265 s, and then fails. The command can be repeated.`,
+that first: a message to the account waits up to 265 s, and then fails. Until the import, the command can be
+repeated if the new relay answers. Otherwise, as after a mistyped ID, only the old relay's operator can export.`,
 		Example: "  hypermesh leave carol --url https://old.example --to 3712f9aef5c7bee5 --out carol.export",
 		Args:    cobra.ExactArgs(1),
 	}

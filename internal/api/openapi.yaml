@@ -302,7 +302,7 @@ paths:
       operationId: exportOwnAccount
       tags: [owner]
       summary: Retire an account on this relay and download it
-      description: Needs an unrestricted token. It can be repeated until the operator discards the account.
+      description: Needs an unrestricted token. It can be repeated while the destination confirms that it has not imported the file.
       parameters:
         - name: to
           in: query
