@@ -56,6 +56,7 @@ type Follower struct {
 	resumptionCount      atomic.Int64 // see maxResumedStreams
 	hasConnected         atomic.Bool
 	identifiedNames      sync.Map   // by account
+	moveRefusals         sync.Map   // by account, the *Error that its token got in identifyAccounts
 	endedAccounts        sync.Map   // its keys are those whose subscription has failed
 	connections          sync.Map   // its keys are the open streams
 	acknowledgementSizes batchSizer // used by runMaintenance, and then by Close
@@ -87,6 +88,7 @@ func (a *Account) Follow(options FollowOptions) *Follower {
 		pollSlots: make(chan struct{}, maxConcurrentLookups),
 	}
 	f.currentOpener.Store(a)
+	f.hasConnected.Store(a.isAccepted.Load())
 	if len(options.Accounts) == 0 {
 		options.Accounts = []AccountCursor{{Account: a.credential.Account}}
 	}
@@ -260,9 +262,10 @@ func (f *Follower) readStream(positions map[string]*followedPosition) error {
 		switch position := positions[event.Account]; {
 		case position != nil && position.isInitial && event.Error != nil && event.Error.Code == CodeCursorExpired:
 			position.Cursor, position.isInitial = "", false // another reader has acknowledged with this token
-		case position != nil && !isFinal && position.Cursor != "" && mayBeRenamed(event.Error):
+		case position != nil && !isFinal && f.canIdentify(position) && mayBeRenamed(event.Error):
 			refusedAccounts = append(refusedAccounts, position.Account)
 		default:
+			event.Error = f.explainRefusal(event.Account, event.Error)
 			err = f.handleEvent(event, positions)
 			continue
 		}

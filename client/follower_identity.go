@@ -41,6 +41,21 @@ func (f *Follower) getCurrentName(account string) (name string, isFinal bool) {
 	return account, isAccountID(account)
 }
 
+// canIdentify reports whether the token of position is known to be that of its account. See identifyAccounts.
+func (f *Follower) canIdentify(position *followedPosition) bool {
+	return position.Cursor != "" || f.opener.credential == Credential{position.Account, position.Token} && f.opener.isAccepted.Load()
+}
+
+// explainRefusal returns refusal, unless it is that of the former handle of an account that has moved.
+func (f *Follower) explainRefusal(account string, refusal *Error) *Error {
+	if mayBeRenamed(refusal) {
+		if moved, hasMoved := f.moveRefusals.Load(account); hasMoved {
+			return moved.(*Error)
+		}
+	}
+	return refusal
+}
+
 // identifyAccounts makes the names of accounts final, unless the relay cannot answer yet. A cursor is valid only
 // for its own account, so with one, the token of another account reads and acknowledges nothing.
 func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) error {
@@ -51,6 +66,10 @@ func (f *Follower) identifyAccounts(ctx context.Context, accounts []string) erro
 			identity, err := f.opener.client.Identify(ctx, f.tokens[account])
 			if err != nil && !isPermanent(err) {
 				return err
+			}
+			if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.MovedTo != "" {
+				identity.ID = refusal.NoticesFor
+				f.moveRefusals.Store(account, refusal)
 			}
 			f.identifiedNames.LoadOrStore(account, cmp.Or(identity.ID, account))
 			return nil
@@ -74,6 +93,11 @@ func (f *Follower) callAsOpener(ctx context.Context, request func(opener *Accoun
 		}
 		replacement, searchError := f.findOpener(ctx, tokens)
 		if replacement == nil {
+			if refusal, _ := errors.AsType[*Error](err); searchError == nil && mayBeRenamed(refusal) { // only the token can name a renamed account's new home
+				if _, identityError := f.opener.client.Identify(ctx, opener.credential.Token); isMoveRefusal(identityError) {
+					return identityError
+				}
+			}
 			return cmp.Or(searchError, err)
 		}
 		f.currentOpener.Store(replacement)

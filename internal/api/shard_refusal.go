@@ -36,6 +36,11 @@ func isMoveRefusal(err error) bool {
 	return isRefusal && refusal.MovedTo != 0
 }
 
+func isTokenMoveRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*message.Refusal](err)
+	return isRefusal && refusal.IsForToken
+}
+
 // resolveRefusals changes each shardRefusal among count errors to the answer of a relay with one shard.
 // It takes each shard's mutex at most once, so the caller must hold none.
 func (h *Handler) resolveRefusals(count int, getError func(index int) error) {
@@ -74,7 +79,7 @@ func (r *shardRefusal) mergeAnswer(answer error) {
 		r.cause = message.ErrOutdatedHandle
 	case answer == nil || errors.Is(answer, message.ErrOutdatedHandle): // the shards activate an epoch one by one
 		r.cause = message.RefuseOtherToken(r.name)
-	case message.HasCode(answer, message.CodeForbidden) && !isMoveRefusal(answer): // only the account's last shard knows its destination
+	case message.HasCode(answer, message.CodeForbidden) && (!isMoveRefusal(answer) || isTokenMoveRefusal(answer)): // only the account's last shard knows its destination
 		r.cause = answer
 	}
 }

@@ -43,10 +43,21 @@ func (s *sessions) Authenticate(handle string, token message.TokenHash) (message
 		return message.Session{}, errOutdatedEpoch
 	case isUncertain:
 		return message.Session{}, message.ErrTokenNotOnShard
+	case opensOtherAccount && !found:
+		return message.Session{}, s.refuseUnknownHandle(handle, s.accounts.all[index])
 	case opensOtherAccount:
 		return message.Session{}, message.RefuseOtherToken(handle)
 	}
 	return message.Session{}, s.refuseAccount(id, errUnauthorized)
+}
+
+// refuseUnknownHandle names the new home of tokenOwner if it has moved, since handle may be its former one.
+func (s *sessions) refuseUnknownHandle(handle string, tokenOwner *account) *message.Refusal {
+	if moved, isRefusal := errors.AsType[*message.Refusal](s.checkServed(tokenOwner)); isRefusal && moved.MovedTo != 0 {
+		moved.IsForToken = true
+		return moved
+	}
+	return message.RefuseOtherToken(handle)
 }
 
 // hasUnsettledShard asks about an ID that no account has, which only a shard with an unread log may host.

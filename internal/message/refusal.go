@@ -35,6 +35,8 @@ type Refusal struct {
 	RetryAfter time.Duration      // positive if the same request can succeed later
 	MovedTo    identity.RelayTag  // the account's new home, if that is the cause; otherwise 0
 	NoticesFor identity.AccountID // the moved account, while this relay may have a failure notice for it; otherwise zero
+	// IsForToken means that no account has the request's name, and that MovedTo is the home of the token's account.
+	IsForToken bool
 }
 
 // Refuse returns a Refusal with a formatted Detail.

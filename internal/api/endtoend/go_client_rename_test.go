@@ -214,3 +214,43 @@ func TestAccountOutlivesARenameOnlyWithItsOwnToken(t *testing.T) {
 		t.Errorf("the acknowledgement of %+v returned %v, expected account sam and no error", event, err)
 	}
 }
+
+func TestFollowerOfAnAlreadyRenamedAccount(t *testing.T) {
+	for name, tomHandle := range map[string]string{"unused handle": "tom", "reassigned handle": "sam"} {
+		t.Run(name, func(t *testing.T) {
+			c := startRenameCluster(t)
+			sam := c.Processes[1].Client.Account("sam", c.sam.Token)
+			sendMessage(t, sam, client.Message{To: "alice"})
+			c.publishHandles("samuel", tomHandle)
+			follower := sam.Follow(client.FollowOptions{Types: []client.EventType{client.EventMessage}})
+			sendMessage(t, c.openAccount("alice"), client.Message{To: c.sam.ID, Body: "text"})
+			event := receiveEvent(t, follower, func(event client.Event) bool { return event.Type != client.EventCheckpoint })
+			if event.Account != "sam" || event.Body != "text" {
+				t.Errorf("the event is %+v with error %v, expected the message for sam", event, event.Error)
+			}
+			follower.Acknowledge(event)
+			apitest.RequireNoError(t, follower.Close())
+		})
+	}
+}
+
+func TestFollowerReportsTheMoveOfAnAccountWhoseHandleWasReassigned(t *testing.T) {
+	c := startRenameCluster(t)
+	home := c.Processes[1]
+	sam := home.Client.Account("sam", c.sam.Token)
+	sendMessage(t, sam, client.Message{To: "alice"})
+	cursor := waitForEvents(t, sam, client.EventDelivered, 1)[0].Cursor
+	c.publishHandles("samuel", "sam")
+	const destination = "3712f9aef5c7bee5"
+	c.runCommand("account export samuel --relay 1 --out sam.export --to", destination)
+	for opener, follower := range map[string]*client.Follower{
+		"sam": sam.Follow(client.FollowOptions{}),
+		"bob": home.Client.Account("bob", home.Accounts["bob"]).Follow(client.FollowOptions{Accounts: []client.AccountCursor{{Account: "sam", Token: c.sam.Token, Cursor: cursor}}}),
+	} {
+		_, err := follower.Next(t.Context())
+		if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.MovedTo != destination {
+			t.Errorf("with the opener %s the error is %v, expected a move to %s", opener, err, destination)
+		}
+		apitest.RequireNoError(t, follower.Close())
+	}
+}
