@@ -3,7 +3,8 @@
 - **Found by** an independent test of the fix of [periodic keys](bug-periodic-key-is-dropped-indefinitely.md).
 - **Symptom.** The sender crashed before its commit, and returned after more than `retention` or with a wrong clock. The repeated key gave a second copy.
 - **Cause.** Two sends whose calendar times were over `retention` apart counted as two messages unless the sender had flagged a loss, which an earlier release cannot do.
-- **Fix.** Such a match fails as `forgotten` until the recipient has known the sender's new incarnation for `retention`. The refusal starts that period, so a periodic key arrives again. An upgraded sender's calendar time counts if the recipient's agrees.
-- **Rejected.** Refusing an upgraded sender too would fail a periodic key after every plain upgrade. So a relay that loses a send under an earlier release, stays down for over `retention` and returns upgraded is taken to have let the key expire.
-- **Cost.** The recipient cannot tell this loss from a clean restart. After one, a sender of an earlier release that reuses the expired key of its last message gets `forgotten` for about a `retention`.
-- **Test.** `scenarios/upgrade-earlier-sender-repeats-key`. `scenarios/upgrade-after-long-outage-repeats-key` is an expected failure.
+- **Fix.** Such a match fails as `forgotten` until the recipient has known the sender's new incarnation for `retention`. The refusal starts that period, so a periodic key arrives again. That holds for a sender that returns upgraded too, and a `retry` of such a failure stays refused. The stored ID says that an earlier release sent it.
+- **Failed attempt.** Trusting an upgraded sender's calendar time spared periodic keys, but repeated the send if that relay had been down for over `retention`.
+- **Rejected.** The sender could flag its sends after an earlier release's crash. But that release may have restarted cleanly or exported the account since, and records neither the crash nor the loss.
+- **Cost.** The recipient cannot tell this loss from a clean restart or an upgrade. After one, a message with the expired key and the content of the pair's last one gets `forgotten` for about a `retention` from the new incarnation's first request. 748df51 reported it as `delivered` without an arrival.
+- **Test.** `scenarios/upgrade-earlier-sender-repeats-key` and `scenarios/upgrade-after-long-outage-repeats-key`. `scenarios/upgrade-expired-key-is-forgotten`, an expected failure, shows the cost.

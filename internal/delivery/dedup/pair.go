@@ -20,6 +20,9 @@ type Accepted struct {
 	// MayBeLost means that a later incarnation may lack the send without knowing of a loss. It is from an earlier
 	// version, which forwarded before its commit, or from a relay that has lost records and may be a former home.
 	MayBeLost bool
+	// IsFromEarlierVersion implies MayBeLost. That version states no retention and reports no loss, so a later send
+	// of ID may be either a repetition or a new message with an expired key.
+	IsFromEarlierVersion bool
 	// KeyValidUntil precedes the expiry of the idempotency key at the sender. It is not stored, so it is 0 after a replay.
 	KeyValidUntil clock.Instant
 }
@@ -28,7 +31,7 @@ type Accepted struct {
 func NewAccepted(descriptor *protocol.Descriptor) Accepted {
 	return Accepted{
 		Sequence: descriptor.Sequence, ID: descriptor.ID, SavedAt: NewSaveTime(descriptor.SavedAt),
-		MayBeLost: descriptor.RecipientKey == 0 || descriptor.MayRepeatLostSend,
+		MayBeLost: descriptor.RecipientKey == 0 || descriptor.MayRepeatLostSend, IsFromEarlierVersion: descriptor.RecipientKey == 0,
 	}
 }
 

@@ -36,11 +36,14 @@ func (p *Pair) classifyRepetition(now clock.Instant, descriptor *protocol.Descri
 		candidates, fingerprints = candidates[:end], fingerprints[:released.FormerCount]
 	}
 	for _, accepted := range candidates {
+		if !protocol.IsSameMessage(accepted.ID, descriptor.ID) {
+			continue
+		}
+		isRecent := now < accepted.KeyValidUntil || (descriptor.MayRepeatLostSend || accepted.MayBeLost) && accepted.SavedAt.isWithin(savedAt, keyRetention)
 		switch {
-		case !protocol.IsSameMessage(accepted.ID, descriptor.ID):
-		case now < accepted.KeyValidUntil, (descriptor.MayRepeatLostSend || accepted.MayBeLost) && accepted.SavedAt.isWithin(savedAt, keyRetention):
+		case isRecent && !accepted.IsFromEarlierVersion:
 			return protocol.VerdictDelivered
-		case descriptor.MayRepeatLostSend:
+		case isRecent, descriptor.MayRepeatLostSend:
 			verdict = protocol.VerdictForgotten
 		}
 	}
@@ -62,8 +65,9 @@ func (p *Pair) limitKeyRetention(limit time.Duration) time.Duration {
 }
 
 // MayRepeatUnsavedSend reports whether a message that Classify takes for new has the ID of a send with MayBeLost, and
-// nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees, and never for an
-// earlier version, which loses sends in any crash. A retention of uptime since the sender's restart always does.
+// nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees, and never if an
+// earlier version, which loses sends in any crash, made either send. A retention of uptime since the sender's restart does,
+// except for a retry, whose origin may precede that.
 func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor) bool {
 	end, _ := pair.searchAccepted(protocol.Sequence{Incarnation: descriptor.Origin.Incarnation})
 	if end == 0 {
@@ -72,8 +76,8 @@ func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair
 	keyRetention := pair.limitKeyRetention(t.retention)
 	hasOutlastedKeys := now.Add(t.addedAge).Sub(pair.incarnatedAt) >= keyRetention
 	return slices.ContainsFunc(pair.Accepted[:end], func(accepted Accepted) bool {
-		hasExpired := hasOutlastedKeys && accepted.Sequence.Incarnation < pair.incarnation ||
-			descriptor.RecipientKey != 0 && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
+		hasExpired := hasOutlastedKeys && accepted.Sequence.Incarnation < pair.incarnation && (!accepted.IsFromEarlierVersion || !descriptor.IsRetry()) ||
+			descriptor.RecipientKey != 0 && !accepted.IsFromEarlierVersion && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
 		return accepted.MayBeLost && !hasExpired && protocol.IsSameMessage(accepted.ID, descriptor.ID)
 	})
 }

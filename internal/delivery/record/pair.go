@@ -18,6 +18,24 @@ const (
 	pairFlagsLimit
 )
 
+// The values of a stored dedup.Accepted's MayBeLost and IsFromEarlierVersion.
+const (
+	acceptedIsSaved uint8 = iota
+	acceptedMayBeLost
+	acceptedIsFromEarlierVersion
+	acceptedKindLimit
+)
+
+func encodeAcceptedKind(accepted dedup.Accepted) uint8 {
+	switch {
+	case accepted.IsFromEarlierVersion:
+		return acceptedIsFromEarlierVersion
+	case accepted.MayBeLost:
+		return acceptedMayBeLost
+	}
+	return acceptedIsSaved
+}
+
 func (r *Record) appendPair(buffer []byte) []byte {
 	buffer = r.Pair.Newest.Append(r.Pair.Floor.Append(r.Pair.Watermark.Append(append(buffer, r.Peer[:]...))))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(r.Pair.Lineage)), r.Pair.FirstEpoch)
@@ -38,7 +56,7 @@ func (r *Record) appendPair(buffer []byte) []byte {
 	}
 	for _, accepted := range r.Pair.Accepted {
 		buffer = append(accepted.Sequence.Append(buffer), accepted.ID[:]...)
-		buffer = wire.AppendBool(binary.LittleEndian.AppendUint32(buffer, uint32(accepted.SavedAt)), accepted.MayBeLost)
+		buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(accepted.SavedAt)), encodeAcceptedKind(accepted))
 	}
 	return buffer
 }
@@ -63,11 +81,13 @@ func (r *Record) readPair(reader *wire.Reader, foundVersion uint8) {
 	for reader.Len() > 0 {
 		accepted := dedup.Accepted{Sequence: protocol.ReadSequence(reader)}
 		reader.Fill(accepted.ID[:])
+		kind := acceptedIsFromEarlierVersion
 		if flags&pairHasSaveTimes != 0 {
-			accepted.SavedAt, accepted.MayBeLost = dedup.SaveTime(reader.Uint32()), reader.Bool()
-		} else { // Newest is close to the sends of the latest incarnation only
-			accepted.SavedAt, accepted.MayBeLost = dedup.NewSaveTime(r.Pair.Newest), r.Pair.Watermark.Covers(accepted.Sequence)
+			accepted.SavedAt, kind = dedup.SaveTime(reader.Uint32()), readEnum(reader, acceptedKindLimit)
+		} else {
+			accepted.SavedAt = dedup.NewSaveTime(r.Pair.Newest)
 		}
+		accepted.MayBeLost, accepted.IsFromEarlierVersion = kind != acceptedIsSaved, kind == acceptedIsFromEarlierVersion
 		r.Pair.Accepted = append(r.Pair.Accepted, accepted)
 	}
 }

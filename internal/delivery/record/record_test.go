@@ -37,6 +37,7 @@ func listTestRecords() []Record {
 		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{
 			Lineage: 8, FirstEpoch: 4, Watermark: sequence, Floor: sequence, Newest: timestamp, Accepted: []dedup.Accepted{{Sequence: sequence, ID: message.ID{7}, SavedAt: 9, MayBeLost: true}},
 		}},
+		{Kind: KindPair, Account: account, Peer: peer, Pair: dedup.State{Accepted: []dedup.Accepted{{Sequence: sequence, MayBeLost: true, IsFromEarlierVersion: true}}}},
 		{Kind: KindReleased, Account: account, Peer: peer, Released: Released{2, dedup.Released{Fingerprints: []dedup.Fingerprint{{Hash: [8]byte{7}, SavedAt: 9}}, FormerCount: 1}}},
 		{Kind: KindHistory, History: []HistoryEntry{{account, history.Entry{ID: message.ID{7}, Epoch: 5, Deadline: 8, Attempts: 9}}}},
 		{Kind: KindGaps, Gaps: dedup.Gaps{Horizon: timestamp, CompleteFrom: 6}, NotifiedGeneration: 3},
