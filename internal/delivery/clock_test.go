@@ -330,3 +330,35 @@ func TestWrongUnconfirmedReportYieldsToRightCalendarClocks(t *testing.T) {
 		expectEqual(t, "state after 270 s", sender.getStatus(saved.ID).State, message.StateFailed)
 	}
 }
+
+func TestCommonClockStepCannotUndoTheWaitBeforeAShutdown(t *testing.T) {
+	for step, noticeAt := range map[time.Duration]time.Duration{0: 265 * time.Second, -13 * time.Second: 275 * time.Second, -90 * time.Second: 130 * time.Second} {
+		for _, secondBootID := range []uint32{2, 3} {
+			t.Run(fmt.Sprint(step, secondBootID), func(t *testing.T) {
+				w, sender, recipient := newPair(t, nil)
+				w.knowsClockOffsets = true
+				home := sender.home
+				home.setBootID(1)
+				recipient.home.crash()
+				saved := sender.send(recipient, "a")
+				w.runFor(100 * time.Second)
+				home.engine.UnbindForShutdown(w.now)
+				w.runFor(time.Second)
+				home.crash()
+				w.runFor(9 * time.Second)
+				home.bootID = 2
+				w.commonClockSkew = step
+				home.start()
+				w.runFor(5 * time.Second)
+				home.engine.UnbindForShutdown(w.now)
+				w.runFor(100 * time.Millisecond)
+				home.bootID = secondBootID
+				home.restart()
+				w.runFor(noticeAt - 117*time.Second)
+				expectEqual(t, "state 2 s before noticeAt", sender.getStatus(saved.ID).State, message.StatePending)
+				w.runFor(3 * time.Second)
+				expectEqual(t, "state 1 s after noticeAt", sender.getStatus(saved.ID).State, message.StateFailed)
+			})
+		}
+	}
+}

@@ -2,11 +2,13 @@ package delivery
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/store"
 )
 
 // A pending message expires on the monotonic clock. Its record has that time, which holds until the machine
@@ -42,7 +44,32 @@ func (e *environment) restoreExpiry(now clock.Instant, stored *outgoing) {
 	} else if !offset.IsKnown() || !storedOffset.IsKnown() {
 		remaining = e.boundRemainingTime(now, remaining, storedOffset)
 	}
+	remaining = e.applyStoredBound(stored, remaining)
 	stored.expiresAt = now.Add(max(0, min(remaining, e.limits.MessageTimeout.Duration)-e.limits.getNoticeMargin()))
+}
+
+// applyStoredBound limits remaining to what stored had at the last reading of its boot. More than that shows that the
+// calendar clocks have gone back together, so the length of the outage is unknown.
+func (e *environment) applyStoredBound(stored *outgoing, remaining time.Duration) time.Duration {
+	if stored.maxLifetimeMilliseconds == 0 {
+		return remaining
+	}
+	bound := time.Duration(stored.maxLifetimeMilliseconds)*time.Millisecond + e.limits.getNoticeMargin()
+	if remaining > bound+e.limits.getNoticeMargin() { // the margin covers the error of two offsets
+		return min(bound, e.getGracePeriod())
+	}
+	return min(remaining, bound)
+}
+
+// appendShutdownClock records the uptime that the pending messages have waited, which no reboot can then undo. It
+// returns the end of that record, or 0.
+func (o *outbox) appendShutdownClock(now clock.Instant) store.Position {
+	messages := o.listMessages(func(stored *outgoing) bool { return stored.isPending() && !stored.isOverdue })
+	if len(messages) == 0 || !o.log.HasRoom() {
+		return 0
+	}
+	o.appendClock(now, messages)
+	return o.events.commits.urgentEnd
 }
 
 // isWithinLifetime reports whether a pending message can have remaining. The margin covers the error of two offsets.
@@ -161,17 +188,18 @@ func (e *environment) applyClock(reading *record.Clock, messages []*outgoing) {
 		findEarlierBoot:    reading.FindEarlierBoot,
 	}
 	for _, stored := range messages {
-		if stored.storedExpiry.BootID == recordedBoot.ID {
-			continue
-		}
-		converted := *stored
-		if converted.expiresAt = recorded.computeMeasuredExpiry(readAt, stored); converted.expiresAt == 0 {
-			if recorded.restoreExpiry(readAt, &converted); converted.expiresAt <= readAt {
-				continue
+		if stored.storedExpiry.BootID != recordedBoot.ID {
+			converted := *stored
+			if converted.expiresAt = recorded.computeMeasuredExpiry(readAt, stored); converted.expiresAt == 0 {
+				if recorded.restoreExpiry(readAt, &converted); converted.expiresAt <= readAt {
+					continue
+				}
 			}
+			stored.storedExpiry = recordedBoot.ConvertToBootTime(converted.expiresAt)
+			stored.expiresAt = e.boot.ConvertToInstant(stored.storedExpiry)
 		}
-		stored.storedExpiry = recordedBoot.ConvertToBootTime(converted.expiresAt)
-		stored.expiresAt = e.boot.ConvertToInstant(stored.storedExpiry)
+		lifetime := recordedBoot.ConvertToInstant(stored.storedExpiry).Sub(readAt)
+		stored.maxLifetimeMilliseconds = uint32(min(max(lifetime.Milliseconds(), 1), math.MaxUint32))
 	}
 }
 

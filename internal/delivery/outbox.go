@@ -50,6 +50,8 @@ type outgoing struct {
 	reason              record.Reason
 	dueEventCount       uint8 // of its outcome, that are charged in advance
 
+	maxLifetimeMilliseconds uint32 // until storedExpiry, at the last replayed record.Clock of its boot; 0 without one
+
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
 	isKeyUnbound    bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
 	needsKeyBinding bool // the log may say so too, so no copy may leave: see keybinding.go

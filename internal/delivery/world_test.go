@@ -43,6 +43,7 @@ type world struct {
 	requests                      []capturedRequest // only while captureRequests is set
 	captureRequests               bool
 	requestCount                  int
+	commonClockSkew               time.Duration // of every relay, so no offset shows it
 }
 
 type task struct {
@@ -251,7 +252,7 @@ func (r *testRelay) schedule(delay time.Duration, run func()) {
 }
 
 func (r *testRelay) readClock(now clock.Instant) time.Time {
-	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew)
+	return time.Unix(1_800_000_000, int64(now)).Add(r.clockSkew + r.world.commonClockSkew)
 }
 
 func (r *testRelay) measureClockOffset(clock.Instant) clock.Offset {
