@@ -74,6 +74,11 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 		d.disownWatermark(now, c, watermark)
 		answer.Verdict = protocol.VerdictBusy
 	}
+	attemptOffset := d.transmitter.events.getAttemptOffset(answered)
+	if answer.Verdict == protocol.VerdictBlocked && answer.Attempt == 1 && answered.attempts+attemptOffset > 1 {
+		return // it assumes that no other copy exists, but a later one may have reached another home
+	}
+	answer.Attempt -= min(answer.Attempt, attemptOffset)
 	isLatest := answer.Attempt == answered.attempts
 	// An answer to an older attempt may be a replay, so it is no evidence of the present state.
 	if !answer.Verdict.IsFinal() && !isLatest {

@@ -17,7 +17,7 @@ import (
 
 const (
 	maxArrivalMarks = 1 << 14 // for each account
-	// maxFirstAttemptAge tells a new message from one whose sender has restarted, and counts its attempts anew.
+	// maxFirstAttemptAge tells a new message from one whose sender, of an earlier version, has restarted and counts its attempts anew.
 	maxFirstAttemptAge = 10 * time.Second
 )
 
@@ -25,6 +25,15 @@ const (
 func deriveArrivalMark(descriptor *protocol.Descriptor) protocol.Sequence {
 	digest := blake3.Sum256(append(descriptor.Origin.Append(nil), descriptor.ID[:]...))
 	return protocol.Sequence{Counter: binary.LittleEndian.Uint64(digest[:])}
+}
+
+// getAttemptOffset returns what requests add to sent.attempts. A recipient takes attempt 1 for the only copy, and the
+// attempts before a restart, a move or a data loss are not counted.
+func (l *eventLog) getAttemptOffset(sent *outgoing) uint32 {
+	if sent.Sequence.Incarnation != l.getIncarnation(sent.sender) || sent.MayRepeatLostSend {
+		return 1
+	}
+	return 0
 }
 
 func (r *receiver) isFirstAttempt(now clock.Instant, subject *protocol.Descriptor, attempt uint32) bool {

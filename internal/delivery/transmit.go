@@ -126,7 +126,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	sent.firstSentAt, sent.sentAt = cmp.Or(sent.firstSentAt, now), now
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
-		Forgery: c.forgery, Attempt: sent.attempts, Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
+		Forgery: c.forgery, Attempt: sent.attempts + t.events.getAttemptOffset(sent), Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
 		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention),
 	}
 	if c.fence != nil && t.attempt.Floor.Less(c.fence.oldestPending) {
