@@ -38,6 +38,10 @@ func (h *Handler) newMetricsHandler() handlerFunc {
 
 var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
+func hasProxyHeader(r *http.Request) bool {
+	return slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
+}
+
 // isLocalRequest excludes every request with a trace of a proxy: one of proxyHeaders, a Host that is
 // not loopback, or HTTP/1.0, in which nginx forwards by default.
 func isLocalRequest(r *http.Request) bool {
@@ -45,8 +49,7 @@ func isLocalRequest(r *http.Request) bool {
 	host := (&url.URL{Host: r.Host}).Hostname()
 	hostAddress, _ := netip.ParseAddr(host)
 	isLocalHost := hostAddress.IsLoopback() || hostAddress.IsUnspecified() || strings.EqualFold(host, "localhost")
-	return err == nil && source.Addr().IsLoopback() && isLocalHost && r.ProtoAtLeast(1, 1) &&
-		!slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
+	return err == nil && source.Addr().IsLoopback() && isLocalHost && r.ProtoAtLeast(1, 1) && !hasProxyHeader(r)
 }
 
 // statusCollector converts the relay's status at each scrape.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net/http"
@@ -10,10 +11,25 @@ import (
 // maxBufferedBodySize is the largest request body of a stream that is read before the response starts.
 const maxBufferedBodySize = 1 << 20
 
-// isFullDuplex reports whether the response to a stream's request starts before its body has ended.
+// isFullDuplex reports whether the response to a stream's request may start before its body has ended.
 // Otherwise the body is read first, because a proxy may drop what follows the start of the response.
 func isFullDuplex(r *http.Request) bool {
 	return r.ContentLength < 0 || r.ContentLength > maxBufferedBodySize
+}
+
+// isAwaitingResponse reports whether the body has only empty lines so far, which is how a client behind a proxy says
+// that it writes nothing else before the response header. A half-duplex proxy discards parts of what is written meanwhile.
+func isAwaitingResponse(r *http.Request) bool {
+	reader := bufio.NewReader(r.Body)
+	r.Body = struct {
+		io.Reader
+		io.Closer
+	}{reader, r.Body}
+	if _, err := reader.Peek(1); err != nil {
+		return false // the next read gets the error again
+	}
+	received, _ := reader.Peek(reader.Buffered())
+	return r.ContentLength < 0 && len(bytes.Trim(received, "\r\n")) == 0
 }
 
 // enableFullDuplex lets handle respond, with an error too, before the request body has ended.
@@ -41,7 +57,7 @@ type responseCarrier struct {
 
 // openResponseStream writes the response header, and returns the stream and the request body.
 func (h *Handler) openResponseStream(w http.ResponseWriter, r *http.Request, format *framing) (*stream, io.Reader, error) {
-	below := &responseCarrier{w, http.NewResponseController(w), isFullDuplex(r)}
+	below := &responseCarrier{w, http.NewResponseController(w), isFullDuplex(r) && (!hasProxyHeader(r) || isAwaitingResponse(r))}
 	body := io.Reader(r.Body)
 	if !below.isFullDuplex {
 		buffered, err := readBody(w, r, maxBufferedBodySize)

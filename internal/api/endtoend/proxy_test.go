@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -115,5 +119,29 @@ func TestInboxFollowsBehindDefaultProxies(t *testing.T) {
 			lines.Scan()
 			expectText(t, lines.Text(), "Not connected; retrying")
 		})
+	}
+}
+
+func TestOpenStreamWorksBehindAFullDuplexProxy(t *testing.T) {
+	t.Parallel()
+	relayURL, err := url.Parse(apitest.StartServer(t, api.Config{}).URL)
+	apitest.RequireNoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(relayURL) // it sets X-Forwarded-For
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex()
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	relay, err := client.New(proxy.URL, client.Options{})
+	apitest.RequireNoError(t, err)
+	sends, err := relay.Account("alice", apitest.DeriveToken("alice")).OpenSendStream(t.Context())
+	apitest.RequireNoError(t, err)
+	defer sends.Close()
+	for index := range uint64(3) {
+		apitest.RequireNoError(t, sends.Send(client.SendRequest{Message: client.Message{To: "bob", Body: "text"}}))
+		var result client.SendResult
+		if err := sends.Receive(&result); err != nil || result.Index != index || result.Error != nil {
+			t.Fatalf("result %d is %+v with error %v", index, result, err)
+		}
 	}
 }
