@@ -14,8 +14,11 @@ export const getRelayTime = () => Date.now() + clockOffsetMillis;
 
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
-// An error without a status means that no response arrived.
-export const isTemporary = ({ status }) => !(status < 500) || status === 429;
+// A proxy can answer with these while it has no route to a stopped relay.
+const noRouteStatuses = [404, 405, 408, 421];
+
+// An error without a status means that no response arrived, and one without a code that the relay did not send it.
+export const isTemporary = ({ status, code }) => !(status < 500) || status === 429 || (!code && noRouteStatuses.includes(status));
 
 const createUnreachableError = (cause) => new Error("The relay cannot be reached. Check your connection.", { cause });
 
