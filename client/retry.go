@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -22,30 +23,41 @@ const (
 	maxRetryDelay  = 2 * time.Second
 	// maxRetryAfter caps Error.RetryAfter, because the cause of a refusal can end earlier.
 	maxRetryAfter = 10 * time.Second
+
+	// generatedKeyPrefix starts the idempotency keys of this package. A message that has one repeats an earlier call.
+	generatedKeyPrefix = "generated_"
 )
 
 // SendError reports that a relay did not confirm a message.
 type SendError struct {
 	// Delivery is DeliveryNo if the message was not and will not be sent. It is DeliveryUnknown
-	// if an attempt got no definite answer, whatever later attempts got.
+	// if an attempt got no definite answer, whatever later attempts got, and in a call that repeats a generated key.
+	// A caller that repeats a key of its own must remember the DeliveryUnknown of an earlier call.
 	Delivery       Delivery
 	IdempotencyKey string // identifies the message in a later attempt
 	Cause          error  // of the last attempt; an *Error if the relay answered
 }
 
 func (e *SendError) Error() string {
-	if e.Delivery == DeliveryNo {
+	switch {
+	case e.Delivery != DeliveryNo:
+		return fmt.Sprintf("the message with idempotency key %q may have been sent: %v", e.IdempotencyKey, e.Cause)
+	case e.IdempotencyKey == "" || strings.HasPrefix(e.IdempotencyKey, generatedKeyPrefix):
 		return fmt.Sprintf("the message was not sent: %v", e.Cause)
+	default:
+		return fmt.Sprintf("the message was not sent, unless by an earlier call with idempotency key %q: %v", e.IdempotencyKey, e.Cause)
 	}
-	return fmt.Sprintf("the message with idempotency key %q may have been sent: %v", e.IdempotencyKey, e.Cause)
 }
 
 func (e *SendError) Unwrap() error { return e.Cause }
 
 // prepareMessage gives message an idempotency key if it has none, and returns its initial SendError.
 func prepareMessage(message *Message) SendError {
+	if strings.HasPrefix(message.IdempotencyKey, generatedKeyPrefix) {
+		return SendError{Delivery: DeliveryUnknown, IdempotencyKey: message.IdempotencyKey}
+	}
 	if message.IdempotencyKey == "" {
-		message.IdempotencyKey = cryptorand.Text()
+		message.IdempotencyKey = generatedKeyPrefix + cryptorand.Text()
 	}
 	return SendError{Delivery: DeliveryNo, IdempotencyKey: message.IdempotencyKey}
 }
