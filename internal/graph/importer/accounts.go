@@ -44,7 +44,7 @@ func (m *importer) readAccounts(ctx context.Context) error {
 	lineNumbers, totalStake := map[identity.AccountID]int{}, uint64(0)
 	spellings := spellingCheck{}
 	return m.readTable(ctx, m.options.AccountsPath, accountSchema, func(row row) error {
-		account, err := parseAccount(row)
+		account, err := m.parseAccount(row)
 		if err != nil {
 			return err
 		}
@@ -88,12 +88,20 @@ func isPlaceholderRow(row row, isTotal bool) bool {
 	}
 }
 
-func parseAccount(row row) (account graph.Account, err error) {
+// isPublished reports whether the previous snapshot has the account with id.
+func (m *importer) isPublished(id string) (isFound bool) {
+	if m.builder.Previous != nil {
+		_, isFound = m.builder.Previous.FindID(identity.DeriveAccountID(id))
+	}
+	return isFound
+}
+
+func (m *importer) parseAccount(row row) (account graph.Account, err error) {
 	account.Handle, account.Stake = normalizeHandle(row.values[handleColumn]), defaultStake
 	if err := graph.ValidateHandle(account.Handle); err != nil {
 		return account, err
 	}
-	if id := string(row.values[idColumn]); isFloatingPoint(id) {
+	if id := string(row.values[idColumn]); isFloatingPoint(id) && !m.isPublished(id) {
 		return account, fmt.Errorf("id %q was saved as a floating-point number, which would change the account's identity; export it as text", id)
 	}
 	if id := row.values[idColumn]; isMissingValue(id) && string(id) != account.Handle {

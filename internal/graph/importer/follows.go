@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -32,11 +33,13 @@ func (m *importer) readFollows(ctx context.Context) error {
 	}
 	listedCount, listedPlaceholders := len(m.ordinals), m.listPlaceholderHandles()
 	var header headerCheck
+	strayHeader := strayHeaderCheck{schema: schema, checkedCount: listedCount, columns: map[int32]int{}}
 	batches, finished := make(chan handleBatch, 1), make(chan struct{})
 	go func() {
 		defer close(finished)
 		for batch := range batches {
-			m.addFollows(batch)
+			ordinals := m.addFollows(batch)
+			strayHeader.addFollows(m.builder.Accounts(), ordinals)
 		}
 	}()
 	batch := handleBatch{offsets: []int32{0}}
@@ -67,7 +70,7 @@ func (m *importer) readFollows(ctx context.Context) error {
 		return err
 	}
 	isListed := func(handle string) bool { return int(m.ordinals[normalizeHandle([]byte(handle))]) < listedCount }
-	if err := header.findError(len(m.ordinals)-listedCount, isListed); err != nil {
+	if err := cmp.Or(strayHeader.err, header.findError(len(m.ordinals)-listedCount, isListed)); err != nil {
 		return fmt.Errorf("%s: %w", describePath(m.options.FollowsPath), err)
 	}
 	if unlisted := m.builder.Accounts()[listedCount:]; len(unlisted) > 0 && m.options.AccountsPath != "" {
@@ -88,7 +91,8 @@ func (m *importer) listPlaceholderHandles() map[string]bool {
 	return handles
 }
 
-func (m *importer) addFollows(batch handleBatch) {
+// addFollows returns the ordinal of each handle.
+func (m *importer) addFollows(batch handleBatch) []int32 {
 	ordinals := make([]int32, batch.handleCount())
 	parallel.ForEachChunk(0, len(ordinals), handlesPerTask, func(_, start, end int) {
 		for index := start; index < end; index++ {
@@ -104,10 +108,11 @@ func (m *importer) addFollows(batch handleBatch) {
 			ordinals[index] = m.internHandle(batch.getHandle(index))
 		}
 	}
-	for ; len(ordinals) > 0; ordinals = ordinals[2:] {
-		m.builder.AddFollow(int(ordinals[0]), int(ordinals[1]))
+	for rest := ordinals; len(rest) > 0; rest = rest[2:] {
+		m.builder.AddFollow(int(rest[0]), int(rest[1]))
 		if m.options.Undirected {
-			m.builder.AddFollow(int(ordinals[1]), int(ordinals[0]))
+			m.builder.AddFollow(int(rest[1]), int(rest[0]))
 		}
 	}
+	return ordinals
 }

@@ -11,11 +11,11 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-var floatingPoint = regexp.MustCompile(`^(\d+\.0|\d\.\d+[eE]\+\d+)$`)
+var floatingPoint = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+)$`)
 
 // isFloatingPoint reports whether text looks like an integer that a spreadsheet or data frame converted.
 func isFloatingPoint(text string) bool {
-	return strings.Contains(text, ".") && floatingPoint.MatchString(text)
+	return strings.ContainsAny(text, ".,+") && floatingPoint.MatchString(text)
 }
 
 func normalizeHandle(handle []byte) string { return string(norm.NFC.Bytes(handle)) }

@@ -13,6 +13,8 @@ const (
 	absent = -1 // the position of a column that a file does not have, or an unknown ordinal
 	// minNumericRows is the number of numeric rows that show a first row of words not to be data.
 	minNumericRows = 8
+	// foreignDelimiters around a column name show that another program has split or quoted the file differently.
+	foreignDelimiters = ",;|'"
 )
 
 // column is one column of a schema. Aliases are in the form that normalizeName returns.
@@ -123,6 +125,9 @@ func (s schema) parseHeader(titles []line, header line, separator byte) (layout,
 			result.warnings = append(result.warnings, fmt.Sprintf("ignoring the unknown column %q", name))
 		} else if first := result.positions[column]; first != position {
 			return layout{}, lineError{header.number, fmt.Errorf("columns %q and %q both mean %q", names[first], name, s.columns[column].name)}
+		} else if trimmed := bytes.TrimSpace(name); len(bytes.Trim(trimmed, foreignDelimiters)) < len(trimmed) {
+			return layout{}, lineError{header.number, fmt.Errorf(
+				"column %q starts or ends with a second separator or an apostrophe, which would become part of its values; use one separator, and double quotes", name)}
 		}
 	}
 	for _, title := range titles {
