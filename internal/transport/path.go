@@ -85,6 +85,8 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 		return path{endpoint: s.advertised} // the router that forwards this port may have forgotten the peer's source
 	case s.directAt != 0 && (!s.isStream || !t.hasWorkingGateway()):
 		return direct
+	case s.isStreamAccepted && s.hasFreshDirectPath(now) && s.probeCount%2 == 0:
+		return direct // s.endpoint is a TCP source port, at which a gateway's UDP datagram would be lost
 	case hasGateway && s.hasIPv6Stream() && s.advertisement.kind != advertisesGateway:
 		return path{endpoint: s.advertised, isViaGateway: true} // the gateway may have no IPv6
 	case hasGateway && (s.probeCount%2 == 1) != s.isDirectPathClosed(): // probes alternate between the two paths
@@ -93,8 +95,9 @@ func (t *Transport) choosePath(now clock.Instant, s *session) path {
 	case t.canSendTo(s.getAlternative()):
 		return path{endpoint: s.getAlternative()}
 	}
-	if stated := s.advertisement.endpoint.unpack(); hasGateway && s.advertisement.kind != advertisesGateway && s.probeCount%2 == 1 && stated.Addr() == s.endpoint.Addr() {
-		return path{endpoint: stated, isViaGateway: true} // the peer's source port may be open only to a former gateway
+	isSourceSuspected := s.probeCount%2 == 1 || s.isStream && s.isStreamAccepted
+	if stated := s.advertisement.endpoint.unpack(); hasGateway && s.advertisement.kind != advertisesGateway && isSourceSuspected && stated.Addr() == s.endpoint.Addr() {
+		return path{endpoint: stated, isViaGateway: true} // the peer's source port may be a TCP port, or open only to a former gateway
 	}
 	return path{endpoint: s.endpoint, isViaGateway: hasGateway}
 }

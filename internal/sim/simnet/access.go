@@ -110,7 +110,8 @@ type StreamProcess interface {
 	HandleStreamDatagram(now clock.Instant, from netip.AddrPort, datagram []byte)
 }
 
-// Streams returns the host's transport.StreamOutput. Its connections have latency, and no loss or set-up time.
+// Streams returns the host's transport.StreamOutput. Its connections have latency, and no loss or set-up time,
+// unless Network.RetriesStreamDials is set.
 func (h *Host) Streams() transport.StreamOutput { return hostStreams{h} }
 
 type hostStreams struct{ host *Host }
@@ -127,7 +128,7 @@ func (s hostStreams) SendDatagram(to netip.AddrPort, datagram []byte, _ bool) {
 	} else if h.Now().Sub(h.streamHeardAt[to]) >= transport.StreamIdleTimeout {
 		return // only the other end can reopen the connection
 	}
-	if target == nil || to.Port() != streamSourcePort && !h.CanDial(to) || !h.network.IsReachable(h, target) {
+	if target == nil || to.Port() != streamSourcePort && (!h.CanDial(to) || h.queueForDial(target, to, payload)) || !h.network.IsReachable(h, target) {
 		return
 	}
 	h.postEvent(target, h.network.getConditions(h, target).Latency, func() {

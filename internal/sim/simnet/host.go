@@ -49,6 +49,7 @@ type Host struct {
 	random          *rand.Rand
 	access          Access
 	streamHeardAt   map[netip.AddrPort]clock.Instant // of its accepted TCP connections
+	dialQueues      map[netip.AddrPort][][]byte      // of its TCP connections that are being set up
 	mappings        map[netip.AddrPort]mapping       // of its router, by remote endpoint
 	side            int
 	receivesFromAll bool // also from other sides

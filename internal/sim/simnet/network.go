@@ -27,6 +27,9 @@ type Conditions struct {
 
 // Network is a set of hosts, the paths between them and the event queue.
 type Network struct {
+	// RetriesStreamDials lets a TCP dial to an unreachable host succeed later. It requires a network that is not parallel.
+	RetriesStreamDials bool
+
 	// Conditions applies to every path, unless PathConditions is set. The default is a latency of
 	// 1 ms without faults. All exported fields may be changed at any time.
 	Conditions     Conditions
