@@ -23,7 +23,7 @@ func (m *Manager) GetNewestNumber() uint64 {
 }
 
 func (m *Manager) updateCaughtUp(now clock.Instant) {
-	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && !slices.ContainsFunc(m.records, func(r *record) bool {
+	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && m.active.manifest.Number >= m.survey.activeNumber && !slices.ContainsFunc(m.records, func(r *record) bool {
 		if r.manifest.Number <= m.active.manifest.Number || !r.supported {
 			return false
 		}
@@ -33,6 +33,14 @@ func (m *Manager) updateCaughtUp(now clock.Instant) {
 		}
 		return r.adoptedHereAt != clock.Never || r.activatesAt <= now && !m.isDue(now, m.survey.firstAnsweredAt.Add(timeout))
 	})
+}
+
+// followActivation has a starting relay join the epoch that most peers have activated, although it is not
+// adopted yet. A slow calendar clock would otherwise return the relay to an epoch that it had left.
+func (m *Manager) followActivation(now clock.Instant) {
+	if r := m.findRecord(m.survey.activeNumber); r != nil && !m.hasCaughtUp && !m.awaitsSurvey(now, r) {
+		m.cancelDelays(now, r)
+	}
 }
 
 // awaitsSurvey reports whether too few peers have answered since the start to judge an epoch from

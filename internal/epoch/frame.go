@@ -30,10 +30,16 @@ const (
 // inventory lists what a relay knows:
 //
 //	keyGeneration:u32 count:varint (number:varint tag:u64 adoptionAge:varint stage:u8 [digest[32] if held])*
+//
+// While the active epoch is not adopted, a last entry repeats its number with activationTag. Earlier
+// versions ignore that entry, since no manifest has its tag.
 type inventory struct {
 	keyGeneration uint32
 	entries       []inventoryEntry
+	activeNumber  uint64 // of the entry with activationTag, or 0
 }
+
+const activationTag Tag = 0
 
 type inventoryEntry struct {
 	number      uint64
@@ -73,14 +79,23 @@ func newFrame(kind frameKind) []byte {
 
 func (m *Manager) encodeInventory(now clock.Instant, kind frameKind) []byte {
 	frame := binary.LittleEndian.AppendUint32(newFrame(kind), m.trust.keyGeneration())
-	frame = binary.AppendUvarint(frame, uint64(len(m.records)))
-	for _, r := range m.records {
-		frame = binary.AppendUvarint(frame, r.manifest.Number)
-		frame = binary.LittleEndian.AppendUint64(frame, uint64(r.hash.Tag()))
-		frame = append(binary.AppendUvarint(frame, uint64(newAdoptionAge(now, r.getAdoptionTime()))), byte(r.stage))
+	entries := make([]inventoryEntry, len(m.records), len(m.records)+1)
+	for index, r := range m.records {
+		entries[index] = inventoryEntry{number: r.manifest.Number, tag: r.hash.Tag(), adoptionAge: newAdoptionAge(now, r.getAdoptionTime()), stage: r.stage}
 		if r.stage == stageHeld {
-			digest := r.epoch.Addresses.Digest()
-			frame = append(frame, digest[:]...)
+			entries[index].digest = r.epoch.Addresses.Digest()
+		}
+	}
+	if m.active != nil && m.active.getAdoptionTime() > now {
+		entries = append(entries, inventoryEntry{number: m.active.manifest.Number, tag: activationTag})
+	}
+	frame = binary.AppendUvarint(frame, uint64(len(entries)))
+	for _, entry := range entries {
+		frame = binary.AppendUvarint(frame, entry.number)
+		frame = binary.LittleEndian.AppendUint64(frame, uint64(entry.tag))
+		frame = append(binary.AppendUvarint(frame, uint64(entry.adoptionAge)), byte(entry.stage))
+		if entry.stage == stageHeld {
+			frame = append(frame, entry.digest[:]...)
 		}
 	}
 	return frame
@@ -98,6 +113,9 @@ func readInventory(reader *wire.Reader) inventory {
 		} else if entry.stage > stageHeld {
 			reader.Fail()
 		}
+	}
+	if last := len(result.entries) - 1; last >= 0 && result.entries[last].tag == activationTag {
+		result.entries, result.activeNumber = result.entries[:last], result.entries[last].number
 	}
 	return result
 }

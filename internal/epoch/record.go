@@ -41,7 +41,7 @@ type record struct {
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
 	isAdoptionSaved                 bool
-	mayHaveBeenActive               bool // it was due at the start, and the saved state has no adoptions
+	mayHaveBeenActive               bool // the saved state says so, or it was due at the start and that state has no adoptions
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	// These serve IsHandleCurrent, here and on peers.

@@ -13,6 +13,7 @@ const reloadFailureLimit = 5
 // runSchedule adds, activates, removes and starts to load whichever epochs are due for it.
 func (m *Manager) runSchedule(now clock.Instant) {
 	m.scheduleAt = clock.Never
+	m.followActivation(now)
 	m.addDueEpochs(now)
 	m.activateNewestDue(now)
 	m.updateCaughtUp(now)
@@ -96,7 +97,7 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 	if !isTimely || len(theirs.entries) == 0 {
 		return
 	}
-	m.survey.addAnswer(surveyAnswer{peer, now, theirs.entries}, now.Add(-m.config.Limits.getSurveyLifetime()))
+	m.survey.addAnswer(surveyAnswer{peer, now, theirs}, now.Add(-m.config.Limits.getSurveyLifetime()))
 	for _, r := range m.records {
 		r.adoptedByPeersAt = m.survey.findAdoption(r.manifest.Number)
 		isLacked := !m.survey.isHeldByHalf(r.manifest.Number)
@@ -112,9 +113,12 @@ func (m *Manager) recordAnswer(now clock.Instant, peer link.Peer, theirs invento
 // followAdoption cancels r's remaining delays, except the grace, if most peers use it already.
 // A later survey does not restore them, so the schedule cannot oscillate with the sample of peers.
 func (m *Manager) followAdoption(now clock.Instant, r *record) {
-	if r.adoptedByPeersAt == clock.Never {
-		return
+	if r.adoptedByPeersAt != clock.Never {
+		m.cancelDelays(now, r)
 	}
+}
+
+func (m *Manager) cancelDelays(now clock.Instant, r *record) {
 	r.activatesAt = min(r.activatesAt, now)
 	r.addsAt = min(r.addsAt, now)
 	r.graceEndsAt = min(r.graceEndsAt, now.Add(m.config.Limits.ActivationGrace.Duration))

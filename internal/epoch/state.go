@@ -4,19 +4,21 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// stateVersion is the version that encodeState writes. Version 1 has no adoptionAge.
-const stateVersion = 2
+// stateVersion is the version that encodeState writes. Version 1 has no adoptionAge, and version 2 no activeNumber.
+const stateVersion = 3
 
 // encodeState returns every known manifest:
 //
-//	crc32:u32 version:u8 savedAt:u64 (agedManifest adoptionAge:varint)*
+//	crc32:u32 version:u8 savedAt:u64 activeNumber:varint (agedManifest adoptionAge:varint)*
 func (m *Manager) encodeState(now clock.Instant) []byte {
 	state := appendTime(append(make([]byte, crc32.Size), stateVersion), m.config.Wall(now))
+	state = binary.AppendUvarint(state, m.findLastActiveNumber())
 	for _, known := range m.listMissingManifests(now, inventory{}) {
 		var age adoptionAge
 		if r := m.findRecord(known.manifest.Number); r != nil {
@@ -27,6 +29,17 @@ func (m *Manager) encodeState(now clock.Instant) []byte {
 	}
 	binary.LittleEndian.PutUint32(state, crc32.ChecksumIEEE(state[crc32.Size:]))
 	return state
+}
+
+// findLastActiveNumber returns the number of the active epoch or, until the relay has caught up, of a later one
+// from before the start. It returns 0 if there is neither.
+func (m *Manager) findLastActiveNumber() uint64 {
+	for _, r := range slices.Backward(m.records) {
+		if r == m.active || r.mayHaveBeenActive && !m.hasCaughtUp {
+			return r.manifest.Number
+		}
+	}
+	return 0
 }
 
 // restoreState accepts the saved manifests as if a peer had sent them.
@@ -40,6 +53,10 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 		return errors.New("wrong checksum or format version")
 	}
 	elapsed := max(0, min(m.config.Wall(now).Sub(readTime(&reader)), maxTimeDifference))
+	var activeNumber uint64
+	if version > 2 {
+		activeNumber = reader.Uvarint()
+	}
 	for reader.Len() > 0 {
 		saved, age := readAgedManifest(&reader), adoptionAge(0)
 		if version > 1 {
@@ -57,7 +74,10 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
 			r.activatesAt = min(r.activatesAt, r.adoptedHereAt) // whatever the calendar says now
 			r.wasCached = saved.hasSnapshot
-			r.mayHaveBeenActive = version == 1 && r.activatesAt <= now
+			if r.manifest.Number == activeNumber {
+				r.activatesAt = min(r.activatesAt, now)
+			}
+			r.mayHaveBeenActive = r.manifest.Number == activeNumber || version == 1 && r.activatesAt <= now
 		}
 	}
 	m.updateExpiries(now)

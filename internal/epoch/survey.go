@@ -25,12 +25,23 @@ type survey struct {
 	answeredAt      clock.Instant               // of the latest answer; zero before the first
 	firstAnsweredAt clock.Instant
 	adoptedNumber   uint64 // of the newest epoch that most peers had reached at the latest answer
+	activeNumber    uint64 // the same, but an activation counts before its adoption
 }
 
 type surveyAnswer struct {
 	peer       link.Peer
 	receivedAt clock.Instant
-	entries    []inventoryEntry
+	inventory
+}
+
+// getAdoptedNumber returns the highest number that the peer has adopted, or 0.
+func (a surveyAnswer) getAdoptedNumber() (number uint64) {
+	for _, entry := range a.entries {
+		if entry.adoptionAge != 0 {
+			number = max(number, entry.number)
+		}
+	}
+	return number
 }
 
 func (s *survey) addRequest(now clock.Instant, peer link.Peer) {
@@ -56,18 +67,15 @@ func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
 	}
 	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
 	s.firstAnsweredAt = cmp.Or(s.firstAnsweredAt, answer.receivedAt)
-	s.adoptedNumber = s.findAdoptedNumber()
+	s.adoptedNumber = s.findMajorityNumber(surveyAnswer.getAdoptedNumber)
+	s.activeNumber = s.findMajorityNumber(func(answer surveyAnswer) uint64 { return max(answer.getAdoptedNumber(), answer.activeNumber) })
 }
 
-// findAdoptedNumber returns the highest number for which findAdoption finds an adoption, or 0.
-func (s *survey) findAdoptedNumber() uint64 {
+// findMajorityNumber returns the highest number that getNumber reaches for most answers.
+func (s *survey) findMajorityNumber(getNumber func(surveyAnswer) uint64) uint64 {
 	numbers := make([]uint64, len(s.answers))
 	for index, answer := range s.answers {
-		for _, entry := range answer.entries {
-			if entry.adoptionAge != 0 {
-				numbers[index] = max(numbers[index], entry.number)
-			}
-		}
+		numbers[index] = getNumber(answer)
 	}
 	slices.Sort(numbers)
 	return numbers[(len(numbers)-1)/2]

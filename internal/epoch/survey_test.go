@@ -125,3 +125,71 @@ func TestLateRelayKnowsThatItCannotReceive(t *testing.T) {
 	m.waitForActive(2*time.Minute, 2)
 	m.expectUsable(m.relays, 2)
 }
+
+// publishLate hands relay 0 an epoch that relays activate in a minute, and adopt in 5.
+func (m *mesh) publishLate() {
+	manifest := m.signNext(5 * time.Minute)
+	m.RunFor(4 * time.Minute)
+	m.relays[0].loader.StoreSnapshot(manifest.Snapshot)
+	if err := m.relays[0].manager.Publish(m.Now(), manifest); err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+// restartAndCatchUp returns the first epoch in which r admits sends, when it is linked to peers.
+func (m *mesh) restartAndCatchUp(r *testRelay, peers ...*testRelay) uint64 {
+	m.t.Helper()
+	r.Restart()
+	for _, peer := range peers {
+		m.connectRelays(r, peer)
+	}
+	if !m.RunUntil(20*time.Second, r.manager.HasCaughtUp) {
+		m.t.Fatalf("relay %d has not caught up: %+v", r.Index, r.manager.Status(m.Now()))
+	}
+	return r.active
+}
+
+func TestSlowClockResumesAnEpochBeforeItsAdoption(t *testing.T) {
+	for _, evidence := range []string{"saved state", "peers", "peers, after the loss of the cache"} {
+		t.Run(evidence, func(t *testing.T) {
+			m := newActiveMesh(t, 4)
+			r, peers := m.relays[3], m.relays[:3]
+			if evidence == "saved state" { // its only peer has not activated the epoch
+				peers, m.relays[2].ClockSkew = m.relays[2:3], -time.Hour
+			}
+			m.publishLate()
+			if m.RunFor(2 * time.Minute); r.active != 2 {
+				t.Fatalf("epoch %d is active before the restart, expected 2", r.active)
+			}
+			r.Kill()
+			r.ClockSkew = -10 * time.Minute
+			if evidence != "saved state" {
+				r.savedState = nil
+			}
+			if evidence == "peers, after the loss of the cache" {
+				r.loader.EraseSnapshots()
+			}
+			for range 2 {
+				if active := m.restartAndCatchUp(r, peers...); active != 2 {
+					t.Fatalf("the relay admits sends in epoch %d, expected 2", active)
+				}
+			}
+			m.RunFor(m.limits.Retention.Duration + 2*time.Minute)
+			r.expectHeld(1, 2) // the retention starts at the adoption
+		})
+	}
+}
+
+func TestRestartDoesNotFollowOneFastClock(t *testing.T) {
+	m := newActiveMesh(t, 4)
+	fast, r := m.relays[0], m.relays[3]
+	fast.ClockSkew = 10 * time.Minute
+	m.publishNext(5 * time.Minute)
+	if m.RunFor(2 * time.Minute); fast.active != 2 {
+		t.Fatalf("epoch %d is active with the fast clock, expected 2", fast.active)
+	}
+	r.Kill()
+	if active := m.restartAndCatchUp(r, m.relays[:3]...); active != 1 {
+		t.Errorf("the relay admits sends in epoch %d, expected 1", active)
+	}
+}
