@@ -95,7 +95,7 @@ func TestNetworkWideOutageRecovers(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if elapsed > maxRecoveryTime || int(result.Delivered) != len(trace) {
+		if elapsed > maxRecoveryTime || result.Delivered != len(trace) {
 			t.Errorf("seed %d: %d of %d messages were delivered %v after the outage, expected all within %v", seed, result.Delivered, len(trace), elapsed, maxRecoveryTime)
 		}
 	}
