@@ -83,13 +83,12 @@ a scenario that needs a loop device or `fsfreeze` is skipped without one, `repli
 
 ## The changes after 38b4852
 
-The independent tests of the fixes read each changed test. Two that had stopped counting checkpoints, one that had lost a case and a harness that ignored its timeout were restored. These remain looser:
+The independent tests of the fixes read each changed test. Two that had stopped counting checkpoints, one that had lost a case and a harness that ignored its timeout were restored. So was `slow-clock-starts-in-old-epoch`, which had avoided [a restart before the adoption](bug-slow-clock-restart-before-adoption-uses-old-epoch.md). These remain looser:
 
 | Test | Change |
 |---|---|
 | The scenarios of late tails | A merge may take 48 s instead of 8, since it [waits for the last primary](late-settings.md). |
 | `upgrade-earlier-sender-repeats-key`, `restart-revives-expired-failure` | Twice the timeouts of their first versions |
-| `slow-clock-starts-in-old-epoch` | It restarts after the adoption. The earlier restart is [an expected failure](bug-slow-clock-restart-before-adoption-uses-old-epoch.md). |
 | `stalled-rebalance-hides-notices` | A send on a relay that has just resumed from a pause is repeated if it is refused. That step had failed once, within 0.2 s. |
 | `old-data-directory-revokes-issued-token` | It repeats a set-up that is refused. The assertion is the same, and it still fails without its fix. |
 | Two Go tests of notices, and `TestStreamsKeepEachAccountsOrderAcrossShards` | They accept the [checkpoint after an omitted event](bug-filtered-stream-holds-stranger-quota.md). The third bounds their number. |
