@@ -25,7 +25,8 @@ type lossHandler struct {
 	mover     *mover
 
 	summaries  map[identity.AccountID]*lateSummary
-	lateOrigin lateOrigin // see SetLateOrigin
+	lateOrigin lateOrigin           // see SetLateOrigin
+	copyTails  map[uint64]lostTails // what each copy says about the losses before its own; may be nil
 }
 
 // reportDataLoss tells every account, once, that the relay started without records that it may have
@@ -41,6 +42,7 @@ func (l *lossHandler) reportDataLoss(now clock.Instant) {
 		}
 	}
 	l.inbox.notifiedGeneration = l.log.DataLossGeneration()
+	l.inbox.lostTails = l.inbox.lostTails.mergeTails(record.LostTail{Generation: l.inbox.notifiedGeneration})
 	l.inbox.pairs.Gaps.Merge(dedup.Gaps{CompleteFrom: l.epochs.active.Number + 1, IsOpen: true})
 	l.events.appendRecord(now, l.inbox.newGapsRecord(), true)
 	l.logger.Warn("notified the hosted accounts of a data loss", "generation", l.inbox.notifiedGeneration)
@@ -108,10 +110,13 @@ func (l *lossHandler) markSurvivors(now clock.Instant, owner *account) {
 // acknowledgement, and its account's move or deletion, follow it.
 func (l *lossHandler) PreviewLateRecord(data []byte) {
 	var late record.Record
-	if late.Decode(data) != nil || late.Account == (identity.AccountID{}) {
-		return // HandleLateRecord reports an error
+	switch {
+	case late.Decode(data) != nil: // HandleLateRecord reports an error
+	case late.Account != identity.AccountID{}:
+		l.getSummary(late.Account).addRecord(&late, l.lateOrigin)
+	case late.Kind == record.KindGaps:
+		l.previewLostTails(&late)
 	}
-	l.getSummary(late.Account).addRecord(&late, l.lateOrigin)
 }
 
 func (l *lossHandler) getSummary(id identity.AccountID) *lateSummary {

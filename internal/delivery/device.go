@@ -189,15 +189,30 @@ func (s *settings) BarLostToken(now clock.Instant, id identity.AccountID, tokenI
 		done(err)
 		return
 	}
-	switch barriers := &owner.getState().moveState.Barriers; {
-	case strings.Contains(barriers.BarredTokens, string(prefix)):
-	case s.storage.CheckSettingRoom() != nil:
-		done(s.storage.CheckSettingRoom())
+	if err := s.storage.CheckSettingRoom(); err != nil && !strings.Contains(owner.getState().moveState.Barriers.BarredTokens, string(prefix)) {
+		done(err)
 		return
-	case len(barriers.BarredTokens) < min(s.limits.TokensPerAccount*len(prefix), record.MaxSize/4):
-		s.events.raiseBarriers(now, owner, record.Barriers{BarredTokens: string(prefix)})
-	case barriers.Revocation.Less(newVersion(s.log.DataLossGeneration(), 0)):
+	}
+	s.barTokens(now, owner, string(prefix))
+	s.events.awaitCommit(now, completion{done: done})
+}
+
+// barTokens adds prefixes, a concatenation of record.TokenPrefix values, to the account's barred tokens.
+func (s *settings) barTokens(now clock.Instant, owner *account, prefixes string) {
+	for prefix := range slices.Chunk([]byte(prefixes), len(record.TokenPrefix{})) {
+		switch barred := owner.getState().moveState.Barriers.BarredTokens; {
+		case strings.Contains(barred, string(prefix)):
+		case len(barred) < min(s.limits.TokensPerAccount*len(prefix), record.MaxSize/4):
+			s.events.raiseBarriers(now, owner, record.Barriers{BarredTokens: string(prefix)})
+		default:
+			s.barAllLateTokens(now, owner)
+		}
+	}
+}
+
+// barAllLateTokens keeps the tails of all losses so far from adding a token to the account.
+func (s *settings) barAllLateTokens(now clock.Instant, owner *account) {
+	if owner.getState().moveState.Barriers.Revocation.Less(newVersion(s.log.DataLossGeneration(), 0)) {
 		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
 	}
-	s.events.awaitCommit(now, completion{done: done})
 }

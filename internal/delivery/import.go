@@ -127,7 +127,7 @@ func (m *mover) adaptRecord(now clock.Instant, owner *account, imported *record.
 	case imported.Kind == record.KindPolicy:
 		imported.Policy.Restriction = cmp.Or(owner.state.getPolicy().Restriction, imported.Policy.Restriction)
 	case imported.Kind == record.KindGaps:
-		imported.Account, imported.NotifiedGeneration = owner.id, 0
+		imported.Account, imported.NotifiedGeneration, imported.LostTails = owner.id, 0, nil
 	case imported.Kind == record.KindEvent && event.Type == record.TypeSent && event.Outcome == record.OutcomePending:
 		m.adoptDeadline(now, event, writtenAt)
 	}

@@ -16,6 +16,7 @@ type inbox struct {
 	ledger     quota.Ledger
 	// notifiedGeneration is the latest Log.DataLossGeneration that the accounts have been told of.
 	notifiedGeneration uint64
+	lostTails          lostTails
 	// relayLossEnd is the highest GetLossEnd of the relay's shards.
 	relayLossEnd uint64
 	// mayHaveOpenAccountGaps is set by an account that was imported with dedup.Gaps.IsOpen.
@@ -51,5 +52,5 @@ func (b *inbox) restorePair(now clock.Instant, recipient *account, sender identi
 }
 
 func (b *inbox) newGapsRecord() *record.Record {
-	return &record.Record{Kind: record.KindGaps, Gaps: b.pairs.Gaps, NotifiedGeneration: b.notifiedGeneration}
+	return &record.Record{Kind: record.KindGaps, Gaps: b.pairs.Gaps, NotifiedGeneration: b.notifiedGeneration, LostTails: b.lostTails}
 }

@@ -27,6 +27,10 @@ type lateCopy struct {
 	purgedAt      record.Version // the last record.Barriers.Purge
 	isComplete    bool           // see CompleteLateCopy
 	completeStart uint64
+
+	notifiedGeneration uint64 // the last record.MoveState.NotifiedGeneration
+	barredTokens       string // the last record.Barriers.BarredTokens
+	hasWithheldToken   bool   // see mayLackRevocation
 }
 
 type lateSetting struct {
@@ -67,7 +71,7 @@ func (c *lateCopy) addRecord(late *record.Record, origin record.Version) bool {
 		clear(c.bySubject)
 		return true
 	case late.Kind == record.KindMoveState:
-		c.purgedAt = late.MoveState.Barriers.Purge
+		c.purgedAt, c.notifiedGeneration, c.barredTokens = late.MoveState.Barriers.Purge, late.MoveState.NotifiedGeneration, late.MoveState.Barriers.BarredTokens
 		return true
 	case late.Kind == record.KindToken:
 		subject.token = late.Token.Hash

@@ -31,8 +31,9 @@ type replicatedRecord struct {
 }
 
 type modelTail struct {
-	records    []replicatedRecord
-	isComplete bool
+	records        []replicatedRecord
+	isComplete     bool
+	lossGeneration uint64
 }
 
 // lateModel runs commands on one account, and keeps the state that they would give without a data loss.
@@ -195,7 +196,7 @@ func (m *lateModel) loseSteps(mayChangeHome, losesAll bool) {
 	}
 	for _, isComplete := range []bool{false, true} {
 		m.runSteps(mayChangeHome)
-		m.tails = append(m.tails, modelTail{m.copyLog(backup.committed), isComplete})
+		m.tails = append(m.tails, modelTail{records: m.copyLog(backup.committed), isComplete: isComplete})
 		m.t.Logf("copy of [%d, %d)", max(backup.committed, m.home.log.start), m.home.log.end)
 	}
 	if m.random.IntN(2) == 0 {
@@ -204,7 +205,7 @@ func (m *lateModel) loseSteps(mayChangeHome, losesAll bool) {
 	}
 	m.t.Logf("lose the log from %d on", backup.committed)
 	backup.generation, backup.dataLossGeneration = m.home.log.generation, m.home.log.generation+1
-	m.home.log = backup
+	m.home.log, m.tails[len(m.tails)-1].lossGeneration = backup, backup.dataLossGeneration
 	m.restartHome()
 }
 
@@ -220,6 +221,9 @@ func (m *lateModel) mergeTail(tail modelTail) {
 	}
 	for _, late := range tail.records {
 		engine.HandleLateRecord(m.now, late.data)
+	}
+	if tail.isComplete {
+		engine.FinishLateCopy(m.now, copyID, tail.lossGeneration)
 	}
 }
 
@@ -286,7 +290,7 @@ func runLateModel(t *testing.T, seed int) {
 		invalid := slices.DeleteFunc(slices.Clone(m.tokens), m.isValid)
 		m.receiveTail(m.tails[index])
 		for _, token := range invalid {
-			if !hasTwoLosses && m.isValid(token) && !m.isExpected(token) { // a revocation can be in the other loss's tail
+			if m.isValid(token) && !m.isExpected(token) {
 				t.Fatalf("the tail has revived token %d", slices.Index(m.tokens, token))
 			}
 		}

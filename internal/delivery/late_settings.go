@@ -18,6 +18,9 @@ import (
 // mergeSettings merges late into an account that has its keys. One that has left needs only the policy, for its return.
 func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lateSummary) {
 	for _, source := range late.copies {
+		l.hosting.settings.barTokens(now, owner, source.barredTokens)
+	}
+	for _, source := range late.copies {
 		if l.hosting.hasChangedSinceLoss(owner) || !owner.isDescribedBy(source) {
 			continue
 		}
@@ -164,6 +167,10 @@ func (l *lossHandler) addLateToken(now clock.Instant, owner *account, source *la
 		owner.getToken(hash).Status == record.TokenRevoked || !owner.state.moveState.Barriers.Revocation.Less(source.start):
 		return
 	}
+	if l.mayLackRevocation(source, source.findCreationBound(device, createdAt, isInitial)) {
+		source.hasWithheldToken = true
+		return
+	}
 	if !isInitial {
 		device.Provenance = cmp.Or(device.Provenance, owner.newOperatorProvenance(hash, createdAt))
 		l.events.appendDevice(now, owner, device, true)
@@ -249,12 +256,14 @@ func (a *account) listRevocations() (revocations []record.Record) {
 	return revocations
 }
 
-// revokeLateToken also bars a token that only a later backup of the keys directory lists and, up to
-// Limits.TokensPerAccount revocations, one that the tail of another loss may add.
+// revokeLateToken also bars a token that only a later backup of the keys directory lists, or that another copy may add.
 func (l *lossHandler) revokeLateToken(now clock.Instant, owner *account, hash message.TokenHash) {
-	if owner.getToken(hash).Status != record.TokenRevoked && (owner.acceptsToken(hash) ||
-		owner.home.Phase == record.PhaseActive && (len(owner.keys) == 0 || len(owner.listRevocations()) < l.limits.TokensPerAccount)) {
+	switch isValid := owner.acceptsToken(hash); {
+	case owner.getToken(hash).Status == record.TokenRevoked, !isValid && owner.home.Phase != record.PhaseActive:
+	case isValid || len(owner.keys) == 0 || owner.countRevocations() < l.hosting.settings.getRevocationLimit():
 		l.hosting.settings.appendToken(now, owner, record.Token{Hash: hash, Status: record.TokenRevoked}, true)
 		owner.notifyWatchers()
+	default:
+		l.hosting.settings.barAllLateTokens(now, owner)
 	}
 }

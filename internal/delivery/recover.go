@@ -118,6 +118,7 @@ func (r *replayer) applyRecord(now clock.Instant, applied *record.Record, positi
 			return
 		}
 		r.inbox.pairs.Gaps.ApplyUpdate(applied.Gaps)
+		r.inbox.lostTails = r.inbox.lostTails.mergeRecord(applied)
 		if applied.NotifiedGeneration > r.inbox.notifiedGeneration {
 			r.inbox.notifiedGeneration = applied.NotifiedGeneration
 			r.accounts.deriveBaselines(applied.NotifiedGeneration)

@@ -169,13 +169,32 @@ func (s *settings) RevokeUnissuedToken(now clock.Instant, hash message.TokenHash
 	s.events.awaitCommit(now, completion{done: done})
 }
 
-// limitRevocations forgets the newest revoked token once an account has over Limits.TokensPerAccount of them. The
+// maxRevocationsAfterLoss limits the revocations that an account remembers once forgetting one bars a late tail's tokens.
+const maxRevocationsAfterLoss = 1024
+
+func (s *settings) getRevocationLimit() int {
+	if s.log.DataLossGeneration() == 0 {
+		return s.limits.TokensPerAccount
+	}
+	return max(2*s.limits.TokensPerAccount, maxRevocationsAfterLoss)
+}
+
+func (a *account) countRevocations() (count int) {
+	for _, token := range a.getState().tokens {
+		if token.Status == record.TokenRevoked {
+			count++
+		}
+	}
+	return count
+}
+
+// limitRevocations forgets the newest revoked token once an account has over getRevocationLimit of them. The
 // oldest came with its import, and so are the ones that another home may have.
 func (s *settings) limitRevocations(now clock.Instant, owner *account) {
 	revoked := slices.DeleteFunc(slices.Clone(owner.getState().tokens), func(token record.Token) bool {
 		return token.Status != record.TokenRevoked || slices.Contains(owner.initialTokens, token.Hash)
 	})
-	if len(revoked) > s.limits.TokensPerAccount {
+	if len(revoked) > s.getRevocationLimit() {
 		s.events.raiseBarriers(now, owner, record.Barriers{Revocation: s.events.getVersion()})
 		s.appendToken(now, owner, record.Token{Hash: revoked[len(revoked)-1].Hash}, true)
 	}

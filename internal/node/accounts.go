@@ -49,6 +49,15 @@ func (n *Node) reconcileAccounts(now clock.Instant) {
 
 func (n *Node) handleLateRecord(now clock.Instant, record []byte) {
 	n.Delivery.HandleLateRecord(now, record)
+	n.reportLateAccounts(now)
+}
+
+func (n *Node) finishLateCopy(now clock.Instant, copyID, lossGeneration uint64) {
+	n.Delivery.FinishLateCopy(now, copyID, lossGeneration)
+	n.reportLateAccounts(now)
+}
+
+func (n *Node) reportLateAccounts(now clock.Instant) {
 	if !n.recovered {
 		return
 	}

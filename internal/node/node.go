@@ -215,6 +215,7 @@ func (n *Node) buildDelivery(now clock.Instant, config Config) (err error) {
 		PreviewLateRecord:  func(record []byte) { n.Delivery.PreviewLateRecord(record) },
 		SetLateOrigin:      func(copyID, generation, position uint64) { n.Delivery.SetLateOrigin(copyID, generation, position) },
 		CompleteLateCopy:   func(copyID, start uint64) { n.Delivery.CompleteLateCopy(copyID, start) },
+		FinishLateCopy:     n.finishLateCopy,
 		AwaitLateLoads:     func(record []byte) bool { return n.Delivery.AwaitLateLoads(record) },
 		HandleLateRecord:   n.handleLateRecord,
 	})

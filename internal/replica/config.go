@@ -42,6 +42,9 @@ type Config struct {
 	SetLateOrigin func(copyID, generation, position uint64)
 	// CompleteLateCopy, if set, follows the last preview of a copy that lacks no commit from the position start on.
 	CompleteLateCopy func(copyID, start uint64)
+	// FinishLateCopy, if set, follows CompleteLateCopy once HandleLateRecord has received the copy's records, which
+	// may have been long before. lossGeneration is that of the run that started without them.
+	FinishLateCopy func(now clock.Instant, copyID, lossGeneration uint64)
 	// IdentifyRelay, if set, is overlay.Overlay.IdentifyRelay.
 	IdentifyRelay func(shard identity.RelayID) (relay identity.RelayID, isKnown bool)
 	// GetOwnStallTime, if set, returns when the own log's write in progress counts as stalled, or clock.Never without one.

@@ -61,7 +61,7 @@ func (o *owner) handleFrame(now clock.Instant, peer link.Peer, kind frameKind, i
 		}
 	case kindWitnessing:
 		if reader.Finish() == nil {
-			o.dismissIfUnnamed(now, peer)
+			o.handleWitnessing(now, peer)
 		}
 	default:
 		reader.Fail()

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/store"
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
@@ -20,7 +20,25 @@ const (
 const (
 	controlSelectCopy   uint32 = iota // the following records are from that copy
 	controlCompleteCopy               // see Config.CompleteLateCopy; the entry's position is start
+	controlFinishCopy                 // see Config.FinishLateCopy; the entry's position is lossGeneration
 )
+
+// reopenedSpoolTerm is the key in spool.deadlines of the copies that an earlier process has spooled.
+const reopenedSpoolTerm term = 1
+
+// copySource identifies a relay's copy of the lost run that successor has ended.
+type copySource struct {
+	successor term
+	relay     identity.RelayID
+}
+
+// wholeCopy is a spooled copy that is complete from start on if it is the last primary's.
+type wholeCopy struct {
+	id    uint64
+	start store.Position
+}
+
+type finishedCopy struct{ id, lossGeneration uint64 }
 
 // spool is a local queue of late records: each is its original position and its sealed form. It lets
 // a replica give up a late tail before the log is ready, which may need that very replica.
@@ -32,7 +50,22 @@ type spool struct {
 
 	appendedCopyID, previewedCopyID uint64                 // of the last record appended and previewed
 	primaries                       map[term]namedPrimary  // see notePrimary; may be nil
-	deadlines                       map[term]clock.Instant // of the wait for a primary's tail, by lostRun.successor; may be nil
+	deadlines                       map[term]clock.Instant // of the wait for a primary's tail, by lostRun.successor; nil until the first drain
+
+	firstReports map[relayPrefix]firstReport // may be nil
+	wholeCopies  map[copySource]wholeCopy    // that are not marked as complete; nil until the first drain
+	finished     []finishedCopy              // that Config.FinishLateCopy has yet to receive
+}
+
+// ensureDeadlines has the copies of an earlier process wait anew, because no deadline is stored.
+func (s *spool) ensureDeadlines(now clock.Instant) {
+	if s.deadlines != nil {
+		return
+	}
+	s.deadlines, s.wholeCopies = map[term]clock.Instant{}, map[copySource]wholeCopy{}
+	if s.End() > 0 {
+		s.deadlines[reopenedSpoolTerm] = now.Add(completeTailTimeout)
+	}
 }
 
 // findLateTail returns where a replica's copy leaves the lineage, if records after that point may
@@ -56,6 +89,7 @@ func (o *owner) isTermForgotten(t term) bool {
 func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	start, found := o.findLateTail(r.report.extent)
 	if !found {
+		o.noteSpooledCopy(r)
 		return true
 	}
 	if r.report.history.getLastTerm() >= o.membership.lossTerm && o.membership.lossTerm != o.header.term {
@@ -64,7 +98,7 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	}
 	if r.fetch == nil {
 		runs, run := o.updateLostRuns(&o.membership, r.report.history.getLastTerm())
-		if !slices.Equal(runs, o.membership.lostRuns) {
+		if !areLostRunsEqual(runs, o.membership.lostRuns) {
 			o.saveLostRuns(runs)
 			return false
 		}
@@ -73,9 +107,12 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	}
 	o.continueFetch(now, r, o.spool.Synced()+fetchWindow >= o.spool.End())
 	o.scheduleReview(now.Add(spoolPollInterval))
+	if r.fetch == nil || r.fetch.next < r.fetch.end || o.spool.Synced() < o.spool.End() {
+		return false
+	}
+	o.noteSpooledCopy(r)
 	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
-	isDurable := o.spool.End() == 0 || o.spool.Synced() == o.spool.End() && !o.hasRemote(isResponsive)
-	return r.fetch != nil && r.fetch.next >= r.fetch.end && isDurable
+	return o.spool.End() == 0 || !o.hasRemote(isResponsive)
 }
 
 // recordDataLoss has the accounts told of a loss that no operator has accepted.
@@ -95,9 +132,7 @@ func (o *owner) saveLostRuns(runs []lostRun) {
 
 // fetchLateTail begins to spool r's records from start on, none of which may belong to the lineage.
 func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position, run lostRun) {
-	if o.spool.deadlines == nil {
-		o.spool.deadlines = map[term]clock.Instant{}
-	}
+	o.spool.ensureDeadlines(now)
 	if _, found := o.spool.deadlines[run.successor.term]; !found {
 		o.spool.deadlines[run.successor.term] = now.Add(completeTailTimeout)
 	}
@@ -110,8 +145,7 @@ func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position
 		}
 		o.spoolEntry(now, copyID, f.next, sealed)
 		if isComplete && f.next.Next(sealed) >= f.end {
-			o.spoolCompletion(now, copyID, completeStart)
-			o.spool.deadlines[run.successor.term] = now
+			o.spool.wholeCopies[copySource{run.successor.term, r.id}] = wholeCopy{copyID, completeStart}
 		}
 		return true
 	}
@@ -136,6 +170,14 @@ func (o *owner) spoolCompletion(now clock.Instant, copyID uint64, start store.Po
 	}
 }
 
+// spoolLastCopy marks the copy of run's last primary, whose records may have left the spool already.
+func (o *owner) spoolLastCopy(now clock.Instant, last wholeCopy, run lostRun) {
+	o.spool.appendControlEntry(controlCompleteCopy, last.id, last.start)
+	o.spool.appendControlEntry(controlFinishCopy, last.id, store.Position(run.successor.term.getGeneration()))
+	o.spool.ScheduleSync(now)
+	o.spool.deadlines[run.successor.term] = now
+}
+
 func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Position) {
 	s.Append(recordHeader{term(copyID), kind, markerLag}.appendTo(appendPosition(nil, position)))
 }
@@ -143,14 +185,21 @@ func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Po
 // drainSpool passes late records on, and empties the spool once their effects are committed.
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
+	s.ensureDeadlines(now)
+	o.reviewLostRuns(now)
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil && s.AwaitLoad(s.previewed); {
 		previewed, header, origin := o.readSpool(&s.previewed)
 		switch {
 		case header.isMarker() && header.salt == controlSelectCopy:
 			s.previewedCopyID = uint64(header.term)
-		case header.isMarker() && o.CompleteLateCopy != nil:
-			o.CompleteLateCopy(uint64(header.term), uint64(origin))
-		case !header.isMarker() && o.SetLateOrigin != nil:
+		case header.isMarker() && header.salt == controlFinishCopy:
+			s.finished = append(s.finished, finishedCopy{uint64(header.term), uint64(origin)})
+		case header.isMarker():
+			delete(s.deadlines, reopenedSpoolTerm)
+			if o.CompleteLateCopy != nil {
+				o.CompleteLateCopy(uint64(header.term), uint64(origin))
+			}
+		case o.SetLateOrigin != nil:
 			o.SetLateOrigin(s.previewedCopyID, header.term.getGeneration(), uint64(origin))
 		}
 		for record := range previewed.listRecords() {
@@ -176,9 +225,15 @@ func (o *owner) drainSpool(now clock.Instant) {
 			s.handledEnd = (*Log)(o).End()
 		}
 	}
+	for ; len(s.finished) > 0 && s.next == s.End() && (*Log)(o).HasRoom(); s.finished = s.finished[1:] {
+		if o.FinishLateCopy != nil {
+			o.FinishLateCopy(now, s.finished[0].id, s.finished[0].lossGeneration)
+			s.handledEnd = (*Log)(o).End()
+		}
+	}
 	switch {
 	case s.End() == 0:
-	case s.next == s.End() && o.committed >= s.handledEnd:
+	case s.next == s.End() && len(s.finished) == 0 && o.committed >= s.handledEnd:
 		s.Reset(0)
 		s.previewed, s.next, s.appendedCopyID = 0, 0, 0
 		o.Logger.Info("merged the late records into the log")

@@ -25,6 +25,7 @@ type lostRun struct {
 type namedPrimary struct {
 	version version
 	primary identity.RelayID
+	relays  []namedRelay // of that membership; immutable
 }
 
 func appendLostRuns(buffer []byte, runs []lostRun) []byte {
@@ -32,25 +33,47 @@ func appendLostRuns(buffer []byte, runs []lostRun) []byte {
 		buffer = appendPosition(binary.LittleEndian.AppendUint64(buffer, uint64(run.successor.term)), run.successor.start)
 		buffer = append(appendVersion(buffer, run.version), run.primary[:]...)
 	}
+	if len(runs) > 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, 0) // no successor has this term
+	}
+	for _, run := range runs {
+		buffer = binary.AppendUvarint(buffer, uint64(len(run.relays)))
+		for _, relay := range run.relays {
+			buffer = wire.AppendBool(binary.LittleEndian.AppendUint32(buffer, uint32(relay.prefix)), relay.hasAnswered)
+		}
+	}
 	return buffer
 }
 
+// readLostRuns also accepts an encoding that ends before the relays.
 func readLostRuns(reader *wire.Reader) (runs []lostRun) {
-	for reader.Len() > 0 && len(runs) < maxLostRuns {
-		run := lostRun{span{term(reader.Uint64()), readPosition(reader)}, namedPrimary{version: readVersion(reader)}}
+	for reader.Len() > 0 {
+		successorTerm := term(reader.Uint64())
+		if successorTerm == 0 || len(runs) == maxLostRuns {
+			break
+		}
+		run := lostRun{span{successorTerm, readPosition(reader)}, namedPrimary{version: readVersion(reader)}}
 		reader.Fill(run.primary[:])
 		runs = append(runs, run)
+	}
+	for index := 0; index < len(runs) && reader.Len() > 0; index++ {
+		for range reader.Count(5) {
+			runs[index].relays = append(runs[index].relays, namedRelay{relayPrefix(reader.Uint32()), reader.Bool()})
+		}
 	}
 	return runs
 }
 
 // notePrimary keeps the latest known primary of each run. A start that never finished counts as the run before it.
 func (o *owner) notePrimary(m *membership) {
-	noted := namedPrimary{version{m.lineage.getLastTerm(), m.number}, m.primary}
+	noted := namedPrimary{version: version{m.lineage.getLastTerm(), m.number}, primary: m.primary}
 	if o.spool.primaries == nil {
 		o.spool.primaries = map[term]namedPrimary{}
 	}
 	if m.primary != noRelay && o.spool.primaries[noted.version.term].version.isBefore(noted.version) {
+		for _, relay := range m.listDistinctRelays() {
+			noted.relays = append(noted.relays, namedRelay{prefix: getRelayPrefix(relay.id)})
+		}
 		o.spool.primaries[noted.version.term] = noted
 	}
 }
@@ -69,19 +92,34 @@ func (o *owner) updateLostRuns(m *membership, lostTerm term) (runs []lostRun, fo
 	if successor := m.lineage[spanIndex]; index == len(runs) || successor.term < runs[index].successor.term {
 		runs = slices.Insert(runs, index, lostRun{successor: successor})
 	}
-	for notedTerm, noted := range o.spool.primaries {
-		isInBranch := notedTerm < runs[index].successor.term && (index == 0 || notedTerm >= runs[index-1].successor.term)
-		if isInBranch && runs[index].version.isBefore(noted.version) {
-			runs[index].namedPrimary = noted
+	runs = o.refreshLostRuns(runs)
+	if o.phase < phaseRunning && !o.mayMembershipBeStale() { // the keys directory has the run's last membership
+		for relayIndex := range runs[index].relays {
+			runs[index].relays[relayIndex].hasAnswered = true
 		}
 	}
 	return runs[max(0, len(runs)-maxLostRuns):], runs[index]
 }
 
-// findCompleteStart reports whether r's copy reaches the last commit of run. Its records before start may also have
-// been in the successor's log, which a later loss has taken, so the copy need not have their last state.
+// refreshLostRuns returns a copy of saved with the latest known primaries and answers.
+func (o *owner) refreshLostRuns(saved []lostRun) (runs []lostRun) {
+	for index, run := range saved {
+		for notedTerm, noted := range o.spool.primaries {
+			isInBranch := notedTerm < run.successor.term && (index == 0 || notedTerm >= saved[index-1].successor.term)
+			if isInBranch && run.version.isBefore(noted.version) {
+				run.namedPrimary = noted
+			}
+		}
+		run.relays = o.applyAnswers(run, saved[index].relays)
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+// findCompleteStart reports whether r's copy reaches the last commit of run, provided that r was its last primary. Its records
+// before start may also have been in the successor's log, which a later loss has taken, so the copy need not have their last state.
 func (o *owner) findCompleteStart(r *remote, run lostRun) (start store.Position, isComplete bool) {
-	isComplete = r.id == run.primary && r.report.state == copyComplete
+	isComplete = r.report.state == copyComplete
 	if _, hasSuccessor := o.membership.lineage.findTerm(run.successor.term); hasSuccessor || run.successor.start == 0 {
 		return 0, isComplete
 	}

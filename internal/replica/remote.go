@@ -172,7 +172,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 		o.scheduleReview(now.Add(retryInterval))
 	case r.stream.id == 0 && o.mayHoldOtherBranch(r.report):
 		o.compareBranches(now, r)
-	case o.overtaking != nil:
+	case o.overtaking != nil, o.mayEraseAnswer(r.id):
 	case r.isMember && (r.version != o.membership.version || r.report.state < copyIncomplete):
 		o.sendRequest(now, r, kindConfigure, o.buildConfigureFrame().appendTo)
 	case o.phase == phaseRestoring && r.fetch != nil:
@@ -231,6 +231,7 @@ func (o *owner) handleReport(now clock.Instant, peer link.Peer, id requestID, re
 		received.extent = extent{}
 	}
 	o.recordRecheckAnswer(peer)
+	o.noteFirstReport(now, peer, &held, received)
 	if w := o.findWitness(peer); w != nil && !received.mayHaveEvicted {
 		w.answer = witnessAnswer{true, received.isReliable(), held.term, o.peers[peer].token}
 		o.requestReview()

@@ -37,7 +37,7 @@ const (
 	KindEvent         Kind = iota // Event
 	KindPair                      // Peer, Pair: a change to what the account remembers about sender Peer
 	KindHistory                   // History: delivered messages of any accounts
-	KindGaps                      // Gaps of the account; or without one, Gaps of the relay and NotifiedGeneration
+	KindGaps                      // Gaps of the account; or without one, Gaps of the relay, NotifiedGeneration and LostTails
 	KindToken                     // Token, Freed
 	KindBlock                     // Peer, Blocked, BlockedIn, BlockVersion
 	KindHome                      // Home, Freed, Credentials
@@ -83,6 +83,12 @@ type HistoryEntry struct {
 	history.Entry
 }
 
+// LostTail says whether a log has merged all the records that the data loss of Generation took.
+type LostTail struct {
+	Generation uint64
+	IsMerged   bool
+}
+
 // Record is a decoded record. Only the fields of its Kind are meaningful.
 type Record struct {
 	Kind    Kind
@@ -100,9 +106,10 @@ type Record struct {
 	Blocked bool
 	Home    Home
 
-	Credentials        *Credentials         // nil if the keys directory has the only copy, and Home.Lineage is 0
-	HistoryAge         time.Duration        // in whole seconds; at least so long ago were the messages delivered
-	NotifiedGeneration uint64               // the latest data loss that the accounts have been told of
+	Credentials        *Credentials  // nil if the keys directory has the only copy, and Home.Lineage is 0
+	HistoryAge         time.Duration // in whole seconds; at least so long ago were the messages delivered
+	NotifiedGeneration uint64        // the latest data loss that the accounts have been told of
+	LostTails          []LostTail
 	Absorbed           []protocol.Sequence  // stamps of messages that a late log tail must not add
 	BlockedIn          protocol.Incarnation // of a block that a later home may lack, or an unblocking that a late tail must not undo, or 0
 	BlockVersion       Version
@@ -142,11 +149,14 @@ func (r *Record) Append(buffer []byte) []byte {
 	case KindGaps:
 		buffer = binary.AppendUvarint(binary.AppendUvarint(r.Gaps.Horizon.Append(buffer), r.NotifiedGeneration), r.Gaps.CompleteFrom)
 		buffer = r.Gaps.AutoRetryHorizon.Append(buffer)
-		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 || r.Gaps.SharedKey != 0 {
+		if r.Gaps.IsOpen || r.Gaps.ListedFrom != 0 || r.Gaps.SharedKey != 0 || len(r.LostTails) > 0 {
 			buffer = binary.AppendUvarint(wire.AppendBool(buffer, r.Gaps.IsOpen), r.Gaps.ListedFrom)
 		}
-		if r.Gaps.SharedKey != 0 {
+		if r.Gaps.SharedKey != 0 || len(r.LostTails) > 0 {
 			buffer = binary.LittleEndian.AppendUint32(buffer, uint32(r.Gaps.SharedKey))
+		}
+		for _, tail := range r.LostTails {
+			buffer = wire.AppendBool(binary.AppendUvarint(buffer, tail.Generation), tail.IsMerged)
 		}
 	case KindToken:
 		buffer = append(append(buffer, r.Token.Hash[:]...), byte(r.Token.Status))
@@ -211,7 +221,7 @@ func (r *Record) Decode(data []byte) error {
 	case KindHistory, KindAgedHistory:
 		r.readHistory(&reader)
 	case KindGaps:
-		r.Gaps, r.NotifiedGeneration = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint()
+		r.Gaps, r.NotifiedGeneration, r.LostTails = dedup.Gaps{Horizon: protocol.ReadTimestamp(&reader)}, reader.Uvarint(), nil
 		if found > 1 {
 			r.Gaps.CompleteFrom, r.Gaps.AutoRetryHorizon = reader.Uvarint(), protocol.ReadTimestamp(&reader)
 			r.Gaps.IsOpen = reader.Len() > 0 && reader.Bool()
@@ -220,6 +230,9 @@ func (r *Record) Decode(data []byte) error {
 			}
 			if reader.Len() > 0 {
 				r.Gaps.SharedKey = protocol.KeyTag(reader.Uint32())
+			}
+			for reader.Len() > 0 {
+				r.LostTails = append(r.LostTails, LostTail{reader.Uvarint(), reader.Bool()})
 			}
 		}
 	case KindToken:
