@@ -107,17 +107,22 @@ func (h *hosting) applyListings(now clock.Instant) {
 		if owner.home.Phase == record.PhaseSuperseded {
 			h.superseded = append(h.superseded, owner)
 		}
-		// No import resumes after a start. One with keys is complete and listed, and after a data loss a late tail can hold its end.
-		if owner.holdsPartialImport() && len(owner.keys) == 0 && h.log.DataLossGeneration() == 0 {
+		// No import resumes after a start. One with keys is complete and listed.
+		if owner.holdsPartialImport() && len(owner.keys) == 0 && !h.mayHaveLostImportEnd(owner) {
 			h.deleteAccountData(now, owner)
 		}
 	}
 }
 
+// mayHaveLostImportEnd reports whether the account's unfinished import precedes a data loss, whose tail can hold its end.
+func (h *hosting) mayHaveLostImportEnd(owner *account) bool {
+	return h.log.DataLossGeneration() > 0 && !h.hasChangedSinceLoss(owner)
+}
+
 // applyListing is mergeListing, and first ends what listed replaces.
 func (h *hosting) applyListing(now clock.Instant, owner *account, listed listing) (isChanged bool) {
-	// An unfinished import has replaced the listed copy. After a data loss it may have finished, and listed may be the last key.
-	if home := owner.home; home.Phase == record.PhaseImporting && listed.Lineage == home.Lineage && listed.MoveCounter < home.MoveCounter && h.log.DataLossGeneration() == 0 {
+	// An unfinished import has replaced the listed copy. If it may have finished, listed may be the last key.
+	if home := owner.home; home.Phase == record.PhaseImporting && listed.Lineage == home.Lineage && listed.MoveCounter < home.MoveCounter && !h.mayHaveLostImportEnd(owner) {
 		return false
 	}
 	h.abortReplacedImport(now, owner, listed.Account)
