@@ -167,13 +167,14 @@ func updatePreferences(w http.ResponseWriter, r *http.Request, account caller) e
 			done(preferences, err)
 			return
 		}
+		var fields []message.PolicyField
 		if update.Accept != nil {
-			preferences.RefusesStrangers = *update.Accept == client.AcceptFollowed
+			preferences.RefusesStrangers, fields = *update.Accept == client.AcceptFollowed, append(fields, message.FieldRefusesStrangers)
 		}
 		if update.StrangerQuota != nil {
-			preferences.StrangerQuota = *update.StrangerQuota
+			preferences.StrangerQuota, fields = *update.StrangerQuota, append(fields, message.FieldStrangerQuota)
 		}
-		service.SetPreferences(now, account.session, preferences, func(err error) { done(preferences, err) })
+		service.SetPreferences(now, account.session, preferences, fields, func(err error) { done(preferences, err) })
 	})
 	return writeResult(w, convertPreferences(stored), err)
 }

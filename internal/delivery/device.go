@@ -135,7 +135,7 @@ func (s *settings) AddDevice(now clock.Instant, session message.Session, added m
 	owner, version := s.accounts.byID.Get(session.Account), s.events.getVersion()
 	provenance := cmp.Or(owner.state.getDevice(session.Token).Provenance, owner.newOperatorProvenance(session.Token, record.Version{}))
 	provenance.CreatedAt = version
-	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name), Version: version, Provenance: provenance}, true)
+	s.events.appendDevice(now, owner, record.Device{Hash: added.Token, Name: strings.Clone(added.Name), Version: version, PushVersion: version, Provenance: provenance}, true)
 	s.AddToken(now, session.Account, added.Token, done)
 }
 

@@ -42,7 +42,11 @@ func (m *mover) BeginImport(now clock.Instant, id identity.AccountID, export mes
 func (m *mover) BeginLocalImport(now clock.Instant, id identity.AccountID, export message.Export) error {
 	err := m.BeginImport(now, id, export)
 	if owner := m.accounts.byID.Get(id); err == nil && owner.state.getOperatorPolicy() != (record.Policy{}) {
-		m.events.appendPolicy(now, owner, record.Policy{RestrictionVersion: m.events.getVersion()})
+		var lifted record.Policy
+		for _, field := range restrictionFields {
+			lifted.Versions[field] = m.events.getVersion()
+		}
+		m.events.appendPolicy(now, owner, lifted)
 	}
 	return err
 }

@@ -104,11 +104,21 @@ func (m *lateModel) changeSetting() {
 			token.isRevoked = true
 			engine.RevokeToken(m.now, session.Account, token.hash, done)
 		case 3:
-			m.preferences.RefusesStrangers = isSet
-			engine.SetPreferences(m.now, session, m.preferences, done)
+			field := message.PolicyField(m.random.IntN(2))
+			if field == message.FieldRefusesStrangers {
+				m.preferences.RefusesStrangers = isSet
+			} else {
+				m.preferences.StrangerQuota = m.random.Uint32N(3)
+			}
+			engine.SetPreferences(m.now, session, m.preferences, []message.PolicyField{field}, done)
 		case 4:
-			m.restriction.IsSuspended = isSet
-			engine.SetRestriction(m.now, session.Account, m.restriction, done)
+			field := message.FieldIsSuspended + message.PolicyField(m.random.IntN(2))
+			if field == message.FieldIsSuspended {
+				m.restriction.IsSuspended = isSet
+			} else {
+				m.restriction.MessagesPerHour = m.random.Uint32N(3)
+			}
+			engine.SetRestriction(m.now, session.Account, m.restriction, []message.PolicyField{field}, done)
 		case 5:
 			handle := m.users[1+m.random.IntN(2)].handle
 			m.blocked[handle] = isSet

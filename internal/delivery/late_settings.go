@@ -94,27 +94,35 @@ func (l *lossHandler) mergePolicy(now clock.Instant, owner *account, source *lat
 	if setting := source.findSetting(settingSubject{kind: record.KindPolicy}); setting != nil {
 		// Of two policies that an earlier program wrote, the one in this log may be the later.
 		if late = setting.Policy; !late.HasVersion() && (merged.HasVersion() || merged == record.Policy{MovedTo: merged.MovedTo} || !resetAt.IsZero()) {
-			version := source.resolveVersion(setting, record.Version{})
-			late.PreferencesVersion, late.RestrictionVersion = version, version
+			late.SetVersions(source.resolveVersion(setting, record.Version{}))
 		}
 	}
 	if lossVersion := newVersion(owner.state.moveState.Barriers.BaselineGeneration, 0); owner.hasUnversionedLoss(source) {
+		var fields []message.PolicyField
 		if merged.Preferences != (message.Preferences{}) {
-			merged.PreferencesVersion = cmp.Or(merged.PreferencesVersion, lossVersion)
+			fields = preferencesFields
 		}
 		if merged.Restriction != (message.Restriction{}) {
-			merged.RestrictionVersion = cmp.Or(merged.RestrictionVersion, lossVersion)
+			fields = slices.Concat(fields, restrictionFields)
+		}
+		for _, field := range fields {
+			merged.Versions[field] = cmp.Or(merged.Versions[field], lossVersion)
 		}
 	}
-	if version := cmp.Or(late.PreferencesVersion, resetAt); merged.PreferencesVersion.Less(version) {
-		merged.Preferences, merged.PreferencesVersion = late.Preferences, version
-	}
-	if version := cmp.Or(late.RestrictionVersion, resetAt); merged.RestrictionVersion.Less(version) {
-		merged.Restriction, merged.RestrictionVersion = late.Restriction, version
+	for field := range message.PolicyFieldCount {
+		if version := cmp.Or(late.Versions[field], resetAt); isLateFieldLater(merged.Versions[field], version, late.HasVersion()) {
+			merged.SetField(field, &late, version)
+		}
 	}
 	if merged != owner.state.getPolicy() {
 		l.events.appendPolicy(now, owner, merged)
 	}
+}
+
+// isLateFieldLater compares the versions of one field. If both lack one, an earlier program has set the field at most,
+// and the tail's value is the later if its record has another field's version.
+func isLateFieldLater(present, late record.Version, hasOtherVersion bool) bool {
+	return present.Less(late) || present.IsZero() && hasOtherVersion
 }
 
 func (l *lossHandler) mergeBlocks(now clock.Instant, owner *account, source *lateCopy, resetAt record.Version) {
@@ -193,8 +201,18 @@ func (l *lossHandler) mergeDevice(now clock.Instant, owner *account, source *lat
 	if late == nil {
 		return
 	}
-	if version := source.resolveVersion(late, late.Device.Version); merged.Version.Less(version) {
-		merged.Name, merged.Push, merged.Version = late.Device.Name, late.Device.Push, version
+	nameVersion, pushVersion := late.Device.Version, late.Device.PushVersion
+	if nameVersion.IsZero() && pushVersion.IsZero() {
+		nameVersion = source.resolveVersion(late, record.Version{})
+		pushVersion = nameVersion
+	}
+	if isLateFieldLater(merged.Version, nameVersion, !pushVersion.IsZero()) {
+		merged.Name, merged.Version = late.Device.Name, nameVersion
+	}
+	if isLateFieldLater(merged.PushVersion, pushVersion, !nameVersion.IsZero()) {
+		merged.Push, merged.PushVersion = late.Device.Push, pushVersion
+	}
+	if merged != owner.state.getDevice(hash) {
 		l.events.appendDevice(now, owner, merged, true)
 	}
 }
@@ -235,11 +253,10 @@ func (a *account) listLaterSettings(source *lateCopy) []record.Record {
 	})
 	var later record.Policy
 	policy := state.getPolicy()
-	if resetAt.Less(policy.PreferencesVersion) {
-		later.Preferences, later.PreferencesVersion = policy.Preferences, policy.PreferencesVersion
-	}
-	if resetAt.Less(policy.RestrictionVersion) {
-		later.Restriction, later.RestrictionVersion = policy.Restriction, policy.RestrictionVersion
+	for field := range message.PolicyFieldCount {
+		if version := policy.Versions[field]; resetAt.Less(version) {
+			later.SetField(field, &policy, version)
+		}
 	}
 	if later.HasVersion() {
 		kept = append(kept, record.Record{Kind: record.KindPolicy, Policy: later})

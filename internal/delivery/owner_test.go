@@ -34,11 +34,15 @@ func (u *user) removeDevice(target *user) error {
 }
 
 func (u *user) setPreferences(preferences message.Preferences) {
-	u.world.check(u.world.await(func(done func(error)) { u.home.engine.SetPreferences(u.world.now, u.session, preferences, done) }))
+	u.world.check(u.world.await(func(done func(error)) {
+		u.home.engine.SetPreferences(u.world.now, u.session, preferences, []message.PolicyField{message.FieldRefusesStrangers, message.FieldStrangerQuota}, done)
+	}))
 }
 
 func (u *user) setRestriction(restriction message.Restriction) {
-	u.world.check(u.world.await(func(done func(error)) { u.home.engine.SetRestriction(u.world.now, u.account.ID, restriction, done) }))
+	u.world.check(u.world.await(func(done func(error)) {
+		u.home.engine.SetRestriction(u.world.now, u.account.ID, restriction, []message.PolicyField{message.FieldIsSuspended, message.FieldMessagesPerHour}, done)
+	}))
 }
 
 func (u *user) subscribePush(endpoint string) {

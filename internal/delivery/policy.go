@@ -35,10 +35,17 @@ func (s *accountState) getPolicy() record.Policy {
 	return s.settings.policy
 }
 
+var (
+	preferencesFields = []message.PolicyField{message.FieldRefusesStrangers, message.FieldStrangerQuota}
+	restrictionFields = []message.PolicyField{message.FieldIsSuspended, message.FieldMessagesPerHour}
+)
+
 // getOperatorPolicy returns the part of the policy that stays on this relay while the account is away.
 func (s *accountState) getOperatorPolicy() (kept record.Policy) {
 	if policy := s.getPolicy(); policy.Restriction != (message.Restriction{}) {
-		kept.Restriction, kept.RestrictionVersion = policy.Restriction, policy.RestrictionVersion
+		for _, field := range restrictionFields {
+			kept.SetField(field, &policy, policy.Versions[field])
+		}
 	}
 	return kept
 }
@@ -73,7 +80,7 @@ func emitOwnerSettings(owner *account, leavesRelay bool, emit emitRecord) {
 	for _, described := range settings.devices {
 		stored := described.Device
 		if leavesRelay {
-			stored.Push, stored.Version, stored.Provenance = message.PushSubscription{}, record.Version{}, record.Provenance{}
+			stored.Push, stored.Version, stored.PushVersion, stored.Provenance = message.PushSubscription{}, record.Version{}, record.Version{}, record.Provenance{}
 		}
 		emit(&record.Record{Kind: record.KindDevice, Account: owner.id, Device: &stored})
 	}
@@ -101,14 +108,21 @@ func (s *settings) GetPreferences(session message.Session) (message.Preferences,
 }
 
 // SetPreferences implements message.OwnerService.
-func (s *settings) SetPreferences(now clock.Instant, session message.Session, preferences message.Preferences, done func(error)) {
+func (s *settings) SetPreferences(now clock.Instant, session message.Session, preferences message.Preferences, fields []message.PolicyField, done func(error)) {
 	owner, err := s.sessions.checkSession(session)
 	if err = cmp.Or(err, s.storage.CheckSettingRoom()); err != nil {
 		done(err)
 		return
 	}
-	policy := owner.state.getPolicy()
-	policy.Preferences, policy.PreferencesVersion = preferences, s.events.getVersion()
+	s.saveFields(now, owner, &record.Policy{Preferences: preferences}, fields, done)
+}
+
+// saveFields sets fields of the account's policy to their values in source.
+func (s *settings) saveFields(now clock.Instant, owner *account, source *record.Policy, fields []message.PolicyField, done func(error)) {
+	policy := owner.getState().getPolicy()
+	for _, field := range fields {
+		policy.SetField(field, source, s.events.getVersion())
+	}
 	s.events.appendPolicy(now, owner, policy)
 	s.events.awaitCommit(now, completion{done: done})
 }
@@ -123,16 +137,13 @@ func (s *settings) GetRestriction(id identity.AccountID) (message.Restriction, e
 }
 
 // SetRestriction implements message.OwnerService. Messages that are already saved are still delivered.
-func (s *settings) SetRestriction(now clock.Instant, id identity.AccountID, restriction message.Restriction, done func(error)) {
+func (s *settings) SetRestriction(now clock.Instant, id identity.AccountID, restriction message.Restriction, fields []message.PolicyField, done func(error)) {
 	owner, err := s.sessions.findServedAccount(id)
 	if err != nil {
 		done(err)
 		return
 	}
-	policy := owner.getState().getPolicy()
-	policy.Restriction, policy.RestrictionVersion = restriction, s.events.getVersion()
-	s.events.appendPolicy(now, owner, policy)
-	s.events.awaitCommit(now, completion{done: done})
+	s.saveFields(now, owner, &record.Policy{Restriction: restriction}, fields, done)
 }
 
 var errSuspended = message.Refuse(message.CodeForbidden, "the relay's operator has suspended this account: it can read and export, but not send")

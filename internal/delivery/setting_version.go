@@ -19,9 +19,9 @@ func (l *eventLog) replaceVersions(imported *record.Record) {
 	case record.KindBlock:
 		imported.BlockVersion = version
 	case record.KindPolicy:
-		imported.Policy.PreferencesVersion, imported.Policy.RestrictionVersion = version, version
+		imported.Policy.SetVersions(version)
 	case record.KindDevice:
-		imported.Device.Version, imported.Device.Provenance = version, record.Provenance{}
+		imported.Device.Version, imported.Device.PushVersion, imported.Device.Provenance = version, version, record.Provenance{}
 	}
 }
 

@@ -160,7 +160,7 @@ func (s *settings) SetPushSubscription(now clock.Instant, session message.Sessio
 		return
 	}
 	stored := owner.state.getDevice(session.Token)
-	stored.Push, stored.Push.Endpoint, stored.Version = push, strings.Clone(push.Endpoint), s.events.getVersion()
+	stored.Push, stored.Push.Endpoint, stored.PushVersion = push, strings.Clone(push.Endpoint), s.events.getVersion()
 	s.events.appendDevice(now, owner, stored, true)
 	s.events.awaitCommit(now, completion{done: done})
 }

@@ -45,6 +45,18 @@ type Restriction struct {
 	MessagesPerHour uint32 // 0 is unlimited
 }
 
+// PolicyField names one field of Preferences or Restriction.
+type PolicyField uint8
+
+// The fields of Preferences and Restriction.
+const (
+	FieldRefusesStrangers PolicyField = iota
+	FieldStrangerQuota
+	FieldIsSuspended
+	FieldMessagesPerHour
+	PolicyFieldCount
+)
+
 // OwnerService is the part of Service that manages an account's devices and settings. A token ID is
 // the result of TokenHash.FormatID.
 type OwnerService interface {
@@ -66,11 +78,11 @@ type OwnerService interface {
 
 	// GetPreferences returns the preferences of the session's account.
 	GetPreferences(session Session) (Preferences, error)
-	// SetPreferences replaces them.
-	SetPreferences(now clock.Instant, session Session, preferences Preferences, done func(error))
+	// SetPreferences replaces the given fields of them. A late log tail can still restore the others.
+	SetPreferences(now clock.Instant, session Session, preferences Preferences, fields []PolicyField, done func(error))
 
 	// GetRestriction returns the restriction of account. The caller must have authenticated the operator.
 	GetRestriction(account identity.AccountID) (Restriction, error)
-	// SetRestriction replaces it. The caller must have authenticated the operator.
-	SetRestriction(now clock.Instant, account identity.AccountID, restriction Restriction, done func(error))
+	// SetRestriction replaces the given fields of it. The caller must have authenticated the operator.
+	SetRestriction(now clock.Instant, account identity.AccountID, restriction Restriction, fields []PolicyField, done func(error))
 }

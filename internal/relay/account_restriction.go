@@ -32,13 +32,14 @@ func (a *administration) UpdateRestriction(ctx context.Context, account string, 
 			done(restriction, err)
 			return
 		}
+		var fields []message.PolicyField
 		if update.Suspended != nil {
-			restriction.IsSuspended = *update.Suspended
+			restriction.IsSuspended, fields = *update.Suspended, append(fields, message.FieldIsSuspended)
 		}
 		if update.MessagesPerHour != nil {
-			restriction.MessagesPerHour = *update.MessagesPerHour
+			restriction.MessagesPerHour, fields = *update.MessagesPerHour, append(fields, message.FieldMessagesPerHour)
 		}
-		service.SetRestriction(now, record.ID, restriction, func(err error) { done(restriction, err) })
+		service.SetRestriction(now, record.ID, restriction, fields, func(err error) { done(restriction, err) })
 	})
 	return convertRestriction(stored), err
 }

@@ -32,7 +32,7 @@ type Device struct {
 	// acknowledged more. MissedDay is the latest day that was counted, in days since 1970.
 	MissedDayCount, MissedDay uint32
 	Push                      message.PushSubscription
-	Version                   Version // of Name and Push
+	Version, PushVersion      Version // of Name, and of Push
 	Provenance
 }
 
@@ -42,12 +42,31 @@ type Policy struct {
 	message.Restriction
 	MovedTo identity.RelayTag // the destination of the export after which the account was discarded, or 0
 
-	PreferencesVersion, RestrictionVersion Version
+	Versions [message.PolicyFieldCount]Version
 }
 
-// HasVersion reports whether either part has a version.
-func (p *Policy) HasVersion() bool {
-	return !p.PreferencesVersion.IsZero() || !p.RestrictionVersion.IsZero()
+// HasVersion reports whether any field has a version.
+func (p *Policy) HasVersion() bool { return p.Versions != [message.PolicyFieldCount]Version{} }
+
+// SetVersions gives every field version.
+func (p *Policy) SetVersions(version Version) {
+	for field := range p.Versions {
+		p.Versions[field] = version
+	}
+}
+
+// SetField gives field its value in source, and version.
+func (p *Policy) SetField(field message.PolicyField, source *Policy, version Version) {
+	switch p.Versions[field] = version; field {
+	case message.FieldRefusesStrangers:
+		p.RefusesStrangers = source.RefusesStrangers
+	case message.FieldStrangerQuota:
+		p.StrangerQuota = source.StrangerQuota
+	case message.FieldIsSuspended:
+		p.IsSuspended = source.IsSuspended
+	case message.FieldMessagesPerHour:
+		p.MessagesPerHour = source.MessagesPerHour
+	}
 }
 
 func (d *Device) append(buffer []byte) []byte {
@@ -57,11 +76,11 @@ func (d *Device) append(buffer []byte) []byte {
 	if d.Push.Endpoint != "" {
 		buffer = append(append(buffer, d.Push.PublicKey[:]...), d.Push.AuthSecret[:]...)
 	}
-	if d.Version.IsZero() && d.Provenance == (Provenance{}) {
+	if d.Version.IsZero() && d.PushVersion.IsZero() && d.Provenance == (Provenance{}) {
 		return buffer
 	}
 	buffer = append(d.IssuedAt.Append(d.CreatedAt.Append(d.Version.Append(buffer))), d.Root[:]...)
-	return binary.LittleEndian.AppendUint32(buffer, uint32(d.Lineage))
+	return d.PushVersion.Append(binary.LittleEndian.AppendUint32(buffer, uint32(d.Lineage)))
 }
 
 func readDevice(reader *wire.Reader) *Device {
@@ -78,7 +97,10 @@ func readDevice(reader *wire.Reader) *Device {
 	if reader.Len() > 0 {
 		d.Version, d.CreatedAt, d.IssuedAt = protocol.ReadSequence(reader), protocol.ReadSequence(reader), protocol.ReadSequence(reader)
 		reader.Fill(d.Root[:])
-		d.Lineage = identity.Lineage(reader.Uint32())
+		d.Lineage, d.PushVersion = identity.Lineage(reader.Uint32()), d.Version
+	}
+	if reader.Len() > 0 {
+		d.PushVersion = protocol.ReadSequence(reader)
 	}
 	if len(d.Name) > message.MaxDeviceNameSize || len(d.Push.Endpoint) > message.MaxPushEndpointSize {
 		reader.Fail()
@@ -93,15 +115,25 @@ func (p *Policy) append(buffer []byte) []byte {
 	if !p.HasVersion() {
 		return buffer
 	}
-	return p.RestrictionVersion.Append(p.PreferencesVersion.Append(buffer))
+	for _, field := range storedFieldOrder {
+		buffer = p.Versions[field].Append(buffer)
+	}
+	return buffer
 }
+
+// storedFieldOrder is the order of a policy's versions. An earlier program stored the first two, each for both fields of its part.
+var storedFieldOrder = [...]message.PolicyField{message.FieldRefusesStrangers, message.FieldIsSuspended, message.FieldStrangerQuota, message.FieldMessagesPerHour}
 
 func readPolicy(reader *wire.Reader) (p Policy) {
 	p.RefusesStrangers, p.StrangerQuota = reader.Bool(), reader.Uint32()
 	p.IsSuspended, p.MessagesPerHour = reader.Bool(), reader.Uint32()
 	p.MovedTo = identity.RelayTag(reader.Uint64())
-	if reader.Len() > 0 {
-		p.PreferencesVersion, p.RestrictionVersion = protocol.ReadSequence(reader), protocol.ReadSequence(reader)
+	for index, field := range storedFieldOrder {
+		if reader.Len() > 0 {
+			p.Versions[field] = protocol.ReadSequence(reader)
+		} else {
+			p.Versions[field] = p.Versions[storedFieldOrder[index%2]]
+		}
 	}
 	return p
 }
