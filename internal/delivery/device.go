@@ -183,7 +183,7 @@ func (s *settings) RemoveDevice(now clock.Instant, session message.Session, toke
 // BarLostToken keeps a late tail from adding the token with tokenID, which the account lacks. Beyond
 // Limits.TokensPerAccount such IDs, no late tail adds any token.
 func (s *settings) BarLostToken(now clock.Instant, id identity.AccountID, tokenID string, done func(error)) {
-	owner, err := s.sessions.findServedAccount(id)
+	owner, err := s.findTokenOwner(id)
 	prefix, parseErr := hex.DecodeString(tokenID)
 	if err != nil || parseErr != nil || len(prefix) != len(record.TokenPrefix{}) || s.log.DataLossGeneration() == 0 {
 		done(err)

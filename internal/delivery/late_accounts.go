@@ -102,7 +102,8 @@ func (a *account) findLossStamp(late *lateHome) protocol.Sequence {
 	return notified
 }
 
-// repeatDiscard ends an account that the backup has revived. Messages that it has confirmed since are not deleted with it.
+// repeatDiscard ends an account that the backup has revived. Messages that it has confirmed since are not deleted with it,
+// nor are its later settings while a longer copy may create it again.
 func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lateSummary) {
 	l.mover.SupersedeAccount(now, owner.id, late.movedTo)
 	if owner.home.Phase == record.PhaseSuperseded {
@@ -110,6 +111,12 @@ func (l *lossHandler) repeatDiscard(now clock.Instant, owner *account, late *lat
 		exclusive, err := l.hosting.listHandoverEvents(owner, handOverExclusive, lossStamp)
 		if late.movedTo == 0 && (len(exclusive) > 0 || err != nil) || late.movedTo != 0 && l.hosting.strandRecordsAfter(now, owner, handOverExclusive, lossStamp) != nil {
 			return
+		}
+		if late.movedTo == 0 && !late.endsWithDeletion() {
+			l.revokeEndedLineage(now, owner, late.homeCopy)
+			if owner.hasLaterSettings(late.homeCopy) {
+				return
+			}
 		}
 	}
 	l.mergePolicy(now, owner, late.homeCopy, cmp.Or(late.homeCopy.discardedAt, late.homeCopy.start)) // a move keeps the restriction

@@ -264,6 +264,11 @@ func (a *account) listLaterSettings(source *lateCopy) []record.Record {
 	return kept
 }
 
+// hasLaterSettings reports whether listLaterSettings has more than revocations.
+func (a *account) hasLaterSettings(source *lateCopy) bool {
+	return len(a.listLaterSettings(source)) > a.countRevocations()
+}
+
 func (a *account) listRevocations() (revocations []record.Record) {
 	for _, token := range a.getState().tokens {
 		if token.Status == record.TokenRevoked {

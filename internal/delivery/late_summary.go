@@ -103,6 +103,13 @@ func (s *lateSummary) findCopy(id uint64) *lateCopy {
 	return nil
 }
 
+// endsWithDeletion reports whether a complete copy shows that the account was not created again after s.home.
+func (s *lateSummary) endsWithDeletion() bool {
+	return slices.ContainsFunc(s.copies, func(source *lateCopy) bool {
+		return source.isComplete && source.isDiscarded() && source.home.Lineage == s.home.Lineage
+	})
+}
+
 func isRevocation(token record.Token) bool {
 	return token.Status == record.TokenRevoked || token == record.Token{Hash: token.Hash}
 }

@@ -107,15 +107,14 @@ func (s *settings) appendToken(now clock.Instant, owner *account, token record.T
 
 // AddToken implements message.Service. A new token sees every event that has not been freed.
 func (s *settings) AddToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
-	tokens, err := s.ListTokens(id)
-	if len(tokens) >= s.limits.TokensPerAccount && !slices.Contains(tokens, hash) {
+	owner, err := s.sessions.findServedAccount(id)
+	if tokens, _ := s.ListTokens(id); err == nil && len(tokens) >= s.limits.TokensPerAccount && !slices.Contains(tokens, hash) {
 		err = newTokenLimitError(id, s.limits.TokensPerAccount)
 	}
 	if err != nil {
 		done(err)
 		return
 	}
-	owner := s.accounts.byID.Get(id)
 	if device := owner.getState().getDevice(hash); device.CreatedAt.IsZero() && !owner.acceptsToken(hash) { // AddDevice has not preceded this
 		device.Provenance = owner.newOperatorProvenance(hash, s.events.getVersion())
 		s.events.appendDevice(now, owner, device, true)
@@ -133,9 +132,18 @@ func newTokenLimitError(id identity.AccountID, limit int) error {
 	return message.Refuse(message.CodeConflict, "account %s already has the limit of %d tokens", id, limit)
 }
 
+// findTokenOwner also returns an account that a late tail's deletion has superseded, because a longer one can serve its tokens again.
+func (s *settings) findTokenOwner(id identity.AccountID) (*account, error) {
+	owner, err := s.sessions.findServedAccount(id)
+	if kept := s.accounts.byID.Get(id); message.HasCode(err, message.CodeNotFound) && kept != nil && kept.home.Phase == record.PhaseSuperseded && kept.home.Destination == 0 {
+		return kept, nil
+	}
+	return owner, err
+}
+
 // RevokeToken implements message.Service.
 func (s *settings) RevokeToken(now clock.Instant, id identity.AccountID, hash message.TokenHash, done func(error)) {
-	owner, err := s.sessions.findServedAccount(id)
+	owner, err := s.findTokenOwner(id)
 	if err == nil && !owner.acceptsToken(hash) {
 		err = message.Refuse(message.CodeNotFound, "account %s has no such token", id)
 	}
@@ -202,7 +210,7 @@ func (s *settings) limitRevocations(now clock.Instant, owner *account) {
 
 // ListTokens implements message.Service.
 func (s *settings) ListTokens(id identity.AccountID) (hashes []message.TokenHash, err error) {
-	owner, err := s.sessions.findServedAccount(id)
+	owner, err := s.findTokenOwner(id)
 	if err != nil {
 		return nil, err
 	}
