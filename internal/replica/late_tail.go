@@ -52,9 +52,9 @@ type spool struct {
 	primaries                       map[term]namedPrimary  // see notePrimary; may be nil
 	deadlines                       map[term]clock.Instant // of the wait for a primary's tail, by lostRun.successor; nil until the first drain
 
-	firstReports map[relayPrefix]firstReport // may be nil
-	wholeCopies  map[copySource]wholeCopy    // that are not marked as complete; nil until the first drain
-	finished     []finishedCopy              // that Config.FinishLateCopy has yet to receive
+	answerCollector
+	wholeCopies map[copySource]wholeCopy // that are not marked as complete; nil until the first drain
+	finished    []finishedCopy           // that Config.FinishLateCopy has yet to receive
 }
 
 // ensureDeadlines has the copies of an earlier process wait anew, because no deadline is stored.
@@ -146,6 +146,7 @@ func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position
 		o.spoolEntry(now, copyID, f.next, sealed)
 		if isComplete && f.next.Next(sealed) >= f.end {
 			o.spool.wholeCopies[copySource{run.successor.term, r.id}] = wholeCopy{copyID, completeStart}
+			o.spool.queryAt, o.spool.queryInterval = now, 0
 		}
 		return true
 	}

@@ -23,9 +23,10 @@ type lostRun struct {
 
 // namedPrimary is the primary of the membership that has version.
 type namedPrimary struct {
-	version version
-	primary identity.RelayID
-	relays  []namedRelay // of that membership; immutable
+	version   version
+	primary   identity.RelayID
+	relays    []namedRelay // of that membership; immutable
+	endpoints []member     // of relays; not stored
 }
 
 func appendLostRuns(buffer []byte, runs []lostRun) []byte {
@@ -71,7 +72,8 @@ func (o *owner) notePrimary(m *membership) {
 		o.spool.primaries = map[term]namedPrimary{}
 	}
 	if m.primary != noRelay && o.spool.primaries[noted.version.term].version.isBefore(noted.version) {
-		for _, relay := range m.listDistinctRelays() {
+		noted.endpoints = m.listDistinctRelays()
+		for _, relay := range noted.endpoints {
 			noted.relays = append(noted.relays, namedRelay{prefix: getRelayPrefix(relay.id)})
 		}
 		o.spool.primaries[noted.version.term] = noted

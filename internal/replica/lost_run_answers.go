@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/identity"
@@ -19,6 +20,22 @@ type relayPrefix uint32
 
 func getRelayPrefix(id identity.RelayID) relayPrefix {
 	return relayPrefix(binary.LittleEndian.Uint32(id[:]))
+}
+
+// The bounds of the interval at which the relays that have not answered are dialled.
+const (
+	minAnswerQueryInterval = 2 * time.Second
+	maxAnswerQueryInterval = 10 * time.Minute
+)
+
+const maxFormerWitnesses = 256
+
+// answerCollector is the state of collecting the answers in one process.
+type answerCollector struct {
+	firstReports    map[relayPrefix]firstReport // may be nil
+	formerWitnesses []relayPrefix               // that store a membership, were not named, and have not reported
+	queryAt         clock.Instant
+	queryInterval   time.Duration
 }
 
 // namedRelay is a member or witness of a lost run.
@@ -40,7 +57,7 @@ func (r lostRun) hasAllAnswers() bool {
 // noteFirstReport must receive the membership in received as held, which is zero if there is none.
 func (o *owner) noteFirstReport(now clock.Instant, peer link.Peer, held *membership, received report) {
 	id := o.Links.Info(peer).Relay
-	if o.hasReported(id) || held.term == 0 && o.findRemote(peer) == nil && o.findWitness(peer) == nil && !o.isAnswerMissing(id) {
+	if o.hasReported(id) || held.term == 0 && o.findRemote(peer) == nil && o.findWitness(peer) == nil && !o.needsFirstReport(id) {
 		return
 	}
 	noted := firstReport{held.lineage.getLastTerm(), received.state >= copyIncomplete}
@@ -54,11 +71,10 @@ func (o *owner) noteFirstReport(now clock.Instant, peer link.Peer, held *members
 		o.spool.firstReports = map[relayPrefix]firstReport{}
 	}
 	o.spool.firstReports[getRelayPrefix(id)] = noted
-	if o.isAnyAnswerMissing() {
-		o.requestReview()
-		if o.findRemote(peer) == nil {
-			o.dismissIfUnnamed(now, peer) // see handleWitnessing
-		}
+	o.requestReview()
+	if index := slices.Index(o.spool.formerWitnesses, getRelayPrefix(id)); index >= 0 {
+		o.spool.formerWitnesses = slices.Delete(o.spool.formerWitnesses, index, index+1)
+		o.dismissIfUnnamed(now, peer)
 	}
 }
 
@@ -70,12 +86,33 @@ func (o *owner) noteSpooledCopy(r *remote) {
 	}
 }
 
-// handleWitnessing asks for the membership that peer stores before a dismissal, if a lost run may need it.
+// handleWitnessing dismisses a former witness only after its report, which a loss that is not known yet may need.
 func (o *owner) handleWitnessing(now clock.Instant, peer link.Peer) {
-	if o.isAnyAnswerMissing() && !o.hasReported(o.Links.Info(peer).Relay) {
-		o.sendFrame(now, peer, beginFrame(o.frame, kindQuery, 0))
-	} else {
+	id, s := o.Links.Info(peer).Relay, &o.spool
+	if o.hasReported(id) || o.membership.hasRelay(id) || len(s.formerWitnesses) == maxFormerWitnesses {
 		o.dismissIfUnnamed(now, peer)
+		return
+	}
+	if !slices.Contains(s.formerWitnesses, getRelayPrefix(id)) {
+		s.formerWitnesses = append(s.formerWitnesses, getRelayPrefix(id))
+	}
+	o.requestFirstReport(now, peer)
+}
+
+func (o *owner) requestFirstReport(now clock.Instant, peer link.Peer) {
+	if o.phase == phaseRunning && o.needsFirstReport(o.Links.Info(peer).Relay) && o.findRemote(peer) == nil {
+		o.sendFrame(now, peer, beginFrame(o.frame, kindQuery, 0))
+	}
+}
+
+// queryNamedRelays asks for the answers that run lacks, because its relays may not know the owner's present address.
+func (o *owner) queryNamedRelays(now clock.Instant, run lostRun) {
+	for _, relay := range o.spool.primaries[run.version.term].endpoints {
+		if peer := o.findPeer(relay.id); peer != link.NoPeer {
+			o.requestFirstReport(now, peer)
+		} else if o.needsFirstReport(relay.id) && o.IsEndpointAllowed(relay.endpoint) {
+			o.Links.Connect(now, relay.endpoint, relay.id)
+		}
 	}
 }
 
@@ -84,19 +121,15 @@ func (o *owner) hasReported(id identity.RelayID) bool {
 	return found
 }
 
-func (o *owner) isAnyAnswerMissing() bool {
-	return slices.ContainsFunc(o.membership.lostRuns, func(run lostRun) bool { return !run.hasAllAnswers() })
-}
-
 func (o *owner) isAnswerMissing(id identity.RelayID) bool {
 	return slices.ContainsFunc(o.membership.lostRuns, func(run lostRun) bool {
 		return slices.Contains(run.relays, namedRelay{prefix: getRelayPrefix(id)})
 	})
 }
 
-// needsFirstReport reports whether a lost run awaits the answer of id, which this process has yet to receive.
+// needsFirstReport reports whether a lost run may need the answer of id, which this process has yet to receive.
 func (o *owner) needsFirstReport(id identity.RelayID) bool {
-	return o.isAnswerMissing(id) && !o.hasReported(id)
+	return !o.hasReported(id) && (o.isAnswerMissing(id) || o.phase == phaseRunning && slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id)))
 }
 
 // mayEraseAnswer reports whether a membership that is sent to id could overwrite an answer that is not saved yet.
@@ -128,14 +161,23 @@ func (o *owner) reviewLostRuns(now clock.Instant) {
 		}
 		return
 	}
+	s := &o.spool
+	var waiting []lostRun
 	for _, run := range o.membership.lostRuns {
-		if !run.hasAllAnswers() {
-			continue
-		}
 		source := copySource{run.successor.term, run.primary}
-		if spooled, found := o.spool.wholeCopies[source]; found {
-			delete(o.spool.wholeCopies, source)
+		if spooled, found := s.wholeCopies[source]; found && run.hasAllAnswers() {
+			delete(s.wholeCopies, source)
 			o.spoolLastCopy(now, spooled, run)
+		} else if found {
+			waiting = append(waiting, run)
+		}
+	}
+	if len(waiting) > 0 && o.pollTimer(now, s.queryAt) {
+		s.queryInterval = min(max(2*s.queryInterval, minAnswerQueryInterval), maxAnswerQueryInterval)
+		s.queryAt = now.Add(s.queryInterval)
+		o.scheduleReview(s.queryAt)
+		for _, run := range waiting {
+			o.queryNamedRelays(now, run)
 		}
 	}
 }

@@ -226,7 +226,7 @@ func (o *owner) adoptMembership(now clock.Instant, adopted membership) {
 			r.resetSession()
 			r.hasFailed, r.failedSince, r.retryAt = false, 0, 0
 			r.isRecruit, r.hasCaughtUp = o.phase == phaseRunning, false
-			if r.isMember && r.isRecruit && !o.needsFirstReport(r.id) {
+			if r.isMember && r.isRecruit {
 				r.report = &report{} // saves the round trip of a query
 			}
 		}

@@ -165,7 +165,7 @@ func (o *owner) reviewRemote(now clock.Instant, r *remote) {
 	case !r.isLinked():
 		o.connectMember(now, r.member, &r.connector)
 	case r.request.id != 0 || o.phase > phaseRunning || !o.pollTimer(now, r.retryAt):
-	case r.report == nil:
+	case r.report == nil, o.needsFirstReport(r.id): // a recruit has an assumed report
 		o.sendRequest(now, r, kindQuery, nil)
 	case o.membership.term != o.header.term || o.phase == phaseDiscovering:
 	case r.stream.id == 0 && r.fetch == nil && !o.awaitComparedRecords(r.report):
