@@ -6,5 +6,5 @@
 - **Fix.** Only the copy of the lost run's last primary adds a token, a new account's first one included. The membership remembers that relay, because a former primary's copy still names itself. See [the rule](late-settings.md).
 - **Failed attempt.** Undoing the merge for accounts that never moved lost [their added tokens](bug-late-creation-lacks-tokens-with-current-keys.md), and left the bug for imported ones.
 - **Cost.** If that primary never returns, neither do the tail's tokens, and the operator issues new ones. The membership has about 60 more bytes for each of the last eight losses.
-- **Limit.** If no reachable relay knows of the last change of primary, the former one counts as the last. Nothing tells that from a run without the change. That is [open](bug-unknown-failover-revives-revoked-token.md).
+- **Limit.** A former primary counted as the last if [no reachable relay knew of the change](bug-unknown-failover-revives-revoked-token.md).
 - **Test.** `scenarios/lagging-tail-revives-revoked-token`, `scenarios/lagging-tail-revives-revoked-token-after-move`, `scenarios/former-primary-tail-revives-revoked-token`, `scenarios/kill-during-late-merge-loses-settings`.

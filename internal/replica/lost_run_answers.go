@@ -129,7 +129,9 @@ func (o *owner) isAnswerMissing(id identity.RelayID) bool {
 
 // needsFirstReport reports whether a lost run may need the answer of id, which this process has yet to receive.
 func (o *owner) needsFirstReport(id identity.RelayID) bool {
-	return !o.hasReported(id) && (o.isAnswerMissing(id) || o.phase == phaseRunning && slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id)))
+	return !o.hasReported(id) && (o.isAnswerMissing(id) ||
+		o.phase == phaseFencing && o.recovery.isLossAccepted && o.membership.hasRelay(id) ||
+		o.phase == phaseRunning && slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id)))
 }
 
 // mayEraseAnswer reports whether a membership that is sent to id could overwrite an answer that is not saved yet.
