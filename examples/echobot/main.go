@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -87,7 +88,7 @@ func handleEvent(ctx context.Context, account *client.Account, event client.Even
 	}
 	_, err := account.Send(ctx, client.Message{
 		To: event.FromID, Body: event.Body, BinaryBody: event.BinaryBody, ContentType: event.ContentType,
-		ReplyTo: event.ID, IdempotencyKey: "echo-" + event.ID,
+		ReplyTo: event.ID, IdempotencyKey: fmt.Sprint("echo-", event.ID, "-", event.SentAt.UnixMicro()), // an expired key's ID recurs
 	})
 	if refusal, ok := errors.AsType[*client.Error](err); ok && slices.Contains(messageRefusals, refusal.Code) {
 		log.Printf("reply to %q was refused: %v", event.From, refusal)
