@@ -237,7 +237,7 @@ func (b *lineBatch) submitLocked(now clock.Instant, service message.Service, ind
 		result.complete(message.Saved{}, err)
 	}
 	// Submit refuses during the call. A later CodeUnavailable concerns a message that is in the log in order.
-	if isTemporary(result.err) {
+	if isTemporary(result.err) || message.HasCode(result.err, codePredecessorRefused) { // that may have been of one spelling
 		suspended.suspendPair(service, &line.request.SendRequest, result.err)
 	}
 }
