@@ -76,7 +76,11 @@ func (d *dispatcher) applyAnswer(now clock.Instant, c *conversation, watermark p
 	}
 	attemptOffset := d.transmitter.events.getAttemptOffset(answered)
 	if answer.Verdict == protocol.VerdictBlocked && answer.Attempt == 1 && answered.attempts+attemptOffset > 1 {
+		answered.wasBlocked = true
 		return // it assumes that no other copy exists, but a later one may have reached another home
+	}
+	if answer.Verdict == protocol.VerdictBarred && answered.wasBlocked { // the block has ended since
+		answer.Verdict = protocol.VerdictBlocked
 	}
 	answer.Attempt -= min(answer.Attempt, attemptOffset)
 	isLatest := answer.Attempt == answered.attempts

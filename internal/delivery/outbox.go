@@ -53,6 +53,7 @@ type outgoing struct {
 	maxLifetimeMilliseconds uint32 // until storedExpiry, at the last replayed record.Clock of its boot; 0 without one
 
 	mayHaveArrived  bool // some copy may have left this relay, in this run or an earlier one
+	wasBlocked      bool // attempt 1 got protocol.VerdictBlocked after a later one had left
 	isKeyUnbound    bool // it has auto-retry and no copy has left, so a binding may replace RecipientKey
 	needsKeyBinding bool // the log may say so too, so no copy may leave: see keybinding.go
 	hasPingAnswer   bool // the next transmission belongs to the same attempt as that ping
