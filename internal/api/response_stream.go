@@ -11,25 +11,35 @@ import (
 // maxBufferedBodySize is the largest request body of a stream that is read before the response starts.
 const maxBufferedBodySize = 1 << 20
 
+// openingLineCount exceeds the number of keepalives that fit in requestTimeout.
+const openingLineCount = 4
+
 // isFullDuplex reports whether the response to a stream's request may start before its body has ended.
 // Otherwise the body is read first, because a proxy may drop what follows the start of the response.
 func isFullDuplex(r *http.Request) bool {
 	return r.ContentLength < 0 || r.ContentLength > maxBufferedBodySize
 }
 
-// isAwaitingResponse reports whether the body has only empty lines so far, which is how a client behind a proxy says
-// that it writes nothing else before the response header. A half-duplex proxy discards parts of what is written meanwhile.
+// isAwaitingResponse reports whether the body has openingLineCount blank lines and nothing else so far. That is how a client behind
+// a proxy says that it waits for the response header. A half-duplex proxy discards parts of what is written meanwhile.
 func isAwaitingResponse(r *http.Request) bool {
 	reader := bufio.NewReader(r.Body)
 	r.Body = struct {
 		io.Reader
 		io.Closer
 	}{reader, r.Body}
-	if _, err := reader.Peek(1); err != nil {
-		return false // the next read gets the error again
+	for r.ContentLength < 0 {
+		if _, err := reader.Peek(reader.Buffered() + 1); err != nil {
+			return false // a later read gets the error again
+		}
+		received, _ := reader.Peek(reader.Buffered())
+		if len(bytes.Trim(received, "\r\n")) > 0 {
+			return false
+		} else if bytes.Count(received, []byte("\n")) >= openingLineCount {
+			return true
+		}
 	}
-	received, _ := reader.Peek(reader.Buffered())
-	return r.ContentLength < 0 && len(bytes.Trim(received, "\r\n")) == 0
+	return false
 }
 
 // enableFullDuplex lets handle respond, with an error too, before the request body has ended.
