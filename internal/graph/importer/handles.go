@@ -11,7 +11,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
-var floatingPoint = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+)?[eE]\+\d+)$`)
+var floatingPoint = regexp.MustCompile(`^(\d+[.,]0+|\d([.,]\d+[eE]\+?|[eE]\+)\d+)$`)
 
 // isFloatingPoint reports whether text looks like an integer that a spreadsheet or data frame converted.
 func isFloatingPoint(text string) bool {
