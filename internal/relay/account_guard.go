@@ -27,6 +27,10 @@ func (r *Relay) checkSettled() error {
 	if r.placement.isSettled() {
 		return nil
 	}
+	if r.isSearchingShards.Load() {
+		return message.RefuseTemporarily(message.CodeNotReady, "the relay is asking its peers, from another UDP port, for shards that are newer than its keys directory; "+
+			"if no peer can answer and there is no such shard, stop the relay and delete %s there", shardSearchFile)
+	}
 	if missing := r.placement.knownShards.Load() &^ r.placement.replayedShards.Load(); missing != 0 {
 		return message.RefuseTemporarily(message.CodeNotReady, "the log of shard %d is not recovered and replicated yet, so accounts or keys may be missing", bits.TrailingZeros32(missing))
 	}

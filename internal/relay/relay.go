@@ -59,6 +59,8 @@ type Relay struct {
 	shardKeys           []*identity.PrivateKey // of api.MaxShards shards, running or not
 	shardIDs            []identity.RelayID     // likewise
 	placement           placement
+	shardSearch         shardSearchCondition // constant once a shard runs
+	isSearchingShards   atomic.Bool
 	hosting             node.HostingIndex
 	sharedKeys          *sealing.SharedKeys // nil while there is one shard
 	maintenanceRequests chan struct{}

@@ -31,7 +31,10 @@ func (r *Relay) handleRecoveredShard(ctx context.Context, s *shard, outdated []i
 	r.inspectDiscardedAccounts(s)
 	if s == r.primary {
 		r.applyShardRegistry()
-		r.markReplayed(s)
+		r.completeShardRegistry(ctx)
+		if ctx.Err() == nil {
+			r.markReplayed(s)
+		}
 		return
 	}
 	r.primary.waitUntil(ctx, (*node.Node).IsRecovered)

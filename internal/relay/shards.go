@@ -35,6 +35,9 @@ func (r *Relay) openStoredShards(records []accountstore.Record) error {
 	if err != nil {
 		return err
 	}
+	if err := r.prepareShardSearch(); err != nil {
+		return err
+	}
 	reserveHugeHeap(len(records))
 	var keyCounts [api.MaxShards]int
 	for _, record := range records {

@@ -51,6 +51,9 @@ func (r *Replicator) HasHistory() bool {
 	return r.isOwnLogOpen() && (r.owner.membership.primary != noRelay || r.owner.log.committed > 0)
 }
 
+// WasRestored reports whether recovery has finished, and found evidence that a directory was copied, damaged or rolled back.
+func (r *Replicator) WasRestored() bool { return r.wasRestored }
+
 // SetFirstStartExcluded says whether the caller has reason to believe that the relay has run before. ConfirmFirstStart
 // then fails, and only AcceptDataLoss starts an empty log. It has no effect while IsVerifying.
 func (r *Replicator) SetFirstStartExcluded(isExcluded bool) {

@@ -203,6 +203,7 @@ func (o *owner) beginRunning() {
 		next.confirmTokens()
 	}
 	o.resetVolatileMark()
+	o.wasRestored = o.hasRollbackEvidence()
 	o.phase, o.recovery = phaseRunning, recovery{areKeysCurrent: true, bootID: o.getBootID()}
 	o.saveMembership(next)
 }
