@@ -19,6 +19,10 @@ type HostedAccount struct {
 	State       AccountState `json:"state,omitzero"` // empty if the relay is stopped or recovering
 	MoveCounter uint32       `json:"move_counter"`
 	StoredBytes int64        `json:"stored_bytes,omitzero"` // its unacknowledged events and undelivered messages
+	// ExportedTo has the first 16 digits of the ID of another relay to which a retired account was last exported.
+	ExportedTo string `json:"exported_to,omitzero"`
+	// ImportConfirmed is set once a later home has answered for that export.
+	ImportConfirmed bool `json:"import_confirmed,omitzero"`
 }
 
 // StorageUse is what one account stores on its relay.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,12 +104,25 @@ func retireRelay(ctx context.Context, admin *client.Admin, options retireOptions
 
 // exportAccounts names each file by the account's ID, because a handle need not be a valid file name.
 func exportAccounts(ctx context.Context, admin *client.Admin, accounts []client.HostedAccount, options retireOptions, messages io.Writer) error {
+	hasImported := findImportingRelays(accounts, options.move)
+	if err := checkForcedRedirect(accounts, options.move, hasImported); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(options.outputDirectory, 0o700); err != nil {
 		return err
 	}
 	for _, account := range accounts {
+		if hasImported[account.ExportedTo] {
+			fmt.Fprintf(messages, "Skipped account %q: it was exported to relay %s, which has imported accounts of this relay; "+
+				"if that relay is gone for good, run \"hypermesh account export --redirect --force\" for the account\n", account.Account, account.ExportedTo)
+			continue
+		}
+		move := options.move
+		if account.State != client.AccountRetired { // its owner may have exported it since it was listed
+			move.Redirect, move.Force = false, false
+		}
 		err := atomicfile.Write(filepath.Join(options.outputDirectory, account.ID+".export"), 0o600, func(file *os.File) error {
-			return admin.ExportAccount(ctx, account.ID, options.move, file)
+			return admin.ExportAccount(ctx, account.ID, move, file)
 		})
 		switch {
 		case account.State == client.AccountRetired && isConflict(err): // it was exported to another destination earlier
@@ -117,6 +132,40 @@ func exportAccounts(ctx context.Context, admin *client.Admin, accounts []client.
 		}
 	}
 	return nil
+}
+
+// findImportingRelays returns the destinations whose exports a forced move must not replace: their IDs were not wrong.
+func findImportingRelays(accounts []client.HostedAccount, move client.Move) map[string]bool {
+	hasImported := map[string]bool{}
+	for _, account := range accounts {
+		if move.Force && account.ImportConfirmed && isExportedElsewhere(account, move) {
+			hasImported[account.ExportedTo] = true
+		}
+	}
+	return hasImported
+}
+
+// checkForcedRedirect fails if move would be forced on exports to several relays, because any of them may be an owner's choice.
+func checkForcedRedirect(accounts []client.HostedAccount, move client.Move, hasImported map[string]bool) error {
+	byDestination := map[string][]client.HostedAccount{}
+	for _, account := range accounts {
+		if move.Force && isExportedElsewhere(account, move) && !hasImported[account.ExportedTo] {
+			byDestination[account.ExportedTo] = append(byDestination[account.ExportedTo], account)
+		}
+	}
+	if len(byDestination) <= 1 {
+		return nil
+	}
+	var descriptions []string
+	for _, destination := range slices.Sorted(maps.Keys(byDestination)) {
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", destination, formatHandles(byDestination[destination])))
+	}
+	return fmt.Errorf("--force would replace the exports to several relays, any of which may have imported them: %s. Repeat this once the right ones have answered, "+
+		`or run "hypermesh account export --redirect --force" for each account of a wrong ID, and then this command without --force`, strings.Join(descriptions, "; "))
+}
+
+func isExportedElsewhere(account client.HostedAccount, move client.Move) bool {
+	return account.ExportedTo != "" && account.ExportedTo != abbreviateID(strings.ToLower(move.To))
 }
 
 // discardImportedAccounts returns nil once the relay hosts no account. The relay refuses to discard

@@ -6,6 +6,7 @@ import (
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/delivery/record"
+	"mosaiccommons.example/hypermesh/internal/identity"
 )
 
 // A former home learns of no revocation, so it must learn of the import, from which on it accepts no token. It probes
@@ -30,6 +31,12 @@ type importProbe struct {
 // isImportConfirmed reports whether the new home of the account's latest export has answered.
 func (a *account) isImportConfirmed() bool {
 	return a.state.moveState.ConfirmedMoveCounter == a.home.MoveCounter+1
+}
+
+// IsImportConfirmed reports whether an account is exported, and its new home has answered at any time.
+func (h *hosting) IsImportConfirmed(id identity.AccountID) bool {
+	owner := h.accounts.byID.Get(id)
+	return owner != nil && owner.home.Phase == record.PhaseExported && owner.isImportConfirmed()
 }
 
 func (a *account) awaitsImport() bool {

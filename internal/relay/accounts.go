@@ -132,6 +132,9 @@ func (a *administration) inspectAccount(record accountstore.Record) (account cli
 	account = describeRecord(record)
 	a.relay.getShard(record).query(func(n *node.Node) {
 		isRecovered, isRetired, account.StoredBytes = n.IsRecovered(), n.Delivery.IsRetired(record.ID), n.Delivery.GetStoredBytes(record.ID)
+		if _, destination := n.Delivery.FindExport(record.ID); destination != 0 && a.relay.findShardIndex(destination) < 0 {
+			account.ExportedTo, account.ImportConfirmed = destination.String(), n.Delivery.IsImportConfirmed(record.ID)
+		}
 		if active := n.Epochs.Active(); active != nil {
 			if index, found := active.Snapshot.FindID(record.ID); found {
 				account.Account, listedKey = active.Snapshot.Handle(index), active.Snapshot.PublicKey(index)
