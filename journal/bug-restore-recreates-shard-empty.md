@@ -8,6 +8,6 @@
 
 **Cost.** Two commits for each new shard.
 
-**Open.** If the disk is lost before this release has run once, and no account was rebalanced, nothing records the shard. Such a relay must be restored at its old address.
+If the disk is lost before this release has run once, the shard is [searched for](bug-upgrade-restore-on-new-address-loses-shard.md).
 
 **Test.** `scenarios/restore-recreates-shard-empty`.
