@@ -95,12 +95,25 @@ func (o *owner) updateLostRuns(m *membership, lostTerm term) (runs []lostRun, fo
 		runs = slices.Insert(runs, index, lostRun{successor: successor})
 	}
 	runs = o.refreshLostRuns(runs)
-	if o.phase < phaseRunning && !o.mayMembershipBeStale() { // the keys directory has the run's last membership
-		for relayIndex := range runs[index].relays {
-			runs[index].relays[relayIndex].hasAnswered = true
-		}
+	if o.phase < phaseRunning {
+		o.applyNewLoss(runs[:index], &runs[index])
 	}
 	return runs[max(0, len(runs)-maxLostRuns):], runs[index]
+}
+
+// applyNewLoss modifies results of refreshLostRuns in the start that has lost the records of ended.
+func (o *owner) applyNewLoss(earlier []lostRun, ended *lostRun) {
+	for index := range earlier {
+		if earlier[index].hasAllAnswers() { // its tail may have added tokens that ended has revoked, so it must not add them again
+			earlier[index].primary = noRelay
+		}
+	}
+	if o.mayMembershipBeStale() {
+		return
+	}
+	for index, relay := range ended.relays { // the keys directory has the last membership, so only the primary's tail is missing
+		ended.relays[index].hasAnswered = relay.hasAnswered || relay.prefix != getRelayPrefix(ended.primary)
+	}
 }
 
 // refreshLostRuns returns a copy of saved with the latest known primaries and answers.
