@@ -129,9 +129,17 @@ func (o *owner) isAnswerMissing(id identity.RelayID) bool {
 
 // needsFirstReport reports whether a lost run may need the answer of id, which this process has yet to receive.
 func (o *owner) needsFirstReport(id identity.RelayID) bool {
-	return !o.hasReported(id) && (o.isAnswerMissing(id) ||
-		o.phase == phaseFencing && o.recovery.isLossAccepted && o.membership.hasRelay(id) ||
-		o.phase == phaseRunning && slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id)))
+	switch {
+	case o.hasReported(id):
+		return false
+	case o.isAnswerMissing(id):
+		return true
+	case o.phase != phaseRunning:
+		return o.phase == phaseFencing && o.recovery.isLossAccepted && o.membership.hasRelay(id)
+	}
+	// A missing answer can show a later membership, which may name any relay.
+	lacksAnswer := slices.ContainsFunc(o.membership.lostRuns, func(run lostRun) bool { return !run.hasAllAnswers() })
+	return lacksAnswer && o.membership.hasRelay(id) || slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id))
 }
 
 // mayEraseAnswer reports whether a membership that is sent to id could overwrite an answer that is not saved yet.
