@@ -125,6 +125,9 @@ func (c Cache) runTask(ctx context.Context, t task) error {
 	_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, workerNiceness) // fails if already lower
 	_ = json.NewEncoder(input).Encode(t)                                      // Wait reports an early exit
 	if err := command.Wait(); err != nil {
+		if bytes.Contains(diagnostics.Bytes(), []byte("SIGBUS")) { // the runtime's report of a failed read of a mapping
+			c.RemoveUnreadableFiles(ctx)
+		}
 		return fmt.Errorf("%s worker: %w: %.500s", t.Kind, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(diagnostics.Bytes()))
 	}
 	return nil

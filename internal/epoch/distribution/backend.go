@@ -67,6 +67,7 @@ func (b backend) PublishEpoch(manifest *epoch.SignedManifest, transfer io.Reader
 	if err := b.submitManifest(manifest, b.manager.CheckManifest); err != nil {
 		return err
 	}
+	b.ensureReadableCache()
 	err := b.cache.VerifySnapshot(b.ctx, manifest.Snapshot)
 	if errors.Is(err, cache.ErrNoSnapshot) && transfer != nil {
 		// No cache lock is held here: a slow client must not block a download from peers.

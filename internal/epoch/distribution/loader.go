@@ -27,6 +27,7 @@ func (s *Service) FetchSnapshot(request epoch.FetchRequest, done func(clock.Inst
 		download = func() error { return s.downloadSnapshot(request) }
 	}
 	s.startGoroutine(func() {
+		s.ensureReadableCache()
 		err := s.cache.FetchSnapshot(s.ctx, request.Manifest.Snapshot, download)
 		if errors.Is(err, cache.ErrNoSnapshot) {
 			err = errNoSource
@@ -72,6 +73,7 @@ func (s *Service) downloadFrom(source epoch.Source, request epoch.FetchRequest) 
 func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *epoch.Epoch, error)) {
 	discardDisputed := s.prepareDiscard(manifest)
 	s.startGoroutine(func() {
+		s.ensureReadableCache()
 		discardDisputed()
 		entry, err := s.cache.OpenEpoch(s.ctx, s.config.Network, manifest)
 		if err != nil {
@@ -92,6 +94,7 @@ func (s *Service) LoadEpoch(manifest *epoch.Manifest, done func(clock.Instant, *
 func (s *Service) NewRenameLister(post func(func(clock.Instant))) epoch.ListRenamedFunc {
 	return func(earlier, later graph.Hash, done func(clock.Instant, []graph.Index, error)) {
 		s.startGoroutine(func() {
+			s.ensureReadableCache()
 			accounts, err := s.cache.ListRenamed(earlier, later)
 			post(func(now clock.Instant) { done(now, accounts, err) })
 		})

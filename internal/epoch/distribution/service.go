@@ -59,6 +59,8 @@ type Service struct {
 	config   Config
 	cache    cache.Cache
 	listenIP net.IP // nil if the relay listens on every address
+	// ensureReadableCache precedes every use of the cache that maps a file in this process.
+	ensureReadableCache func()
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -101,6 +103,11 @@ func Open(config Config) (*Service, error) {
 		s.rejections[cause] = config.Counters.RegisterCause("bulk_requests_rejected", string(cause))
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ensureReadableCache = sync.OnceFunc(func() {
+		for _, path := range s.cache.RemoveUnreadableFiles(s.ctx) {
+			config.Logger.Warn("removed an unreadable file from the cache directory; check the disk", "path", path)
+		}
+	})
 	s.startGoroutine(s.writeStates)
 	return s, nil
 }
