@@ -21,7 +21,7 @@ const renunciationTimeout = 10 * time.Second
 func (r *Relay) newRenunciationService() *renunciation.Service {
 	return renunciation.New(renunciation.Config{
 		SendFrame: r.sendFrame, BroadcastFrame: r.broadcastFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExport,
-		AnswerQuery: r.answerImportQuery, Go: r.background.Go,
+		AnswerQueries: r.answerImportQueries, Go: r.background.Go,
 	})
 }
 

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
@@ -26,7 +28,7 @@ func (a *administration) checkNotImported(ctx context.Context, id identity.Accou
 	case a.isExportUnfinished(subject):
 		return nil
 	case r.findShardIndex(subject.Destination) >= 0:
-		answer = r.answerImportQuery(subject)
+		answer = r.answerImportQueries([]renunciation.Subject{subject})[0]
 	default:
 		querying, cancel := context.WithTimeout(ctx, renunciationTimeout)
 		defer cancel()
@@ -50,15 +52,21 @@ func (a *administration) isExportUnfinished(subject renunciation.Subject) bool {
 	return unfinished == subject
 }
 
-// answerImportQuery denies an import only after a commit, which fails in a process with an outdated state.
-func (r *Relay) answerImportQuery(subject renunciation.Subject) renunciation.Answer {
-	switch {
-	case r.checkSettled() != nil:
-		return renunciation.AnswerNone
-	case r.mayHaveImported(subject):
-		return renunciation.AnswerImported
-	case r.checkCommits(r.running, r.primary) != nil:
-		return renunciation.AnswerNone
+// answerImportQueries denies imports only after a commit, which fails in a process with an outdated state.
+func (r *Relay) answerImportQueries(subjects []renunciation.Subject) []renunciation.Answer {
+	answers := make([]renunciation.Answer, len(subjects))
+	if r.checkSettled() != nil {
+		return answers
 	}
-	return renunciation.AnswerNotImported
+	for index, subject := range subjects {
+		if r.mayHaveImported(subject) {
+			answers[index] = renunciation.AnswerImported
+		}
+	}
+	if slices.Contains(answers, renunciation.AnswerNone) && r.checkCommits(r.running, r.primary) == nil {
+		for index, answer := range answers {
+			answers[index] = cmp.Or(answer, renunciation.AnswerNotImported)
+		}
+	}
+	return answers
 }

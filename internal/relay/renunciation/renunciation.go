@@ -19,7 +19,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
@@ -29,7 +28,7 @@ import (
 	"mosaiccommons.example/hypermesh/internal/wire"
 )
 
-// requestInterval separates the repetitions of a request, since the destination drops those that arrive while it is busy.
+// requestInterval separates the repetitions of a request, since the destination drops those that it cannot queue or answer.
 const requestInterval = 500 * time.Millisecond
 
 // Answer is what the destination of an export says about it.
@@ -88,18 +87,17 @@ type Config struct {
 	FindKey func(identity.AccountID) identity.PublicKey
 	// Renounce returns AnswerNone if it can give no other answer at present.
 	Renounce func(Subject) Answer
-	// AnswerQuery returns AnswerImported, AnswerNotImported or AnswerNone.
-	AnswerQuery func(Subject) Answer
+	// AnswerQueries returns AnswerImported, AnswerNotImported or AnswerNone for each subject.
+	AnswerQueries func([]Subject) []Answer
 	// Go runs work on a goroutine that the relay awaits when it stops.
 	Go func(work func())
 }
 
 // Service is both ends of the protocol for all shards of a relay. It is safe for concurrent use.
 type Service struct {
-	config           Config
-	waiters          sync.Map // from a Subject to its chan Answer
-	isAnswering      atomic.Bool
-	isAnsweringQuery atomic.Bool
+	config            Config
+	waiters           sync.Map // from a Subject to its chan Answer
+	requests, queries requestQueue
 }
 
 // New returns a Service.
@@ -141,20 +139,27 @@ func (s *Service) awaitAnswer(ctx context.Context, subject Subject, frame []byte
 	return lastAnswer
 }
 
-func (s *Service) answerRequest(requester identity.RelayTag, subject Subject, signature identity.Signature) {
-	defer s.isAnswering.Store(false)
-	if key := s.config.FindKey(subject.Account); key.IsZero() || !key.Verify(subject.encodeStatement(), signature) {
-		return
-	}
-	if answer := s.config.Renounce(subject); answer != AnswerNone {
-		s.config.SendFrame(requester, subject.encodeFrame(answer))
+func (s *Service) answerRequests(batch []receivedRequest) {
+	for _, request := range batch {
+		if key := s.config.FindKey(request.subject.Account); !key.IsZero() && key.Verify(request.subject.encodeStatement(), request.signature) {
+			s.sendAnswer(request, s.config.Renounce(request.subject))
+		}
 	}
 }
 
-func (s *Service) answerQuery(requester identity.RelayTag, subject Subject) {
-	defer s.isAnsweringQuery.Store(false)
-	if answer := s.config.AnswerQuery(subject); answer != AnswerNone {
-		s.config.SendFrame(requester, subject.encodeFrame(answer))
+func (s *Service) answerQueries(batch []receivedRequest) {
+	subjects := make([]Subject, len(batch))
+	for index, query := range batch {
+		subjects[index] = query.subject
+	}
+	for index, answer := range s.config.AnswerQueries(subjects) {
+		s.sendAnswer(batch[index], answer)
+	}
+}
+
+func (s *Service) sendAnswer(request receivedRequest, answer Answer) {
+	if answer != AnswerNone {
+		s.config.SendFrame(request.requester, request.subject.encodeFrame(answer))
 	}
 }
 
@@ -212,17 +217,15 @@ func (h handler) handleSubject(sender identity.RelayTag, answer Answer, reader *
 	switch waiter, _ := h.service.waiters.Load(subject); {
 	case reader.Finish() != nil || answer > AnswerNotImported || subject.MoveCounter == 0 || subject.RequestCount == 0:
 	case answer == Answer(kindQuery):
-		if h.service.isAnsweringQuery.CompareAndSwap(false, true) {
-			h.service.config.Go(func() { h.service.answerQuery(sender, subject) })
-		}
+		h.service.queries.enqueueRequest(receivedRequest{requester: sender, subject: subject}, h.service.config.Go, h.service.answerQueries)
 	case answer != AnswerNone:
 		answers, _ := waiter.(chan Answer)
 		select {
 		case answers <- answer:
 		default: // repeated or late
 		}
-	case h.service.isAnswering.CompareAndSwap(false, true):
-		h.service.config.Go(func() { h.service.answerRequest(sender, subject, signature) })
+	default:
+		h.service.requests.enqueueRequest(receivedRequest{sender, subject, signature}, h.service.config.Go, h.service.answerRequests)
 	}
 }
 
