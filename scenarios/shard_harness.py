@@ -3,10 +3,10 @@ from delivery_harness import *
 from operator_harness import create_sharded_relay, list_shard_sizes, wait_for_shards
 
 
-def start_sharded_home():
+def start_sharded_home(**limits):
     """Returns the relays, all accounts, and the accounts on shards 0 and 1 of the last relay. Each path has the account's ID."""
     create_network()
-    relays = [Relay(0).start(), Relay(1).start(), create_sharded_relay(2, 2, 2).start()]
+    relays = [Relay(0).start(), Relay(1).start(), create_sharded_relay(2, 2, 2, **limits).start()]
     home = relays[2]
     accounts = [Client(relays[0], "sender"), Client(relays[1], "other")] + [Client(home, name) for name in ("alice", "spare0", "spare1")]
     import_graph(accounts)

@@ -48,6 +48,10 @@ func (h *Handler) authenticateAccount(r *http.Request) (caller, error) {
 	if handle == "" {
 		return caller{}, message.Refuse(message.CodeUnauthorized, `the query parameter "account" must name the account that the token opens`)
 	}
+	return h.authenticateToken(handle, token)
+}
+
+func (h *Handler) authenticateToken(handle string, token message.TokenHash) (caller, error) {
 	shard := h.findShard(handle)
 	session, err := queryService(shard, func(service message.Service) (message.Session, error) {
 		return authenticateLocked(service, handle, token)

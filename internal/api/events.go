@@ -3,10 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
 
+	"mosaiccommons.example/hypermesh/internal/identity"
 	"mosaiccommons.example/hypermesh/internal/message"
 )
 
@@ -14,10 +16,24 @@ import (
 func (h *Handler) authenticateReader(r *http.Request) (caller, error) {
 	ticket := r.URL.Query().Get("ticket")
 	if ticket == "" {
-		return h.authenticateAccount(r)
+		return h.authenticateBearerReader(r)
 	}
 	account, err := h.tickets.openTicket(ticket, r.PathValue("account"), time.Now())
 	account.shard = h.findShard(account.session.Account.String()) // the handle may have changed since the ticket was issued
+	return account, err
+}
+
+// authenticateBearerReader is authenticateAccount. If a former handle is refused with NoticesFor, it returns
+// the session of that exported account, so that the poll which the refusal asks for can read the notice.
+func (h *Handler) authenticateBearerReader(r *http.Request) (caller, error) {
+	account, err := h.authenticateAccount(r)
+	if refusal, isRefusal := errors.AsType[*message.Refusal](err); isRefusal && refusal.IsForToken && refusal.NoticesFor != (identity.AccountID{}) {
+		token, _ := hashBearerToken(r)
+		if exported, moveRefusal := h.authenticateToken(refusal.NoticesFor.String(), token); isExportedOwner(exported, moveRefusal) {
+			exported.handle = account.handle
+			return exported, moveRefusal
+		}
+	}
 	return account, err
 }
 
