@@ -66,9 +66,7 @@ func (r *Relay) completeShardRegistry(ctx context.Context) {
 	if r.shardSearch == searchNever {
 		return
 	}
-	var wasRestored bool
-	r.primary.query(func(n *node.Node) { wasRestored = n.Replicator.WasRestored() })
-	if wasRestored || r.shardSearch == searchAlways {
+	if r.primary.wasRestored() || r.shardSearch == searchAlways {
 		r.isSearchingShards.Store(true)
 		defer r.isSearchingShards.Store(false)
 		for err := r.searchShards(ctx); err != nil; err = r.searchShards(ctx) {

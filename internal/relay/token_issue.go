@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -24,6 +25,8 @@ type tokenIssuer struct {
 	// the token's hash. It is beside the volatile marks, because a marker from a restored disk would revoke an issued token.
 	directory string
 	unissued  sync.Map // its keys are the hashes whose revocation is not committed yet
+	// inheritedHashes are those of the markers that earlier runs have left. Only runRevocations uses them after loadMarkers.
+	inheritedHashes []message.TokenHash
 }
 
 func (i *tokenIssuer) getMarkerPath(hash message.TokenHash) string {
@@ -44,6 +47,7 @@ func (i *tokenIssuer) loadMarkers() {
 	for _, entry := range entries {
 		if hash, err := hex.DecodeString(entry.Name()); err == nil && len(hash) == len(message.TokenHash{}) {
 			i.unissued.Store(message.TokenHash(hash), nil)
+			i.inheritedHashes = append(i.inheritedHashes, message.TokenHash(hash))
 		}
 	}
 }
@@ -80,10 +84,16 @@ func (i *tokenIssuer) issueToken(hash message.TokenHash, commit func() error) er
 
 func (i *tokenIssuer) runRevocations(ctx context.Context) {
 	for clock.Sleep(ctx, maintenanceRetryInterval) {
+		isSettled := i.relay.placement.isSettled() // first, because a shard reports a restore only once it has recovered
+		i.dropRestoredMarkers()
+		if !isSettled {
+			continue
+		}
 		if err := i.revokeUnissuedTokens(ctx); err != nil {
 			i.relay.logger.Warn("cannot remove the marker of a revoked token", "error", err)
 		}
 	}
+	i.dropRestoredMarkers()
 	// The markers of an overtaken process can be from a snapshot of its memory, after which their requests succeeded.
 	if cause := context.Cause(ctx); errors.Is(cause, replica.ErrRolledBack) || errors.Is(cause, replica.ErrSuperseded) {
 		if err := os.RemoveAll(i.directory); err != nil {
@@ -92,11 +102,28 @@ func (i *tokenIssuer) runRevocations(ctx context.Context) {
 	}
 }
 
+// dropRestoredMarkers keeps the tokens of inheritedHashes if this start has found evidence of a rollback. The markers can
+// then be from a snapshot of the memory, after which their requests succeeded.
+func (i *tokenIssuer) dropRestoredMarkers() {
+	if len(i.inheritedHashes) == 0 || !slices.ContainsFunc(i.relay.listShards(), (*shard).wasRestored) {
+		return
+	}
+	for _, hash := range i.inheritedHashes {
+		i.unissued.Delete(hash)
+		if err := i.removeMarker(hash); err != nil {
+			i.relay.logger.Warn("cannot remove a token marker that precedes a restore", "token_id", hash.FormatID(), "error", err)
+		}
+	}
+	i.inheritedHashes = nil
+}
+
+func (s *shard) wasRestored() (wasRestored bool) {
+	s.query(func(n *node.Node) { wasRestored = n.Replicator.WasRestored() })
+	return wasRestored
+}
+
 // revokeUnissuedTokens stops at the first shard that cannot commit, and leaves the rest to its next call.
 func (i *tokenIssuer) revokeUnissuedTokens(ctx context.Context) (err error) {
-	if !i.relay.placement.isSettled() {
-		return nil
-	}
 	for key := range i.unissued.Range {
 		hash, _ := key.(message.TokenHash)
 		for _, s := range i.relay.listShards() {
