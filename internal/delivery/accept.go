@@ -162,12 +162,12 @@ func (r *receiver) decideMessage(now clock.Instant, from *source, pair *dedup.Pa
 	if pair.IsReplacedBy(&attempt.Descriptor) && !attempt.Previous.IsZero() {
 		return protocol.VerdictBusy // the replacement would make an earlier message of a unified lineage forgotten
 	}
-	verdict := r.classifyMessage(now, pair, &attempt.Descriptor)
+	verdict := r.classifyMessage(now, pair, &attempt.Descriptor, attempt.FollowsKeyExpiry)
 	isBlocked := r.refusesSender(from)
 	switch {
 	case verdict == protocol.VerdictForgotten && pair.HasReleased(&attempt.Descriptor):
 		r.counters.belowFloor.Increment() // normally a late copy, whose sender already has the outcome
-	case verdict == protocol.VerdictForgotten && r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor):
+	case verdict == protocol.VerdictForgotten && r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, &attempt.Descriptor, attempt.FollowsKeyExpiry):
 		return r.refusePossibleRepetition(now, pair, attempt)
 	case verdict == protocol.VerdictForgotten:
 		r.counters.forgotten.Increment()
@@ -226,7 +226,7 @@ func (r *receiver) refusePossibleRepetition(now clock.Instant, pair *dedup.Pair,
 }
 
 // classifyMessage returns the final verdict on a message, or 0 if the pair can still accept it.
-func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor) protocol.Verdict {
+func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) protocol.Verdict {
 	recipient := r.accounts.all[pair.Recipient]
 	horizon := r.inbox.getGaps(recipient).GetHorizon(descriptor)
 	if pair.IsReplacedBy(descriptor) {
@@ -237,7 +237,7 @@ func (r *receiver) classifyMessage(now clock.Instant, pair *dedup.Pair, descript
 	if verdict == protocol.VerdictBarred && pair.HasAcceptedAnySend(descriptor) { // the sender may have lost the record of that retry
 		return protocol.VerdictDelivered
 	}
-	if verdict != protocol.VerdictDelivered && (recipient.isCreatedAfter(descriptor) || r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor)) {
+	if verdict != protocol.VerdictDelivered && (recipient.isCreatedAfter(descriptor) || r.inbox.pairs.MayRepeatUnsavedSend(now, r.wall(now), pair, descriptor, followsKeyExpiry)) {
 		return protocol.VerdictForgotten
 	}
 	if verdict == protocol.VerdictBarred && pair.Newest.Less(descriptor.SavedAt) {
@@ -314,7 +314,7 @@ func (r *receiver) receiveCancels(now clock.Instant, from *source, kind protocol
 			r.sendVerdict(now, from, pair, cancelled, 0, protocol.VerdictForgotten)
 			continue
 		}
-		verdict := r.classifyMessage(now, pair, cancelled)
+		verdict := r.classifyMessage(now, pair, cancelled, false)
 		if verdict == 0 && !r.log.HasRoom() {
 			r.counters.noRoom.Increment()
 			break

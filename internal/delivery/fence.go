@@ -63,7 +63,7 @@ func (t *transmitter) requestFence(now clock.Instant, c *conversation) {
 // receiveFence answers only if it is certain that no message after oldest has arrived.
 func (r *receiver) receiveFence(now clock.Instant, from *source, oldest *protocol.Descriptor) {
 	pair := r.openPair(now, from)
-	if pair == nil || r.classifyMessage(now, pair, oldest) != 0 || r.isInGap(from, oldest) {
+	if pair == nil || r.classifyMessage(now, pair, oldest, false) != 0 || r.isInGap(from, oldest) {
 		return
 	}
 	if pair.Fence.Less(oldest.Sequence) && r.log.HasRoom() {

@@ -62,6 +62,8 @@ type outgoing struct {
 	isLoaded        bool // the loader has been asked for its record
 	isRetained      bool // it is in outbox.messages
 	isPastRetention bool // it is kept only for its last cancel requests
+
+	followsKeyExpiry bool // see protocol.Message; it is not stored, and a retry does not have it
 }
 
 // attemptState says what is known about the latest attempt of a pending message.

@@ -91,6 +91,7 @@ func (s *submitter) prepareSubmission(now clock.Instant, sender *account, reques
 		sender: sender, recipient: recipient, recipientKey: recipientKey, handle: handle, id: id, content: content,
 		mayHaveArrived: mayHaveArrived, hasAutoRetry: request.AutoRetry,
 		mayRepeatLostSend: mayHaveArrived && s.outbox.hasLostKeys(now, sender),
+		followsKeyExpiry:  request.IdempotencyKey != "" && now >= s.outbox.uncommittedSendsUntil,
 	}, nil
 }
 
@@ -110,7 +111,7 @@ func (s *submitter) saveSubmission(now clock.Instant, added *submission, done fu
 	event.ID, event.RecipientKey, event.HasAutoRetry = added.id, added.recipientKey, added.hasAutoRetry
 	event.MayRepeatLostSend = added.mayRepeatLostSend
 	saved := s.saveMessage(now, added.sender, &event, added.handle, added.arrival, added.isInSecondShare)
-	saved.mayHaveArrived = added.mayHaveArrived
+	saved.mayHaveArrived, saved.followsKeyExpiry = added.mayHaveArrived, added.followsKeyExpiry
 	if done != nil {
 		s.confirmSaved(now, saved.summarize(), done)
 	}

@@ -60,6 +60,7 @@ type submission struct {
 	mayHaveArrived, hasAutoRetry bool
 	isInSecondShare              bool
 	mayRepeatLostSend            bool
+	followsKeyExpiry             bool
 	arrival                      arrivalKind
 }
 

@@ -127,7 +127,7 @@ func (t *transmitter) transmitMessage(now clock.Instant, c *conversation, index 
 	t.attempt = protocol.Message{
 		Descriptor: sent.Descriptor, Previous: c.findPrevious(index), Floor: c.computeFloor(t.log.Committed()),
 		Forgery: c.forgery, Attempt: sent.attempts + t.events.getAttemptOffset(sent), Home: t.shortcuts.DescribeHome(false), Content: stored.Content,
-		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention),
+		KeyRetention: min(t.limits.Retention.Duration, protocol.MaxKeyRetention), FollowsKeyExpiry: sent.followsKeyExpiry,
 	}
 	if c.fence != nil && t.attempt.Floor.Less(c.fence.oldestPending) {
 		t.attempt.OldestPending = c.fence.oldestPending

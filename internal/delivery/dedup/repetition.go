@@ -65,10 +65,10 @@ func (p *Pair) limitKeyRetention(limit time.Duration) time.Duration {
 }
 
 // MayRepeatUnsavedSend reports whether a message that Classify takes for new has the ID of a send with MayBeLost, and
-// nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees, and never if an
-// earlier version, which loses sends in any crash, made either send. A retention of uptime since the sender's restart does,
-// except for a retry, whose origin may precede that.
-func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor) bool {
+// nothing shows that the key has expired. The sender's calendar time shows that only if wallTime agrees. An earlier version
+// loses sends in any crash, so if it made either send, that also needs protocol.Message.FollowsKeyExpiry. A retention of
+// uptime since the incarnation's first request shows it too, except for a retry, whose origin may precede that.
+func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair *Pair, descriptor *protocol.Descriptor, followsKeyExpiry bool) bool {
 	end, _ := pair.searchAccepted(protocol.Sequence{Incarnation: descriptor.Origin.Incarnation})
 	if end == 0 {
 		return false
@@ -77,7 +77,7 @@ func (t *Table) MayRepeatUnsavedSend(now clock.Instant, wallTime time.Time, pair
 	hasOutlastedKeys := now.Add(t.addedAge).Sub(pair.incarnatedAt) >= keyRetention
 	return slices.ContainsFunc(pair.Accepted[:end], func(accepted Accepted) bool {
 		hasExpired := hasOutlastedKeys && accepted.Sequence.Incarnation < pair.incarnation && (!accepted.IsFromEarlierVersion || !descriptor.IsRetry()) ||
-			descriptor.RecipientKey != 0 && !accepted.IsFromEarlierVersion && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
+			descriptor.RecipientKey != 0 && (!accepted.IsFromEarlierVersion || followsKeyExpiry) && !accepted.SavedAt.isWithin(SaveTime(wallTime.Unix()), keyRetention)
 		return accepted.MayBeLost && !hasExpired && protocol.IsSameMessage(accepted.ID, descriptor.ID)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/message"
 	"mosaiccommons.example/hypermesh/internal/shortcut"
@@ -35,6 +36,20 @@ func TestLostSendFlagLeavesTheDescriptorOfAnAttemptUnchanged(t *testing.T) {
 	var request Request
 	if err := request.Decode(encoded, 5); err != nil || !reflect.DeepEqual(request.Message, flagged) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", request.Message, err, flagged)
+	}
+}
+
+func TestKeyExpiryFlagIsIndependentOfTheRetention(t *testing.T) {
+	for retention, expected := range map[time.Duration]time.Duration{MaxKeyRetention: MaxKeyRetention, 31 * time.Second: 30 * time.Second, time.Second: 0} {
+		for _, followsKeyExpiry := range []bool{false, true} {
+			sent := newTestMessage()
+			sent.KeyRetention, sent.FollowsKeyExpiry = retention, followsKeyExpiry
+			var request Request
+			err := request.Decode(sent.Append(nil), 5)
+			if sent.KeyRetention = expected; err != nil || !reflect.DeepEqual(request.Message, sent) {
+				t.Errorf("decoded %+v with error %v, expected %+v", request.Message, err, sent)
+			}
+		}
 	}
 }
 

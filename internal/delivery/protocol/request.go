@@ -16,6 +16,10 @@ const MaxCancels = 32
 // MaxKeyRetention is the limit on Message.KeyRetention.
 const MaxKeyRetention = time.Hour
 
+// flagFollowsKeyExpiry is the lowest bit of the encoded Message.KeyRetention. A relay that does not know the flag
+// reads a retention that is 1 s shorter, whereas a higher bit would make it read 0.
+const flagFollowsKeyExpiry = 1 << 32
+
 // Kind is the type of a Request.
 type Kind uint8
 
@@ -41,8 +45,11 @@ type Message struct {
 	Home     shortcut.Home // of the sender
 	Content  []byte        // encoded by AppendContent
 	// KeyRetention is how long, at least, the sender keeps the idempotency key after the outcome. The encoding has
-	// the seconds by which it is below MaxKeyRetention, in bits that earlier versions ignore.
+	// the seconds by which it is below MaxKeyRetention, rounded up to an even number, in bits that earlier versions ignore.
 	KeyRetention time.Duration
+	// FollowsKeyExpiry says that the message has an idempotency key, and that every key that an earlier
+	// incarnation may have lost had expired when it was submitted, by the uptime of the sender's relay.
+	FollowsKeyExpiry bool
 	// OldestPending passes a fence that Floor does not. No earlier message of the pair can become pending again. Normally zero.
 	OldestPending Sequence
 }
@@ -64,7 +71,10 @@ func (m *Message) Append(buffer []byte) []byte {
 		buffer = m.Forgery.SeenAt.Append(m.Forgery.Watermark.Append(append(buffer, byte(kindRewindingMessage))))
 	}
 	missingSeconds := uint64(max(0, MaxKeyRetention/time.Second-m.KeyRetention/time.Second))
-	descriptor, packed := m.Descriptor, missingSeconds<<32|uint64(m.Attempt)
+	descriptor, packed := m.Descriptor, (missingSeconds+missingSeconds%2)<<32|uint64(m.Attempt)
+	if m.FollowsKeyExpiry {
+		packed |= flagFollowsKeyExpiry
+	}
 	if descriptor.MayRepeatLostSend { // an earlier version ignores this bit here, but may read it there as part of RecipientKey
 		descriptor.MayRepeatLostSend, packed = false, packed|flagMayRepeatLostSend
 	}
@@ -200,7 +210,9 @@ func (m *Message) read(reader *wire.Reader, epochNumber uint64) {
 	m.Descriptor = readValidDescriptor(reader, epochNumber)
 	m.Previous, m.Floor = ReadSequence(reader), ReadSequence(reader)
 	packed := reader.Uvarint()
-	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(packed&^flagMayRepeatLostSend>>32)*time.Second)
+	missingSeconds := packed &^ (flagMayRepeatLostSend | flagFollowsKeyExpiry) >> 32
+	m.Attempt, m.KeyRetention = uint32(packed), max(0, MaxKeyRetention-time.Duration(missingSeconds)*time.Second)
+	m.FollowsKeyExpiry = packed&flagFollowsKeyExpiry != 0
 	m.MayRepeatLostSend = m.MayRepeatLostSend || packed&flagMayRepeatLostSend != 0
 	m.Home = shortcut.ReadHome(reader)
 	m.Content = reader.Rest()
