@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"mosaiccommons.example/hypermesh/internal/api"
@@ -20,7 +21,7 @@ const renunciationTimeout = 10 * time.Second
 
 func (r *Relay) newRenunciationService() *renunciation.Service {
 	return renunciation.New(renunciation.Config{
-		SendFrame: r.sendFrame, BroadcastFrame: r.broadcastFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExport,
+		SendFrame: r.sendFrame, BroadcastFrame: r.broadcastFrame, FindKey: r.findListedKey, Renounce: r.administration.renounceExports,
 		AnswerQueries: r.answerImportQueries, Go: r.background.Go,
 	})
 }
@@ -72,10 +73,21 @@ func (r *Relay) mayHaveImported(subject renunciation.Subject) bool {
 	})
 }
 
-// renounceExport answers an old home. The first shard's log has the renunciations of all shards.
-func (a *administration) renounceExport(subject renunciation.Subject) renunciation.Answer {
+// renounceExports answers concurrently, so that the renunciations share their commits.
+func (a *administration) renounceExports(subjects []renunciation.Subject) []renunciation.Answer {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
+	answers := make([]renunciation.Answer, len(subjects))
+	var group sync.WaitGroup
+	for index, subject := range subjects {
+		group.Go(func() { answers[index] = a.renounceExport(subject) })
+	}
+	group.Wait()
+	return answers
+}
+
+// renounceExport answers an old home. The first shard's log has the renunciations of all shards. The caller holds changeMutex.
+func (a *administration) renounceExport(subject renunciation.Subject) renunciation.Answer {
 	r := a.relay
 	switch {
 	case a.transfers[subject.Account] != nil: // waiting for its end would delay the answers for all other accounts

@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,8 +86,8 @@ type Config struct {
 	BroadcastFrame func(frame []byte)
 	// FindKey returns the key that the active epoch lists for an account, or zero.
 	FindKey func(identity.AccountID) identity.PublicKey
-	// Renounce returns AnswerNone if it can give no other answer at present.
-	Renounce func(Subject) Answer
+	// Renounce returns an answer for each subject: AnswerNone if it can give no other at present.
+	Renounce func([]Subject) []Answer
 	// AnswerQueries returns AnswerImported, AnswerNotImported or AnswerNone for each subject.
 	AnswerQueries func([]Subject) []Answer
 	// Go runs work on a goroutine that the relay awaits when it stops.
@@ -140,26 +141,28 @@ func (s *Service) awaitAnswer(ctx context.Context, subject Subject, frame []byte
 }
 
 func (s *Service) answerRequests(batch []receivedRequest) {
-	for _, request := range batch {
-		if key := s.config.FindKey(request.subject.Account); !key.IsZero() && key.Verify(request.subject.encodeStatement(), request.signature) {
-			s.sendAnswer(request, s.config.Renounce(request.subject))
-		}
-	}
+	s.sendAnswers(slices.DeleteFunc(batch, func(request receivedRequest) bool {
+		key := s.config.FindKey(request.subject.Account)
+		return key.IsZero() || !key.Verify(request.subject.encodeStatement(), request.signature)
+	}), s.config.Renounce)
 }
 
 func (s *Service) answerQueries(batch []receivedRequest) {
-	subjects := make([]Subject, len(batch))
-	for index, query := range batch {
-		subjects[index] = query.subject
-	}
-	for index, answer := range s.config.AnswerQueries(subjects) {
-		s.sendAnswer(batch[index], answer)
-	}
+	s.sendAnswers(batch, s.config.AnswerQueries)
 }
 
-func (s *Service) sendAnswer(request receivedRequest, answer Answer) {
-	if answer != AnswerNone {
-		s.config.SendFrame(request.requester, request.subject.encodeFrame(answer))
+func (s *Service) sendAnswers(batch []receivedRequest, computeAnswers func([]Subject) []Answer) {
+	if len(batch) == 0 {
+		return
+	}
+	subjects := make([]Subject, len(batch))
+	for index, request := range batch {
+		subjects[index] = request.subject
+	}
+	for index, answer := range computeAnswers(subjects) {
+		if answer != AnswerNone {
+			s.config.SendFrame(batch[index].requester, subjects[index].encodeFrame(answer))
+		}
 	}
 }
 
