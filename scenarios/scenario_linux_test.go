@@ -36,7 +36,7 @@ const upgradePrefix = "upgrade-"
 var releaseCommits = []string{"2d12b00", "748df51"}
 
 // lastReleaseScripts need a feature or the wire version of the last release.
-var lastReleaseScripts = []string{"upgrade-after-long-outage-repeats-key", "upgrade-auto-retry-outlasts-epoch", "upgrade-auto-retry-repeats", "upgrade-client-misses-retry-notice", "upgrade-earlier-release-imports-later-export", "upgrade-earlier-release-shards-become-both-replicas", "upgrade-earlier-sender-repeats-key", "upgrade-expired-key-is-forgotten", "upgrade-filtered-peers-disable-udp", "upgrade-late-tail-voids-later-settings", "upgrade-offline-recipient-refuses-auto-retry", "upgrade-old-sender-auto-retry-refused", "upgrade-restore-on-new-address-loses-shard", "upgrade-restore-searches-for-shards-over-tcp", "upgrade-short-retention-gives-false-delivered"}
+var lastReleaseScripts = []string{"upgrade-after-long-outage-repeats-key", "upgrade-auto-retry-outlasts-epoch", "upgrade-auto-retry-repeats", "upgrade-client-misses-retry-notice", "upgrade-early-backup-skips-shard-search", "upgrade-earlier-release-imports-later-export", "upgrade-earlier-release-shards-become-both-replicas", "upgrade-earlier-sender-repeats-key", "upgrade-expired-key-is-forgotten", "upgrade-filtered-peers-disable-udp", "upgrade-late-tail-voids-later-settings", "upgrade-offline-recipient-refuses-auto-retry", "upgrade-old-sender-auto-retry-refused", "upgrade-restore-on-new-address-loses-shard", "upgrade-restore-searches-for-shards-over-tcp", "upgrade-short-retention-gives-false-delivered"}
 
 // isKnownIssue reports whether that section of the README links to a script, which is then an expected failure.
 func isKnownIssue(t *testing.T, name string) bool {

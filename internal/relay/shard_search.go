@@ -35,6 +35,7 @@ type shardSearchCondition uint8
 
 const (
 	searchNever      shardSearchCondition = iota
+	searchIfFetched                       // the keys directory has no membership: it is new, or a backup of any version
 	searchIfRestored                      // the first start after an upgrade
 	searchAlways                          // an unfinished start may have erased the evidence of a restore
 )
@@ -51,19 +52,29 @@ func (r *Relay) prepareShardSearch() error {
 		return err
 	}
 	defer keys.Close()
-	if predatesRegistry, err := replica.PredatesVersionMarks(keys); !predatesRegistry {
-		return err
+	predatesRegistry, hasMembership, err := replica.PredatesVersionMarks(keys)
+	if hasMembership {
+		r.shardSearch = searchIfRestored
+		r.recordPendingSearch()
+	} else if predatesRegistry {
+		r.shardSearch = searchIfFetched
 	}
-	r.shardSearch = searchIfRestored
-	if err := atomicfile.WriteBytes(path, nil, 0o600); err != nil { // a full disk must not prevent the start
+	return err
+}
+
+func (r *Relay) recordPendingSearch() {
+	if err := atomicfile.WriteBytes(r.directory.Resolve(shardSearchFile), nil, 0o600); err != nil { // a full disk must not prevent the start
 		r.logger.Warn("cannot record that the shard registry may be incomplete", "error", err)
 	}
-	return nil
 }
 
 // completeShardRegistry registers the shards that only peers know of. The first shard must have recovered.
 func (r *Relay) completeShardRegistry(ctx context.Context) {
-	if r.shardSearch == searchNever {
+	var hasFetchedLog bool
+	r.primary.query(func(n *node.Node) { hasFetchedLog = n.Replicator.HasFetchedLog() })
+	if r.shardSearch == searchIfFetched && hasFetchedLog {
+		r.recordPendingSearch()
+	} else if r.shardSearch == searchNever || r.shardSearch == searchIfFetched {
 		return
 	}
 	if r.primary.wasRestored() || r.shardSearch == searchAlways {

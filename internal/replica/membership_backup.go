@@ -54,6 +54,9 @@ func (r *Replicator) HasHistory() bool {
 // WasRestored reports whether recovery has finished, and found evidence that a directory was copied, damaged or rolled back.
 func (r *Replicator) WasRestored() bool { return r.wasRestored }
 
+// HasFetchedLog reports whether recovery has requested records from a replica.
+func (r *Replicator) HasFetchedLog() bool { return r.hasFetchedLog }
+
 // SetFirstStartExcluded says whether the caller has reason to believe that the relay has run before. ConfirmFirstStart
 // then fails, and only AcceptDataLoss starts an empty log. It has no effect while IsVerifying.
 func (r *Replicator) SetFirstStartExcluded(isExcluded bool) {

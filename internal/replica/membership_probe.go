@@ -57,20 +57,21 @@ func (*MembershipProbe) HandlePeerSilent(clock.Instant, link.Peer, bool) {}
 // HandlePeerDown implements link.Handler.
 func (*MembershipProbe) HandlePeerDown(clock.Instant, link.Peer) {}
 
-// PredatesVersionMarks reports whether keys has been used by a relay, but by no version that keeps version marks.
-func PredatesVersionMarks(keys disk.Directory) (bool, error) {
+// PredatesVersionMarks reports whether no version that keeps version marks has saved one in keys, and if so,
+// whether an earlier version has saved a membership.
+func PredatesVersionMarks(keys disk.Directory) (predatesMarks, hasMembership bool, _ error) {
 	var values [2][]byte
 	for index, name := range [...]string{stateName, versionMarksName} {
 		register, value, err := store.OpenRegister(keys, name)
 		if err != nil {
-			return false, err
+			return false, false, err
 		}
 		register.Close()
 		values[index] = value
 	}
 	if values[0] == nil || values[1] != nil {
-		return false, nil
+		return values[1] == nil, false, nil
 	}
 	state, err := decodeSavedState(values[0])
-	return len(state.sealedMembership) > 0, err
+	return true, len(state.sealedMembership) > 0, err
 }

@@ -146,7 +146,7 @@ func (o *owner) compareLogs(now clock.Instant) {
 		o.recovery.dataProblem = problemOutdated
 		o.saveMembership(next)
 	default:
-		o.phase = phaseRestoring
+		o.phase, o.hasFetchedLog = phaseRestoring, true
 		o.beginFetch(now, source, max(localEnd, source.report.start), sourceEnd)
 		o.log.ExpectBacklog(sourceEnd)
 		source.fetch.acceptRecord = o.restoreRecord

@@ -55,6 +55,7 @@ type environment struct {
 	frame                []byte        // scratch space for the frame that is being sent
 	freeBytes            int64         // on the data directory's disk, as last measured
 	overloadedUntil      clock.Instant // see owner.detectOverload
+	hasFetchedLog        bool          // see Replicator.HasFetchedLog
 	wasRestored          bool          // see Replicator.WasRestored
 	err                  error
 	getKeepalive         func(link.Peer) time.Duration // 0 if neither role needs the link
