@@ -95,3 +95,12 @@ The independent tests of the fixes read each changed test. Two that had stopped 
 
 A later reading found two more, which were restored. `initial-cursor-expires-follower` had suspended its follower during the restart; both forms now run.
 `late-recreation-drops-later-token` again gives its first token 10 s. The former baseline of `record_test.go` is decoded in `moves_test.go`, as nothing writes it any more.
+
+## The changes after 9d2362e
+
+The independent tests of the fixes read each changed test. `slow-clock-starts-in-old-epoch` is as strict again as its first version.
+
+| Test | Change |
+|---|---|
+| `upgrade-short-retention-gives-false-delivered` | It accepts a failure notice, and still fails on a false `delivered`. Its former version, which requires the arrival, is the expected failure `upgrade-restarted-sender-forgets-expired-key`. |
+| `common-reboot-with-clock-step-delays-notice` | The expected failure runs the variant that is still open. `common-reboot-undoes-elapsed-time` has the fixed one. |
