@@ -44,7 +44,7 @@ type Options struct {
 	TLS *tls.Config
 	// Transport, if it is not nil, replaces the client's own transport, and TLS is ignored.
 	Transport http.RoundTripper
-	// SendTimeout is how long Account.Send and a Sender retry a message. See DefaultSendTimeout.
+	// SendTimeout is how long Account.Send and a Sender retry a message, including any time for which the machine is suspended. See DefaultSendTimeout.
 	SendTimeout time.Duration
 	// MinResponseTimeout raises the 10 to 40 s after which a request or stream to a silent relay is
 	// abandoned. The relay may still save an abandoned send, even after later ones, so a caller that
@@ -62,6 +62,8 @@ type Client struct {
 	hasRelayTime atomic.Bool   // a response had TimeHeader, which earlier versions do not send
 	hasSucceeded atomic.Bool   // a request got a 2xx status, so baseURL is right
 	followers    sync.Map      // its keys are the open Followers that track deadlines
+
+	readWallClock func() time.Time
 }
 
 // New returns a client of the relay at baseURL, such as "http://127.0.0.1:7401". It does not connect.
@@ -92,6 +94,8 @@ func New(baseURL string, options Options) (*Client, error) {
 		http:        &http.Client{Transport: transport, CheckRedirect: stopRedirect},
 		sendTimeout: cmp.Or(options.SendTimeout, DefaultSendTimeout),
 		minTimeout:  options.MinResponseTimeout,
+
+		readWallClock: time.Now,
 	}, nil
 }
 

@@ -80,7 +80,8 @@ func (e *SendError) recordAttempt(cause error) {
 // Consecutive calls keep their order; to pipeline messages, use a Sender.
 func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 	failure := prepareMessage(&message)
-	ctx, cancel := context.WithTimeout(ctx, a.client.sendTimeout)
+	expiresAt := a.client.computeSendExpiry()
+	ctx, cancel := context.WithDeadline(a.client.guardConnections(ctx, expiresAt), expiresAt.monotonic)
 	defer cancel()
 	for retries := (backoff{}); ; {
 		attempt, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
@@ -90,7 +91,7 @@ func (a *Account) Send(ctx context.Context, message Message) (Saved, error) {
 			return saved, nil
 		}
 		failure.recordAttempt(err)
-		if isPermanent(err) || !retries.waitForRetry(ctx, err) {
+		if isPermanent(err) || !retries.waitForRetry(ctx, err) || a.client.readClocks().hasReached(expiresAt) {
 			return Saved{}, &failure
 		}
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"time"
 )
 
 // maxPendingMessages bounds the messages that a Sender has accepted and not yet completed.
@@ -26,7 +25,7 @@ type Sender struct {
 type PendingMessage struct {
 	request    SendRequest
 	key        pair // the normalized names of request
-	expiresAt  time.Time
+	expiresAt  dualTime
 	queue      *pairQueue
 	saved      Saved
 	failure    SendError

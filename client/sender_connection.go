@@ -95,7 +95,7 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 	switch {
 	case err == nil:
 		l.receiveResults(socket.connection)
-		l.sweepQueues(time.Now())
+		l.sweepQueues(l.opener.client.readClocks())
 	case isRefusal && (refusal.Code == CodeUpgradeRequired || isProxyRefusal(refusal)):
 		l.usesBatches = true
 	default:
@@ -105,14 +105,16 @@ func (l *sendLoop) openSocket(ctx context.Context) {
 
 func (l *sendLoop) startBatch(ctx context.Context) {
 	var body []byte
-	now, sizeLimit := time.Now(), l.batchSizes.getLimit(maxBatchBodySize)
+	client := l.opener.client
+	now, expiresAt, sizeLimit := client.readClocks(), client.computeSendExpiry(), l.batchSizes.getLimit(maxBatchBodySize)
 	for queue := range l.queues {
-		if now.Before(queue.retryAt) {
+		if now.monotonic.Before(queue.retryAt) {
 			continue
 		}
 		queue.retryAt = time.Time{}
 		for pending := range queue.messages.Iter() {
-			if !pending.isComplete && len(body) < sizeLimit {
+			if !pending.isComplete && len(body) < sizeLimit && !l.failIfExpired(pending, now) {
+				expiresAt = expiresAt.limitTo(pending.expiresAt)
 				l.addUnanswered(pending)
 				body = appendLine(body, &pending.request)
 			}
@@ -121,8 +123,8 @@ func (l *sendLoop) startBatch(ctx context.Context) {
 	if len(body) == 0 {
 		return
 	}
-	connection, err := l.opener.client.openBatch(ctx, l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
-	l.batchSizes.recordRequest(time.Since(now), len(body), err)
+	connection, err := client.openBatch(client.guardConnections(ctx, expiresAt), l.currentOpener.newSharedRequest(http.MethodPost, "/v1/streams/messages"), body)
+	l.batchSizes.recordRequest(time.Since(now.monotonic), len(body), err)
 	if err != nil {
 		l.handleOpenError(ctx, err)
 		return

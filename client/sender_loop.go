@@ -57,7 +57,7 @@ func (l *sendLoop) run(ctx context.Context) {
 		}
 		select {
 		case pending := <-l.enqueued:
-			pending.expiresAt = time.Now().Add(l.opener.client.sendTimeout)
+			pending.expiresAt = l.opener.client.computeSendExpiry()
 			l.unassigned.PushBack(pending)
 			l.assignMessages(ctx)
 		case result := <-l.lookups:
@@ -66,11 +66,11 @@ func (l *sendLoop) run(ctx context.Context) {
 			l.handleResult(received)
 		case <-sweepDue:
 			sweepDue = nil
-			l.sweepQueues(time.Now())
+			l.sweepQueues(l.opener.client.readClocks())
 			l.assignMessages(ctx)
 		case <-ctx.Done():
 			l.disconnect(ErrClosed)
-			l.sweepQueues(time.Now().Add(l.opener.client.sendTimeout))
+			l.sweepQueues(l.opener.client.computeSendExpiry())
 			return
 		}
 	}
@@ -95,7 +95,19 @@ func (l *sendLoop) addUnanswered(pending *PendingMessage) {
 	l.unanswered.PushBack(pending)
 }
 
+// failIfExpired precedes each attempt, and reports whether pending has expired. pending must have no unanswered line.
+func (l *sendLoop) failIfExpired(pending *PendingMessage, now dualTime) bool {
+	isExpired := now.hasReached(pending.expiresAt)
+	if isExpired {
+		l.completeWithLastError(pending)
+	}
+	return isExpired
+}
+
 func (l *sendLoop) writeLine(pending *PendingMessage) {
+	if l.failIfExpired(pending, l.opener.client.readClocks()) {
+		return
+	}
 	l.addUnanswered(pending)
 	// The window already bounds the unsent bytes. If the WebSocket has failed, l.results reports it.
 	_ = writeSends(l.connection, []SendRequest{pending.request}, []SocketRequest{{Operation: OperationSend, SendRequest: pending.request}}, math.MaxInt)
@@ -143,18 +155,18 @@ func (l *sendLoop) trimQueue(queue *pairQueue) {
 }
 
 // sweepQueues fails the expired messages and resends the queues whose retry delay has passed.
-func (l *sendLoop) sweepQueues(now time.Time) {
+func (l *sendLoop) sweepQueues(now dualTime) {
 	isRejected := isPermanent(l.connectionError)
-	for l.unassigned.Len() > 0 && !now.Before(l.unassigned.Front().expiresAt) {
+	for l.unassigned.Len() > 0 && now.hasReached(l.unassigned.Front().expiresAt) {
 		expired := l.unassigned.PopFront()
 		expired.failure.Cause = cmp.Or(l.connectionError, l.lookupError, context.DeadlineExceeded)
 		l.completeMessage(expired)
 	}
 	for queue := range l.queues {
-		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || !now.Before(queue.messages.Front().expiresAt)); l.trimQueue(queue) {
+		for l.trimQueue(queue); queue.messages.Len() > 0 && (isRejected || now.hasReached(queue.messages.Front().expiresAt)); l.trimQueue(queue) {
 			l.failMessage(queue.messages.Front())
 		}
-		if !queue.isSuspended || !l.hasSocket() || queue.unansweredCount > 0 || now.Before(queue.retryAt) {
+		if !queue.isSuspended || !l.hasSocket() || queue.unansweredCount > 0 || now.monotonic.Before(queue.retryAt) {
 			continue
 		}
 		queue.isSuspended, queue.retryAt = false, time.Time{}
@@ -167,9 +179,13 @@ func (l *sendLoop) sweepQueues(now time.Time) {
 }
 
 func (l *sendLoop) failMessage(pending *PendingMessage) {
-	pending.failure.Cause = cmp.Or(l.connectionError, pending.failure.Cause, context.DeadlineExceeded)
 	if pending.queue.unansweredCount > 0 {
 		pending.failure.Delivery = DeliveryUnknown
 	}
+	l.completeWithLastError(pending)
+}
+
+func (l *sendLoop) completeWithLastError(pending *PendingMessage) {
+	pending.failure.Cause = cmp.Or(l.connectionError, pending.failure.Cause, context.DeadlineExceeded)
 	l.completeMessage(pending)
 }
