@@ -15,6 +15,9 @@ import (
 // reboots, and longer if peers keep running. For other reboots and a move it also has the deadline on the
 // calendar clock, and that clock's offset from the peers'. This file converts between them.
 
+// maxConversionError bounds the error of two known offsets, each of which is measured to 2 s and rounded.
+const maxConversionError = 5 * time.Second
+
 // SetBoot lets deadlines outlast a restart, whatever the calendar clock does. It must precede ReplayRecords.
 func (e *Engine) SetBoot(boot clock.Boot) { e.boot = boot }
 
@@ -250,6 +253,10 @@ func (m *mover) adoptDeadline(now clock.Instant, imported *record.Event, written
 	corrected := time.UnixMicro(imported.Deadline).Add(offset.Duration() - imported.ClockOffset.Duration()).Sub(wall)
 	if offset.IsKnown() && imported.ClockOffset.IsKnown() {
 		remaining = min(remaining, corrected)
+		// An import cannot precede its export. If it seems to, the peers' clocks have gone back, so the time in transit is unknown.
+		if writtenAt != 0 && time.UnixMicro(writtenAt).Add(offset.Sub(imported.ClockOffset)).Sub(wall) > maxConversionError {
+			remaining = min(remaining, m.getGracePeriod())
+		}
 	} else if remaining > 0 { // otherwise only the end of automatic retries depends on it, which may be late
 		remaining = min(remaining, m.chooseRemainingTime(uncorrected, corrected))
 		if uncorrected > 0 && offset != 0 { // a new shard may have no peer yet

@@ -2,7 +2,7 @@
 //
 // A deadline that outlives an account's move, or a reboot that no peer has measured (see boot.go), can only be carried by
 // calendar time. It is therefore stored with the clock's offset from the peers', and converted by the
-// offset of the process that takes it over. While its clock is right, a relay asks its peers only once.
+// offset of the process that takes it over. While its clock is right, a relay asks its peers only at a renewal (see renewal.go).
 package peerclock
 
 import (
@@ -33,6 +33,7 @@ const querySize, answerSize = 1, 9
 type sample struct {
 	endpoint netip.AddrPort // the shards of one relay share it, and count once
 	origin   time.Time
+	takenAt  clock.Instant
 	peer     link.Peer
 	tag      clock.PeerTag
 	isAbsent bool
@@ -55,6 +56,9 @@ type Clock struct {
 	settleAt     clock.Instant // 0 before the first query, and Never once the clock is settled
 	queriedAt    clock.Instant
 	isRefreshDue bool
+
+	renewedAt  clock.Instant // of the last renewal or the first query; see renewal.go
+	isRenewing bool
 }
 
 var _ link.Handler = (*Clock)(nil)
@@ -98,7 +102,7 @@ func (c *Clock) Deadline() clock.Instant {
 	case c.settleAt == 0:
 		return clock.Never
 	}
-	return min(c.settleAt, c.getRetryTime())
+	return min(c.settleAt, c.getRetryTime(), c.getRenewalDeadline())
 }
 
 // getRetryTime returns when the queries are repeated because they have found no consensus.
@@ -114,9 +118,13 @@ func (c *Clock) Advance(now clock.Instant) {
 	if c.settleAt != 0 && c.settleAt <= now {
 		c.settleAt = clock.Never
 	}
-	if !c.isRefreshDue && now < c.getRetryTime() {
-		return
+	c.advanceRenewal(now)
+	if c.isRefreshDue || now >= c.getRetryTime() {
+		c.queryPeers(now)
 	}
+}
+
+func (c *Clock) queryPeers(now clock.Instant) {
 	c.isRefreshDue, c.queriedAt = false, now
 	clear(c.queries)
 	for peer := range c.links.Peers() {
@@ -135,7 +143,7 @@ func (c *Clock) sendQuery(now clock.Instant, peer link.Peer) {
 	c.links.Send(now, peer, []byte{byte(link.ProtocolClock)}) // a query that is not sent is like one that is not answered
 	c.queries[peer], c.queriedAt = now, now
 	if c.settleAt == 0 {
-		c.settleAt = now.Add(settleTimeout)
+		c.settleAt, c.renewedAt = now.Add(settleTimeout), now
 	}
 }
 
@@ -174,14 +182,25 @@ func (c *Clock) HandleFrame(now clock.Instant, peer link.Peer, frame []byte) {
 		if roundTrip := now.Sub(queriedAt); roundTrip <= tolerance {
 			reading := time.UnixMicro(int64(binary.LittleEndian.Uint64(frame[querySize:])))
 			endpoint := c.links.Info(peer).Endpoint
-			c.addSample(sample{endpoint: endpoint, origin: reading.Add(roundTrip/2 - time.Duration(now)), peer: peer, tag: computeTag(endpoint)})
-			c.consensus = c.findConsensus(c.local(now).Add(-time.Duration(now)))
-			c.chooseReference()
+			c.addSample(sample{endpoint: endpoint, origin: reading.Add(roundTrip/2 - time.Duration(now)), takenAt: now, peer: peer, tag: computeTag(endpoint)})
+			c.updateConsensus(now)
 			if c.MeasureOffset(now) == clock.NewOffset(0) {
 				c.settleAt = clock.Never
 			}
 		}
+		if c.isRenewing && len(c.queries) == 0 {
+			c.finishRenewal(now)
+		}
 	}
+}
+
+func (c *Clock) getLocalOrigin(now clock.Instant) time.Time {
+	return c.local(now).Add(-time.Duration(now))
+}
+
+func (c *Clock) updateConsensus(now clock.Instant) {
+	c.consensus = c.findConsensus(c.getLocalOrigin(now))
+	c.chooseReference()
 }
 
 func (c *Clock) addSample(added sample) {

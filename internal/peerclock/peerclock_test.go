@@ -105,3 +105,29 @@ func TestStepIsMeasuredWithoutAConsensus(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmingSamplesAreRenewedPeriodically(t *testing.T) {
+	network, relays, measured := startStar(time.Hour, time.Hour, time.Hour)
+	relays[1].ClockSkew, relays[2].ClockSkew = 0, 0
+	for range renewalInterval / time.Second {
+		relays[0].ConnectTo(relays[1])
+		relays[0].ConnectTo(relays[2])
+		network.RunFor(time.Second)
+	}
+	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour {
+		t.Errorf("offset is %v, expected 1h", actual)
+	}
+}
+
+func TestSamplesOfAbsentPeersDoNotOutvoteARenewal(t *testing.T) {
+	network, relays, measured := startStar(0, 0, 0, 0, 0, 0, 0)
+	relays[1].ClockSkew, relays[2].ClockSkew = -time.Hour, -time.Hour
+	for _, absent := range relays[3:] {
+		absent.Kill()
+	}
+	relays[0].After(0, func() { measured.RenewSamples(network.Now()) })
+	network.RunFor(settleTimeout + time.Millisecond)
+	if actual := measured.MeasureOffset(network.Now()).Duration(); actual != time.Hour || measured.IsRenewing() {
+		t.Errorf("offset is %v (renewing: %t), expected 1h and a finished renewal", actual, measured.IsRenewing())
+	}
+}

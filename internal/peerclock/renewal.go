@@ -1,0 +1,54 @@
+package peerclock
+
+import (
+	"slices"
+	"time"
+
+	"mosaiccommons.example/hypermesh/internal/clock"
+)
+
+// A sample is extrapolated on the local monotonic clock. It therefore keeps confirming the local calendar clock after the
+// peer's was corrected, and when both local clocks drift or stop together. A renewal replaces the samples regardless.
+
+// renewalInterval keeps a drift of 500 ppm, the most that NTP corrects, within tolerance.
+const renewalInterval = time.Hour
+
+// RenewSamples queries the peers again, unless renewedAt is within settleTimeout.
+func (c *Clock) RenewSamples(now clock.Instant) {
+	if now.Sub(c.renewedAt) >= settleTimeout {
+		c.queryPeers(now)
+		c.renewedAt, c.isRenewing = now, len(c.queries) > 0
+	}
+}
+
+// IsRenewing reports whether a renewal is waiting for answers, which it does for at most settleTimeout.
+func (c *Clock) IsRenewing() bool { return c.isRenewing }
+
+// getRenewalDeadline returns when the running renewal times out, or else when the next one is due.
+func (c *Clock) getRenewalDeadline() clock.Instant {
+	if c.isRenewing {
+		return c.renewedAt.Add(settleTimeout)
+	}
+	return c.renewedAt.Add(renewalInterval)
+}
+
+func (c *Clock) advanceRenewal(now clock.Instant) {
+	switch {
+	case now < c.getRenewalDeadline():
+	case c.isRenewing:
+		c.finishRenewal(now)
+	default:
+		c.RenewSamples(now)
+	}
+}
+
+// finishRenewal drops the earlier samples that contradict a consensus of the new ones, so that absent peers cannot outvote it.
+func (c *Clock) finishRenewal(now clock.Instant) {
+	c.isRenewing = false
+	isEarlier := func(candidate sample) bool { return candidate.takenAt < c.renewedAt }
+	renewed := Clock{samples: slices.DeleteFunc(slices.Clone(c.samples), isEarlier)}
+	if consensus := renewed.findConsensus(c.getLocalOrigin(now)); !consensus.IsZero() {
+		c.samples = slices.DeleteFunc(c.samples, func(old sample) bool { return isEarlier(old) && !isAgreeing(old.origin, consensus) })
+		c.updateConsensus(now)
+	}
+}
