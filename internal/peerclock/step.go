@@ -55,7 +55,7 @@ func (c *Clock) MeasureReferencedOffset(now clock.Instant) clock.Offset {
 	if c.reference.tag == 0 {
 		return offset
 	}
-	return offset.AddReference(c.reference.tag).AddLead(c.findFastest().origin.Sub(c.reference.origin))
+	return offset.AddReference(c.reference.tag, c.findFastest().origin.Sub(c.reference.origin))
 }
 
 // findFastest needs at least one sample.
