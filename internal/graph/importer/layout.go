@@ -54,6 +54,30 @@ func (l *layout) hasHeaderNames(fields []field) bool {
 	})
 }
 
+// namesColumns reports whether fields name, in any order and by any alias, the required columns and at least two in all.
+// One such field must be outside the columns of handles, because users choose those.
+func (s schema) namesColumns(fields []field, l *layout) bool {
+	hasOtherName := false
+	for position, value := range fields {
+		hasOtherName = hasOtherName || !slices.Contains(l.positions[:s.handleCount], position) &&
+			startsWithLetter(value.trimmed) && s.findColumn(value.trimmed) != absent
+	}
+	if !hasOtherName {
+		return false
+	}
+	namedColumns := map[int]bool{}
+	for _, value := range fields {
+		namedColumns[s.findColumn(value.trimmed)] = true
+	}
+	delete(namedColumns, absent)
+	for column := range s.requiredCount {
+		if !namedColumns[column] {
+			return false
+		}
+	}
+	return len(namedColumns) > 1
+}
+
 // lineError is an error in one line of a file.
 type lineError struct {
 	number int

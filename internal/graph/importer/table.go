@@ -114,7 +114,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if r.mayFollowHeader() && isRuler(current.text) {
 		return false, fmt.Errorf("%.80q looks like the ruler below a header; delete the row, or quote its handles", current.text)
 	}
-	if r.layout.hasHeaderNames(fields) {
+	if r.layout.hasHeaderNames(fields) || r.schema.namesColumns(fields, &r.layout) {
 		return false, fmt.Errorf("%.80q looks like a second header; give all rows one header, whose names differ from this row's if it is data", current.text)
 	}
 	hasExtraFields := len(fields) > r.layout.fieldCount && slices.ContainsFunc(fields[r.layout.fieldCount:], hasText)
