@@ -144,8 +144,18 @@ func (o *owner) needsFirstReport(id identity.RelayID) bool {
 
 // mayEraseAnswer reports whether a membership that is sent to id could overwrite an answer that is not saved yet.
 func (o *owner) mayEraseAnswer(id identity.RelayID) bool {
-	return o.needsFirstReport(id) || o.phase == phaseRunning && o.overtaking == nil && o.isAnswerMissing(id) &&
-		!areLostRunsEqual(o.refreshLostRuns(o.membership.lostRuns), o.membership.lostRuns)
+	return o.needsFirstReport(id) || o.phase == phaseRunning && o.overtaking == nil && o.isAnswerMissing(id) && o.hasUnsavedAnswers()
+}
+
+func (o *owner) hasUnsavedAnswers() bool {
+	return !areLostRunsEqual(o.refreshLostRuns(o.membership.lostRuns), o.membership.lostRuns)
+}
+
+// saveAnswers must not depend on a commit, which can need a relay for which mayEraseAnswer is true.
+func (o *owner) saveAnswers() {
+	if o.hasUnsavedAnswers() {
+		o.saveLostRuns(o.refreshLostRuns(o.membership.lostRuns))
+	}
 }
 
 // applyAnswers returns the relays of run, with the answers of previous and of this process.
@@ -163,12 +173,9 @@ func areLostRunsEqual(a, b []lostRun) bool {
 	return bytes.Equal(appendLostRuns(nil, a), appendLostRuns(nil, b))
 }
 
-// reviewLostRuns saves new answers, and then marks the spooled copies that they prove to be complete.
+// reviewLostRuns marks the spooled copies that the saved answers prove to be complete.
 func (o *owner) reviewLostRuns(now clock.Instant) {
-	if runs := o.refreshLostRuns(o.membership.lostRuns); !areLostRunsEqual(runs, o.membership.lostRuns) {
-		if o.overtaking == nil {
-			o.saveLostRuns(runs)
-		}
+	if o.hasUnsavedAnswers() {
 		return
 	}
 	s := &o.spool
