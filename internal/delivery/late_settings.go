@@ -19,6 +19,11 @@ import (
 func (l *lossHandler) mergeSettings(now clock.Instant, owner *account, late *lateSummary) {
 	for _, source := range late.copies {
 		l.hosting.settings.barTokens(now, owner, source.barredTokens)
+		for _, token := range slices.Collect(owner.getValidTokens) {
+			if containsToken(source.barredTokens, token.Hash) { // the tail of an earlier loss has added it
+				l.revokeLateToken(now, owner, token.Hash)
+			}
+		}
 	}
 	for _, source := range late.copies {
 		if l.hosting.hasChangedSinceLoss(owner) || !owner.isDescribedBy(source) {
