@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
+	"mosaiccommons.example/hypermesh/internal/link"
 )
 
 // reloadTimeout is how long after the first answer a starting relay waits for an epoch that is due.
@@ -23,9 +24,12 @@ func (m *Manager) GetNewestNumber() uint64 {
 }
 
 func (m *Manager) updateCaughtUp(now clock.Instant) {
-	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && m.active.manifest.Number >= m.survey.activeNumber && !slices.ContainsFunc(m.records, func(r *record) bool {
+	m.hasCaughtUp = m.hasCaughtUp || m.hasReachedPeers() && !slices.ContainsFunc(m.records, func(r *record) bool {
 		if r.manifest.Number <= m.active.manifest.Number || !r.supported {
 			return false
+		}
+		if r.isCalendarSuspect() && (r.manifest.Number <= m.survey.activeNumber || m.awaitsSurvey(now, r)) {
+			return true
 		}
 		timeout := reloadTimeout
 		if r.mayHaveBeenActive && r.failureCount == 0 { // its snapshot was in the cache
@@ -35,18 +39,40 @@ func (m *Manager) updateCaughtUp(now clock.Instant) {
 	})
 }
 
-// followActivation has a starting relay join the epoch that most peers have activated, although it is not
-// adopted yet. A slow calendar clock would otherwise return the relay to an epoch that it had left.
+// followActivation joins the epoch that most peers have activated, although it is not adopted yet.
+// Their calendar clocks may be fast, so it requires other evidence that this relay's is slow.
 func (m *Manager) followActivation(now clock.Instant) {
-	if r := m.findRecord(m.survey.activeNumber); r != nil && !m.hasCaughtUp && !m.awaitsSurvey(now, r) {
+	r := m.findRecord(m.survey.activeNumber)
+	if r == nil || !r.isCalendarSuspect() || m.awaitsSurvey(now, r) {
+		return
+	}
+	// A starting relay may have used r already. A running one can wait, so two fast peers do not move it.
+	if !m.hasCaughtUp || 2*m.survey.countActivations(r.manifest.Number) > surveySize {
 		m.cancelDelays(now, r)
+	}
+}
+
+// verifyActivation updates the survey when a peer has activated an epoch that is not due here.
+// Idle gossip would take several intervals to show whether most peers have.
+func (m *Manager) verifyActivation(now clock.Instant, peer link.Peer, number uint64, isRequest bool) {
+	r := m.findRecord(number)
+	if r == nil || r.activatesAt <= now {
+		return
+	}
+	if isRequest {
+		m.ReportMismatch(now, peer)
+	}
+	if !r.hasSurveyedActivation {
+		r.hasSurveyedActivation = true
+		m.gossip.restartRounds(now, 0)
 	}
 }
 
 // awaitsSurvey reports whether too few peers have answered since the start to judge an epoch from
 // before it. The first is often the bootstrap relay, which may be its only other holder.
 func (m *Manager) awaitsSurvey(now clock.Instant, r *record) bool {
-	return m.needsSurvey(r) && r.publishedAt <= m.startedAt && m.survey.answeredAt != 0 && 2*len(m.survey.answers) < surveySize &&
+	mayPredateStart := r.publishedAt <= m.startedAt || r.isCalendarSuspect() && !m.hasCaughtUp // a slow clock underestimates the age
+	return m.needsSurvey(r) && mayPredateStart && m.survey.answeredAt != 0 && 2*len(m.survey.answers) < surveySize &&
 		!m.isDue(now, m.survey.firstAnsweredAt.Add(reloadTimeout))
 }
 

@@ -189,6 +189,7 @@ func (m *Manager) handleInventory(now clock.Instant, peer link.Peer, theirs inve
 	if !needsReply {
 		m.recordAnswer(now, peer, theirs) // the manifests that it lists have come before it
 	}
+	m.verifyActivation(now, peer, theirs.activeNumber, needsReply)
 	for _, missing := range m.listMissingManifests(now, theirs) {
 		if !m.config.Links.Send(now, peer, missing.appendEncoding(newFrame(frameManifest))) {
 			return // the next exchange continues

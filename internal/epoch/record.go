@@ -10,6 +10,8 @@ import (
 const (
 	// maxClockSkew is how far ahead this relay's calendar clock may be without shortening retention.
 	maxClockSkew = 10 * time.Minute
+	// maxPublisherSkew is how far a manifest's IssuedAt may be ahead of a calendar clock that counts as right.
+	maxPublisherSkew = 10 * time.Second
 	// maxTimeDifference clamps calendar differences, so that instants cannot overflow.
 	maxTimeDifference = 2 * MaxLeadTime
 )
@@ -40,8 +42,11 @@ type record struct {
 	// the retention of earlier epochs start. Both are clock.Never before that.
 	adoptedHereAt, adoptedByPeersAt clock.Instant
 	hasRequestedSurvey              bool // because it is due and not active
+	hasSurveyedActivation           bool // because a peer activated it before it was due here
+	isCalendarSlow                  bool // it arrived over maxPublisherSkew before IssuedAt
 	isAdoptionSaved                 bool
 	mayHaveBeenActive               bool // the saved state says so, or it was due at the start and that state has no adoptions
+	wasActivatedAhead               bool // it was active before the start, but not due at the start
 	wasLackedByPeers                bool // at the latest answer, which outlasts the links of those peers
 
 	// These serve IsHandleCurrent, here and on peers.
@@ -76,13 +81,18 @@ func newRecord(now clock.Instant, wall time.Time, manifest *SignedManifest, clai
 	r := &record{
 		manifest: manifest, hash: manifest.Hash(), supported: manifest.CheckSupport() == nil,
 		publishedAt: now.Add(-age), expiresAt: clock.Never, adoptedHereAt: clock.Never, adoptedByPeersAt: clock.Never,
-		receivedAt: now, renames: map[graph.Hash][]graph.Index{},
+		receivedAt: now, renames: map[graph.Hash][]graph.Index{}, isCalendarSlow: manifest.IssuedAt.Sub(wall) > maxPublisherSkew,
 	}
 	byCalendar := now.Add(max(-maxTimeDifference, min(manifest.ActivatesAt.Sub(wall), maxTimeDifference)))
 	byLeadTime := r.publishedAt.Add(manifest.ActivatesAt.Sub(manifest.IssuedAt))
 	r.dueAt = max(r.publishedAt, min(byLeadTime, byCalendar.Add(maxClockSkew)))
 	r.activatesAt = min(byCalendar, r.dueAt)
 	return r
+}
+
+// isCalendarSuspect reports whether the manifest or the saved state is evidence that activatesAt may be late.
+func (r *record) isCalendarSuspect() bool {
+	return r.isCalendarSlow || r.wasActivatedAhead
 }
 
 // getAdoptionTime returns when the epoch was adopted, or clock.Never. An epoch that requires an

@@ -54,10 +54,13 @@ func (m *Manager) hasAnswerWithin(now clock.Instant, roundCount int) bool {
 }
 
 // mayBeAdopted reports whether most peers may use r although the survey, which lags by several polls, does not show it.
-// Peers activate r at activatesAt, but report that only from dueAt.
+// Peers of earlier versions activate r at activatesAt, but report that only from dueAt.
 func (m *Manager) mayBeAdopted(now clock.Instant, r *record) bool {
-	if r.activatesAt > now || r.manifest.Number <= m.survey.adoptedNumber {
+	if r.manifest.Number <= m.survey.adoptedNumber {
 		return false
+	}
+	if r.activatesAt > now { // either this calendar clock is slow or theirs are fast
+		return r.manifest.Number <= m.survey.halfActiveNumber
 	}
 	lag := maxSurveyLag
 	if now.Sub(r.receivedAt) <= answerTimeout { // most answers predate the manifest
@@ -92,7 +95,7 @@ func (m *Manager) needsComparison(now clock.Instant, r *record) bool {
 		return false
 	}
 	_, isCompared := r.renames[m.active.manifest.Snapshot]
-	return !isCompared && m.isDue(now, r.activatesAt.Add(-comparisonLead))
+	return !isCompared && (r.manifest.Number <= m.survey.halfActiveNumber || m.isDue(now, r.activatesAt.Add(-comparisonLead)))
 }
 
 // startComparison has the handles of the active epoch compared with those of each late one.

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"slices"
+	"time"
 
 	"mosaiccommons.example/hypermesh/internal/clock"
 	"mosaiccommons.example/hypermesh/internal/link"
@@ -130,6 +131,9 @@ func (m *Manager) activateEpoch(now clock.Instant, r *record) {
 	}
 	m.active, m.stateChanged = r, true
 	r.adoptedHereAt = min(r.adoptedHereAt, max(now, r.dueAt))
+	if r.getAdoptionTime() > now.Add(time.Second) { // a peer with a slow clock waits until then unless it is told
+		m.gossip.restartRounds(now, pushRoundCount-1)
+	}
 	m.updateExpiries(now) // which also subjects later epochs to the grace
 	m.counters.activations.Increment()
 	m.config.Logger.Info("activated epoch", "epoch", r.epoch.Number, "digest", r.epoch.Addresses.Digest())

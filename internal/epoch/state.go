@@ -74,8 +74,10 @@ func (m *Manager) restoreState(now clock.Instant, state []byte) error {
 			r.adoptedHereAt = age.convertToInstant(now.Add(-elapsed))
 			r.activatesAt = min(r.activatesAt, r.adoptedHereAt) // whatever the calendar says now
 			r.wasCached = saved.hasSnapshot
-			if r.manifest.Number == activeNumber {
-				r.activatesAt = min(r.activatesAt, now)
+			// The calendar has stepped back. That may have corrected it, so peers decide unless it is provably slow.
+			r.wasActivatedAhead = r.manifest.Number == activeNumber && r.activatesAt > now
+			if r.wasActivatedAhead && r.isCalendarSlow {
+				r.activatesAt = now
 			}
 			r.mayHaveBeenActive = r.manifest.Number == activeNumber || version == 1 && r.activatesAt <= now
 		}

@@ -20,12 +20,13 @@ const (
 // network really uses, whatever its own calendar clock says and whether or not a published
 // snapshot has spread.
 type survey struct {
-	requestedAt     map[link.Peer]clock.Instant // of each peer's oldest unanswered request
-	answers         []surveyAnswer              // oldest first, one for each peer
-	answeredAt      clock.Instant               // of the latest answer; zero before the first
-	firstAnsweredAt clock.Instant
-	adoptedNumber   uint64 // of the newest epoch that most peers had reached at the latest answer
-	activeNumber    uint64 // the same, but an activation counts before its adoption
+	requestedAt      map[link.Peer]clock.Instant // of each peer's oldest unanswered request
+	answers          []surveyAnswer              // oldest first, one for each peer
+	answeredAt       clock.Instant               // of the latest answer; zero before the first
+	firstAnsweredAt  clock.Instant
+	adoptedNumber    uint64 // of the newest epoch that most peers had reached at the latest answer
+	activeNumber     uint64 // the same, but an activation counts before its adoption
+	halfActiveNumber uint64 // as activeNumber, for at least half of the peers
 }
 
 type surveyAnswer struct {
@@ -42,6 +43,19 @@ func (a surveyAnswer) getAdoptedNumber() (number uint64) {
 		}
 	}
 	return number
+}
+
+// getActiveNumber returns the highest number that the peer has activated or adopted, or 0.
+func (a surveyAnswer) getActiveNumber() uint64 { return max(a.getAdoptedNumber(), a.activeNumber) }
+
+// countActivations returns how many surveyed peers use the epoch with that number or a later one.
+func (s *survey) countActivations(number uint64) (count int) {
+	for _, answer := range s.answers {
+		if answer.getActiveNumber() >= number {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *survey) addRequest(now clock.Instant, peer link.Peer) {
@@ -67,18 +81,18 @@ func (s *survey) addAnswer(answer surveyAnswer, staleBefore clock.Instant) {
 	}
 	s.answers, s.answeredAt = append(s.answers, answer), answer.receivedAt
 	s.firstAnsweredAt = cmp.Or(s.firstAnsweredAt, answer.receivedAt)
-	s.adoptedNumber = s.findMajorityNumber(surveyAnswer.getAdoptedNumber)
-	s.activeNumber = s.findMajorityNumber(func(answer surveyAnswer) uint64 { return max(answer.getAdoptedNumber(), answer.activeNumber) })
+	s.adoptedNumber, _ = s.findMedianNumbers(surveyAnswer.getAdoptedNumber)
+	s.activeNumber, s.halfActiveNumber = s.findMedianNumbers(surveyAnswer.getActiveNumber)
 }
 
-// findMajorityNumber returns the highest number that getNumber reaches for most answers.
-func (s *survey) findMajorityNumber(getNumber func(surveyAnswer) uint64) uint64 {
+// findMedianNumbers returns the highest numbers that getNumber reaches for most answers, and for at least half.
+func (s *survey) findMedianNumbers(getNumber func(surveyAnswer) uint64) (lower, upper uint64) {
 	numbers := make([]uint64, len(s.answers))
 	for index, answer := range s.answers {
 		numbers[index] = getNumber(answer)
 	}
 	slices.Sort(numbers)
-	return numbers[(len(numbers)-1)/2]
+	return numbers[(len(numbers)-1)/2], numbers[len(numbers)/2]
 }
 
 func (s *survey) removePeer(peer link.Peer) {

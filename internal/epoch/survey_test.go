@@ -193,3 +193,91 @@ func TestRestartDoesNotFollowOneFastClock(t *testing.T) {
 		t.Errorf("the relay admits sends in epoch %d, expected 1", active)
 	}
 }
+
+// newMeshWithFastClocks returns a mesh whose first fastCount relays have activated epoch 2 at least 3 minutes early.
+func newMeshWithFastClocks(t *testing.T, relayCount, fastCount int) *mesh {
+	m := newActiveMesh(t, relayCount)
+	for _, r := range m.relays[:fastCount] {
+		r.ClockSkew = 10 * time.Minute
+	}
+	m.publishNext(5 * time.Minute)
+	m.RunFor(2 * time.Minute)
+	for _, r := range m.relays {
+		if (r.active == 2) != (r.Index < fastCount) {
+			t.Fatalf("relay %d has activated epoch %d with the clock skew %s", r.Index, r.active, r.ClockSkew)
+		}
+	}
+	return m
+}
+
+func TestRightClockIgnoresFastPeersAfterARestart(t *testing.T) {
+	for fastCount := 1; fastCount <= 4; fastCount++ {
+		m := newMeshWithFastClocks(t, fastCount+1, fastCount)
+		r, start := m.relays[fastCount], m.Now()
+		r.Kill()
+		m.restartAndCatchUp(r, m.relays[:fastCount]...)
+		if delay := m.Now().Sub(start); delay >= 10*time.Second {
+			t.Errorf("with %d fast peers the relay refused sends for %s, expected under 10s", fastCount, delay)
+		}
+		if m.RunFor(2 * time.Minute); r.active != 1 {
+			t.Errorf("with %d fast peers epoch %d is active, expected 1", fastCount, r.active)
+		}
+	}
+}
+
+func TestCorrectedClockReturnsToTheEpochOfItsPeers(t *testing.T) {
+	m := newMeshWithFastClocks(t, 4, 1)
+	r := m.relays[0]
+	r.Kill()
+	r.ClockSkew = 0
+	if active := m.restartAndCatchUp(r, m.relays[1:]...); active != 1 {
+		t.Errorf("the relay admits sends in epoch %d, expected 1", active)
+	}
+}
+
+func TestSlightlySlowClockResumesTheEpochOfItsPeers(t *testing.T) {
+	m := newActiveMesh(t, 4)
+	m.publishLate()
+	m.RunFor(90 * time.Second)
+	r := m.relays[3]
+	r.Kill()
+	r.ClockSkew = -2 * time.Minute
+	if active := m.restartAndCatchUp(r, m.relays[:3]...); active != 2 {
+		t.Errorf("the relay admits sends in epoch %d, expected 2", active)
+	}
+}
+
+func TestRunningSlowClockActivatesWithMostPeers(t *testing.T) {
+	m := newActiveMesh(t, 4)
+	r := m.relays[3]
+	r.ClockSkew = -time.Hour
+	for _, peer := range m.relays[:3] {
+		m.connectRelays(r, peer)
+	}
+	m.publishLate()
+	if m.RunFor(59 * time.Second); r.active != 1 {
+		t.Fatalf("epoch %d is active before activates_at, expected 1", r.active)
+	}
+	m.waitForActive(5*time.Second, 2)
+}
+
+func TestSlowClockAwaitsMoreThanTheFirstAnswer(t *testing.T) {
+	m := newActiveMesh(t, 5)
+	slowPeer, r := m.relays[3], m.relays[4]
+	slowPeer.ClockSkew = -30 * time.Second
+	r.Kill()
+	m.publishLate()
+	m.RunFor(61 * time.Second)
+	r.ClockSkew, r.savedState = -time.Hour, nil
+	r.Restart()
+	m.connectRelays(r, slowPeer)
+	if m.RunFor(9 * time.Second); r.active != 1 || r.manager.HasCaughtUp() {
+		t.Fatalf("after one answer epoch %d is active and HasCaughtUp is %t, expected 1 and false", r.active, r.manager.HasCaughtUp())
+	}
+	for _, peer := range m.relays[:3] {
+		m.connectRelays(r, peer)
+	}
+	if !m.RunUntil(20*time.Second, r.manager.HasCaughtUp) || r.active != 2 {
+		t.Errorf("epoch %d is active, expected the relay to catch up in 2", r.active)
+	}
+}
