@@ -23,6 +23,8 @@ import (
 const (
 	// shardSearchFile is in the keys directory from the first start after an upgrade until the registry is complete.
 	shardSearchFile = "shard-search.pending"
+	// ifFetchedText is its content for searchIfFetched. Any other means searchAlways.
+	ifFetchedText = "if-fetched\n"
 
 	// A probe lasts at least minProbeDuration, in which the recovered shards link to their neighbours. After
 	// probeTimeout it gives up the silent peers, if another one has answered.
@@ -42,9 +44,10 @@ const (
 
 // prepareShardSearch precedes the first shard's start, which adds the version marks. They are as old as the registry.
 func (r *Relay) prepareShardSearch() error {
-	path := r.directory.Resolve(shardSearchFile)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		r.shardSearch = searchAlways
+	if text, err := os.ReadFile(r.directory.Resolve(shardSearchFile)); !errors.Is(err, fs.ErrNotExist) {
+		if r.shardSearch = searchAlways; string(text) == ifFetchedText {
+			r.shardSearch = searchIfFetched
+		}
 		return err
 	}
 	keys, err := disk.OpenOS(string(r.directory), r.primary.post)
@@ -55,29 +58,34 @@ func (r *Relay) prepareShardSearch() error {
 	predatesRegistry, hasMembership, err := replica.PredatesVersionMarks(keys)
 	if hasMembership {
 		r.shardSearch = searchIfRestored
-		r.recordPendingSearch()
+		r.recordPendingSearch("")
 	} else if predatesRegistry {
 		r.shardSearch = searchIfFetched
+		r.recordPendingSearch(ifFetchedText)
 	}
 	return err
 }
 
-func (r *Relay) recordPendingSearch() {
-	if err := atomicfile.WriteBytes(r.directory.Resolve(shardSearchFile), nil, 0o600); err != nil { // a full disk must not prevent the start
+func (r *Relay) recordPendingSearch(text string) {
+	if err := atomicfile.WriteBytes(r.directory.Resolve(shardSearchFile), []byte(text), 0o600); err != nil { // a full disk must not prevent the start
 		r.logger.Warn("cannot record that the shard registry may be incomplete", "error", err)
 	}
 }
 
 // completeShardRegistry registers the shards that only peers know of. The first shard must have recovered.
 func (r *Relay) completeShardRegistry(ctx context.Context) {
-	var hasFetchedLog bool
-	r.primary.query(func(n *node.Node) { hasFetchedLog = n.Replicator.HasFetchedLog() })
-	if r.shardSearch == searchIfFetched && hasFetchedLog {
-		r.recordPendingSearch()
-	} else if r.shardSearch == searchNever || r.shardSearch == searchIfFetched {
+	isSearchDue := true
+	switch r.shardSearch {
+	case searchNever:
 		return
+	case searchIfFetched:
+		if r.primary.query(func(n *node.Node) { isSearchDue = n.Replicator.HasFetchedLog() }); isSearchDue {
+			r.recordPendingSearch("")
+		}
+	case searchIfRestored:
+		isSearchDue = r.primary.wasRestored()
 	}
-	if r.primary.wasRestored() || r.shardSearch == searchAlways {
+	if isSearchDue {
 		r.isSearchingShards.Store(true)
 		defer r.isSearchingShards.Store(false)
 		for err := r.searchShards(ctx); err != nil; err = r.searchShards(ctx) {
