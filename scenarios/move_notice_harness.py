@@ -18,6 +18,18 @@ def start_relays(get_offset):
     return relays, accounts
 
 
+def start_relays_with_stale_samples():
+    """Starts relays whose clocks are 10 minutes fast, and corrects all but that of relay 1."""
+    relays, accounts = start_relays(lambda index: "600s" if index == 1 or not IS_CONTROL else "0s")
+    peers = [relay for relay in relays if relay.index != 1]
+    for relay in peers:
+        relay.set_conditions(clock_offset="0s")
+    # The status reports an offset until a relay has sampled its peers again, which it does at most once a minute.
+    require(wait_until(lambda: not any(["clock" in str(relay.get_status()["problems"]).lower() for relay in peers]), 100), [relay.describe_status() for relay in peers])
+    log("relay 1:", relays[1].describe_status())
+    return relays, accounts
+
+
 def check_notice_after_move(sender, target, after_export=lambda: None, min_seconds=0.85 * MESSAGE_TIMEOUT):
     """Exports sender just after a send, and imports it on target after 70% of message_timeout."""
     results = []
