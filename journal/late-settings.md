@@ -14,7 +14,7 @@ If a copy describes the account that is served, the later version of each settin
 |---|---|
 | Order | A field's **version** is the log generation and position of the command that set it. Compaction and merges keep it, and an import assigns a new one. |
 | Changes that leave no record | Four **barriers** for each account: the versions of the last command on its keys or home, of the last other change of home, and of the last forgotten revocation and unblocking. A copy that does not follow a barrier adds nothing of that kind. |
-| Completeness | The membership names the last primary of each lost run. The spool marks that relay's copy once its last record is in, and [no silent relay](bug-unknown-failover-revives-revoked-token.md) can know of a later primary. |
+| Completeness | The membership names the last primary of each lost run. That relay's copy counts once its last record is in, and [no silent relay](bug-unknown-failover-revives-revoked-token.md) can know of a later primary. |
 | Identity | Each copy is summarised by itself, with its own lineage and move counter. A purge in it voids the earlier settings that it lacks. |
 
 Merging is then idempotent, so a kill needs no more than a repetition.
@@ -34,7 +34,9 @@ Merging is then idempotent, so a kill needs no more than a repetition.
 These lose settings instead of guessing, and never add a token:
 
 - Tokens whose last primary never returns, or that precede the suffix that it held.
-- After a restore of the keys, the tokens of a run with a named relay that never answers, or does only after the relay has merged the tail and restarted.
+- After a restore of the keys, the tokens of a run with a named relay that never answers, or [not reliably](bug-empty-answer-revives-revoked-token.md).
+- The tokens of a run while [a later lost run](bug-second-tail-keeps-barred-token.md) lacks an answer.
+- Waiting tokens, if the relay restarts after [the spool's retention](bug-restart-before-last-answer-drops-tokens.md).
 - Tokens that outlasted [an earlier loss](bug-second-tail-revives-revoked-token.md) whose tail is missing.
 - After two losses, a tail without a record of the account's home, if this log has since learnt that home from the keys directory or the other tail.
 - The first tail's tokens, if compaction trimmed it and a second loss went further back.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -14,13 +15,17 @@ const (
 	spoolName = "log-late"
 	// completeTailTimeout is how long a copy that may be lagging waits for the primary's. It exceeds a replica's dial interval.
 	completeTailTimeout = 20 * time.Second
+	// A merged spool is kept for a restart while a lost run lacks an answer, up to these bounds on the process's time and its size.
+	maxSpoolRetention     = 7 * 24 * time.Hour
+	maxRetainedSpoolBytes = 256 << 20
 )
 
 // A control entry of the spool is the header of a marker, with a copy's ID as its term and one of these as its salt.
 const (
 	controlSelectCopy   uint32 = iota // the following records are from that copy
 	controlCompleteCopy               // see Config.CompleteLateCopy; the entry's position is start
-	controlFinishCopy                 // see Config.FinishLateCopy; the entry's position is lossGeneration
+	controlWholeCopy                  // has no copy's ID in its header, which a wholeCopy and its copySource follow
+	controlMerged                     // the effects of all earlier entries are committed
 )
 
 // reopenedSpoolTerm is the key in spool.deadlines of the copies that an earlier process has spooled.
@@ -47,6 +52,7 @@ type spool struct {
 	previewed  store.Position // the first record that Config.PreviewLateRecord has not received
 	next       store.Position // the first record that Config.HandleLateRecord has not received
 	handledEnd store.Position // the end of the relay's own log after the last such call
+	mergedEnd  store.Position // follows the last controlMerged
 
 	appendedCopyID, previewedCopyID uint64                 // of the last record appended and previewed
 	primaries                       map[term]namedPrimary  // see notePrimary; may be nil
@@ -55,6 +61,7 @@ type spool struct {
 	answerCollector
 	wholeCopies map[copySource]wholeCopy // that are not marked as complete; nil until the first drain
 	finished    []finishedCopy           // that Config.FinishLateCopy has yet to receive
+	retainUntil clock.Instant            // see maxSpoolRetention; zero unless the spool has a wholeCopy
 }
 
 // ensureDeadlines has the copies of an earlier process wait anew, because no deadline is stored.
@@ -89,7 +96,9 @@ func (o *owner) isTermForgotten(t term) bool {
 func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 	start, found := o.findLateTail(r.report.extent)
 	if !found {
-		o.noteSpooledCopy(r)
+		if run, isIntact := o.findIntactRun(r.report); o.noteSpooledCopy(r) && isIntact {
+			o.spoolWholeCopy(now, copySource{run.successor.term, r.id}, wholeCopy{id: o.Random.Uint64()})
+		}
 		return true
 	}
 	if r.report.history.getLastTerm() >= o.membership.lossTerm && o.membership.lossTerm != o.header.term {
@@ -111,8 +120,8 @@ func (o *owner) collectLateTail(now clock.Instant, r *remote) bool {
 		return false
 	}
 	o.noteSpooledCopy(r)
-	// Unless commits are waiting for it, the replica keeps the tail until the spool is empty.
-	return o.spool.End() == 0 || !o.hasRemote(isResponsive)
+	// Unless commits are waiting for it, the replica keeps the tail until the spool is merged.
+	return o.spool.End() == o.spool.mergedEnd || !o.hasRemote(isResponsive)
 }
 
 // recordDataLoss has the accounts told of a loss that no operator has accepted.
@@ -145,8 +154,7 @@ func (o *owner) fetchLateTail(now clock.Instant, r *remote, start store.Position
 		}
 		o.spoolEntry(now, copyID, f.next, sealed)
 		if isComplete && f.next.Next(sealed) >= f.end {
-			o.spool.wholeCopies[copySource{run.successor.term, r.id}] = wholeCopy{copyID, completeStart}
-			o.spool.queryAt, o.spool.queryInterval = now, 0
+			o.spoolWholeCopy(now, copySource{run.successor.term, r.id}, wholeCopy{copyID, completeStart})
 		}
 		return true
 	}
@@ -171,35 +179,56 @@ func (o *owner) spoolCompletion(now clock.Instant, copyID uint64, start store.Po
 	}
 }
 
-// spoolLastCopy marks the copy of run's last primary, whose records may have left the spool already.
-func (o *owner) spoolLastCopy(now clock.Instant, last wholeCopy, run lostRun) {
-	o.spool.appendControlEntry(controlCompleteCopy, last.id, last.start)
-	o.spool.appendControlEntry(controlFinishCopy, last.id, store.Position(run.successor.term.getGeneration()))
+// spoolWholeCopy follows the last record of whole, which has none if the loss has taken none of its records.
+func (o *owner) spoolWholeCopy(now clock.Instant, source copySource, whole wholeCopy) {
+	o.spool.ensureDeadlines(now)
+	body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, whole.id), uint64(source.successor))
+	o.spool.appendControlEntry(controlWholeCopy, 0, whole.start, append(body, source.relay[:]...)...)
 	o.spool.ScheduleSync(now)
+}
+
+func (s *spool) previewWholeCopy(now clock.Instant, start store.Position, body []byte) {
+	reader := wire.NewReader(body)
+	whole, source := wholeCopy{reader.Uint64(), start}, copySource{successor: term(reader.Uint64())}
+	reader.Fill(source.relay[:])
+	s.wholeCopies[source] = whole
+	s.queryAt, s.queryInterval, s.retainUntil = now, 0, now.Add(maxSpoolRetention)
+}
+
+// completeLastCopy takes the previewed copy of run's last primary. The spool does not store that decision, because
+// another loss can void it (see applyNewLoss).
+func (o *owner) completeLastCopy(now clock.Instant, last wholeCopy, run lostRun) {
+	o.completeCopy(last)
+	o.spool.finished = append(o.spool.finished, finishedCopy{last.id, run.successor.term.getGeneration()})
 	o.spool.deadlines[run.successor.term] = now
 }
 
-func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Position) {
-	s.Append(recordHeader{term(copyID), kind, markerLag}.appendTo(appendPosition(nil, position)))
+func (o *owner) completeCopy(whole wholeCopy) {
+	delete(o.spool.deadlines, reopenedSpoolTerm)
+	if o.CompleteLateCopy != nil {
+		o.CompleteLateCopy(whole.id, uint64(whole.start))
+	}
+}
+
+func (s *spool) appendControlEntry(kind uint32, copyID uint64, position store.Position, body ...byte) {
+	s.Append(append(recordHeader{term(copyID), kind, markerLag}.appendTo(appendPosition(nil, position)), body...))
 }
 
 // drainSpool passes late records on, and empties the spool once their effects are committed.
 func (o *owner) drainSpool(now clock.Instant) {
 	s := &o.spool
 	s.ensureDeadlines(now)
-	o.reviewLostRuns(now)
 	for limit := s.previewed + fetchWindow; s.previewed < min(s.End(), limit) && o.err == nil && s.AwaitLoad(s.previewed); {
-		previewed, header, origin := o.readSpool(&s.previewed)
+		previewed, header, origin, body := o.readSpool(&s.previewed)
 		switch {
 		case header.isMarker() && header.salt == controlSelectCopy:
 			s.previewedCopyID = uint64(header.term)
-		case header.isMarker() && header.salt == controlFinishCopy:
-			s.finished = append(s.finished, finishedCopy{uint64(header.term), uint64(origin)})
+		case header.isMarker() && header.salt == controlWholeCopy:
+			s.previewWholeCopy(now, origin, body)
+		case header.isMarker() && header.salt == controlMerged:
+			s.next, s.mergedEnd = s.previewed, s.previewed
 		case header.isMarker():
-			delete(s.deadlines, reopenedSpoolTerm)
-			if o.CompleteLateCopy != nil {
-				o.CompleteLateCopy(uint64(header.term), uint64(origin))
-			}
+			o.completeCopy(wholeCopy{uint64(header.term), origin})
 		case o.SetLateOrigin != nil:
 			o.SetLateOrigin(s.previewedCopyID, header.term.getGeneration(), uint64(origin))
 		}
@@ -209,13 +238,16 @@ func (o *owner) drainSpool(now clock.Instant) {
 			}
 		}
 	}
+	if s.previewed == s.End() {
+		o.reviewLostRuns(now)
+	}
 	isPreviewed := s.previewed == s.End() && !o.hasRemote(func(r *remote) bool { return r.fetch != nil && r.fetch.next < r.fetch.end })
 	for _, deadline := range s.deadlines {
 		isPreviewed = isPreviewed && now >= deadline
 	}
 	for limit := s.next + fetchWindow; isPreviewed && s.next < min(s.End(), limit) && o.err == nil && (*Log)(o).HasRoom() && s.AwaitLoad(s.next); {
 		next := s.next
-		handled, _, _ := o.readSpool(&next)
+		handled, _, _, _ := o.readSpool(&next)
 		if !o.awaitBundleLoads(handled) {
 			break
 		}
@@ -233,12 +265,28 @@ func (o *owner) drainSpool(now clock.Instant) {
 		}
 	}
 	switch {
-	case s.End() == 0:
+	case s.End() == 0 && len(s.finished) == 0:
 	case s.next == s.End() && len(s.finished) == 0 && o.committed >= s.handledEnd:
-		s.Reset(0)
-		s.previewed, s.next, s.appendedCopyID = 0, 0, 0
-		o.Logger.Info("merged the late records into the log")
+		o.releaseSpool(now)
 	default:
+		o.scheduleReview(now.Add(spoolPollInterval))
+	}
+}
+
+// releaseSpool empties a merged spool, unless the next process may need its preview to add the tokens of a copy.
+func (o *owner) releaseSpool(now clock.Instant) {
+	s := &o.spool
+	isNewlyMerged := s.mergedEnd < s.End()
+	if isNewlyMerged {
+		o.Logger.Info("merged the late records into the log")
+	}
+	switch {
+	case !o.lacksAnswerSince(0) && len(o.listWaitingRuns()) == 0 || s.End() > maxRetainedSpoolBytes || o.pollTimer(now, s.retainUntil):
+		s.Reset(0)
+		s.previewed, s.next, s.mergedEnd, s.appendedCopyID, s.retainUntil = 0, 0, 0, 0, 0
+	case isNewlyMerged:
+		s.appendControlEntry(controlMerged, 0, 0)
+		s.ScheduleSync(now)
 		o.scheduleReview(now.Add(spoolPollInterval))
 	}
 }
@@ -252,19 +300,19 @@ func (o *owner) awaitBundleLoads(late *bundle) (isLoaded bool) {
 	return true
 }
 
-// readSpool returns the bundle at *position, which is empty for a control entry, its header and its log position.
+// readSpool returns the bundle at *position, which is empty for a control entry, its header, its log position and a control entry's body.
 // It advances position unless the read fails.
-func (o *owner) readSpool(position *store.Position) (opened *bundle, header recordHeader, origin store.Position) {
+func (o *owner) readSpool(position *store.Position) (opened *bundle, header recordHeader, origin store.Position, body []byte) {
 	entry, err := o.spool.Read(*position)
 	if err != nil {
 		o.fail(fmt.Errorf("read a late record: %w", err))
-		return &bundle{}, header, 0
+		return &bundle{}, header, 0, nil
 	}
 	*position = position.Next(entry)
 	reader := wire.NewReader(entry)
 	origin, sealed := readPosition(&reader), reader.Rest()
 	if header = parseRecordHeader(sealed); header.isMarker() {
-		return &bundle{}, header, origin
+		return &bundle{}, header, origin, sealed[recordHeaderSize:]
 	}
-	return new(o.keyring.openBundle(nil, origin, sealed)), header, origin
+	return new(o.keyring.openBundle(nil, origin, sealed)), header, origin, nil
 }

@@ -68,6 +68,12 @@ func readLostRuns(reader *wire.Reader) (runs []lostRun) {
 // notePrimary keeps the latest known primary of each run. A start that never finished counts as the run before it.
 func (o *owner) notePrimary(m *membership) {
 	noted := namedPrimary{version: version{m.lineage.getLastTerm(), m.number}, primary: m.primary}
+	if m.term == o.header.term { // beginTerm has noted its origin
+		return
+	}
+	if m.term != noted.version.term && m.number > 0 { // that start has raised the number, perhaps to that of a failover
+		noted.version.number--
+	}
 	if o.spool.primaries == nil {
 		o.spool.primaries = map[term]namedPrimary{}
 	}
@@ -140,4 +146,17 @@ func (o *owner) findCompleteStart(r *remote, run lostRun) (start store.Position,
 	}
 	fork, _ := r.report.findFork(o.membership.lineage)
 	return run.successor.start, isComplete && r.report.start <= fork // compaction moves records past start
+}
+
+// findIntactRun returns the lost run that held is a complete copy of, if the lineage has all of its records.
+func (o *owner) findIntactRun(held *report) (run lostRun, found bool) {
+	if fork, isRelated := held.findFork(o.membership.lineage); held.state != copyComplete || !isRelated || fork < held.end {
+		return run, false
+	}
+	for _, run := range o.membership.lostRuns {
+		if held.history.getLastTerm() < run.successor.term {
+			return run, true
+		}
+	}
+	return run, false
 }

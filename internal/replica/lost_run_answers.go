@@ -61,11 +61,14 @@ func (o *owner) noteFirstReport(now clock.Instant, peer link.Peer, held *members
 		return
 	}
 	noted := firstReport{held.lineage.getLastTerm(), received.state >= copyIncomplete}
-	if received.mayHaveEvicted || held.term != 0 && held.term == o.header.term {
+	if held.term != 0 && held.term == o.header.term {
 		noted.storedTerm = math.MaxUint64
 	}
 	if copyTerm := received.history.getLastTerm(); noted.hasUnspooledCopy && copyTerm != 0 {
 		noted.storedTerm = min(noted.storedTerm, copyTerm)
+	}
+	if !received.isReliable() { // it may have lost the only record of a failover
+		noted.storedTerm = math.MaxUint64
 	}
 	if o.spool.firstReports == nil {
 		o.spool.firstReports = map[relayPrefix]firstReport{}
@@ -78,12 +81,14 @@ func (o *owner) noteFirstReport(now clock.Instant, peer link.Peer, held *members
 	}
 }
 
-// noteSpooledCopy records that r has no late record that the spool lacks.
-func (o *owner) noteSpooledCopy(r *remote) {
-	if noted := o.spool.firstReports[getRelayPrefix(r.id)]; noted.hasUnspooledCopy {
+// noteSpooledCopy records that r has no late record that the spool lacks, and reports whether that is new.
+func (o *owner) noteSpooledCopy(r *remote) (isNew bool) {
+	noted := o.spool.firstReports[getRelayPrefix(r.id)]
+	if noted.hasUnspooledCopy {
 		o.spool.firstReports[getRelayPrefix(r.id)] = firstReport{storedTerm: noted.storedTerm}
 		o.requestReview()
 	}
+	return noted.hasUnspooledCopy
 }
 
 // handleWitnessing dismisses a former witness only after its report, which a loss that is not known yet may need.
@@ -127,6 +132,11 @@ func (o *owner) isAnswerMissing(id identity.RelayID) bool {
 	})
 }
 
+// lacksAnswerSince reports whether the lost run that successor has ended, or a later one, lacks an answer.
+func (o *owner) lacksAnswerSince(successor term) bool {
+	return slices.ContainsFunc(o.membership.lostRuns, func(run lostRun) bool { return run.successor.term >= successor && !run.hasAllAnswers() })
+}
+
 // needsFirstReport reports whether a lost run may need the answer of id, which this process has yet to receive.
 func (o *owner) needsFirstReport(id identity.RelayID) bool {
 	switch {
@@ -138,8 +148,7 @@ func (o *owner) needsFirstReport(id identity.RelayID) bool {
 		return o.phase == phaseFencing && o.recovery.isLossAccepted && o.membership.hasRelay(id)
 	}
 	// A missing answer can show a later membership, which may name any relay.
-	lacksAnswer := slices.ContainsFunc(o.membership.lostRuns, func(run lostRun) bool { return !run.hasAllAnswers() })
-	return lacksAnswer && o.membership.hasRelay(id) || slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id))
+	return o.lacksAnswerSince(0) && o.membership.hasRelay(id) || slices.Contains(o.spool.formerWitnesses, getRelayPrefix(id))
 }
 
 // mayEraseAnswer reports whether a membership that is sent to id could overwrite an answer that is not saved yet.
@@ -173,27 +182,32 @@ func areLostRunsEqual(a, b []lostRun) bool {
 	return bytes.Equal(appendLostRuns(nil, a), appendLostRuns(nil, b))
 }
 
-// reviewLostRuns marks the spooled copies that the saved answers prove to be complete.
+// listWaitingRuns returns the lost runs whose last known primary's copy is spooled, but not marked as complete.
+func (o *owner) listWaitingRuns() []lostRun {
+	return slices.DeleteFunc(slices.Clone(o.membership.lostRuns), func(run lostRun) bool {
+		_, found := o.spool.wholeCopies[copySource{run.successor.term, run.primary}]
+		return !found
+	})
+}
+
+// reviewLostRuns marks the spooled copies that the saved answers prove to be complete. A later lost run counts too,
+// because it can have revoked a token of the copy.
 func (o *owner) reviewLostRuns(now clock.Instant) {
 	if o.hasUnsavedAnswers() {
 		return
 	}
 	s := &o.spool
-	var waiting []lostRun
-	for _, run := range o.membership.lostRuns {
-		source := copySource{run.successor.term, run.primary}
-		if spooled, found := s.wholeCopies[source]; found && run.hasAllAnswers() {
+	for _, run := range o.listWaitingRuns() {
+		if source := (copySource{run.successor.term, run.primary}); !o.lacksAnswerSince(run.successor.term) {
+			o.completeLastCopy(now, s.wholeCopies[source], run)
 			delete(s.wholeCopies, source)
-			o.spoolLastCopy(now, spooled, run)
-		} else if found {
-			waiting = append(waiting, run)
 		}
 	}
-	if len(waiting) > 0 && o.pollTimer(now, s.queryAt) {
+	if len(o.listWaitingRuns()) > 0 && o.pollTimer(now, s.queryAt) {
 		s.queryInterval = min(max(2*s.queryInterval, minAnswerQueryInterval), maxAnswerQueryInterval)
 		s.queryAt = now.Add(s.queryInterval)
 		o.scheduleReview(s.queryAt)
-		for _, run := range waiting {
+		for _, run := range o.membership.lostRuns {
 			o.queryNamedRelays(now, run)
 		}
 	}
