@@ -230,6 +230,11 @@ func (s *eventStream) applyUnmatched(searched *eventStreamPart, command *streamC
 			})
 		}
 	}
+	for _, part := range s.parts { // like a temporary refusal in acknowledgeLazily
+		if !isMatched && command.Operation == client.OperationAcknowledge {
+			part.events.shard.Query(func(message.Service) { isMatched = part.events.interrupted[command.Account] })
+		}
+	}
 	if !isMatched && command.Operation != client.OperationUnsubscribe {
 		searched.events.shard.Query(func(message.Service) {
 			searched.events.enqueueFailureLocked(command.Account, failure)

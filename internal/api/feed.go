@@ -119,6 +119,8 @@ type feed struct {
 	drained       signal                     // if not nil, the reader of commands waits for the queue to shrink
 	// stalled is nil unless a load has exceeded stalledLoadTimeout. It holds the subscriptions that wait for the disk.
 	stalled map[*subscription]struct{}
+	// interrupted has the handles whose subscription a temporary failure has ended. Their acknowledgements may be in transit.
+	interrupted map[string]bool
 	// Scratch space of prefetchLocked.
 	upcoming         []*subscription
 	upcomingSessions []*message.Session
@@ -289,6 +291,12 @@ func (f *feed) readRunLocked(service message.Service, source *subscription) {
 		}
 	}
 	f.batch.runs = append(f.batch.runs, eventRun{source, start, len(page.Events), source.cursor, source.failure})
+	if isTemporary(source.failure) && f.subscriptions[source.handle] == source {
+		if f.interrupted == nil {
+			f.interrupted = map[string]bool{}
+		}
+		f.interrupted[source.handle] = true
+	}
 	if source.failure != nil {
 		f.endLocked(service, source)
 	}
