@@ -3,6 +3,6 @@
 - **Found by** an independent test of a fix.
 - **Symptom.** `id,handle` below `account,id` swapped the handles and ids of the later rows.
 - **Cause.** [The check](bug-later-header-swaps-ids-or-columns.md) needed every name of the first header.
-- **Fix.** A row is also refused if it names the required columns by any synonym, and one name is outside the columns of handles. So no choice of handles can stop an import that way.
+- **Fix.** A row is also refused if it names the required columns by any synonym, and one name is outside the columns of handles. That rule let users stop an import, and [was replaced](bug-user-row-looks-like-second-header.md).
 - **Cost.** A lookup for each other field that starts with a letter; not measured.
 - **Test.** `scenarios/later-header-with-other-names-swaps-ids`.

@@ -45,7 +45,7 @@ func (m *importer) readAccounts(ctx context.Context) error {
 	spellings := spellingCheck{}
 	return m.readTable(ctx, m.options.AccountsPath, accountSchema, func(row row) error {
 		account, err := m.parseAccount(row)
-		if err != nil {
+		if err := cmp.Or(err, m.checkAccountHeader(row)); err != nil {
 			return err
 		}
 		isTotal := row.hasColumn(stakeColumn) && len(lineNumbers) > 1 && (account.Stake == totalStake || account.Stake == uint64(len(lineNumbers)))

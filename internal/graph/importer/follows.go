@@ -33,6 +33,7 @@ func (m *importer) readFollows(ctx context.Context) error {
 	}
 	listedCount, listedPlaceholders := len(m.ordinals), m.listPlaceholderHandles()
 	var header headerCheck
+	shiftedHeader := shiftedHeaderCheck{schema: schema}
 	strayHeader := strayHeaderCheck{schema: schema, checkedCount: listedCount, columns: map[int32]int{}}
 	batches, finished := make(chan handleBatch, 1), make(chan struct{})
 	go func() {
@@ -45,6 +46,7 @@ func (m *importer) readFollows(ctx context.Context) error {
 	batch := handleBatch{offsets: []int32{0}}
 	err = m.readTable(ctx, m.options.FollowsPath, schema, func(row row) error {
 		header.addRow(row)
+		shiftedHeader.addRow(row)
 		for _, handle := range row.values {
 			if err := graph.ValidateHandle(string(handle)); err != nil {
 				return err
@@ -70,7 +72,7 @@ func (m *importer) readFollows(ctx context.Context) error {
 		return err
 	}
 	isListed := func(handle string) bool { return int(m.ordinals[normalizeHandle([]byte(handle))]) < listedCount }
-	if err := cmp.Or(strayHeader.err, header.findError(len(m.ordinals)-listedCount, isListed)); err != nil {
+	if err := cmp.Or(strayHeader.err, shiftedHeader.findError(isListed), header.findError(len(m.ordinals)-listedCount, isListed)); err != nil {
 		return fmt.Errorf("%s: %w", describePath(m.options.FollowsPath), err)
 	}
 	if unlisted := m.builder.Accounts()[listedCount:]; len(unlisted) > 0 && m.options.AccountsPath != "" {

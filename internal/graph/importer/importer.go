@@ -123,6 +123,7 @@ type row struct {
 	lineNumber int
 	values     [][]byte // in the schema's column order
 	fields     []field  // from which values were read
+	allFields  []field  // in the file's order
 	layout     *layout
 }
 
@@ -153,7 +154,7 @@ func (m *importer) readTable(ctx context.Context, path string, schema schema, vi
 			return ctx.Err()
 		}
 		rowCount++
-		return visit(row{lineNumber, values, table.fields, &table.layout})
+		return visit(row{lineNumber, values, table.fields, table.allFields, &table.layout})
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", describePath(path), err)

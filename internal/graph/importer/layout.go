@@ -37,45 +37,13 @@ type schema struct {
 // layout describes how one file stores a schema.
 type layout struct {
 	separator     byte
-	positions     []int    // the field index of each column
-	fieldCount    int      // of the header or, without one, of every row
-	header        []byte   // nil if the file has none
-	names         [][]byte // the header's fields
-	mayHideHeader bool     // the first data row could be a header with unknown names
+	positions     []int  // the field index of each column
+	fieldCount    int    // of the header or, without one, of every row
+	header        []byte // nil if the file has none
+	mayHideHeader bool   // the first data row could be a header with unknown names
 	padding       headerPadding
 	firstDataLine int
 	warnings      []string
-}
-
-// hasHeaderNames reports whether fields are the names of a header with several columns, in any order and case.
-func (l *layout) hasHeaderNames(fields []field) bool {
-	return len(l.names) > 1 && !slices.ContainsFunc(l.names, func(name []byte) bool {
-		return !slices.ContainsFunc(fields, func(value field) bool { return bytes.EqualFold(value.trimmed, name) })
-	})
-}
-
-// namesColumns reports whether fields name, in any order and by any alias, the required columns and at least two in all.
-// One such field must be outside the columns of handles, because users choose those.
-func (s schema) namesColumns(fields []field, l *layout) bool {
-	hasOtherName := false
-	for position, value := range fields {
-		hasOtherName = hasOtherName || !slices.Contains(l.positions[:s.handleCount], position) &&
-			startsWithLetter(value.trimmed) && s.findColumn(value.trimmed) != absent
-	}
-	if !hasOtherName {
-		return false
-	}
-	namedColumns := map[int]bool{}
-	for _, value := range fields {
-		namedColumns[s.findColumn(value.trimmed)] = true
-	}
-	delete(namedColumns, absent)
-	for column := range s.requiredCount {
-		if !namedColumns[column] {
-			return false
-		}
-	}
-	return len(namedColumns) > 1
 }
 
 // lineError is an error in one line of a file.
@@ -150,7 +118,7 @@ func (s schema) parseHeader(titles []line, header line, separator byte) (layout,
 	names := trySplit(header.text, separator)
 	result := layout{
 		separator: separator, positions: s.locateColumns(names), fieldCount: len(names),
-		header: header.text, names: names, firstDataLine: header.number + 1, padding: detectPadding(header, separator),
+		header: header.text, firstDataLine: header.number + 1, padding: detectPadding(header, separator),
 	}
 	for position, name := range names {
 		if column := s.findColumn(name); column == absent {

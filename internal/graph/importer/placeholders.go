@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-
-	"mosaiccommons.example/hypermesh/internal/graph"
 )
 
 // isPlaceholder reports whether text is what databases, data frames and spreadsheets write where
@@ -83,29 +81,4 @@ func (c *headerCheck) findError(accountCount int, isListed func(handle string) b
 		return nil
 	}
 	return lineError{c.lineNumber, fmt.Errorf("%.80q and %.80q occur in no other row, so they may be a header; %s", c.handles[0], c.handles[1], columnAdvice)}
-}
-
-// strayHeaderCheck finds a header among the follows: a follow between two unlisted accounts that are named like the two columns.
-type strayHeaderCheck struct {
-	schema       schema
-	checkedCount int           // of accounts, starting with the listed ones
-	columns      map[int32]int // by the ordinal of an account that has a column's name
-	err          error
-}
-
-// addFollows takes all accounts so far, and the ordinals of a follower, its followee, and so on.
-func (c *strayHeaderCheck) addFollows(accounts []graph.Account, ordinals []int32) {
-	for ; c.checkedCount < len(accounts); c.checkedCount++ {
-		if column := c.schema.findColumn([]byte(accounts[c.checkedCount].Handle)); column != absent {
-			c.columns[int32(c.checkedCount)] = column
-		}
-	}
-	for ; len(c.columns) > 1 && len(ordinals) > 0 && c.err == nil; ordinals = ordinals[2:] {
-		first, isFirstName := c.columns[ordinals[0]]
-		second, isSecondName := c.columns[ordinals[1]]
-		if isFirstName && isSecondName && first != second {
-			c.err = fmt.Errorf("a row with %q and %q looks like a header; keep one header, at the top, or list one of these accounts in the accounts file",
-				accounts[ordinals[0]].Handle, accounts[ordinals[1]].Handle)
-		}
-	}
 }

@@ -14,13 +14,14 @@ const sampleRowCount = 32
 
 // tableReader yields the rows of a delimited text file in the column order of a schema.
 type tableReader struct {
-	schema   schema
-	layout   layout
-	lines    *lineReader
-	sample   []line // lines that were read ahead and not yielded yet
-	splitter *fieldSplitter
-	values   [][]byte
-	fields   []field // from which values were read
+	allFields []field // of the current row, in the file's order
+	schema    schema
+	layout    layout
+	lines     *lineReader
+	sample    []line // lines that were read ahead and not yielded yet
+	splitter  *fieldSplitter
+	values    [][]byte
+	fields    []field // from which values were read
 	// commentedWords maps the first field of each comment such as "#go,alice" to its line number.
 	// If that field turns out to be a handle, the comment was meant as data.
 	commentedWords map[string]int
@@ -114,9 +115,6 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if r.mayFollowHeader() && isRuler(current.text) {
 		return false, fmt.Errorf("%.80q looks like the ruler below a header; delete the row, or quote its handles", current.text)
 	}
-	if r.layout.hasHeaderNames(fields) || r.schema.namesColumns(fields, &r.layout) {
-		return false, fmt.Errorf("%.80q looks like a second header; give all rows one header, whose names differ from this row's if it is data", current.text)
-	}
 	hasExtraFields := len(fields) > r.layout.fieldCount && slices.ContainsFunc(fields[r.layout.fieldCount:], hasText)
 	if hasExtraFields || len(fields) < r.layout.fieldCount && r.layout.header == nil {
 		return false, fmt.Errorf("row %.80q does not have %d fields separated by %q", current.text, r.layout.fieldCount, r.layout.separator)
@@ -140,7 +138,7 @@ func (r *tableReader) parseRow(current line) (isData bool, err error) {
 	if err := r.checkJoinedLines(current); err != nil {
 		return false, err
 	}
-	r.rowCount++
+	r.rowCount, r.allFields = r.rowCount+1, fields
 	return true, nil
 }
 
