@@ -6,4 +6,4 @@
 - **Fix.** A copy is complete only once each later lost run has all its answers too, which include its tails. A merged bar revokes a valid token.
 - **Cost.** If a relay of the later run never answers, the first tail's tokens stay lost. Its messages wait 20 s.
 - **Limit.** An account's bars beyond its limit of tokens are one barrier, which is not merged.
-- **Test.** `scenarios/second-tail-keeps-barred-token`. The control of `scenarios/later-tail-hides-settings-of-earlier-tail` had expected the first tail's token without the second tail.
+- **Test.** `scenarios/second-tail-keeps-barred-token`. `scenarios/late-recreation-drops-messages-between-losses` and the control of `scenarios/later-tail-hides-settings-of-earlier-tail` had expected the first tail's token without the second tail.
